@@ -1,0 +1,32 @@
+//! The vocabulary that every surgepage crate shares: log positions, page ids, the
+//! [`RecordFormat`] trait, and the [`native`] record format.
+
+mod ids;
+pub mod native;
+mod record_format;
+
+pub use ids::{FileId, PageId, Position};
+pub use record_format::{
+    MAX_PAGE_RECORD_BYTES, RecordError, RecordFormat, RecordSink, RecordTraits, RedoError,
+    Truncation,
+};
+
+/// The size of every page in bytes.
+pub const PAGE_SIZE: usize = 8192;
+
+/// The contents of one page.
+pub type Page = [u8; PAGE_SIZE];
+
+/// Returns the CRC-32C of `bytes`, the checksum of every wire and disk format.
+#[inline]
+pub fn compute_checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+/// Scrambles `value` with the SplitMix64 finalizer. Stored formats depend on its exact result.
+#[inline]
+pub const fn mix_bits(mut value: u64) -> u64 {
+    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}

@@ -1,0 +1,94 @@
+//! The trait through which a database engine plugs in its log records.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{FileId, Page, PageId, Position};
+
+/// The largest payload of one per-page record.
+pub const MAX_PAGE_RECORD_BYTES: usize = 96 * 1024;
+
+/// A log format. Every method must be deterministic, and must not panic on any input.
+pub trait RecordFormat: Send + Sync {
+    /// Splits `batch`, which occupies the log from `start` to `start + batch.len()`, into
+    /// per-page records and truncations, in log order.
+    ///
+    /// The log leader calls this before it accepts a batch, so an error refuses the whole batch.
+    fn split_batch(
+        &self,
+        start: Position,
+        batch: &[u8],
+        sink: &mut dyn RecordSink,
+    ) -> Result<(), RecordError>;
+
+    /// Describes a `payload` from [`Self::split_batch`]. It runs for every indexed record.
+    fn describe_record(&self, payload: &[u8]) -> RecordTraits;
+
+    /// Applies `payload` to `page` in place. A page that was never written starts as zeros.
+    ///
+    /// After an error, reads of the page fail until a record initializes it.
+    fn apply_record(
+        &self,
+        page_id: PageId,
+        position: Position,
+        payload: &[u8],
+        page: &mut Page,
+    ) -> Result<(), RedoError>;
+
+    /// Completes the copy of a page that a client receives, for example with a checksum.
+    fn finish_page(&self, _page_id: PageId, _page: &mut Page) {}
+}
+
+/// Receives the output of [`RecordFormat::split_batch`].
+///
+/// Positions never decrease, and no page is changed twice at one position.
+pub trait RecordSink {
+    /// Takes a record for `page_id`. Its payload is the concatenation of `payload_parts`, and
+    /// has at most [`MAX_PAGE_RECORD_BYTES`] bytes.
+    fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]);
+
+    /// Takes a truncation, which goes to every shard.
+    fn push_truncation(&mut self, position: Position, truncation: Truncation);
+}
+
+/// Removes every page at or past `block_count` from a range of files. A drop has a count of 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Truncation {
+    /// The first file of the range.
+    pub first_file: FileId,
+    /// The last file of the range, inclusive.
+    pub last_file: FileId,
+    /// How many leading blocks each file keeps.
+    pub block_count: u32,
+}
+
+impl Truncation {
+    /// Returns whether the truncation removes `page_id`.
+    pub fn removes_page(&self, page_id: PageId) -> bool {
+        (self.first_file..=self.last_file).contains(&page_id.file)
+            && page_id.block >= self.block_count
+    }
+}
+
+/// What a page server needs to know about a record without applying it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordTraits {
+    /// The result does not depend on the page's earlier contents.
+    pub initializes_page: bool,
+    /// The nominal redo time. Page servers scale it by the times that they measure.
+    pub cost_nanos: u32,
+}
+
+/// A batch that is not valid in its format.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid record at batch offset {offset}: {reason}")]
+pub struct RecordError {
+    /// The offset of the record in the batch.
+    pub offset: usize,
+    /// The rule that the record breaks.
+    pub reason: String,
+}
+
+/// A record that cannot be applied to its page.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct RedoError(pub String);

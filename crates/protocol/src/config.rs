@@ -1,0 +1,198 @@
+//! `cluster.toml`, the one file that describes a cluster to its nodes and clients.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize, Serializer};
+use surgepage_format::Position;
+use uuid::Uuid;
+
+use crate::{ReplicaId, ServerId};
+
+/// A configuration file that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("{path}: {reason}")]
+pub struct ConfigError {
+    /// The file.
+    pub path: PathBuf,
+    /// The cause.
+    pub reason: String,
+}
+
+/// The contents of `cluster.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterConfig {
+    /// Tells this cluster's connections and data directories from those of others. Required.
+    pub cluster_id: Uuid,
+    /// The name of the record format. Fixed when the cluster is created.
+    pub record_format: String,
+    /// The position of the empty log. Fixed when the cluster is created.
+    pub start_position: Position,
+    /// How many shards there are. Fixed when the cluster is created.
+    pub shard_count: u32,
+    /// How many page servers hold each shard.
+    pub copies: u32,
+    /// The bound on saved - applied, in log bytes.
+    #[serde(serialize_with = "serialize_exact_size")]
+    pub max_apply_lag: ByteSize,
+    /// How long a record may stay pending when there is capacity to apply it.
+    #[serde(with = "humantime_serde")]
+    pub max_record_age: Duration,
+    /// How long a position stays readable without a lease.
+    #[serde(with = "humantime_serde")]
+    pub history: Duration,
+    /// The longest that a read waits for its position.
+    #[serde(with = "humantime_serde")]
+    pub position_wait_timeout: Duration,
+    /// The name of the replay policy.
+    pub policy: String,
+    /// Accepts the test-only record operation and fault injection.
+    pub enable_test_features: bool,
+    /// Runs without an archive. Either this or `archive` is required.
+    pub no_archive: bool,
+    /// Where log segments and page snapshots go.
+    pub archive: Option<ArchiveConfig>,
+    /// The log replicas.
+    #[serde(rename = "log_replica")]
+    pub log_replicas: Vec<LogReplicaConfig>,
+    /// The page servers.
+    #[serde(rename = "page_server")]
+    pub page_servers: Vec<PageServerConfig>,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self {
+            cluster_id: Uuid::nil(),
+            record_format: "native".to_owned(),
+            start_position: Position(0),
+            shard_count: 4096,
+            copies: 2,
+            max_apply_lag: ByteSize::gb(105),
+            max_record_age: Duration::from_secs(300),
+            history: Duration::from_secs(60),
+            position_wait_timeout: Duration::from_secs(1),
+            policy: "feedback".to_owned(),
+            enable_test_features: false,
+            no_archive: false,
+            archive: None,
+            log_replicas: Vec::new(),
+            page_servers: Vec::new(),
+        }
+    }
+}
+
+/// The `[archive]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// `file:///directory` or `s3://bucket/prefix`.
+    pub url: String,
+}
+
+/// A `[[log_replica]]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LogReplicaConfig {
+    /// The replica's id.
+    pub id: ReplicaId,
+    /// The `host:port` at which it listens.
+    pub address: String,
+    /// Its data directory. A relative path starts at the configuration file's directory.
+    pub data_directory: PathBuf,
+}
+
+/// A `[[page_server]]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PageServerConfig {
+    /// The server's id.
+    pub id: ServerId,
+    /// The `host:port` at which it listens.
+    pub address: String,
+    /// Its data directory. A relative path starts at the configuration file's directory.
+    pub data_directory: PathBuf,
+    /// Its failure domain. The copies of a shard go to different zones.
+    pub zone: Option<String>,
+    /// How many workers it runs, one for each core. Fixed when its data directory is created.
+    pub worker_count: u16,
+    /// The memory limit of the whole process.
+    #[serde(serialize_with = "serialize_exact_size")]
+    pub memory_limit: ByteSize,
+    /// The CPU to which each worker is pinned. Empty leaves them unpinned.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cpus: Vec<usize>,
+}
+
+/// Writes a byte count, because the text form of [`ByteSize`] is rounded.
+fn serialize_exact_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_u64(size.as_u64())
+}
+
+impl ClusterConfig {
+    /// Reads and validates the file at `path`, and resolves its relative paths.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let to_error = |reason: String| ConfigError { path: path.to_owned(), reason };
+        let text = std::fs::read_to_string(path).map_err(|error| to_error(error.to_string()))?;
+        let mut config: Self =
+            toml::from_str(&text).map_err(|error| to_error(error.to_string()))?;
+        config.validate().map_err(to_error)?;
+        let base_directory = path.parent().unwrap_or(Path::new(""));
+        let replica_directories =
+            config.log_replicas.iter_mut().map(|replica| &mut replica.data_directory);
+        let server_directories =
+            config.page_servers.iter_mut().map(|server| &mut server.data_directory);
+        for directory in replica_directories.chain(server_directories) {
+            *directory = base_directory.join(&directory);
+        }
+        Ok(config)
+    }
+
+    /// Checks the rules that span keys. The error names the key and its value.
+    pub fn validate(&self) -> Result<(), String> {
+        let (replica_count, server_count) = (self.log_replicas.len(), self.page_servers.len());
+        if self.cluster_id.is_nil() {
+            return Err("cluster_id is required".to_owned());
+        }
+        if ![1, 3, 5].contains(&replica_count) {
+            return Err(format!(
+                "there are {replica_count} [[log_replica]] tables; expected 1, 3 or 5"
+            ));
+        }
+        if !(1..=server_count).contains(&(self.copies as usize)) {
+            return Err(format!(
+                "copies is {}, but there are {server_count} [[page_server]] tables",
+                self.copies
+            ));
+        }
+        if !(1..=65536).contains(&self.shard_count) {
+            return Err(format!("shard_count is {}, outside 1..=65536", self.shard_count));
+        }
+        if self.no_archive == self.archive.is_some() {
+            return Err(
+                "exactly one of an [archive] table and no_archive = true is required".to_owned()
+            );
+        }
+        if let Some(server) = self.page_servers.iter().find(|server| server.worker_count == 0) {
+            return Err(format!("worker_count of page server {} is 0", server.id));
+        }
+        check_unique("log_replica id", self.log_replicas.iter().map(|replica| replica.id))?;
+        check_unique("page_server id", self.page_servers.iter().map(|server| server.id))
+    }
+}
+
+fn check_unique<T: Ord + std::fmt::Display>(
+    key: &str,
+    values: impl Iterator<Item = T>,
+) -> Result<(), String> {
+    let mut seen_values = BTreeSet::new();
+    for value in values {
+        if let Some(duplicate) = seen_values.replace(value) {
+            return Err(format!("{key} {duplicate} appears twice"));
+        }
+    }
+    Ok(())
+}

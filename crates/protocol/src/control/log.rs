@@ -1,0 +1,114 @@
+//! Control requests to the log service. Only the leader answers, except where stated.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+
+use super::define_method;
+use super::node::ProcessUsage;
+use super::progress::PushbackStatus;
+use crate::shard::{ShardMap, ShardSet};
+use crate::{LeaseId, ReplicaId, WriterId};
+
+/// Opens a writer session.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct OpenWriter {
+    /// Fences every earlier session, and refuses shared sessions while this one is open.
+    pub is_exclusive: bool,
+}
+define_method!(OpenWriter, "open_writer", Writer, OpenedWriter);
+
+/// A new writer session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenedWriter {
+    /// The session's id.
+    pub writer: WriterId,
+    /// The end of the log when the session opened. No fenced writer appends past it.
+    pub log_end: Position,
+}
+
+/// Closes a writer session.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CloseWriter {
+    /// The session's id.
+    pub writer: WriterId,
+}
+define_method!(CloseWriter, "close_writer", Writer, ());
+
+/// Asks for a position at or past every append that was acknowledged before the request.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetSavedPosition {}
+define_method!(GetSavedPosition, "get_saved_position", Reader, Position);
+
+/// Asks any replica for its newest shard map.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetShardMap {}
+define_method!(GetShardMap, "get_shard_map", Reader, ShardMap);
+
+/// Asks any replica for the saved log after a position.
+///
+/// After the reply, record frames with the request's id follow until an error frame or the end of
+/// the connection. An idle subscription gets a frame at least every 100 ms. A new subscription
+/// replaces the connection's previous one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subscribe {
+    /// The `start` of the first frame.
+    pub start: Position,
+    /// The shards whose records to send. With `None`, each entry is instead a whole batch that
+    /// ends after `start`, with the page id 0:0.
+    pub shards: Option<ShardSet>,
+}
+define_method!(Subscribe, "subscribe", Reader, ());
+
+/// Keeps a position and every later one readable.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AcquireLease {
+    /// The lease to renew or move, or `None` for a new one.
+    pub lease: Option<LeaseId>,
+    /// The oldest position to keep. It must not be below the horizon.
+    pub position: Position,
+    /// How long the lease lasts.
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
+}
+define_method!(AcquireLease, "acquire_lease", Reader, LeaseId);
+
+/// Ends a lease.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReleaseLease {
+    /// The lease's id.
+    pub lease: LeaseId,
+}
+define_method!(ReleaseLease, "release_lease", Reader, ());
+
+/// Asks any replica for its state.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetReplicaStatus {}
+define_method!(GetReplicaStatus, "get_replica_status", Reader, ReplicaStatus);
+
+/// The state of a log replica. Counters start at 0 when its process starts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReplicaStatus {
+    /// The replica's id.
+    pub id: ReplicaId,
+    /// The leader that it knows, which may be itself.
+    pub leader: Option<ReplicaId>,
+    /// Whether it still lacks proof that its disk is current.
+    pub is_recovering: bool,
+    /// Its Raft term.
+    pub term: u64,
+    /// The end of the saved log, as far as it knows.
+    pub saved: Position,
+    /// The start of the log on its disk.
+    pub trimmed: Position,
+    /// The oldest position that page servers must keep readable.
+    pub horizon: Position,
+    /// The current limit on writers, if it is slowing them.
+    pub pushback: Option<PushbackStatus>,
+    /// The total time during which it slowed writers.
+    pub pushback_seconds: f64,
+    /// The process's resource use.
+    pub process: ProcessUsage,
+}

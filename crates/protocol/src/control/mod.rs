@@ -1,0 +1,91 @@
+//! Infrequent requests, as JSON: `{"method": NAME, "params": {...}}`.
+//!
+//! Receivers ignore unknown fields, so a release can add fields without a new protocol version.
+
+pub mod log;
+pub mod node;
+pub mod page_server;
+pub mod progress;
+
+use bytes::BytesMut;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame, write_json};
+use crate::{DecodeError, ServiceError};
+
+/// What a credential may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Reads pages and status, and holds leases.
+    Reader,
+    /// Also appends.
+    Writer,
+    /// A log replica or page server.
+    Node,
+    /// Changes the cluster.
+    Admin,
+}
+
+/// A control request's parameters, tied to its method name and response.
+pub trait ControlRequest: Serialize + DeserializeOwned {
+    /// The method's name on the wire.
+    const METHOD: &'static str;
+    /// The role that the request needs.
+    const ROLE: Role;
+    /// The body of the reply.
+    type Response: Serialize + DeserializeOwned;
+
+    /// Appends the request's frame to `output`.
+    fn encode(&self, output: &mut BytesMut, request_id: u64) {
+        let call = ControlCall { method: Self::METHOD.to_owned(), params: self };
+        encode_frame(output, FrameKind::Control, request_id, WHOLE_REQUEST, |body| {
+            write_json(body, &call)
+        });
+    }
+
+    /// Appends the frame that answers such a request to `output`.
+    fn encode_reply(
+        output: &mut BytesMut,
+        request_id: u64,
+        result: &Result<Self::Response, ServiceError>,
+    ) {
+        match result {
+            Ok(response) => {
+                encode_frame(output, FrameKind::ControlReply, request_id, WHOLE_REQUEST, |body| {
+                    write_json(body, response)
+                })
+            }
+            Err(error) => encode_error(output, request_id, WHOLE_REQUEST, error),
+        }
+    }
+}
+
+/// The body of a control frame.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ControlCall<Params = serde_json::Value> {
+    /// A [`ControlRequest::METHOD`].
+    pub method: String,
+    /// The request.
+    pub params: Params,
+}
+
+impl ControlCall {
+    /// Parses the parameters as `Request`.
+    pub fn parse_params<Request: ControlRequest>(&self) -> Result<Request, DecodeError> {
+        Ok(Request::deserialize(&self.params)?)
+    }
+}
+
+/// Implements [`ControlRequest`] from a request type, method name, role and response type.
+macro_rules! define_method {
+    ($request:ty, $method:literal, $role:ident, $response:ty) => {
+        impl $crate::control::ControlRequest for $request {
+            const METHOD: &'static str = $method;
+            const ROLE: $crate::control::Role = $crate::control::Role::$role;
+            type Response = $response;
+        }
+    };
+}
+use define_method;

@@ -1,0 +1,42 @@
+//! Control requests that every node answers.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::define_method;
+
+/// Simulates a fault in the receiving process. It needs `enable_test_features`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InjectFault {
+    /// The fault.
+    pub fault: InjectedFault,
+    /// How long it lasts.
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
+}
+define_method!(InjectFault, "inject_fault", Admin, ());
+
+/// A fault that a process can simulate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InjectedFault {
+    /// No connection of the process sends or receives.
+    Partition,
+    /// Every disk operation takes longer.
+    SlowDisk {
+        /// The added latency.
+        delay_micros: u64,
+    },
+}
+
+/// The resource use of a node's process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProcessUsage {
+    /// User and system CPU time since the process started.
+    pub cpu_seconds: f64,
+    /// Resident memory.
+    pub memory_bytes: u64,
+    /// The largest resident memory since the process started.
+    pub peak_memory_bytes: u64,
+}

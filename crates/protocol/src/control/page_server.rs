@@ -1,0 +1,72 @@
+//! Control requests to a page server.
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::{FileId, Position};
+
+use super::define_method;
+use super::node::ProcessUsage;
+use crate::ServerId;
+
+/// Asks a worker for 1 + the highest block of a file that it holds at a position, or 0.
+/// The file's size is the maximum over workers that together hold every shard.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetFileSize {
+    /// The file.
+    pub file: FileId,
+    /// The position, for which the worker waits as for a page read.
+    pub position: Position,
+}
+define_method!(GetFileSize, "get_file_size", Reader, u64);
+
+/// Asks any worker for the state of its whole server.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetServerStatus {}
+define_method!(GetServerStatus, "get_server_status", Reader, ServerStatus);
+
+/// The state of a page server.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ServerStatus {
+    /// The server's id.
+    pub id: ServerId,
+    /// The configured memory limit.
+    pub memory_limit_bytes: u64,
+    /// The process's resource use.
+    pub process: ProcessUsage,
+    /// Each worker's state, in index order.
+    pub workers: Vec<WorkerStatus>,
+}
+
+/// The state of one worker. Counters start at 0 when its process starts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct WorkerStatus {
+    /// Whether it has caught up and answers reads.
+    pub is_serving: bool,
+    /// Whether its limits apply to writers.
+    pub is_in_sync: bool,
+    /// How many shards it can answer for.
+    pub ready_shard_count: u32,
+    /// How many shards it has yet to copy.
+    pub loading_shard_count: u32,
+    /// The end of the log that it has indexed.
+    pub received: Position,
+    /// The position from which it resumes after a restart.
+    pub checkpointed: Position,
+    /// Every record up to here is in a durable page image.
+    pub applied: Position,
+    /// The oldest position that it retains.
+    pub oldest_readable: Position,
+    /// How many live pages it stores.
+    pub stored_page_count: u64,
+    /// The share of its core that replay may use.
+    pub replay_budget: f64,
+    /// The pages that it has returned.
+    pub pages_served: u64,
+    /// The page images that it has written.
+    pub images_written: u64,
+    /// The bytes that it has read from disk.
+    pub disk_read_bytes: u64,
+    /// The bytes that it has written to disk.
+    pub disk_written_bytes: u64,
+}

@@ -1,0 +1,100 @@
+//! The typed errors that a node returns.
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+
+use crate::ReplicaId;
+
+/// A node's refusal of a request. It is the JSON body of an error frame, tagged by `code`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(tag = "code", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's message describes its fields")]
+pub enum ServiceError {
+    /// The position did not arrive within the wait timeout. Retryable.
+    #[error("position {requested} is not yet received: the server has received {received}")]
+    NotYetReceived { requested: Position, received: Position },
+    /// The position is no longer retained.
+    #[error("position {requested} is too old: the oldest readable position is {oldest_readable}")]
+    TooOld { requested: Position, oldest_readable: Position },
+    /// The worker does not hold the page's shard. Retryable with a newer shard map.
+    #[error("the worker does not hold the shard in shard map version {shard_map_version}")]
+    WrongServer { shard_map_version: u64 },
+    /// The log replica is not the leader. Retryable, at `leader` if that is known.
+    #[error("the log replica is not the leader")]
+    NotLeader { leader: Option<ReplicaId> },
+    /// The append was refused before saving, because a resource is at its limit. Retryable.
+    #[error("pushback, retry after {retry_after_micros} us: {reason}")]
+    Pushback { retry_after_micros: u64, reason: String },
+    /// The append was not saved, because an earlier one is missing. Retryable in order.
+    #[error("the writer's next sequence number is {expected_sequence}")]
+    OutOfSequence { expected_sequence: u64 },
+    /// The node cannot answer now. Retryable. The outcome of an append is unknown.
+    #[error("unavailable: {reason}")]
+    Unavailable { reason: String },
+    /// The writer session is closed, expired, or replaced by an exclusive writer.
+    #[error("the writer is fenced: {reason}")]
+    Fenced { reason: String },
+    /// A conditional append was not saved.
+    #[error("the append expected to start at {expected_start}, but the log ends at {log_end}")]
+    PositionMismatch { expected_start: Position, log_end: Position },
+    /// Stored data failed its checksum, or redo failed. Another copy may still have the page.
+    #[error("corrupt: {reason}")]
+    Corrupt { reason: String },
+    /// The request is malformed or past a limit.
+    #[error("invalid request: {reason}")]
+    Invalid { reason: String },
+    /// The connection's credential does not allow the request.
+    #[error("permission denied: {reason}")]
+    PermissionDenied { reason: String },
+}
+
+impl ServiceError {
+    /// Creates a [`Self::Invalid`].
+    pub fn invalid(reason: impl ToString) -> Self {
+        Self::Invalid { reason: reason.to_string() }
+    }
+
+    /// Creates a [`Self::Unavailable`].
+    pub fn unavailable(reason: impl ToString) -> Self {
+        Self::Unavailable { reason: reason.to_string() }
+    }
+
+    /// Returns whether the same request can succeed later.
+    pub fn is_retryable(&self) -> bool {
+        matches!(
+            self,
+            Self::NotYetReceived { .. }
+                | Self::WrongServer { .. }
+                | Self::NotLeader { .. }
+                | Self::Pushback { .. }
+                | Self::OutOfSequence { .. }
+                | Self::Unavailable { .. }
+        )
+    }
+}
+
+/// Bytes that are not a valid frame or message.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct DecodeError(pub String);
+
+impl From<bytes::TryGetError> for DecodeError {
+    fn from(error: bytes::TryGetError) -> Self {
+        Self(format!(
+            "the message is truncated: a field needs {} bytes, but {} remain",
+            error.requested, error.available
+        ))
+    }
+}
+
+impl From<serde_json::Error> for DecodeError {
+    fn from(error: serde_json::Error) -> Self {
+        Self(format!("the JSON body is invalid: {error}"))
+    }
+}
+
+impl From<DecodeError> for ServiceError {
+    fn from(error: DecodeError) -> Self {
+        Self::invalid(error)
+    }
+}

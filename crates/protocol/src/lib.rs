@@ -1,0 +1,16 @@
+//! What surgepage nodes and clients say to each other, without any socket code.
+//!
+//! Every message is one checksummed [`frame`]. Appends, page reads and the record stream have
+//! binary bodies ([`message`], [`records`]). Infrequent requests are JSON ([`control`]).
+
+pub mod config;
+pub mod control;
+mod error;
+pub mod frame;
+mod ids;
+pub mod message;
+pub mod records;
+pub mod shard;
+
+pub use error::{DecodeError, ServiceError};
+pub use ids::{LeaseId, ReplicaId, ServerId, WorkerId, WriterId};

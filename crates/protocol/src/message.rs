@@ -1,0 +1,125 @@
+//! The binary bodies of appends and page reads. Fields are encoded in order, little-endian.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+use surgepage_format::{PageId, Position};
+
+use crate::frame::{FrameKind, WHOLE_REQUEST, encode_frame};
+use crate::{DecodeError, WriterId};
+
+/// The largest batch of one append.
+pub const MAX_BATCH_BYTES: usize = 20 << 20;
+
+/// How many unacknowledged appends a writer may have. The log service remembers the positions of
+/// this many, to answer retries.
+pub const MAX_APPENDS_IN_FLIGHT: usize = 64;
+
+/// The largest page count of one [`GetPages`].
+pub const MAX_PAGES_PER_REQUEST: usize = 256;
+
+/// Asks the log leader to save a batch atomically.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Append {
+    /// The session from [`crate::control::log::OpenWriter`].
+    pub writer: WriterId,
+    /// 1 for a writer's first batch, then consecutive. A retry repeats the number.
+    pub sequence: u64,
+    /// Saves the batch only if the log ends here. `None` is encoded as `u64::MAX`.
+    pub expected_start: Option<Position>,
+    /// Whole records in the cluster's format.
+    pub batch: Bytes,
+}
+
+impl Append {
+    /// Appends the message's frame to `output`.
+    pub fn encode(&self, output: &mut BytesMut, request_id: u64) {
+        encode_frame(output, FrameKind::Append, request_id, WHOLE_REQUEST, |body| {
+            body.put_u64_le(self.writer.0);
+            body.put_u64_le(self.sequence);
+            body.put_u64_le(self.expected_start.unwrap_or(Position::MAX).0);
+            body.put_slice(&self.batch);
+        });
+    }
+
+    /// Decodes a frame's body.
+    pub fn decode(mut body: Bytes) -> Result<Self, DecodeError> {
+        let writer = WriterId(body.try_get_u64_le()?);
+        let sequence = body.try_get_u64_le()?;
+        let expected_start =
+            Some(Position(body.try_get_u64_le()?)).filter(|start| *start != Position::MAX);
+        if !(1..=MAX_BATCH_BYTES).contains(&body.len()) {
+            return Err(DecodeError(format!(
+                "the batch has {} bytes, outside 1..={MAX_BATCH_BYTES}",
+                body.len()
+            )));
+        }
+        Ok(Self { writer, sequence, expected_start, batch: body })
+    }
+}
+
+/// Confirms that a majority of log replicas has saved a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appended {
+    /// The end of the log before the batch.
+    pub start: Position,
+    /// The position of the batch's last record.
+    pub end: Position,
+}
+
+impl Appended {
+    /// Appends the message's frame to `output`.
+    pub fn encode(&self, output: &mut BytesMut, request_id: u64) {
+        encode_frame(output, FrameKind::Appended, request_id, WHOLE_REQUEST, |body| {
+            body.put_u64_le(self.start.0);
+            body.put_u64_le(self.end.0);
+        });
+    }
+
+    /// Decodes a frame's body.
+    pub fn decode(mut body: &[u8]) -> Result<Self, DecodeError> {
+        Ok(Self { start: Position(body.try_get_u64_le()?), end: Position(body.try_get_u64_le()?) })
+    }
+}
+
+/// Asks a worker for pages at one position.
+///
+/// Each page gets one page frame or error frame with its index, in any order. An error frame with
+/// the index [`WHOLE_REQUEST`] answers for every page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GetPages<'a> {
+    /// The pages hold exactly the records up to this position.
+    pub position: Position,
+    /// How long to wait for `position`, at most the cluster's `position_wait_timeout`. It is
+    /// encoded as `u32` microseconds, saturating.
+    pub wait_timeout: Duration,
+    /// The results of [`PageId::to_bytes`].
+    pub page_ids: &'a [[u8; PageId::ENCODED_BYTES]],
+}
+
+impl<'a> GetPages<'a> {
+    /// Appends the message's frame to `output`.
+    pub fn encode(&self, output: &mut BytesMut, request_id: u64) {
+        encode_frame(output, FrameKind::GetPages, request_id, WHOLE_REQUEST, |body| {
+            body.put_u64_le(self.position.0);
+            body.put_u32_le(self.wait_timeout.as_micros().try_into().unwrap_or(u32::MAX));
+            body.put_slice(self.page_ids.as_flattened());
+        });
+    }
+
+    /// Decodes a frame's body.
+    pub fn decode(mut body: &'a [u8]) -> Result<Self, DecodeError> {
+        let position = Position(body.try_get_u64_le()?);
+        let wait_timeout = Duration::from_micros(body.try_get_u32_le()?.into());
+        let (page_ids, remainder) = body.as_chunks();
+        if !remainder.is_empty() || !(1..=MAX_PAGES_PER_REQUEST).contains(&page_ids.len()) {
+            return Err(DecodeError(format!(
+                "{} bytes are not 1 to {MAX_PAGES_PER_REQUEST} page ids of {} bytes",
+                body.len(),
+                PageId::ENCODED_BYTES
+            )));
+        }
+        Ok(Self { position, wait_timeout, page_ids })
+    }
+}

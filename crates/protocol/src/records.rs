@@ -1,0 +1,139 @@
+//! The stream of saved records from a log replica to a page server's worker.
+//!
+//! A frame's body is a [`RecordsHeader`] and then entries. An entry is a `u64` position, a `u32`
+//! payload length, a page id and the payload. A truncation has the length `u32::MAX`, its first
+//! file and block count as the page id, and its last file as a 16-byte payload.
+
+use bytes::{Buf, BufMut, BytesMut};
+use surgepage_format::{FileId, PageId, Position, Truncation};
+
+use crate::DecodeError;
+use crate::frame::{FrameKind, WHOLE_REQUEST, encode_frame};
+
+const TRUNCATION_LENGTH: u32 = u32::MAX;
+const ENTRY_HEADER_BYTES: usize = 12 + PageId::ENCODED_BYTES;
+
+/// The range and the shards that a frame covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RecordsHeader {
+    /// The `end` of the subscription's previous frame.
+    pub start: Position,
+    /// The frame holds every record of the shards after `start` and up to this position.
+    pub end: Position,
+    /// The end of the saved log, as far as the sender knows.
+    pub saved: Position,
+    /// The replicated horizon: no reader or lease needs an older position.
+    pub horizon: Position,
+    /// The version of the newest shard map that the sender knows.
+    pub shard_map_version: u64,
+    /// [`crate::shard::ShardSet::compute_digest`] of the shards.
+    pub shard_set_digest: u64,
+}
+
+/// A filtered range of the saved log. Without entries it only reports progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordsFrame<'a> {
+    /// What the frame covers.
+    pub header: RecordsHeader,
+    /// The output of [`encode_record_entry`] and [`encode_truncation_entry`], in log order.
+    pub entries: &'a [u8],
+}
+
+impl<'a> RecordsFrame<'a> {
+    /// Appends the frame to `output`. `request_id` is that of the subscribe request.
+    pub fn encode(&self, output: &mut BytesMut, request_id: u64) {
+        let header = &self.header;
+        encode_frame(output, FrameKind::Records, request_id, WHOLE_REQUEST, |body| {
+            for position in [header.start, header.end, header.saved, header.horizon] {
+                body.put_u64_le(position.0);
+            }
+            body.put_u64_le(header.shard_map_version);
+            body.put_u64_le(header.shard_set_digest);
+            body.put_slice(self.entries);
+        });
+    }
+
+    /// Decodes a frame's body. [`decode_entry`] decodes its entries.
+    pub fn decode(mut body: &'a [u8]) -> Result<Self, DecodeError> {
+        let header = RecordsHeader {
+            start: Position(body.try_get_u64_le()?),
+            end: Position(body.try_get_u64_le()?),
+            saved: Position(body.try_get_u64_le()?),
+            horizon: Position(body.try_get_u64_le()?),
+            shard_map_version: body.try_get_u64_le()?,
+            shard_set_digest: body.try_get_u64_le()?,
+        };
+        Ok(Self { header, entries: body })
+    }
+}
+
+/// The change that one entry makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change<'a> {
+    /// A record's page and payload.
+    Record(PageId, &'a [u8]),
+    /// A truncation or a drop.
+    Truncation(Truncation),
+}
+
+/// Removes the first entry from `entries`.
+#[inline]
+pub fn decode_entry<'a>(entries: &mut &'a [u8]) -> Result<(Position, Change<'a>), DecodeError> {
+    let position = Position(entries.try_get_u64_le()?);
+    let length = entries.try_get_u32_le()?;
+    let page_id = PageId::new(entries.try_get_u128_le()?, entries.try_get_u32_le()?);
+    if length == TRUNCATION_LENGTH {
+        let last_file = FileId(entries.try_get_u128_le()?);
+        let truncation =
+            Truncation { first_file: page_id.file, last_file, block_count: page_id.block };
+        return Ok((position, Change::Truncation(truncation)));
+    }
+    let Some((payload, remainder)) = entries.split_at_checked(length as usize) else {
+        return Err(DecodeError(format!(
+            "the record at position {position} has {length} bytes, but {} remain",
+            entries.len()
+        )));
+    };
+    *entries = remainder;
+    Ok((position, Change::Record(page_id, payload)))
+}
+
+/// Appends a record whose payload is the concatenation of `payload_parts`.
+#[inline]
+pub fn encode_record_entry(
+    entries: &mut impl BufMut,
+    page_id: PageId,
+    position: Position,
+    payload_parts: &[&[u8]],
+) {
+    let length: usize = payload_parts.iter().map(|part| part.len()).sum();
+    encode_entry_header(entries, position, length as u32, page_id);
+    for part in payload_parts {
+        entries.put_slice(part);
+    }
+}
+
+/// Appends a truncation.
+pub fn encode_truncation_entry(
+    entries: &mut impl BufMut,
+    position: Position,
+    truncation: Truncation,
+) {
+    let first_page = PageId { file: truncation.first_file, block: truncation.block_count };
+    encode_entry_header(entries, position, TRUNCATION_LENGTH, first_page);
+    entries.put_u128_le(truncation.last_file.0);
+}
+
+#[inline]
+fn encode_entry_header(
+    entries: &mut impl BufMut,
+    position: Position,
+    length: u32,
+    page_id: PageId,
+) {
+    let mut header = [0; ENTRY_HEADER_BYTES];
+    header[..8].copy_from_slice(&position.0.to_le_bytes());
+    header[8..12].copy_from_slice(&length.to_le_bytes());
+    header[12..].copy_from_slice(&page_id.to_bytes());
+    entries.put_slice(&header);
+}

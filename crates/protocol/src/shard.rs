@@ -1,0 +1,100 @@
+//! Placement: pages form stripes, stripes hash to shards, and shards have copies on servers.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::{PageId, mix_bits};
+
+use crate::{ServerId, WorkerId};
+
+/// How many consecutive blocks of a file stay on one shard.
+pub const STRIPE_PAGES: u32 = 32;
+
+/// The index of a shard, below the cluster's `shard_count`.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ShardId(pub u32);
+
+/// Returns the hash of the stripe that holds `page_id`. Stored data depends on its exact result.
+#[inline]
+pub fn hash_stripe(page_id: PageId) -> u64 {
+    let file_hash = mix_bits(mix_bits((page_id.file.0 >> 64) as u64) ^ page_id.file.0 as u64);
+    mix_bits(file_hash.wrapping_add((page_id.block / STRIPE_PAGES).into()))
+}
+
+impl ShardId {
+    /// Returns the shard of `page_id`.
+    #[inline]
+    pub fn for_page(page_id: PageId, shard_count: u32) -> Self {
+        Self((((hash_stripe(page_id) >> 32) * u64::from(shard_count)) >> 32) as u32)
+    }
+}
+
+/// A set of shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSet(pub BTreeSet<ShardId>);
+
+impl ShardSet {
+    /// Returns the value by which record frames name this set.
+    pub fn compute_digest(&self) -> u64 {
+        self.0.iter().fold(0, |digest, shard| mix_bits(digest ^ (u64::from(shard.0) + 1)))
+    }
+}
+
+/// A page server as the shard map knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerEntry {
+    /// The server's id.
+    pub id: ServerId,
+    /// Its `host:port`.
+    pub address: String,
+    /// Its failure domain.
+    pub zone: Option<String>,
+    /// How many workers it runs.
+    pub worker_count: u16,
+    /// Whether its shards are moving to other servers.
+    pub is_draining: bool,
+}
+
+/// The workers that hold one shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCopies {
+    /// The copies to which clients send reads, each on a different server.
+    pub serving: Vec<WorkerId>,
+    /// The copies that are being built.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub loading: Vec<WorkerId>,
+}
+
+/// The replicated assignment of shards to workers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardMap {
+    /// Increases with every change, from 1.
+    pub version: u64,
+    /// The page servers, in id order.
+    pub servers: Vec<ServerEntry>,
+    /// The copies of each shard, indexed by [`ShardId`].
+    pub shards: Vec<ShardCopies>,
+}
+
+impl ShardMap {
+    /// Returns the copies of the shard that holds `page_id`.
+    pub fn get_copies(&self, page_id: PageId) -> &ShardCopies {
+        &self.shards[ShardId::for_page(page_id, self.shards.len() as u32).0 as usize]
+    }
+
+    /// Returns the entry of the server `id`.
+    pub fn find_server(&self, id: ServerId) -> Option<&ServerEntry> {
+        let index = self.servers.binary_search_by_key(&id, |server| server.id).ok()?;
+        Some(&self.servers[index])
+    }
+
+    /// Returns the shards that `worker` serves or loads.
+    pub fn list_shards(&self, worker: WorkerId) -> ShardSet {
+        let shards = (0..).zip(&self.shards).filter(|(_, copies)| {
+            copies.serving.contains(&worker) || copies.loading.contains(&worker)
+        });
+        ShardSet(shards.map(|(index, _)| ShardId(index)).collect())
+    }
+}

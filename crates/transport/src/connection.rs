@@ -1,0 +1,64 @@
+//! An established connection and its errors.
+
+use std::io;
+
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::frame::{Frame, FrameKind};
+use surgepage_protocol::{DecodeError, ServiceError};
+use tokio::net::TcpStream;
+
+use crate::{FrameReader, FrameSender};
+
+/// The failure of a connection or of a request on it.
+#[derive(Debug, thiserror::Error)]
+pub enum TransportError {
+    /// The socket failed, or the peer closed it.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The peer sent invalid bytes.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    /// The peer refused the connection or the request.
+    #[error(transparent)]
+    Service(#[from] ServiceError),
+}
+
+/// A connection whose handshake is complete.
+pub struct Connection {
+    /// The receiving half.
+    pub reader: FrameReader,
+    /// The sending half.
+    pub sender: FrameSender,
+}
+
+impl Connection {
+    pub(crate) fn new(stream: TcpStream) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        let (read_half, write_half) = stream.into_split();
+        Ok(Self {
+            reader: FrameReader::new(Box::new(read_half)),
+            sender: FrameSender::spawn(write_half),
+        })
+    }
+
+    /// Sends `request` and waits for its reply. No other request may be in flight.
+    pub async fn call<Request: ControlRequest>(
+        &mut self,
+        request: &Request,
+    ) -> Result<Request::Response, TransportError> {
+        self.sender.send(|output| request.encode(output, 0));
+        parse_reply(&self.reader.read_frame().await?)
+    }
+}
+
+pub(crate) fn parse_reply<T: serde::de::DeserializeOwned>(
+    frame: &Frame,
+) -> Result<T, TransportError> {
+    match frame.kind {
+        FrameKind::ControlReply => Ok(frame.parse_json()?),
+        FrameKind::Error => Err(frame.parse_json::<ServiceError>()?.into()),
+        kind => {
+            Err(DecodeError(format!("expected a control reply, but got a {kind:?} frame")).into())
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The sending half of a connection.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, oneshot};
+
+use crate::fault;
+
+/// How long queued frames may take to leave after the last sender is dropped.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A larger buffer is freed after use, so one burst does not hold memory for good.
+const MAX_RETAINED_BYTES: usize = 1 << 20;
+
+/// Queues frames on a connection. The connection closes when the last clone is dropped.
+#[derive(Clone)]
+pub struct FrameSender {
+    queue: Arc<SendQueue>,
+    _close_guard: Arc<oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
+struct SendQueue {
+    state: Mutex<QueueState>,
+    has_frames: Notify,
+    has_drained: Notify,
+}
+
+#[derive(Default)]
+struct QueueState {
+    buffer: BytesMut,
+    /// The bytes that the writer task has taken and not yet written.
+    writing_bytes: usize,
+    has_failed: bool,
+}
+
+impl FrameSender {
+    pub(crate) fn spawn(mut stream: impl AsyncWrite + Send + Unpin + 'static) -> Self {
+        let queue = Arc::new(SendQueue::default());
+        let (close_guard, closed) = oneshot::channel();
+        let sender = Self { queue: queue.clone(), _close_guard: Arc::new(close_guard) };
+        tokio::spawn(async move {
+            // The reader reports a socket error, so the result is not needed here.
+            let _ = queue.write_until_closed(&mut stream, closed).await;
+            *queue.lock_state() = QueueState { has_failed: true, ..QueueState::default() };
+            queue.has_drained.notify_waiters();
+        });
+        sender
+    }
+
+    /// Queues the frames that `encode` appends. On a failed connection they are dropped.
+    ///
+    /// The queue has no limit: a producer applies its own with [`Self::wait_until_below`].
+    #[inline]
+    pub fn send(&self, encode: impl FnOnce(&mut BytesMut)) {
+        let mut state = self.queue.lock_state();
+        if state.has_failed {
+            return;
+        }
+        let was_empty = state.buffer.is_empty();
+        encode(&mut state.buffer);
+        drop(state);
+        if was_empty {
+            self.queue.has_frames.notify_one();
+        }
+    }
+
+    /// Returns the bytes that the socket has not accepted yet.
+    pub fn get_queued_bytes(&self) -> usize {
+        let state = self.queue.lock_state();
+        state.buffer.len() + state.writing_bytes
+    }
+
+    /// Waits until at most `max_queued_bytes` are queued, or the connection has failed.
+    pub async fn wait_until_below(&self, max_queued_bytes: usize) {
+        loop {
+            let drained = self.queue.has_drained.notified();
+            if self.get_queued_bytes() <= max_queued_bytes {
+                return;
+            }
+            drained.await;
+        }
+    }
+
+    /// Returns whether a write has failed.
+    pub fn has_failed(&self) -> bool {
+        self.queue.lock_state().has_failed
+    }
+}
+
+impl SendQueue {
+    fn lock_state(&self) -> MutexGuard<'_, QueueState> {
+        self.state.lock().expect("frame encoders do not panic")
+    }
+
+    async fn write_until_closed(
+        &self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        closed: oneshot::Receiver<()>,
+    ) -> io::Result<()> {
+        let mut batch = BytesMut::new();
+        let write_forever = async {
+            loop {
+                self.has_frames.notified().await;
+                self.write_queued_frames(stream, &mut batch).await?;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = write_forever => return result,
+            _ = closed => {}
+        }
+        tokio::time::timeout(LINGER_TIMEOUT, async {
+            self.write_queued_frames(stream, &mut batch).await?;
+            stream.shutdown().await
+        })
+        .await?
+    }
+
+    /// Empties the queue. It is cancel-safe, because `batch` keeps the unwritten bytes.
+    async fn write_queued_frames(
+        &self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        batch: &mut BytesMut,
+    ) -> io::Result<()> {
+        loop {
+            fault::wait_until_connected().await;
+            let capacity = batch.capacity();
+            stream.write_all_buf(batch).await?;
+            stream.flush().await?;
+            if capacity > MAX_RETAINED_BYTES || !batch.try_reclaim(capacity) {
+                *batch = BytesMut::new();
+            }
+            {
+                let mut state = self.lock_state();
+                std::mem::swap(&mut state.buffer, batch);
+                state.writing_bytes = batch.len();
+            }
+            self.has_drained.notify_waiters();
+            if batch.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+}
