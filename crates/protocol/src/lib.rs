@@ -9,6 +9,7 @@ mod error;
 pub mod frame;
 mod ids;
 pub mod message;
+pub mod placement;
 pub mod records;
 pub mod shard;
 

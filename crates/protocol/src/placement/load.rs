@@ -1,0 +1,84 @@
+//! Counts the copies on each server and worker, and picks the least loaded one for a new copy.
+//!
+//! Ties are broken by a hash of the server's id and copy count. The result is deterministic, and a
+//! server shares its shards with many others, so that many servers take over its reads.
+
+use std::collections::BTreeSet;
+
+use surgepage_format::mix_bits;
+
+use crate::shard::{ServerEntry, ShardMap};
+use crate::{ServerId, WorkerId};
+
+/// Copies per worker in 32.32 fixed point, then a tie-breaking hash, then the server's index.
+type Rank = (u64, u64, usize);
+
+struct ServerLoad {
+    entry: ServerEntry,
+    worker_copy_counts: Vec<u32>,
+    copy_count: u32,
+}
+
+/// The copy counts of the servers that may receive copies.
+pub(super) struct LoadTable {
+    servers: Vec<ServerLoad>,
+    ranking: BTreeSet<Rank>,
+}
+
+impl LoadTable {
+    /// Creates a table of the servers of `map` that pass `is_eligible`, with no copies counted.
+    pub fn new(map: &ShardMap, is_eligible: impl Fn(&ServerEntry) -> bool) -> Self {
+        let servers = map.servers.iter().filter(|entry| is_eligible(entry)).map(|entry| {
+            let worker_copy_counts = vec![0; entry.worker_count.into()];
+            ServerLoad { entry: entry.clone(), worker_copy_counts, copy_count: 0 }
+        });
+        let mut table = Self { servers: servers.collect(), ranking: BTreeSet::new() };
+        table.ranking = (0..table.servers.len()).map(|index| table.compute_rank(index)).collect();
+        table
+    }
+
+    /// Adds `change` to the copy count of `worker`, if its server is in the table.
+    pub fn adjust_count(&mut self, worker: WorkerId, change: i32) {
+        let Some(index) = self.find_index(worker.server) else { return };
+        self.ranking.remove(&self.compute_rank(index));
+        let server = &mut self.servers[index];
+        let worker_count = &mut server.worker_copy_counts[usize::from(worker.index)];
+        *worker_count = worker_count.strict_add_signed(change);
+        server.copy_count = server.copy_count.strict_add_signed(change);
+        self.ranking.insert(self.compute_rank(index));
+    }
+
+    /// Returns the least loaded worker on a server that holds none of `other_copies`, in a zone
+    /// that holds none of them if there is such a zone.
+    pub fn choose_worker(&self, other_copies: &[WorkerId]) -> Option<WorkerId> {
+        let used_zones: Vec<&str> =
+            other_copies.iter().filter_map(|copy| self.get_zone(copy.server)).collect();
+        let mut candidates = self
+            .ranking
+            .iter()
+            .map(|&(_, _, index)| &self.servers[index])
+            .filter(|server| other_copies.iter().all(|copy| copy.server != server.entry.id));
+        let is_in_unused_zone = |server: &&ServerLoad| {
+            server.entry.zone.as_deref().is_none_or(|zone| !used_zones.contains(&zone))
+        };
+        let server = candidates.clone().find(is_in_unused_zone).or_else(|| candidates.next())?;
+        let workers = (0..).zip(&server.worker_copy_counts);
+        let (index, _) = workers.min_by_key(|&(_, &count)| count)?;
+        Some(WorkerId { server: server.entry.id, index })
+    }
+
+    fn get_zone(&self, id: ServerId) -> Option<&str> {
+        self.servers[self.find_index(id)?].entry.zone.as_deref()
+    }
+
+    fn find_index(&self, id: ServerId) -> Option<usize> {
+        self.servers.binary_search_by_key(&id, |server| server.entry.id).ok()
+    }
+
+    /// Ranks a server by the load that it would have with one more copy.
+    fn compute_rank(&self, index: usize) -> Rank {
+        let ServerLoad { entry, copy_count, .. } = &self.servers[index];
+        let load = ((u64::from(*copy_count) + 1) << 32) / u64::from(entry.worker_count);
+        (load, mix_bits(u64::from(entry.id.0) << 32 | u64::from(*copy_count)), index)
+    }
+}

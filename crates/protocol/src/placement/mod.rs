@@ -1,0 +1,54 @@
+//! Decides which workers hold each shard. Every function here is deterministic.
+
+mod load;
+
+use std::collections::BTreeMap;
+
+use load::LoadTable;
+
+use crate::WorkerId;
+use crate::config::{ClusterConfig, PageServerConfig};
+use crate::shard::{ServerEntry, ShardCopies, ShardMap};
+
+impl From<&PageServerConfig> for ServerEntry {
+    fn from(server: &PageServerConfig) -> Self {
+        Self {
+            id: server.id,
+            address: server.address.clone(),
+            zone: server.zone.clone(),
+            worker_count: server.worker_count,
+            is_draining: false,
+        }
+    }
+}
+
+impl ShardMap {
+    /// Builds version 1 of the map from a validated `config`.
+    ///
+    /// The copies of a shard are on different servers, and in different zones if there are enough
+    /// zones. Within that rule, workers hold equal numbers of copies and of first copies.
+    pub fn build_initial(config: &ClusterConfig) -> Self {
+        let mut servers: Vec<ServerEntry> = config.page_servers.iter().map(Into::into).collect();
+        servers.sort_by_key(|server| server.id);
+        let mut map = Self { version: 1, servers, shards: Vec::new() };
+        let mut loads = LoadTable::new(&map, |_| true);
+        // A worker's first copies minus its fair share of them, in units of 1 / `copies`.
+        let mut first_copy_surplus = BTreeMap::<WorkerId, i64>::new();
+        for _ in 0..config.shard_count {
+            let mut serving = Vec::new();
+            while serving.len() < config.copies as usize
+                && let Some(worker) = loads.choose_worker(&serving)
+            {
+                loads.adjust_count(worker, 1);
+                *first_copy_surplus.entry(worker).or_default() -= 1;
+                serving.push(worker);
+            }
+            serving.sort_by_key(|worker| first_copy_surplus[worker]);
+            if let Some(&first_copy) = serving.first() {
+                *first_copy_surplus.entry(first_copy).or_default() += serving.len() as i64;
+            }
+            map.shards.push(ShardCopies { serving, loading: Vec::new() });
+        }
+        map
+    }
+}
