@@ -1,0 +1,133 @@
+//! A node's data directory: its lock, its identity file and its free space.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+const IDENTITY_FILE: &str = "identity.toml";
+
+/// Whose data a directory holds. It is the contents of `identity.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The version of the directory's layout.
+    pub format_version: u32,
+    /// The cluster.
+    pub cluster_id: Uuid,
+    /// The node, such as `log-replica:0` or `page-server:3`.
+    pub node: String,
+}
+
+/// A data directory that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes its fields")]
+pub enum DirectoryError {
+    /// A file operation failed, or the identity file is invalid.
+    #[error("data directory {path}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+    /// Another process holds the lock.
+    #[error("data directory {path} is in use by another process")]
+    Locked { path: PathBuf },
+    /// The directory belongs to another cluster, node or release.
+    #[error("data directory {path} has {key} {found}, but this node expects {expected}")]
+    Mismatch { path: PathBuf, key: &'static str, found: String, expected: String },
+}
+
+/// The size of a file system.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskSpace {
+    /// The bytes that an unprivileged process can still allocate.
+    pub free_bytes: u64,
+    /// The capacity.
+    pub total_bytes: u64,
+}
+
+/// A data directory, locked against other processes until it is dropped.
+#[derive(Debug)]
+pub struct DataDirectory {
+    path: PathBuf,
+    locked_directory: File,
+}
+
+impl DataDirectory {
+    /// Locks the directory `path` and checks that it has `identity`. A missing directory is
+    /// created, and one without an identity file gets one.
+    pub fn open(path: &Path, identity: &Identity) -> Result<Self, DirectoryError> {
+        let to_error = |error| DirectoryError::Io { path: path.to_owned(), error };
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(to_error)?;
+        let directory = Self::open_existing(path)?;
+        if !fs::exists(path.join(IDENTITY_FILE)).map_err(to_error)? {
+            let text = toml::to_string(identity).expect("an identity serializes to TOML");
+            directory.replace_file(IDENTITY_FILE, text.as_bytes()).map_err(to_error)?;
+            sync_directory(&path.join("..")).map_err(to_error)?;
+        }
+        let found = directory.read_identity()?;
+        for (key, found, expected) in [
+            (
+                "format_version",
+                found.format_version.to_string(),
+                identity.format_version.to_string(),
+            ),
+            ("cluster_id", found.cluster_id.to_string(), identity.cluster_id.to_string()),
+            ("node", found.node, identity.node.clone()),
+        ] {
+            if found != expected {
+                return Err(DirectoryError::Mismatch { path: path.into(), key, found, expected });
+            }
+        }
+        Ok(directory)
+    }
+
+    /// Locks the existing directory `path` without changing it, for offline tools.
+    pub fn open_existing(path: &Path) -> Result<Self, DirectoryError> {
+        let to_error = |error| DirectoryError::Io { path: path.to_owned(), error };
+        let locked_directory = File::open(path).map_err(to_error)?;
+        match locked_directory.try_lock() {
+            Ok(()) => Ok(Self { path: path.to_owned(), locked_directory }),
+            Err(TryLockError::WouldBlock) => Err(DirectoryError::Locked { path: path.to_owned() }),
+            Err(TryLockError::Error(error)) => Err(to_error(error)),
+        }
+    }
+
+    /// Reads the identity file.
+    pub fn read_identity(&self) -> Result<Identity, DirectoryError> {
+        fs::read_to_string(self.path.join(IDENTITY_FILE))
+            .and_then(|text| toml::from_str(&text).map_err(io::Error::other))
+            .map_err(|error| DirectoryError::Io {
+                path: self.path.clone(),
+                error: io::Error::new(error.kind(), format!("{IDENTITY_FILE}: {error}")),
+            })
+    }
+
+    /// Returns the directory's path.
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the size of the directory's file system.
+    pub fn get_disk_space(&self) -> io::Result<DiskSpace> {
+        let statistics = rustix::fs::fstatvfs(&self.locked_directory)?;
+        Ok(DiskSpace {
+            free_bytes: statistics.f_bavail * statistics.f_frsize,
+            total_bytes: statistics.f_blocks * statistics.f_frsize,
+        })
+    }
+
+    /// Replaces the small file `name` with `contents`, atomically and durably. It blocks.
+    pub fn replace_file(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        let temporary_path = self.path.join(format!("{name}.tmp"));
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(contents)?;
+        file.sync_all()?;
+        fs::rename(temporary_path, self.path.join(name))?;
+        self.locked_directory.sync_all()
+    }
+}
+
+/// Makes the creation, renaming and removal of the files in `directory` durable. It blocks.
+pub fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}

@@ -1,0 +1,156 @@
+//! An open file and its blocking operations.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use rustix::fs::{FallocateFlags, OFlags, StatFs};
+use rustix::io::ReadWriteFlags;
+
+use crate::{ALIGNMENT, Operation, sync_directory};
+
+const TMPFS_MAGIC: u64 = 0x0102_1994;
+const MIN_PREALLOCATION_BYTES: u64 = 2 << 20;
+const MAX_PREALLOCATION_BYTES: u64 = 64 << 20;
+
+pub(crate) const PUNCH_HOLE_FLAGS: FallocateFlags =
+    FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
+
+/// A shared handle to a file that bypasses the page cache, unless its file system is in memory.
+#[derive(Clone)]
+pub struct DiskFile(Arc<OpenFile>);
+
+struct OpenFile {
+    file: File,
+    path: PathBuf,
+    /// The end of the space that is allocated, or whose allocation has been requested.
+    allocated_end: AtomicU64,
+}
+
+pub(crate) fn is_memory_backed(file_system: &StatFs) -> bool {
+    file_system.f_type as u64 == TMPFS_MAGIC
+}
+
+impl DiskFile {
+    /// Opens `path` for reading and writing. A missing file is created durably. It blocks.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = Self::open_with(path, File::options().read(true).write(true).create(true))?;
+        if file.get_length()? == 0 {
+            sync_directory(&path.with_file_name("."))?;
+        }
+        Ok(file)
+    }
+
+    /// Opens the existing file `path` for reading. It blocks.
+    pub fn open_read_only(path: &Path) -> io::Result<Self> {
+        Self::open_with(path, File::options().read(true))
+    }
+
+    fn open_with(path: &Path, options: &OpenOptions) -> io::Result<Self> {
+        let open_file = || -> io::Result<OpenFile> {
+            let file = options.open(path)?;
+            if !is_memory_backed(&rustix::fs::fstatfs(&file)?) {
+                rustix::fs::fcntl_setfl(&file, OFlags::DIRECT)
+                    .map_err(|error| io::Error::other(format!("O_DIRECT is refused: {error}")))?;
+            }
+            let allocated_end = file.metadata()?.len().into();
+            Ok(OpenFile { file, path: path.to_owned(), allocated_end })
+        };
+        open_file().map(|file| Self(Arc::new(file))).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display()))
+        })
+    }
+
+    /// Returns the path with which the file was opened.
+    pub fn get_path(&self) -> &Path {
+        &self.0.path
+    }
+
+    /// Returns the file's length, which includes preallocated space.
+    pub fn get_length(&self) -> io::Result<u64> {
+        Ok(self.0.file.metadata()?.len())
+    }
+
+    /// Performs a whole operation on the calling thread. It blocks.
+    pub fn run_operation(
+        &self,
+        operation: Operation,
+        mut offset: u64,
+        mut buffer: &mut [u8],
+    ) -> io::Result<()> {
+        loop {
+            let byte_count = self.run_system_call(operation, offset, buffer)?;
+            let byte_count = count_finished_bytes(operation, buffer, byte_count)?;
+            offset += byte_count as u64;
+            buffer = &mut buffer[byte_count..];
+            if buffer.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Performs one blocking system call, and returns the bytes that it transferred.
+    pub(crate) fn run_system_call(
+        &self,
+        operation: Operation,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<usize> {
+        let file = &self.0.file;
+        match operation {
+            Operation::Read => return file.read_at(buffer, offset),
+            Operation::Write => return file.write_at(buffer, offset),
+            Operation::DurableWrite => {
+                let slices = [IoSlice::new(buffer)];
+                return Ok(rustix::io::pwritev2(file, &slices, offset, ReadWriteFlags::DSYNC)?);
+            }
+            Operation::Sync => file.sync_data()?,
+            Operation::Allocate(length) => {
+                rustix::fs::fallocate(file, FallocateFlags::empty(), offset, length)?
+            }
+            Operation::PunchHole(length) => {
+                rustix::fs::fallocate(file, PUNCH_HOLE_FLAGS, offset, length)?
+            }
+        }
+        Ok(0)
+    }
+
+    /// Returns the range to allocate so that allocation stays ahead of a write to `written`.
+    pub(crate) fn plan_preallocation(&self, written: Range<u64>) -> Option<Range<u64>> {
+        let step_bytes = (written.end / 8).clamp(MIN_PREALLOCATION_BYTES, MAX_PREALLOCATION_BYTES);
+        let allocated_end = self.0.allocated_end.load(Relaxed);
+        (written.end + step_bytes / 2 > allocated_end).then(|| {
+            let new_end = (written.end + step_bytes).next_multiple_of(MIN_PREALLOCATION_BYTES);
+            self.0.allocated_end.store(new_end, Relaxed);
+            allocated_end.max(written.start.saturating_sub(step_bytes))..new_end
+        })
+    }
+}
+
+impl AsRawFd for DiskFile {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.file.as_raw_fd()
+    }
+}
+
+/// Returns how many leading bytes of `remaining` need no further system call, after one that
+/// transferred `byte_count`. A read that reached the end of the file zeroes the rest.
+pub(crate) fn count_finished_bytes(
+    operation: Operation,
+    remaining: &mut [u8],
+    byte_count: usize,
+) -> io::Result<usize> {
+    if !operation.is_transfer() || remaining.is_empty() {
+        return Ok(remaining.len());
+    }
+    if operation == Operation::Read && (byte_count == 0 || !byte_count.is_multiple_of(ALIGNMENT)) {
+        remaining[byte_count..].fill(0);
+        return Ok(remaining.len());
+    }
+    if byte_count == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(byte_count) }
+}

@@ -1,0 +1,25 @@
+//! What a surgepage node needs from its machine: direct disk I/O, a data directory, and its own
+//! resource use.
+//!
+//! A [`Disk`] is one thread's queue of asynchronous operations on [`DiskFile`]s. Its owner calls
+//! [`Disk::push_request`] any number of times, then [`Disk::submit_requests`] once, and collects
+//! results with [`Disk::take_completion`]. With nothing else to do, it awaits
+//! [`Disk::wait_for_completion`] on a tokio `current_thread` runtime.
+
+mod backend;
+mod buffer;
+mod directory;
+mod file;
+mod queue;
+mod request;
+mod ring;
+mod usage;
+mod window;
+
+pub use backend::Engine;
+pub use buffer::{ALIGNMENT, AlignedBuffer};
+pub use directory::{DataDirectory, DirectoryError, DiskSpace, Identity, sync_directory};
+pub use file::DiskFile;
+pub use queue::{Disk, DiskStatistics};
+pub use request::{Completion, Operation, Priority, Request};
+pub use usage::{get_process_usage, get_thread_cpu_time};

@@ -1,0 +1,263 @@
+//! One thread's queue of disk requests: priorities, pacing, preallocation and injected delays.
+//!
+//! The caller bounds the queue through the buffers that it hands over.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use tokio::time::Sleep;
+
+use crate::backend::{Backend, FinishedPart, Job};
+use crate::file::count_finished_bytes;
+use crate::ring::MAX_IN_FLIGHT;
+use crate::window::BackgroundWindow;
+use crate::{Completion, Engine, Operation, Priority, Request};
+
+const MAX_FOREGROUND_PART_BYTES: usize = 64 << 20;
+const MAX_BACKGROUND_PART_BYTES: usize = 256 << 10;
+
+/// How long one submission of the inline engine spends on background requests.
+const INLINE_BACKGROUND_QUANTUM: Duration = Duration::from_micros(150);
+
+/// Counters since a [`Disk`] was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskStatistics {
+    /// The bytes read.
+    pub read_bytes: u64,
+    /// The bytes written.
+    pub written_bytes: u64,
+    /// The read system calls.
+    pub read_count: u64,
+    /// The write system calls.
+    pub write_count: u64,
+    /// The time during which background transfers were in flight.
+    pub background_busy_time: Duration,
+}
+
+/// A queue of asynchronous disk requests. See the crate's documentation.
+pub struct Disk<Buffer> {
+    backend: Backend<Buffer>,
+    foreground_jobs: VecDeque<Job<Buffer>>,
+    background_jobs: VecDeque<Job<Buffer>>,
+    /// The parts in the backend and in `delayed_parts`.
+    in_flight_count: usize,
+    window: BackgroundWindow,
+    background_busy_until: Instant,
+    get_delay: fn() -> Option<Duration>,
+    delayed_parts: VecDeque<(Instant, FinishedPart<Buffer>)>,
+    delay_timer: Pin<Box<Sleep>>,
+    completions: VecDeque<Completion<Buffer>>,
+    statistics: DiskStatistics,
+}
+
+impl<Buffer: AsMut<[u8]> + Send + 'static> Disk<Buffer> {
+    /// Creates a queue on the current tokio runtime. `get_delay` returns the latency to add to an
+    /// operation, for fault injection.
+    pub fn new(engine: Engine, get_delay: fn() -> Option<Duration>) -> io::Result<Self> {
+        let now = Instant::now();
+        Ok(Self {
+            backend: Backend::new(engine)?,
+            foreground_jobs: VecDeque::new(),
+            background_jobs: VecDeque::new(),
+            in_flight_count: 0,
+            window: BackgroundWindow::new(now),
+            background_busy_until: now,
+            get_delay,
+            delayed_parts: VecDeque::new(),
+            delay_timer: Box::pin(tokio::time::sleep_until(now.into())),
+            completions: VecDeque::new(),
+            statistics: DiskStatistics::default(),
+        })
+    }
+
+    /// Queues `request` for the next [`Self::submit_requests`].
+    ///
+    /// A write near the end of its file also extends the file with zeros, on another thread,
+    /// because a write that allocates space excludes all other I/O on the file.
+    pub fn push_request(&mut self, mut request: Request<Buffer>) {
+        if request.operation.is_write() && !matches!(self.backend, Backend::Inline(_)) {
+            let written = request.offset..request.offset + request.buffer.as_mut().len() as u64;
+            if let Some(range) = request.file.plan_preallocation(written) {
+                let (file, operation) =
+                    (request.file.clone(), Operation::Allocate(range.end - range.start));
+                // If the disk is full, the writes themselves report it.
+                tokio::task::spawn_blocking(move || {
+                    file.run_operation(operation, range.start, &mut [])
+                });
+            }
+        }
+        let part_start_time = self.background_busy_until;
+        let job = Job { request, finished_bytes: 0, part_bytes: 0, part_start_time };
+        self.select_queue(&job).push_back(job);
+    }
+
+    /// Starts the queued foreground requests, and as many background requests as the device
+    /// should hold, with at most one system call. Call it again after taking completions.
+    pub fn submit_requests(&mut self) {
+        if !self.can_submit() {
+            return;
+        }
+        let now = Instant::now();
+        while self.in_flight_count < MAX_IN_FLIGHT
+            && let Some(job) = self.foreground_jobs.pop_front()
+        {
+            self.start_part(job, now);
+        }
+        while self.can_start_background_part()
+            && let Some(job) = self.background_jobs.pop_front()
+        {
+            self.start_part(job, now);
+            if matches!(self.backend, Backend::Inline(_)) {
+                self.reap_parts();
+                if now.elapsed() > INLINE_BACKGROUND_QUANTUM {
+                    break;
+                }
+            }
+        }
+        self.backend.submit_parts();
+    }
+
+    /// Returns whether [`Self::submit_requests`] would start anything.
+    pub fn can_submit(&self) -> bool {
+        (!self.foreground_jobs.is_empty() && self.in_flight_count < MAX_IN_FLIGHT)
+            || (!self.background_jobs.is_empty() && self.can_start_background_part())
+    }
+
+    /// Returns a finished request, without a system call.
+    pub fn take_completion(&mut self) -> Option<Completion<Buffer>> {
+        if self.completions.is_empty() && self.in_flight_count > 0 {
+            self.reap_parts();
+        }
+        self.completions.pop_front()
+    }
+
+    /// Submits requests until [`Self::take_completion`] has one to return. It is cancel-safe, and
+    /// never finishes while no request is pending.
+    pub async fn wait_for_completion(&mut self) {
+        poll_fn(|context| self.poll_completion(context)).await
+    }
+
+    /// The polling form of [`Self::wait_for_completion`].
+    pub fn poll_completion(&mut self, context: &mut Context) -> Poll<()> {
+        loop {
+            self.submit_requests();
+            self.reap_parts();
+            if !self.completions.is_empty() {
+                return Poll::Ready(());
+            }
+            if let Poll::Ready(part) = self.backend.poll_finished_part(context) {
+                self.delay_or_finish_part(part, Instant::now());
+            } else if !self.can_submit() {
+                let Some((deadline, _)) = self.delayed_parts.front() else {
+                    return Poll::Pending;
+                };
+                self.delay_timer.as_mut().reset((*deadline).into());
+                std::task::ready!(self.delay_timer.as_mut().poll(context));
+            }
+        }
+    }
+
+    /// Returns how many requests have been pushed and not yet taken back.
+    pub fn get_pending_count(&self) -> usize {
+        let queued_count = self.foreground_jobs.len() + self.background_jobs.len();
+        queued_count + self.in_flight_count + self.completions.len()
+    }
+
+    /// Returns how many background requests wait for the device.
+    pub fn get_background_backlog(&self) -> usize {
+        self.background_jobs.len()
+    }
+
+    /// Returns the counters.
+    pub fn get_statistics(&self) -> DiskStatistics {
+        self.statistics
+    }
+
+    fn select_queue(&mut self, job: &Job<Buffer>) -> &mut VecDeque<Job<Buffer>> {
+        if is_paced(&job.request) { &mut self.background_jobs } else { &mut self.foreground_jobs }
+    }
+
+    fn can_start_background_part(&self) -> bool {
+        self.in_flight_count < MAX_IN_FLIGHT && self.window.has_room()
+    }
+
+    fn start_part(&mut self, mut job: Job<Buffer>, now: Instant) {
+        let remaining_bytes = job.request.buffer.as_mut().len() - job.finished_bytes;
+        job.part_bytes = remaining_bytes.min(MAX_FOREGROUND_PART_BYTES);
+        if is_paced(&job.request) {
+            job.part_bytes = remaining_bytes.min(MAX_BACKGROUND_PART_BYTES);
+            self.window.start_transfer(job.part_bytes);
+        }
+        job.part_start_time = now;
+        self.in_flight_count += 1;
+        self.backend.start_part(job);
+    }
+
+    fn reap_parts(&mut self) {
+        let mut now = None;
+        while let Some(part) = self.backend.take_finished_part() {
+            self.delay_or_finish_part(part, *now.get_or_insert_with(Instant::now));
+        }
+        while let Some((deadline, part)) =
+            self.delayed_parts.pop_front_if(|(deadline, _)| *deadline <= Instant::now())
+        {
+            self.finish_part(part, deadline);
+        }
+    }
+
+    fn delay_or_finish_part(&mut self, part: FinishedPart<Buffer>, now: Instant) {
+        match (self.get_delay)() {
+            Some(delay) => self.delayed_parts.push_back((now + delay, part)),
+            None => self.finish_part(part, now),
+        }
+    }
+
+    fn finish_part(&mut self, (mut job, result): FinishedPart<Buffer>, now: Instant) {
+        self.in_flight_count -= 1;
+        let operation = job.request.operation;
+        if is_paced(&job.request) {
+            let is_limiting = !self.background_jobs.is_empty();
+            self.window.finish_transfer(
+                job.part_bytes,
+                now - job.part_start_time,
+                is_limiting,
+                now,
+            );
+            self.statistics.background_busy_time +=
+                now - job.part_start_time.max(self.background_busy_until);
+            self.background_busy_until = now;
+        }
+        let buffer = job.request.buffer.as_mut();
+        let result = result.and_then(|byte_count| {
+            self.statistics.count_transfer(operation, byte_count as u64);
+            let remaining = &mut buffer[job.finished_bytes..];
+            job.finished_bytes += count_finished_bytes(operation, remaining, byte_count)?;
+            Ok(())
+        });
+        if result.is_ok() && job.finished_bytes < buffer.len() {
+            self.select_queue(&job).push_front(job);
+        } else {
+            self.completions.push_back(Completion { request: job.request, result });
+        }
+    }
+}
+
+fn is_paced<Buffer>(request: &Request<Buffer>) -> bool {
+    request.priority == Priority::Background && request.operation.is_transfer()
+}
+
+impl DiskStatistics {
+    fn count_transfer(&mut self, operation: Operation, byte_count: u64) {
+        if operation == Operation::Read {
+            self.read_count += 1;
+            self.read_bytes += byte_count;
+        } else if operation.is_write() {
+            self.write_count += 1;
+            self.written_bytes += byte_count;
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Disk requests and their results.
+
+use std::io;
+
+use crate::DiskFile;
+
+/// What a request does. Requests complete in any order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    /// Fills the whole buffer. Bytes past the end of the file are zero.
+    Read,
+    /// Writes the whole buffer.
+    Write,
+    /// Writes the whole buffer and makes it durable, as with `O_DSYNC`.
+    DurableWrite,
+    /// Makes every completed write to the file durable. It ignores the buffer and the offset.
+    Sync,
+    /// Reserves this many bytes at the offset and extends the file. It ignores the buffer.
+    Allocate(u64),
+    /// Frees this many bytes at the offset, which then read as zero. It ignores the buffer.
+    PunchHole(u64),
+}
+
+impl Operation {
+    pub(crate) fn is_write(self) -> bool {
+        matches!(self, Self::Write | Self::DurableWrite)
+    }
+
+    pub(crate) fn is_transfer(self) -> bool {
+        self == Self::Read || self.is_write()
+    }
+}
+
+/// The scheduling class of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// A client waits for it, so it goes to the device at once.
+    Foreground,
+    /// It is split and paced, so that it delays foreground requests by about 0.5 ms at most.
+    Background,
+}
+
+/// One operation on a file.
+pub struct Request<Buffer> {
+    /// The file.
+    pub file: DiskFile,
+    /// The operation.
+    pub operation: Operation,
+    /// The file offset, a multiple of [`crate::ALIGNMENT`].
+    pub offset: u64,
+    /// The data, aligned to [`crate::ALIGNMENT`] in address and length. The type can also carry
+    /// whatever identifies the request to its caller.
+    pub buffer: Buffer,
+    /// The scheduling class.
+    pub priority: Priority,
+}
+
+/// A finished request.
+pub struct Completion<Buffer> {
+    /// The request, with its buffer.
+    pub request: Request<Buffer>,
+    /// The outcome. A failed write may have written any part of its range.
+    pub result: io::Result<()>,
+}

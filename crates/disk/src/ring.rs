@@ -1,0 +1,125 @@
+//! The io_uring backend.
+//!
+//! Invariant: a job stays untouched in its slot from submission until its completion is reaped,
+//! so the kernel's pointers to its buffer and its file descriptor stay valid.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::task::{Context, Poll, ready};
+
+use io_uring::{IoUring, opcode, squeue, types};
+use rustix::io::ReadWriteFlags;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use crate::Operation;
+use crate::backend::{FinishedPart, Job};
+use crate::file::PUNCH_HOLE_FLAGS;
+
+/// The limit on operations in flight.
+pub(crate) const MAX_IN_FLIGHT: usize = 512;
+
+pub(crate) struct Ring<Buffer> {
+    io_uring: AsyncFd<IoUring>,
+    /// Indexed by the entries' user data.
+    slots: Box<[Option<Job<Buffer>>]>,
+    free_slots: Vec<usize>,
+}
+
+pub(crate) fn create_io_uring() -> io::Result<IoUring> {
+    // Completions are posted at the thread's next system call, not through an interrupt.
+    IoUring::builder().setup_coop_taskrun().setup_submit_all().build(MAX_IN_FLIGHT as u32)
+}
+
+impl<Buffer: AsMut<[u8]>> Ring<Buffer> {
+    pub fn new() -> io::Result<Self> {
+        let io_uring = create_io_uring()?;
+        Ok(Self {
+            // SAFETY: the ring owns its file descriptor, and is never replaced through `get_mut`.
+            io_uring: unsafe { AsyncFd::register_with_interest(io_uring, Interest::READABLE) }?,
+            slots: (0..MAX_IN_FLIGHT).map(|_| None).collect(),
+            free_slots: (0..MAX_IN_FLIGHT).collect(),
+        })
+    }
+
+    pub fn start_part(&mut self, job: Job<Buffer>) {
+        let slot = self.free_slots.pop().expect("the queue respects MAX_IN_FLIGHT");
+        let entry = build_entry(self.slots[slot].insert(job)).user_data(slot as u64);
+        // SAFETY: the module's invariant keeps the entry's buffer and file valid.
+        unsafe { self.io_uring.get_mut().submission().push(&entry) }
+            .expect("the submission queue has an entry for each slot");
+    }
+}
+
+impl<Buffer> Ring<Buffer> {
+    /// Submits the started parts in one system call. Returns whether the kernel took them all.
+    pub fn submit_parts(&mut self) -> bool {
+        let io_uring = self.io_uring.get_mut();
+        // The kernel refuses only for a transient lack of memory, and the entries stay queued.
+        if !io_uring.submission().is_empty()
+            && let Err(error) = io_uring.submit()
+        {
+            tracing::debug!(%error, "io_uring_enter failed and will be retried");
+        }
+        io_uring.submission().is_empty()
+    }
+
+    pub fn take_finished_part(&mut self) -> Option<FinishedPart<Buffer>> {
+        let entry = self.io_uring.get_mut().completion().next()?;
+        let slot = entry.user_data() as usize;
+        self.free_slots.push(slot);
+        let result = usize::try_from(entry.result())
+            .map_err(|_| io::Error::from_raw_os_error(-entry.result()));
+        Some((self.slots[slot].take().expect("each entry completes once"), result))
+    }
+
+    pub fn poll_finished_part(&mut self, context: &mut Context) -> Poll<FinishedPart<Buffer>> {
+        if !self.submit_parts() {
+            context.waker().wake_by_ref();
+        }
+        loop {
+            if let Some(part) = self.take_finished_part() {
+                return Poll::Ready(part);
+            }
+            match ready!(self.io_uring.poll_read_ready(context)) {
+                Ok(mut guard) => guard.clear_ready(),
+                // The runtime is shutting down.
+                Err(_) => return Poll::Pending,
+            }
+        }
+    }
+}
+
+impl<Buffer> Drop for Ring<Buffer> {
+    fn drop(&mut self) {
+        while self.free_slots.len() < MAX_IN_FLIGHT {
+            if self.take_finished_part().is_none()
+                && let Err(error) = self.io_uring.get_ref().submit_and_wait(1)
+                && error.kind() != io::ErrorKind::Interrupted
+            {
+                // The kernel may still use the buffers.
+                std::mem::forget(std::mem::take(&mut self.slots));
+                return;
+            }
+        }
+    }
+}
+
+fn build_entry<Buffer: AsMut<[u8]>>(job: &mut Job<Buffer>) -> squeue::Entry {
+    let file = types::Fd(job.request.file.as_raw_fd());
+    let offset = job.get_part_offset();
+    let part = &mut job.request.buffer.as_mut()[job.finished_bytes..][..job.part_bytes];
+    let (address, length) = (part.as_mut_ptr(), part.len() as u32);
+    let write = opcode::Write::new(file, address, length).offset(offset);
+    match job.request.operation {
+        Operation::Read => opcode::Read::new(file, address, length).offset(offset).build(),
+        Operation::Write => write.build(),
+        Operation::DurableWrite => write.rw_flags(ReadWriteFlags::DSYNC.bits() as _).build(),
+        Operation::Sync => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),
+        Operation::Allocate(length) => opcode::Fallocate::new(file, length).offset(offset).build(),
+        Operation::PunchHole(length) => opcode::Fallocate::new(file, length)
+            .offset(offset)
+            .mode(PUNCH_HOLE_FLAGS.bits() as _)
+            .build(),
+    }
+}

@@ -1,0 +1,125 @@
+//! The disk queue on real files, with every engine, and the data directory's guards.
+
+use std::time::{Duration, Instant};
+
+use surgepage_disk::*;
+use uuid::Uuid;
+
+fn list_engines(directory: &std::path::Path) -> [Engine; 3] {
+    [Engine::choose_for_directory(directory).unwrap(), Engine::ThreadPool, Engine::Inline]
+}
+
+fn create_request(
+    file: &DiskFile,
+    operation: Operation,
+    offset: usize,
+    length: usize,
+    fill_byte: u8,
+) -> Request<AlignedBuffer> {
+    let mut buffer = AlignedBuffer::new(length);
+    buffer.fill(fill_byte);
+    let priority = if fill_byte % 2 == 1 { Priority::Background } else { Priority::Foreground };
+    Request { file: file.clone(), operation, offset: offset as u64, buffer, priority }
+}
+
+async fn run_requests(
+    disk: &mut Disk<AlignedBuffer>,
+    requests: impl IntoIterator<Item = Request<AlignedBuffer>>,
+) -> Vec<Completion<AlignedBuffer>> {
+    requests.into_iter().for_each(|request| disk.push_request(request));
+    let mut completions = Vec::new();
+    while disk.get_pending_count() > 0 {
+        disk.wait_for_completion().await;
+        completions.extend(disk.take_completion());
+    }
+    completions
+}
+
+#[tokio::test]
+async fn more_requests_than_the_ring_holds_read_back() {
+    let directory = tempfile::tempdir().unwrap();
+    for (engine_index, engine) in list_engines(directory.path()).into_iter().enumerate() {
+        let file = DiskFile::open(&directory.path().join(engine_index.to_string())).unwrap();
+        let mut disk = Disk::new(engine, || None).unwrap();
+        let writes = (0..1500)
+            .map(|index| create_request(&file, Operation::Write, index * 4096, 4096, index as u8));
+        let sync = create_request(&file, Operation::Sync, 0, 0, 0);
+        let completions = run_requests(&mut disk, writes.chain([sync])).await;
+        assert!(completions.iter().all(|completion| completion.result.is_ok()));
+        let reads = (0..1500)
+            .map(|index| create_request(&file, Operation::Read, index * 4096, 4096, !index as u8));
+        let completions = run_requests(&mut disk, reads).await;
+        assert_eq!(completions.len(), 1500);
+        for Completion { request, result } in completions {
+            result.unwrap();
+            assert_eq!(*request.buffer, [(request.offset / 4096) as u8; 4096], "{engine:?}");
+        }
+        assert_eq!(disk.get_statistics().read_bytes, 1500 * 4096);
+    }
+}
+
+#[tokio::test]
+async fn large_read_returns_data_holes_and_zeros_past_the_end() {
+    const MEBIBYTE: usize = 1 << 20;
+    let directory = tempfile::tempdir().unwrap();
+    for (engine_index, engine) in list_engines(directory.path()).into_iter().enumerate() {
+        let file = DiskFile::open(&directory.path().join(engine_index.to_string())).unwrap();
+        let mut disk = Disk::new(engine, || None).unwrap();
+        for request in [
+            create_request(&file, Operation::DurableWrite, 0, MEBIBYTE, 7),
+            create_request(&file, Operation::PunchHole(8192), 4096, 0, 0),
+        ] {
+            run_requests(&mut disk, [request]).await.remove(0).result.unwrap();
+        }
+        let read = create_request(&file, Operation::Read, 0, 8 * MEBIBYTE, 9);
+        let completion = run_requests(&mut disk, [read]).await.remove(0);
+        completion.result.unwrap();
+        let mut expected = vec![0; 8 * MEBIBYTE];
+        expected[..MEBIBYTE].fill(7);
+        expected[4096..3 * 4096].fill(0);
+        assert!(*completion.request.buffer == *expected, "{engine:?}");
+    }
+}
+
+#[tokio::test]
+async fn failed_write_returns_its_error_after_the_injected_delay() {
+    const DELAY: Duration = Duration::from_millis(20);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("file");
+    DiskFile::open(&path).unwrap();
+    let file = DiskFile::open_read_only(&path).unwrap();
+    for engine in list_engines(directory.path()) {
+        let mut disk = Disk::new(engine, || Some(DELAY)).unwrap();
+        let start = Instant::now();
+        let write = create_request(&file, Operation::Write, 0, 4096, 1);
+        assert!(run_requests(&mut disk, [write]).await[0].result.is_err());
+        assert!(start.elapsed() >= DELAY);
+    }
+}
+
+#[test]
+fn data_directory_refuses_a_second_process_and_another_identity() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("data");
+    let identity =
+        Identity { format_version: 1, cluster_id: Uuid::new_v4(), node: "page-server:0".into() };
+    let directory = DataDirectory::open(&path, &identity).unwrap();
+    assert!(directory.get_disk_space().unwrap().total_bytes > 0);
+    assert!(matches!(DataDirectory::open(&path, &identity), Err(DirectoryError::Locked { .. })));
+    drop(directory);
+    for (key, other) in [
+        ("format_version", Identity { format_version: 2, ..identity.clone() }),
+        ("cluster_id", Identity { cluster_id: Uuid::new_v4(), ..identity.clone() }),
+        ("page-server:1", Identity { node: "page-server:1".into(), ..identity.clone() }),
+    ] {
+        let message = DataDirectory::open(&path, &other).unwrap_err().to_string();
+        assert!(message.contains(key), "{message}");
+    }
+    DataDirectory::open(&path, &identity).unwrap();
+}
+
+#[test]
+fn process_usage_is_positive() {
+    let usage = get_process_usage();
+    assert!(usage.cpu_seconds > 0.0 && usage.memory_bytes > 0 && usage.peak_memory_bytes > 0);
+}
