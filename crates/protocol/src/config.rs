@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use surgepage_format::Position;
 use uuid::Uuid;
 
+pub use crate::archive_config::ArchiveConfig;
 use crate::{ReplicaId, ServerId};
 
 /// A configuration file that cannot be used.
@@ -47,6 +48,9 @@ pub struct ClusterConfig {
     /// The longest that a read waits for its position.
     #[serde(with = "humantime_serde")]
     pub position_wait_timeout: Duration,
+    /// How long a page server may be silent before its shards are copied to other servers.
+    #[serde(with = "humantime_serde")]
+    pub rereplication_timeout: Duration,
     /// The name of the replay policy.
     pub policy: String,
     /// Accepts the test-only record operation and fault injection.
@@ -75,6 +79,7 @@ impl Default for ClusterConfig {
             max_record_age: Duration::from_secs(300),
             history: Duration::from_secs(60),
             position_wait_timeout: Duration::from_secs(1),
+            rereplication_timeout: Duration::from_secs(20),
             policy: "feedback".to_owned(),
             enable_test_features: false,
             no_archive: false,
@@ -83,14 +88,6 @@ impl Default for ClusterConfig {
             page_servers: Vec::new(),
         }
     }
-}
-
-/// The `[archive]` table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ArchiveConfig {
-    /// `file:///directory` or `s3://bucket/prefix`.
-    pub url: String,
 }
 
 /// A `[[log_replica]]` table.
@@ -128,7 +125,10 @@ pub struct PageServerConfig {
 }
 
 /// Writes a byte count, because the text form of [`ByteSize`] is rounded.
-fn serialize_exact_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
+pub(crate) fn serialize_exact_size<S: Serializer>(
+    size: &ByteSize,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     serializer.serialize_u64(size.as_u64())
 }
 
@@ -147,6 +147,9 @@ impl ClusterConfig {
             config.page_servers.iter_mut().map(|server| &mut server.data_directory);
         for directory in replica_directories.chain(server_directories) {
             *directory = base_directory.join(&directory);
+        }
+        if let Some(ArchiveConfig { credentials_file: Some(file), .. }) = &mut config.archive {
+            *file = base_directory.join(&file);
         }
         Ok(config)
     }

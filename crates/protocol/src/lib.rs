@@ -3,6 +3,7 @@
 //! Every message is one checksummed [`frame`]. Appends, page reads and the record stream have
 //! binary bodies ([`message`], [`records`]). Infrequent requests are JSON ([`control`]).
 
+mod archive_config;
 pub mod config;
 pub mod control;
 mod error;

@@ -65,6 +65,10 @@ pub struct ShardCopies {
     /// The copies that are being built.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub loading: Vec<WorkerId>,
+    /// The copies that the loading ones replace. Such a copy stays in `serving` until its
+    /// replacement is ready, and then briefly answers clients that have an older map.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaving: Vec<WorkerId>,
 }
 
 /// The replicated assignment of shards to workers.
@@ -93,7 +97,9 @@ impl ShardMap {
     /// Returns the shards that `worker` serves or loads.
     pub fn list_shards(&self, worker: WorkerId) -> ShardSet {
         let shards = (0..).zip(&self.shards).filter(|(_, copies)| {
-            copies.serving.contains(&worker) || copies.loading.contains(&worker)
+            [&copies.serving, &copies.loading, &copies.leaving]
+                .iter()
+                .any(|workers| workers.contains(&worker))
         });
         ShardSet(shards.map(|(index, _)| ShardId(index)).collect())
     }

@@ -23,6 +23,15 @@ pub struct ReportProgress {
     pub position_limit: Position,
     /// That resource.
     pub limiting_resource: Resource,
+    /// The version of the shard map that the worker follows.
+    #[serde(default)]
+    pub shard_map_version: u64,
+    /// How many of its shards in that map it has yet to copy.
+    #[serde(default)]
+    pub loading_shard_count: u32,
+    /// The oldest position that all of its copied shards can answer for.
+    #[serde(default)]
+    pub oldest_readable: Position,
 }
 define_method!(ReportProgress, "report_progress", Node, ProgressReply);
 

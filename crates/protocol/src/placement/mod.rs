@@ -47,7 +47,7 @@ impl ShardMap {
             if let Some(&first_copy) = serving.first() {
                 *first_copy_surplus.entry(first_copy).or_default() += serving.len() as i64;
             }
-            map.shards.push(ShardCopies { serving, loading: Vec::new() });
+            map.shards.push(ShardCopies { serving, ..ShardCopies::default() });
         }
         map
     }

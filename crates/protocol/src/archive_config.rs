@@ -1,0 +1,54 @@
+//! The `[archive]` table of `cluster.toml`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+use crate::config::serialize_exact_size;
+
+/// The `[archive]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// `file:///directory` or `s3://bucket/prefix`. Required.
+    pub url: String,
+    /// The URL of the S3 service. Required with `s3://`.
+    pub endpoint: Option<String>,
+    /// The region for which S3 requests are signed.
+    pub region: Option<String>,
+    /// A TOML file with `access_key_id` and `secret_access_key`. Required with `s3://`. A relative
+    /// path starts at the configuration file's directory.
+    pub credentials_file: Option<PathBuf>,
+    /// How long a position stays restorable.
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
+    /// The longest that saved log waits for its segment to fill before it is uploaded.
+    #[serde(with = "humantime_serde")]
+    pub upload_interval: Duration,
+    /// The least log between two snapshots of a shard. A larger database waits for its own size.
+    #[serde(serialize_with = "serialize_exact_size")]
+    pub min_snapshot_distance: ByteSize,
+}
+
+impl Default for ArchiveConfig {
+    fn default() -> Self {
+        Self {
+            url: String::new(),
+            endpoint: None,
+            region: None,
+            credentials_file: None,
+            retention: Duration::from_hours(7 * 24),
+            upload_interval: Duration::from_secs(1),
+            min_snapshot_distance: ByteSize::gb(1),
+        }
+    }
+}
+
+impl ArchiveConfig {
+    /// Creates the default configuration of an archive in `directory`, an absolute path.
+    pub fn for_directory(directory: &Path) -> Self {
+        Self { url: format!("file://{}", directory.display()), ..Self::default() }
+    }
+}
