@@ -1,0 +1,98 @@
+//! Cuts a stream of raw WAL into batches.
+//!
+//! A batch ends at the aligned end of a record or, in the padding after a segment switch, at a
+//! page boundary. A new cutter can therefore resume at the end of any batch.
+
+use surgepage_format::Position;
+
+use super::{Frame, Lsn, WAL_PAGE_BYTES, WalError, WalIdentity, WalReader};
+
+/// Finds the complete, valid records in a stream of WAL from one system and timeline.
+#[derive(Clone, Debug)]
+pub struct WalCutter {
+    identity: WalIdentity,
+    state: CutState,
+    scratch: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct CutState {
+    position: Position,
+    last_record_start: Option<Position>,
+    /// Whether zeros from `position` to the end of its segment are padding.
+    allows_padding: bool,
+}
+
+impl WalCutter {
+    /// Creates a cutter at `start`, which is the start of a record or the end of a batch.
+    pub fn new(identity: WalIdentity, start: Position) -> Self {
+        let allows_padding = start.0.is_multiple_of(WAL_PAGE_BYTES);
+        let state = CutState { position: start, last_record_start: None, allows_padding };
+        Self { identity, state, scratch: Vec::new() }
+    }
+
+    /// Returns the end of the last batch.
+    pub fn get_position(&self) -> Position {
+        self.state.position
+    }
+
+    /// Expects `timeline` in the headers of all later pages, after a promotion.
+    pub fn set_timeline(&mut self, timeline: u32) {
+        self.identity.timeline = timeline;
+    }
+
+    /// Returns the length of the next batch in `bytes`, which begin at [`Self::get_position`], and
+    /// advances past it. Returns 0 if the next record is incomplete.
+    ///
+    /// A batch exceeds `max_batch_bytes` only if it is one record or one page of padding. Valid
+    /// records before an error form a batch, and the next call returns the error.
+    pub fn cut_batch(&mut self, bytes: &[u8], max_batch_bytes: usize) -> Result<usize, WalError> {
+        let mut reader = WalReader::new(self.state.position, bytes, Some(self.identity));
+        let mut batch_bytes = 0;
+        loop {
+            match self.read_next_state(&mut reader) {
+                Ok(Some(state)) if batch_bytes == 0 || reader.get_offset() <= max_batch_bytes => {
+                    self.state = state;
+                    batch_bytes = reader.get_offset();
+                }
+                Err(error) if batch_bytes == 0 => return Err(error),
+                _ => return Ok(batch_bytes),
+            }
+        }
+    }
+
+    /// Advances `reader` to the next position at which a batch may end.
+    fn read_next_state(&mut self, reader: &mut WalReader) -> Result<Option<CutState>, WalError> {
+        let mut state = self.state;
+        let padding_bytes = match reader.read_frame(&mut self.scratch)? {
+            Frame::Incomplete => return Ok(None),
+            Frame::Zeros => {
+                let segment_bytes = self.identity.segment_bytes.into();
+                if !state.allows_padding || state.position.0.is_multiple_of(segment_bytes) {
+                    return Err(WalError::corrupt(state.position, "zeros instead of a record"));
+                }
+                WAL_PAGE_BYTES
+            }
+            Frame::Record { start, bytes } => {
+                if let Some(expected) = state.last_record_start.replace(start)
+                    && bytes[8..16] != expected.0.to_le_bytes()
+                {
+                    let reason = format!("the record does not link back to {}", Lsn(expected));
+                    return Err(WalError::corrupt(start, reason));
+                }
+                state.allows_padding = bytes[17] == 0 && bytes[16] & 0xf0 == 0x40;
+                let bytes_to_page_end = reader.get_position().0.wrapping_neg() % WAL_PAGE_BYTES;
+                if state.allows_padding { bytes_to_page_end } else { 0 }
+            }
+        };
+        let Some(padding) = reader.get_remainder().get(..padding_bytes as usize) else {
+            return Ok(None);
+        };
+        if padding.iter().any(|&byte| byte != 0) {
+            let reason = "the padding after a segment switch is not zero";
+            return Err(WalError::corrupt(reader.get_position(), reason));
+        }
+        reader.skip_bytes(padding.len());
+        Ok(Some(CutState { position: reader.get_position(), ..state }))
+    }
+}

@@ -1,0 +1,96 @@
+//! The physical layout of the WAL: pages, record framing and block references.
+
+mod cutter;
+mod reader;
+
+use std::fmt;
+use std::str::FromStr;
+
+pub use cutter::WalCutter;
+pub use reader::{Frame, WalReader};
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+
+/// The size of a WAL page.
+pub const WAL_PAGE_BYTES: u64 = 8192;
+
+/// The size of the fixed header of a record.
+pub const RECORD_HEADER_BYTES: usize = 24;
+
+/// A position in PostgreSQL's notation, such as `16/B374D848`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lsn(pub Position);
+
+impl fmt::Display for Lsn {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:X}/{:X}", self.0.0 >> 32, self.0.0 as u32)
+    }
+}
+
+impl FromStr for Lsn {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse_half = |half| u32::from_str_radix(half, 16).ok().map(u64::from);
+        text.split_once('/')
+            .and_then(|(high, low)| Some(parse_half(high)? << 32 | parse_half(low)?))
+            .map(|value| Self(Position(value)))
+            .ok_or_else(|| format!("invalid LSN {text:?}: expected a value such as 16/B374D848"))
+    }
+}
+
+/// What the page headers of one WAL stream must say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WalIdentity {
+    /// The database system identifier.
+    pub system_id: u64,
+    /// The timeline.
+    pub timeline: u32,
+    /// The value of `wal_segment_size`.
+    pub segment_bytes: u32,
+}
+
+/// WAL that cannot be accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WalError {
+    /// The bytes are not valid WAL. The unwritten tail of a WAL page also gives this error.
+    #[error("invalid WAL at {lsn}: {reason}")]
+    Corrupt {
+        /// The start of the record or page.
+        lsn: Lsn,
+        /// The rule that the bytes break.
+        reason: String,
+    },
+    /// The WAL belongs to another database system or timeline.
+    #[error("the WAL page at {lsn} has {field} {actual}, but this log has {field} {expected}")]
+    WrongIdentity {
+        /// The start of the page.
+        lsn: Lsn,
+        /// The header field that differs.
+        field: &'static str,
+        /// The value in the page header.
+        actual: u64,
+        /// The value of this log.
+        expected: u64,
+    },
+    /// The WAL is valid, but its pages cannot be rebuilt.
+    #[error("unsupported WAL at {lsn}: {reason}")]
+    Unsupported {
+        /// The start of the record or page.
+        lsn: Lsn,
+        /// The version, resource manager or operation.
+        reason: String,
+    },
+}
+
+impl WalError {
+    #[cold]
+    pub(crate) fn corrupt(position: Position, reason: impl fmt::Display) -> Self {
+        Self::Corrupt { lsn: Lsn(position), reason: reason.to_string() }
+    }
+
+    #[cold]
+    pub(crate) fn unsupported(position: Position, reason: impl fmt::Display) -> Self {
+        Self::Unsupported { lsn: Lsn(position), reason: reason.to_string() }
+    }
+}
