@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
+use surgepage_protocol::control::archive::ChangeServers;
+use surgepage_protocol::placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ServerId, WorkerId};
 
@@ -68,4 +70,123 @@ fn server_shares_shards_with_every_server_of_other_zones() {
         .flat_map(|copies| copies.serving.iter().map(|worker| worker.server))
         .collect();
     assert_eq!(partners.len(), 1 + 12);
+}
+
+fn build_input(failed_ids: &[u32]) -> PlannerInput {
+    let failed_servers: BTreeSet<_> = failed_ids.iter().copied().map(ServerId).collect();
+    PlannerInput {
+        silent_servers: failed_servers.clone(),
+        failed_servers,
+        may_drop_copies: true,
+        may_rebalance: true,
+        has_archive: true,
+        ..PlannerInput::default()
+    }
+}
+
+/// Plans until the map is stable, with every load finishing at once. Returns the move count.
+fn run_planner(map: &mut ShardMap, failed_ids: &[u32]) -> usize {
+    let mut input = build_input(failed_ids);
+    let mut move_count = 0;
+    for _ in 0..20 {
+        let Some(next_map) = plan_next_map(map, &input) else { return move_count };
+        *map = next_map;
+        let loading: Vec<_> = map.shards.iter().flat_map(|copies| copies.loading.clone()).collect();
+        move_count += loading.len();
+        input.ready_workers = loading.into_iter().collect();
+    }
+    panic!("the map is not stable after 20 versions");
+}
+
+fn apply_change(map: &mut ShardMap, change: ChangeServers) {
+    *map = map.change_servers(&change, 2).unwrap().unwrap();
+    assert_eq!(map.change_servers(&change, 2), Ok(None));
+}
+
+#[test]
+fn initial_map_needs_no_move() {
+    for (worker_counts, zone_count) in
+        [(&[4; 3][..], 0), (&[2; 5], 2), (&[2; 4], 3), (&[8, 4, 4, 2, 1], 0), (&[1; 1000], 3)]
+    {
+        assert_eq!(run_planner(&mut build_map(worker_counts, zone_count), &[]), 0);
+    }
+}
+
+#[test]
+fn growing_and_draining_move_only_the_necessary_copies() {
+    for (server_count, zone_count) in [(2, 0), (2, 2), (16, 3), (998, 0)] {
+        let mut map = build_map(&vec![2; server_count as usize], zone_count);
+        let new_ids = [server_count, server_count + 1];
+        for id in new_ids {
+            apply_change(&mut map, ChangeServers::Add((&build_server(id, 2, zone_count)).into()));
+        }
+        let move_count = run_planner(&mut map, &[]);
+        assert_redundant_and_balanced(&map, 3);
+        assert_eq!(
+            move_count,
+            new_ids.map(|id| map.count_shards(ServerId(id))).iter().sum::<usize>()
+        );
+
+        assert!(map.change_servers(&ChangeServers::Remove(ServerId(server_count)), 2).is_err());
+        for id in new_ids {
+            apply_change(&mut map, ChangeServers::Drain(ServerId(id)));
+        }
+        assert_eq!(run_planner(&mut map, &[]), move_count);
+        for id in new_ids {
+            apply_change(&mut map, ChangeServers::Remove(ServerId(id)));
+        }
+        assert_redundant_and_balanced(&map, 3);
+    }
+}
+
+#[test]
+fn drain_below_the_copy_count_is_refused() {
+    let error = build_map(&[1; 2], 0).change_servers(&ChangeServers::Drain(ServerId(0)), 2);
+    assert!(error.unwrap_err().to_string().contains("add a server first"));
+}
+
+#[test]
+fn old_copy_serves_until_the_new_one_is_ready() {
+    let mut map = build_map(&[1; 3], 0);
+    apply_change(&mut map, ChangeServers::Drain(ServerId(0)));
+    let moving_map = plan_next_map(&map, &build_input(&[])).unwrap();
+    assert_eq!(plan_next_map(&moving_map, &build_input(&[])), None);
+    assert!(map.shards.iter().zip(&moving_map.shards).all(|(old, new)| old.serving == new.serving));
+}
+
+#[test]
+fn lost_zone_is_replaced_and_used_again_when_it_returns() {
+    let mut map = build_map(&[2; 4], 2);
+    assert_eq!(run_planner(&mut map, &[0, 2]), 4096);
+    assert_eq!([0, 1, 2, 3].map(|id| map.count_shards(ServerId(id))), [0, 4096, 0, 4096]);
+    run_planner(&mut map, &[]);
+    assert_redundant_and_balanced(&map, 3);
+}
+
+#[test]
+fn rereplication_is_cancelled_when_the_server_returns() {
+    let map = build_map(&[2; 4], 0);
+    let repairing_map = plan_next_map(&map, &build_input(&[1])).unwrap();
+    assert_eq!(plan_next_map(&repairing_map, &build_input(&[])).unwrap().shards, map.shards);
+}
+
+#[test]
+fn silent_server_keeps_its_copies_and_gets_no_new_ones() {
+    let map = build_map(&[1; 4], 0);
+    let mut input = build_input(&[0]);
+    input.silent_servers.insert(ServerId(1));
+    let next_map = plan_next_map(&map, &input).unwrap();
+    let mut moved = next_map.shards.iter().flat_map(|copies| [&copies.loading, &copies.leaving]);
+    assert!(moved.all(|workers| workers.iter().all(|worker| worker.server != ServerId(1))));
+}
+
+#[test]
+fn shard_without_a_live_copy_moves_only_with_an_archive() {
+    for has_archive in [false, true] {
+        let input = PlannerInput { has_archive, ..build_input(&[0, 1]) };
+        let map = plan_next_map(&build_map(&[1; 4], 0), &input).unwrap();
+        let lost_copies = (map.shards.iter())
+            .find(|copies| copies.serving.iter().all(|worker| worker.server < ServerId(2)));
+        assert_eq!(lost_copies.unwrap().loading.len(), usize::from(has_archive));
+    }
 }

@@ -40,12 +40,19 @@ impl LoadTable {
     /// Adds `change` to the copy count of `worker`, if its server is in the table.
     pub fn adjust_count(&mut self, worker: WorkerId, change: i32) {
         let Some(index) = self.find_index(worker.server) else { return };
-        self.ranking.remove(&self.compute_rank(index));
+        let is_ranked = self.ranking.remove(&self.compute_rank(index));
         let server = &mut self.servers[index];
         let worker_count = &mut server.worker_copy_counts[usize::from(worker.index)];
         *worker_count = worker_count.strict_add_signed(change);
         server.copy_count = server.copy_count.strict_add_signed(change);
-        self.ranking.insert(self.compute_rank(index));
+        if is_ranked {
+            self.ranking.insert(self.compute_rank(index));
+        }
+    }
+
+    /// Stops choosing `servers`. They keep their copies.
+    pub fn exclude_targets(&mut self, servers: &BTreeSet<ServerId>) {
+        self.ranking.retain(|&(_, _, index)| !servers.contains(&self.servers[index].entry.id));
     }
 
     /// Returns the least loaded worker on a server that holds none of `other_copies`, in a zone
@@ -67,6 +74,35 @@ impl LoadTable {
         Some(WorkerId { server: server.entry.id, index })
     }
 
+    /// Returns whether the server `id` keeps its copies.
+    pub fn contains_server(&self, id: ServerId) -> bool {
+        self.find_index(id).is_some()
+    }
+
+    /// Returns whether `worker` is in the zone of one of `other_copies`.
+    pub fn has_zone_conflict(&self, worker: WorkerId, other_copies: &[WorkerId]) -> bool {
+        let zone = self.get_zone(worker.server);
+        zone.is_some() && other_copies.iter().any(|copy| self.get_zone(copy.server) == zone)
+    }
+
+    /// Returns the most loaded worker that passes `is_candidate`, on the most loaded such server.
+    pub fn find_most_loaded(&self, is_candidate: impl Fn(WorkerId) -> bool) -> Option<WorkerId> {
+        self.ranking.iter().rev().find_map(|&(_, _, server_index)| {
+            let server = &self.servers[server_index];
+            (0..server.entry.worker_count)
+                .map(|index| WorkerId { server: server.entry.id, index })
+                .filter(|&worker| is_candidate(worker))
+                .max_by_key(|worker| server.worker_copy_counts[usize::from(worker.index)])
+        })
+    }
+
+    /// Returns the copies per worker that the server `id` would have with `change` more copies.
+    pub fn predict_load(&self, id: ServerId, change: i32) -> Option<u64> {
+        let server = &self.servers[self.find_index(id)?];
+        let copy_count = u64::from(server.copy_count.saturating_add_signed(change));
+        Some((copy_count << 32) / u64::from(server.entry.worker_count))
+    }
+
     fn get_zone(&self, id: ServerId) -> Option<&str> {
         self.servers[self.find_index(id)?].entry.zone.as_deref()
     }
@@ -78,7 +114,7 @@ impl LoadTable {
     /// Ranks a server by the load that it would have with one more copy.
     fn compute_rank(&self, index: usize) -> Rank {
         let ServerLoad { entry, copy_count, .. } = &self.servers[index];
-        let load = ((u64::from(*copy_count) + 1) << 32) / u64::from(entry.worker_count);
+        let load = self.predict_load(entry.id, 1).expect("the server is in the table");
         (load, mix_bits(u64::from(entry.id.0) << 32 | u64::from(*copy_count)), index)
     }
 }

@@ -1,10 +1,13 @@
 //! Decides which workers hold each shard. Every function here is deterministic.
 
 mod load;
+mod membership;
+mod planner;
 
 use std::collections::BTreeMap;
 
 use load::LoadTable;
+pub use planner::{PlannerInput, plan_next_map};
 
 use crate::WorkerId;
 use crate::config::{ClusterConfig, PageServerConfig};

@@ -1,0 +1,53 @@
+//! Changes to the set of page servers, and the status of placement and of the archive.
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+
+use super::define_method;
+use crate::ServerId;
+use crate::shard::ServerEntry;
+
+/// Asks the log leader to change the set of page servers. Every change is idempotent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeServers {
+    /// Adds a server, or updates its address and zone and cancels its drain.
+    Add(ServerEntry),
+    /// Starts to move a server's shards to other servers.
+    Drain(ServerId),
+    /// Removes a server that holds no shard.
+    Remove(ServerId),
+}
+define_method!(ChangeServers, "change_servers", Admin, ());
+
+/// The redundancy of the shards, as the log leader sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct PlacementStatus {
+    /// The version of the shard map.
+    pub shard_map_version: u64,
+    /// The shards that have lost copies, and have exactly one that answers reads.
+    pub single_copy_shard_count: u32,
+    /// The shards with no copy that answers reads.
+    pub unavailable_shard_count: u32,
+    /// The shards that are moving between servers.
+    pub moving_shard_count: u32,
+    /// The servers that have not reported recently.
+    pub silent_servers: Vec<ServerId>,
+    /// The time until the shards of a silent server start to be copied elsewhere.
+    pub seconds_to_rereplication: Option<f64>,
+    /// The time until every copy is rebuilt, at the rate measured so far.
+    pub seconds_to_redundancy: Option<f64>,
+}
+
+/// The archive, as one log replica sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ArchiveStatus {
+    /// The end of the archived log.
+    pub archived: Position,
+    /// The error of the latest request to the archive, if it failed.
+    pub error: Option<String>,
+    /// The time until unarchived log fills the replica's disk, if that log is growing.
+    pub seconds_until_log_full: Option<f64>,
+}

@@ -1,0 +1,167 @@
+//! Computes the next shard map from the current one and the state of the page servers.
+//!
+//! A shard has at most one move at a time, in three map versions: the new copy loads; it replaces
+//! the old copy in `serving`; the old copy is dropped. `serving` never shrinks, and only a copy
+//! that covers the horizon enters it. The map holds all state, so a new leader continues a move.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::load::LoadTable;
+use crate::shard::{ShardCopies, ShardMap};
+use crate::{ServerId, WorkerId};
+
+/// What the log leader knows about the page servers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PlannerInput {
+    /// The servers that have not reported recently. No move to them starts.
+    pub silent_servers: BTreeSet<ServerId>,
+    /// The silent servers that have exceeded `rereplication_timeout`. Their copies are replaced.
+    pub failed_servers: BTreeSet<ServerId>,
+    /// The workers that can answer for all their shards of the current map, back to the horizon.
+    pub ready_workers: BTreeSet<WorkerId>,
+    /// Whether clients have had time to learn which copies left `serving`.
+    pub may_drop_copies: bool,
+    /// Whether moves that only even out the load may start.
+    pub may_rebalance: bool,
+    /// Whether a shard can be rebuilt when none of its copies answers.
+    pub has_archive: bool,
+}
+
+/// Returns the next version of `current`, or `None` if there is nothing to change.
+pub fn plan_next_map(current: &ShardMap, input: &PlannerInput) -> Option<ShardMap> {
+    let mut loads = LoadTable::new(current, |server| {
+        !server.is_draining && !input.failed_servers.contains(&server.id)
+    });
+    for copies in &current.shards {
+        let workers = copies.serving.iter().chain(&copies.loading);
+        for &worker in workers.filter(|worker| !copies.leaving.contains(worker)) {
+            loads.adjust_count(worker, 1);
+        }
+    }
+    let mut planner = Planner { input, loads };
+    let mut shards = current.shards.clone();
+    shards.iter_mut().for_each(|copies| planner.advance_move(copies));
+    planner.loads.exclude_targets(&input.silent_servers);
+    for copies in shards.iter_mut().filter(|copies| copies.leaving.is_empty()) {
+        planner.start_repair(copies);
+    }
+    if input.may_rebalance && input.silent_servers == input.failed_servers {
+        planner.start_rebalancing(&mut shards);
+    }
+    let is_changed = shards != current.shards;
+    is_changed.then(|| ShardMap {
+        version: current.version + 1,
+        servers: current.servers.clone(),
+        shards,
+    })
+}
+
+struct Planner<'a> {
+    input: &'a PlannerInput,
+    /// The copy counts after every started move.
+    loads: LoadTable,
+}
+
+impl Planner<'_> {
+    /// Takes the next step of the shard's move, or cancels it.
+    fn advance_move(&mut self, copies: &mut ShardCopies) {
+        let (Some(&source), Some(&target)) = (copies.leaving.first(), copies.loading.first())
+        else {
+            if self.input.may_drop_copies {
+                copies.leaving.clear();
+            }
+            return;
+        };
+        if !self.is_move_still_useful(copies, source, target) {
+            self.loads.adjust_count(target, -1);
+            self.loads.adjust_count(source, 1);
+            copies.loading.clear();
+            copies.leaving.clear();
+        } else if self.input.ready_workers.contains(&target) {
+            for worker in copies.serving.iter_mut().filter(|worker| **worker == source) {
+                *worker = target;
+            }
+            copies.loading.clear();
+        }
+    }
+
+    /// A move stops being useful when its target fails or drains, or its failed source returns.
+    fn is_move_still_useful(
+        &self,
+        copies: &ShardCopies,
+        source: WorkerId,
+        target: WorkerId,
+    ) -> bool {
+        self.loads.contains_server(target.server)
+            && (self.is_repair(copies, source, target)
+                || self.loads.predict_load(source.server, 1)
+                    > self.loads.predict_load(target.server, 0))
+    }
+
+    /// Returns whether the move leaves a failed or draining server, or ends a zone conflict.
+    fn is_repair(&self, copies: &ShardCopies, source: WorkerId, target: WorkerId) -> bool {
+        let other_copies = list_other_copies(copies, source);
+        !self.loads.contains_server(source.server)
+            || (self.loads.has_zone_conflict(source, &other_copies)
+                && !self.loads.has_zone_conflict(target, &other_copies))
+    }
+
+    fn start_repair(&mut self, copies: &mut ShardCopies) {
+        let has_failed = |worker: &WorkerId| self.input.failed_servers.contains(&worker.server);
+        if !self.input.has_archive && copies.serving.iter().all(has_failed) {
+            return;
+        }
+        // A failed copy goes before a draining one, which still answers.
+        let mut sources = copies.serving.clone();
+        sources.sort_by_key(|worker| !has_failed(worker));
+        for source in sources {
+            if let Some(target) = self.loads.choose_worker(&list_other_copies(copies, source))
+                && self.is_repair(copies, source, target)
+            {
+                return self.start_move(copies, source, target);
+            }
+        }
+    }
+
+    /// Moves copies away from the most loaded workers. Each copy is considered once.
+    fn start_rebalancing(&mut self, shards: &mut [ShardCopies]) {
+        let mut candidates = BTreeMap::<WorkerId, Vec<usize>>::new();
+        for (shard_index, copies) in shards.iter().enumerate() {
+            for &worker in &copies.serving {
+                candidates.entry(worker).or_default().push(shard_index);
+            }
+        }
+        while let Some(source) = (self.loads)
+            .find_most_loaded(|worker| candidates.get(&worker).is_some_and(|list| !list.is_empty()))
+            && self.loads.choose_worker(&[]).is_some_and(|best| self.is_imbalanced(source, best))
+            && let Some(shard_index) = candidates.get_mut(&source).and_then(Vec::pop)
+        {
+            let copies = &mut shards[shard_index];
+            let other_copies = list_other_copies(copies, source);
+            if copies.leaving.is_empty()
+                && let Some(target) = self.loads.choose_worker(&other_copies)
+                && self.is_imbalanced(source, target)
+                && self.loads.has_zone_conflict(target, &other_copies)
+                    <= self.loads.has_zone_conflict(source, &other_copies)
+            {
+                self.start_move(copies, source, target);
+            }
+        }
+    }
+
+    /// Returns whether `source` would still be the more loaded one after a move to `target`.
+    fn is_imbalanced(&self, source: WorkerId, target: WorkerId) -> bool {
+        self.loads.predict_load(source.server, -1) > self.loads.predict_load(target.server, 1)
+    }
+
+    fn start_move(&mut self, copies: &mut ShardCopies, source: WorkerId, target: WorkerId) {
+        self.loads.adjust_count(source, -1);
+        self.loads.adjust_count(target, 1);
+        copies.leaving = vec![source];
+        copies.loading = vec![target];
+    }
+}
+
+fn list_other_copies(copies: &ShardCopies, excluded: WorkerId) -> Vec<WorkerId> {
+    copies.serving.iter().copied().filter(|&worker| worker != excluded).collect()
+}
