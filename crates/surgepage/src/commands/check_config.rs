@@ -1,0 +1,27 @@
+//! `surgepage check-config`.
+
+use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::record_format::create_record_format;
+
+/// Validate a configuration file without contacting the cluster
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  surgepage check-config --cluster cluster.toml")]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let config = arguments.cluster.load_config()?;
+    create_record_format(&config)?;
+    arguments.output.print(&config, |config| {
+        format!(
+            "cluster {} is valid: {} log replicas, {} page servers",
+            config.cluster_id,
+            config.log_replicas.len(),
+            config.page_servers.len()
+        )
+    })
+}

@@ -1,0 +1,20 @@
+//! The subcommands. Each module has an `Arguments` struct, whose documentation is the command's
+//! help and whose `after_help` is an example, and a `run` function.
+
+mod check_config;
+
+/// A subcommand with its arguments, in the order of `--help`.
+#[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "a process has one value")]
+pub enum Command {
+    CheckConfig(check_config::Arguments),
+}
+
+impl Command {
+    /// Runs the subcommand.
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::CheckConfig(arguments) => check_config::run(arguments),
+        }
+    }
+}

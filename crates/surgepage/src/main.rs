@@ -1,0 +1,32 @@
+//! The `surgepage` binary: every node type and every operator command.
+
+#![allow(dead_code, reason = "the first commands that use the shared modules are being added")]
+
+mod arguments;
+mod commands;
+mod exit_status;
+mod logging;
+mod record_format;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// A page server that turns a database's log into exact pages, fast, while writes surge.
+#[derive(Parser)]
+#[command(version, after_help = "Example:\n  surgepage demo")]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    logging: logging::LoggingArguments,
+}
+
+fn main() -> ExitCode {
+    let command_line = CommandLine::parse();
+    command_line.logging.install_subscriber();
+    match command_line.command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit_status::report_error(&error),
+    }
+}
