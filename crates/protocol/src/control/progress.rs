@@ -1,5 +1,7 @@
 //! What workers report to the log leader, and the write limit that results.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
@@ -19,10 +21,8 @@ pub struct ReportProgress {
     pub checkpointed: Position,
     /// Every record up to here is in a durable page image.
     pub applied: Position,
-    /// The largest log end that its tightest resource allows.
-    pub position_limit: Position,
-    /// That resource.
-    pub limiting_resource: Resource,
+    /// How far its resources let the log grow, with at most one entry for each resource.
+    pub limits: Vec<ResourceLimit>,
     /// The version of the shard map that the worker follows.
     #[serde(default)]
     pub shard_map_version: u64,
@@ -44,10 +44,30 @@ pub struct ProgressReply {
     pub is_in_sync: bool,
     /// When to report again. It grows with the cluster's worker count.
     pub report_interval_micros: u64,
+    /// The size of the next append that pushback delays, or 0.
+    pub next_append_bytes: u64,
+}
+
+/// How far one resource lets the log grow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResourceLimit {
+    /// The resource.
+    pub resource: Resource,
+    /// The log end at which the resource is exhausted.
+    pub position_limit: Position,
+    /// The whole resource, in log bytes.
+    pub window_bytes: u64,
+}
+
+impl ResourceLimit {
+    /// Returns the fraction of the resource that is free when the log ends at `log_end`.
+    pub fn get_free_fraction(&self, log_end: Position) -> f64 {
+        self.position_limit.bytes_since(log_end) as f64 / self.window_bytes.max(1) as f64
+    }
 }
 
 /// A resource that can limit writers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Resource {
     /// A worker's apply lag.
@@ -72,4 +92,24 @@ pub struct PushbackStatus {
     pub resource: Resource,
     /// The log rate that all writers together may have.
     pub allowed_bytes_per_second: f64,
+}
+
+impl fmt::Display for Resource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::ApplyLag => "apply lag",
+            Self::Memory => "memory",
+            Self::DiskSpace => "disk space",
+            Self::PageChain => "hot page replay",
+            Self::LogSpace => "log disk space",
+        })
+    }
+}
+
+impl fmt::Display for PushbackStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (megabytes, resource) = (self.allowed_bytes_per_second / 1e6, self.resource);
+        write!(formatter, "writes are limited to {megabytes:.2} MB/s by {resource}")?;
+        self.worker.map_or(Ok(()), |worker| write!(formatter, " on {worker}"))
+    }
 }

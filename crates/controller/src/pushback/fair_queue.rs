@@ -1,0 +1,127 @@
+//! Start-time fair queueing of appends: backlogged writers get equal bytes, whatever their batch
+//! sizes, and a writer below its share waits for at most one batch of each other writer.
+//!
+//! Invariant: a writer's items leave in the order in which they came, evicted ones included.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use surgepage_protocol::WriterId;
+
+/// The memory that a queued item is assumed to need besides its batch.
+const ITEM_OVERHEAD_BYTES: u64 = 256;
+
+#[derive(Debug)]
+struct WriterQueue<T> {
+    /// Each item with its size. Never empty.
+    items: VecDeque<(u64, T)>,
+    memory_bytes: u64,
+    /// The virtual time, in bytes, at which the first item is due.
+    start_tag: u64,
+    /// When the queue was created or last served.
+    progress_time: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct FairQueue<T> {
+    writers: BTreeMap<WriterId, WriterQueue<T>>,
+    /// Ties go to the writer that has waited longest.
+    by_start_tag: BTreeSet<(u64, Duration, WriterId)>,
+    by_progress_time: BTreeSet<(Duration, WriterId)>,
+    /// The start tags of writers that have no item but were served ahead of `virtual_time`.
+    idle_start_tags: BTreeMap<WriterId, u64>,
+    evicted_items: VecDeque<(u64, T)>,
+    virtual_time: u64,
+    memory_bytes: u64,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        Self {
+            writers: BTreeMap::new(),
+            by_start_tag: BTreeSet::new(),
+            by_progress_time: BTreeSet::new(),
+            idle_start_tags: BTreeMap::new(),
+            evicted_items: VecDeque::new(),
+            virtual_time: 0,
+            memory_bytes: 0,
+        }
+    }
+}
+
+impl<T> FairQueue<T> {
+    /// The bound on `idle_start_tags`. Forgetting a tag favours its writer by one batch.
+    const MAX_IDLE_WRITERS: usize = 4096;
+
+    pub fn is_empty(&self) -> bool {
+        self.writers.is_empty() && self.evicted_items.is_empty()
+    }
+
+    pub fn push(&mut self, now: Duration, writer: WriterId, byte_count: u64, item: T) {
+        let mut queue = self.remove_writer(writer).unwrap_or_else(|| WriterQueue {
+            items: VecDeque::new(),
+            memory_bytes: 0,
+            start_tag: self.idle_start_tags.remove(&writer).unwrap_or(0).max(self.virtual_time),
+            progress_time: now,
+        });
+        queue.items.push_back((byte_count, item));
+        queue.memory_bytes += byte_count + ITEM_OVERHEAD_BYTES;
+        self.insert_writer(writer, queue);
+    }
+
+    /// Returns the size of the item that [`Self::pop_next`] would return.
+    pub fn peek_next_size(&self) -> Option<u64> {
+        let (_, _, writer) = self.by_start_tag.first()?;
+        Some(self.writers[writer].items.front()?.0)
+    }
+
+    pub fn pop_next(&mut self, now: Duration) -> Option<T> {
+        let &(start_tag, _, writer) = self.by_start_tag.first()?;
+        let mut queue = self.remove_writer(writer)?;
+        let (byte_count, item) = queue.items.pop_front()?;
+        self.virtual_time = start_tag;
+        queue.start_tag += byte_count;
+        queue.memory_bytes -= byte_count + ITEM_OVERHEAD_BYTES;
+        queue.progress_time = now;
+        self.insert_writer(writer, queue);
+        Some(item)
+    }
+
+    /// Returns an item of a writer without progress since `expiry_time` or, while the queue exceeds
+    /// `max_bytes`, of the writer that holds the most. An evicted writer loses all its items.
+    pub fn pop_evicted(&mut self, expiry_time: Duration, max_bytes: u64) -> Option<T> {
+        if self.evicted_items.is_empty() {
+            let writer = if self.memory_bytes > max_bytes {
+                *self.writers.iter().max_by_key(|(_, queue)| queue.memory_bytes)?.0
+            } else {
+                self.by_progress_time.first().filter(|(time, _)| *time < expiry_time)?.1
+            };
+            let mut queue = self.remove_writer(writer)?;
+            self.evicted_items = std::mem::take(&mut queue.items);
+            self.insert_writer(writer, queue);
+        }
+        self.evicted_items.pop_front().map(|(_, item)| item)
+    }
+
+    fn insert_writer(&mut self, writer: WriterId, queue: WriterQueue<T>) {
+        if queue.items.is_empty() {
+            if self.idle_start_tags.len() == Self::MAX_IDLE_WRITERS {
+                self.idle_start_tags.pop_first();
+            }
+            self.idle_start_tags.insert(writer, queue.start_tag);
+            return;
+        }
+        self.by_start_tag.insert((queue.start_tag, queue.progress_time, writer));
+        self.by_progress_time.insert((queue.progress_time, writer));
+        self.memory_bytes += queue.memory_bytes;
+        self.writers.insert(writer, queue);
+    }
+
+    fn remove_writer(&mut self, writer: WriterId) -> Option<WriterQueue<T>> {
+        let queue = self.writers.remove(&writer)?;
+        self.by_start_tag.remove(&(queue.start_tag, queue.progress_time, writer));
+        self.by_progress_time.remove(&(queue.progress_time, writer));
+        self.memory_bytes -= queue.memory_bytes;
+        Some(queue)
+    }
+}

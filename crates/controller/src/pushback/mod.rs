@@ -1,0 +1,242 @@
+//! Writer pushback in the log leader.
+//!
+//! Invariant: no admitted append ends past an in-sync worker's apply-lag limit, except a batch
+//! larger than the whole bound, which is admitted once nothing else is pending.
+//!
+//! Appends that cannot be admitted wait in a bounded fair queue. A delay costs a pipelining writer
+//! nothing, whereas a refusal makes it send every later append again.
+
+mod fair_queue;
+mod in_sync;
+
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_protocol::control::progress::{
+    ProgressReply, PushbackStatus, ReportProgress, Resource, ResourceLimit,
+};
+use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::{ServiceError, WorkerId, WriterId};
+
+use self::fair_queue::FairQueue;
+use self::in_sync::InSyncSet;
+use crate::filter::SmoothedRatio;
+use crate::token_bucket::TokenBucket;
+
+/// The last fraction of a resource's window, in which the write rate is limited. Sustained
+/// overload settles in the middle of it.
+pub const THROTTLE_FRACTION: f64 = 0.25;
+
+/// How much unused write rate accumulates. It lets Poisson arrivals below the limit pass undelayed.
+const BURST_DURATION: Duration = Duration::from_millis(20);
+
+/// A writer's queued appends are refused if none of them is admitted for this long.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// The bound on all queued appends together.
+const MAX_QUEUED_BYTES: u64 = 256 << 20;
+
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The outcome of a queued append.
+#[derive(Debug, PartialEq)]
+pub enum Admission<T> {
+    /// The append may be added to the log now.
+    Admitted(T),
+    /// The append must be answered with this [`ServiceError::Pushback`].
+    Refused(T, ServiceError),
+}
+
+/// Admission control for one term of a log leader. `T` is a queued append.
+///
+/// `log_end` is always the end of the leader's log, including appends that are not yet saved.
+#[derive(Debug)]
+pub struct WriteLimiter<T> {
+    workers: InSyncSet,
+    log_space_limit: Option<ResourceLimit>,
+    queue: FairQueue<T>,
+    bucket: TokenBucket,
+    /// Admitted bytes per second. It sets the gain of the rate law, never the throughput.
+    write_rate: SmoothedRatio,
+    tick_time: Duration,
+    tick_log_end: Position,
+    /// Whether an append has waited since the last tick.
+    has_delayed_append: bool,
+    status: Option<PushbackStatus>,
+    pushback_time: Duration,
+}
+
+impl<T> WriteLimiter<T> {
+    /// Creates the limiter of a new leader.
+    pub fn new(now: Duration, log_end: Position, max_apply_lag_bytes: u64, map: &ShardMap) -> Self {
+        let mut workers = InSyncSet::new(max_apply_lag_bytes);
+        workers.set_shard_map(now, log_end, map);
+        Self {
+            workers,
+            log_space_limit: None,
+            queue: FairQueue::default(),
+            bucket: TokenBucket::new(BURST_DURATION),
+            write_rate: SmoothedRatio::default(),
+            tick_time: now,
+            tick_log_end: log_end,
+            has_delayed_append: false,
+            status: None,
+            pushback_time: Duration::ZERO,
+        }
+    }
+
+    /// Takes a new shard map.
+    pub fn set_shard_map(&mut self, now: Duration, log_end: Position, map: &ShardMap) {
+        self.workers.set_shard_map(now, log_end, map);
+    }
+
+    /// Sets the limit from the log replicas' own disks, whose resource is [`Resource::LogSpace`].
+    pub fn set_log_space_limit(&mut self, limit: Option<ResourceLimit>) {
+        self.log_space_limit = limit;
+    }
+
+    /// Takes a worker's report, in time logarithmic in the worker count.
+    pub fn handle_report(
+        &mut self,
+        now: Duration,
+        saved: Position,
+        report: &ReportProgress,
+    ) -> ProgressReply {
+        self.workers.handle_report(now, saved, report);
+        ProgressReply {
+            saved,
+            is_in_sync: self.is_in_sync(report.worker),
+            report_interval_micros: self.workers.get_report_interval().as_micros() as u64,
+            next_append_bytes: self.queue.peek_next_size().unwrap_or(0),
+        }
+    }
+
+    /// Returns whether the limits of `worker` apply to writers.
+    pub fn is_in_sync(&self, worker: WorkerId) -> bool {
+        self.workers.contains(worker)
+    }
+
+    /// Updates the rate estimate, the in-sync set and the status. Call it about every 10 ms.
+    pub fn handle_tick(&mut self, now: Duration, log_end: Position) {
+        let elapsed = now.saturating_sub(self.tick_time);
+        self.workers.remove_failed_workers(now);
+        if let Some((_, limit)) = self.find_tightest_limit(log_end) {
+            // The estimate ages with log bytes, so its time constant scales with bound / rate.
+            let byte_count = log_end.bytes_since(self.tick_log_end) as f64;
+            let age = byte_count / get_throttle_bytes(&limit);
+            self.write_rate.add_sample(byte_count, elapsed.as_secs_f64(), age);
+        }
+        self.status = self.compute_status(log_end).filter(|_| self.has_delayed_append);
+        if self.has_delayed_append {
+            self.pushback_time += elapsed;
+        }
+        self.has_delayed_append = !self.queue.is_empty();
+        (self.tick_time, self.tick_log_end) = (now, log_end);
+    }
+
+    /// Admits a new append at once if none is queued and the limits allow it. After `false`, pass
+    /// the append to [`Self::enqueue_append`].
+    pub fn try_admit(&mut self, now: Duration, log_end: Position, byte_count: u64) -> bool {
+        self.queue.is_empty() && self.try_charge(now, log_end, byte_count)
+    }
+
+    /// Queues an append. [`Self::poll_admission`] returns each writer's appends in this order.
+    pub fn enqueue_append(&mut self, now: Duration, writer: WriterId, byte_count: u64, append: T) {
+        self.has_delayed_append = true;
+        self.queue.push(now, writer, byte_count, append);
+    }
+
+    /// Returns the next decided append. Call it until `None` after every other `&mut` method and
+    /// at [`Self::get_next_poll_time`].
+    pub fn poll_admission(&mut self, now: Duration, log_end: Position) -> Option<Admission<T>> {
+        let expiry_time = now.saturating_sub(QUEUE_TIMEOUT);
+        if let Some(append) = self.queue.pop_evicted(expiry_time, MAX_QUEUED_BYTES) {
+            let reason = self.compute_status(log_end).map(|status| status.to_string());
+            let error = ServiceError::Pushback {
+                retry_after_micros: RETRY_DELAY.as_micros() as u64,
+                reason: reason.unwrap_or_else(|| "the admission queue is full".to_owned()),
+            };
+            return Some(Admission::Refused(append, error));
+        }
+        let byte_count = self.queue.peek_next_size()?;
+        if !self.try_charge(now, log_end, byte_count) {
+            return None;
+        }
+        self.queue.pop_next(now).map(Admission::Admitted)
+    }
+
+    /// Returns when the rate allows the next queued append. `None` means that no timer is needed
+    /// besides the tick.
+    pub fn get_next_poll_time(&self, now: Duration) -> Option<Duration> {
+        let wait_time = self.bucket.get_wait_time(now);
+        (!self.queue.is_empty() && !wait_time.is_zero()).then(|| now + wait_time)
+    }
+
+    /// Returns the limit on writers, if it delayed an append during the last tick.
+    pub fn get_status(&self) -> Option<PushbackStatus> {
+        self.status.clone()
+    }
+
+    /// Returns the total length of the ticks in which an append was delayed.
+    pub fn get_pushback_time(&self) -> Duration {
+        self.pushback_time
+    }
+
+    fn try_charge(&mut self, now: Duration, log_end: Position, byte_count: u64) -> bool {
+        let tightest_limit = self.find_tightest_limit(log_end);
+        let rate = tightest_limit.map(|(_, limit)| self.compute_rate(&limit, log_end));
+        self.bucket.set_rate(now, rate.unwrap_or(f64::INFINITY));
+        let is_allowed = self.bucket.get_wait_time(now).is_zero()
+            && self.list_limits().all(|(_, limit)| allows_append(&limit, log_end, byte_count));
+        if is_allowed {
+            self.bucket.charge_tokens(now, byte_count as f64);
+        }
+        is_allowed
+    }
+
+    fn list_limits(&self) -> impl Iterator<Item = (Option<WorkerId>, ResourceLimit)> {
+        let worker_limits = self.workers.list_lowest_limits().map(|(id, limit)| (Some(id), limit));
+        worker_limits.chain(self.log_space_limit.map(|limit| (None, limit)))
+    }
+
+    fn find_tightest_limit(&self, log_end: Position) -> Option<(Option<WorkerId>, ResourceLimit)> {
+        self.list_limits().min_by(|(_, left), (_, right)| {
+            left.get_free_fraction(log_end).total_cmp(&right.get_free_fraction(log_end))
+        })
+    }
+
+    /// The rate law: infinite where throttling starts, the recent write rate halfway from there to
+    /// the limit, and zero at the limit.
+    fn compute_rate(&self, limit: &ResourceLimit, log_end: Position) -> f64 {
+        let free_fraction = limit.get_free_fraction(log_end);
+        match self.write_rate.get_ratio() {
+            Some(write_rate) if write_rate > 0.0 && free_fraction < THROTTLE_FRACTION => {
+                write_rate * free_fraction / (THROTTLE_FRACTION - free_fraction)
+            }
+            _ => f64::INFINITY,
+        }
+    }
+
+    fn compute_status(&self, log_end: Position) -> Option<PushbackStatus> {
+        let (worker, limit) = self.find_tightest_limit(log_end)?;
+        let rate = self.compute_rate(&limit, log_end);
+        // With an infinite rate, only the hard limit can delay an append.
+        let allowed_bytes_per_second = if rate.is_finite() { rate } else { 0.0 };
+        Some(PushbackStatus { worker, resource: limit.resource, allowed_bytes_per_second })
+    }
+}
+
+fn get_throttle_bytes(limit: &ResourceLimit) -> f64 {
+    limit.window_bytes.max(1) as f64 * THROTTLE_FRACTION
+}
+
+/// The hard limit.
+fn allows_append(limit: &ResourceLimit, log_end: Position, byte_count: u64) -> bool {
+    let free_bytes = limit.position_limit.bytes_since(log_end);
+    match limit.resource {
+        Resource::ApplyLag => free_bytes >= byte_count.min(limit.window_bytes),
+        Resource::LogSpace => free_bytes >= byte_count,
+        // These are not measured in log bytes, so only exhaustion is exact.
+        Resource::Memory | Resource::DiskSpace | Resource::PageChain => free_bytes > 0,
+    }
+}

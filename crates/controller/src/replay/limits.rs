@@ -1,0 +1,65 @@
+//! Converts a worker's resource use into limits on the log's end.
+
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_protocol::control::progress::{Resource, ResourceLimit};
+
+use super::{ReplaySettings, WorkerSample};
+use crate::filter::SmoothedRatio;
+
+/// The urgent backlog at which writers stop.
+const MAX_URGENT_BACKLOG: Duration = Duration::from_millis(500);
+
+/// The last fraction of the disk, over which the disk's limit falls from a whole window to zero.
+const DISK_RESERVE_FRACTION: f64 = 0.05;
+
+/// A resource that is not measured in log bytes has a window of this much recent log.
+const WINDOW_SECONDS: f64 = 2.0;
+const MIN_WINDOW_BYTES: f64 = 65536.0;
+
+/// Such a resource is reported only above this usage, so that its window cannot limit a step in
+/// the write rate while the resource is plentiful.
+const MIN_REPORTED_USAGE: f64 = 0.5;
+
+#[derive(Debug, Default)]
+pub(super) struct LimitEstimator {
+    ingest_rate: SmoothedRatio,
+    previous_sample: Option<(Duration, Position)>,
+}
+
+impl LimitEstimator {
+    pub fn add_sample(&mut self, now: Duration, sample: &WorkerSample) {
+        if let Some((time, received)) = self.previous_sample.replace((now, sample.received)) {
+            let seconds = now.saturating_sub(time).as_secs_f64();
+            let byte_count = sample.received.bytes_since(received) as f64;
+            self.ingest_rate.add_sample(byte_count, seconds, seconds / WINDOW_SECONDS);
+        }
+    }
+
+    pub fn compute_limits(
+        &self,
+        sample: &WorkerSample,
+        settings: &ReplaySettings,
+    ) -> Vec<ResourceLimit> {
+        let lag_limit = ResourceLimit {
+            resource: Resource::ApplyLag,
+            position_limit: sample.applied + settings.max_apply_lag_bytes,
+            window_bytes: settings.max_apply_lag_bytes,
+        };
+        let ingest_rate = self.ingest_rate.get_ratio().unwrap_or(0.0);
+        let window_bytes = (ingest_rate * WINDOW_SECONDS).max(MIN_WINDOW_BYTES);
+        let usages = [
+            (Resource::Memory, sample.memory_usage),
+            (Resource::DiskSpace, 1.0 - (1.0 - sample.disk_usage) / DISK_RESERVE_FRACTION),
+            (Resource::PageChain, sample.urgent_backlog.div_duration_f64(MAX_URGENT_BACKLOG)),
+        ];
+        let scarce_usages = usages.into_iter().filter(|(_, usage)| *usage > MIN_REPORTED_USAGE);
+        let other_limits = scarce_usages.map(|(resource, usage)| ResourceLimit {
+            resource,
+            position_limit: sample.received + (window_bytes * (1.0 - usage).max(0.0)) as u64,
+            window_bytes: window_bytes as u64,
+        });
+        std::iter::once(lag_limit).chain(other_limits).collect()
+    }
+}

@@ -1,0 +1,112 @@
+//! Replay control in a page server worker.
+//!
+//! The worker passes a [`WorkerSample`] to [`ReplayController::update_plan`] every
+//! [`UPDATE_INTERVAL`], follows the resulting [`ReplayPlan`], and asks
+//! [`ReplayController::get_wait_time`] before each quantum of oldest-first replay. Urgent replay is
+//! outside the budget.
+
+mod limits;
+mod policy;
+mod sample;
+
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_protocol::control::progress::ResourceLimit;
+
+use self::limits::LimitEstimator;
+pub use self::policy::{PolicyError, ReplayPolicy, parse_policy};
+pub use self::sample::{ReadWaitCounts, SLOW_READ_THRESHOLD, WorkerSample};
+use crate::token_bucket::TokenBucket;
+
+/// How often a worker with pending records updates its plan. Longer gaps are allowed.
+pub const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// How much unused budget accumulates. It covers the grain of the worker's timer.
+const BURST_DURATION: Duration = Duration::from_millis(4);
+
+/// The bounds that a policy must keep.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ReplaySettings {
+    /// The bound on saved - applied.
+    pub max_apply_lag_bytes: u64,
+    /// How long a record may stay pending when there is capacity to apply it.
+    pub max_record_age: Duration,
+}
+
+/// What a worker does until the next update.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ReplayPlan {
+    /// A chain that costs more than this joins the urgent queue. `None` disables the limit.
+    pub chain_limit: Option<Duration>,
+    /// Oldest-first replay takes pages that have a pending record at or before this position.
+    pub replay_up_to: Position,
+    /// The share of the core that oldest-first replay may use. 1 means no limit.
+    pub cpu_share: f64,
+    /// The rate of disk operations that oldest-first replay may start. It may be infinite.
+    pub disk_operations_per_second: f64,
+    /// Whether oldest-first replay runs before reads that are ready, as long as it has budget.
+    pub is_ahead_of_reads: bool,
+    /// The fraction of new reads to refuse, because they leave replay no time to keep writers going.
+    pub shed_read_fraction: f64,
+}
+
+/// One worker's policy, with the token buckets that enforce its budget.
+pub struct ReplayController {
+    policy: Box<dyn ReplayPolicy>,
+    settings: ReplaySettings,
+    plan: ReplayPlan,
+    cpu_bucket: TokenBucket,
+    disk_bucket: TokenBucket,
+    limit_estimator: LimitEstimator,
+}
+
+impl ReplayController {
+    /// Creates a controller. Call [`Self::update_plan`] before following its plan.
+    pub fn new(policy: Box<dyn ReplayPolicy>, settings: ReplaySettings) -> Self {
+        Self {
+            policy,
+            settings,
+            plan: ReplayPlan::UNLIMITED,
+            cpu_bucket: TokenBucket::new(BURST_DURATION),
+            disk_bucket: TokenBucket::new(BURST_DURATION),
+            limit_estimator: LimitEstimator::default(),
+        }
+    }
+
+    /// Takes new measurements and returns the new plan.
+    pub fn update_plan(&mut self, now: Duration, sample: &WorkerSample) -> ReplayPlan {
+        self.limit_estimator.add_sample(now, sample);
+        self.plan = self.policy.compute_plan(now, sample, &self.settings);
+        let cpu_share = self.plan.cpu_share;
+        self.cpu_bucket.set_rate(now, if cpu_share < 1.0 { cpu_share } else { f64::INFINITY });
+        self.disk_bucket.set_rate(now, self.plan.disk_operations_per_second);
+        self.plan
+    }
+
+    /// Returns the current plan.
+    pub fn get_plan(&self) -> &ReplayPlan {
+        &self.plan
+    }
+
+    /// Returns the time until the budget allows a quantum of oldest-first replay, or zero.
+    pub fn get_wait_time(&self, now: Duration) -> Duration {
+        self.cpu_bucket.get_wait_time(now).max(self.disk_bucket.get_wait_time(now))
+    }
+
+    /// Charges a finished quantum of oldest-first replay to the budget.
+    pub fn charge_quantum(&mut self, now: Duration, cpu_time: Duration, disk_operation_count: u64) {
+        self.cpu_bucket.charge_tokens(now, cpu_time.as_secs_f64());
+        self.disk_bucket.charge_tokens(now, disk_operation_count as f64);
+    }
+
+    /// Returns the limits for a progress report.
+    pub fn compute_limits(&self, sample: &WorkerSample) -> Vec<ResourceLimit> {
+        self.limit_estimator.compute_limits(sample, &self.settings)
+    }
+
+    /// Returns the position past which the worker must not index the log.
+    pub fn get_fetch_limit(&self, applied: Position) -> Position {
+        applied + self.settings.max_apply_lag_bytes
+    }
+}

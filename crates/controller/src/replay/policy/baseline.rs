@@ -1,0 +1,96 @@
+//! The baseline policies. They exist for comparison: docs/controller.md has their results.
+
+use std::time::Duration;
+
+use surgepage_format::Position;
+
+use super::{CHAIN_LIMIT, ReplayPolicy};
+use crate::pushback::THROTTLE_FRACTION;
+use crate::replay::{ReplayPlan, ReplaySettings, WorkerSample};
+
+/// `idle`, `eager` and `fixed:SHARE`: a plan that ignores every measurement.
+pub(super) struct ConstantPolicy(pub ReplayPlan);
+
+impl ConstantPolicy {
+    pub fn with_share_ahead_of_reads(cpu_share: f64) -> Self {
+        Self(ReplayPlan { cpu_share, is_ahead_of_reads: true, ..ReplayPlan::UNLIMITED })
+    }
+}
+
+impl ReplayPolicy for ConstantPolicy {
+    fn compute_plan(&mut self, _: Duration, _: &WorkerSample, _: &ReplaySettings) -> ReplayPlan {
+        self.0
+    }
+}
+
+/// `age` and `lazy`: replays a page, behind reads, once its oldest record is far enough behind.
+pub(super) struct AgePolicy {
+    /// That distance, as a fraction of the bound.
+    lag_fraction: f64,
+    chain_limit: Option<Duration>,
+}
+
+impl AgePolicy {
+    pub const HALF_BOUND: Self = Self { lag_fraction: 0.5, chain_limit: Some(CHAIN_LIMIT) };
+
+    /// Leaves all replay to readers, except what keeps writers from being throttled.
+    pub const LAZY: Self = Self { lag_fraction: 1.0 - THROTTLE_FRACTION, chain_limit: None };
+}
+
+impl ReplayPolicy for AgePolicy {
+    fn compute_plan(
+        &mut self,
+        _: Duration,
+        sample: &WorkerSample,
+        settings: &ReplaySettings,
+    ) -> ReplayPlan {
+        let lag_bytes = (settings.max_apply_lag_bytes as f64 * self.lag_fraction) as u64;
+        let replay_up_to = Position(sample.get_requested_log_end().0.saturating_sub(lag_bytes));
+        ReplayPlan { chain_limit: self.chain_limit, replay_up_to, ..ReplayPlan::UNLIMITED }
+    }
+}
+
+/// `weighted`: a share ahead of reads that is a weighted sum of raw 200 ms samples.
+#[derive(Default)]
+pub(super) struct WeightedPolicy {
+    previous_sample: Option<(Duration, WorkerSample)>,
+    peak_ingest_rate: f64,
+    cpu_share: f64,
+}
+
+impl WeightedPolicy {
+    const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+    const INGEST_WEIGHT: f64 = 0.35;
+    const LAG_WEIGHT: f64 = 0.35;
+    const WAIT_WEIGHT: f64 = 0.3;
+    /// The fraction of reads that waited at which their term saturates.
+    const SATURATING_WAIT_FRACTION: f64 = 0.1;
+    /// The peak decays by this factor with each sample, so that a bulk load is forgotten.
+    const PEAK_DECAY: f64 = 0.95;
+}
+
+impl ReplayPolicy for WeightedPolicy {
+    fn compute_plan(
+        &mut self,
+        now: Duration,
+        sample: &WorkerSample,
+        settings: &ReplaySettings,
+    ) -> ReplayPlan {
+        let (previous_time, previous) = *self.previous_sample.get_or_insert((now, *sample));
+        if now >= previous_time + Self::SAMPLE_INTERVAL {
+            self.previous_sample = Some((now, *sample));
+            let ingest_rate = sample.received.bytes_since(previous.received) as f64
+                / (now - previous_time).as_secs_f64();
+            self.peak_ingest_rate = (self.peak_ingest_rate * Self::PEAK_DECAY).max(ingest_rate);
+            let lag_fraction = sample.saved.bytes_since(sample.applied) as f64
+                / settings.max_apply_lag_bytes as f64;
+            let wait_fraction = (sample.read_waits.get_total() - previous.read_waits.get_total())
+                as f64
+                / (sample.read_count - previous.read_count).max(1) as f64;
+            self.cpu_share = Self::INGEST_WEIGHT * ingest_rate / self.peak_ingest_rate.max(1.0)
+                + Self::LAG_WEIGHT * lag_fraction.min(1.0)
+                + Self::WAIT_WEIGHT * (wait_fraction / Self::SATURATING_WAIT_FRACTION).min(1.0);
+        }
+        ConstantPolicy::with_share_ahead_of_reads(self.cpu_share).0
+    }
+}

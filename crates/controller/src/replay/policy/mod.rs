@@ -1,0 +1,64 @@
+//! The replay policies: `feedback`, and the baselines that it is measured against.
+
+mod baseline;
+mod feedback;
+
+use std::time::Duration;
+
+use surgepage_format::Position;
+
+use self::baseline::{AgePolicy, ConstantPolicy, WeightedPolicy};
+use self::feedback::FeedbackPolicy;
+use super::{ReplayPlan, ReplaySettings, WorkerSample};
+
+/// The replay time that a chain may cost a reader.
+const CHAIN_LIMIT: Duration = Duration::from_micros(250);
+
+/// A deterministic function from a worker's measurements to its replay plan.
+pub trait ReplayPolicy: Send {
+    /// Takes the next sample. `now` never decreases, and may advance by any amount.
+    fn compute_plan(
+        &mut self,
+        now: Duration,
+        sample: &WorkerSample,
+        settings: &ReplaySettings,
+    ) -> ReplayPlan;
+}
+
+/// A `policy` value that names no policy.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "policy is {0:?}; expected feedback, eager, lazy, idle, age, weighted, or fixed:SHARE with \
+     SHARE above 0 and at most 1"
+)]
+pub struct PolicyError(String);
+
+/// Creates the policy called `name`.
+pub fn parse_policy(name: &str) -> Result<Box<dyn ReplayPolicy>, PolicyError> {
+    Ok(match name {
+        "feedback" => Box::new(FeedbackPolicy::default()),
+        "eager" => Box::new(ConstantPolicy::with_share_ahead_of_reads(1.0)),
+        "idle" => Box::new(ConstantPolicy(ReplayPlan::UNLIMITED)),
+        "lazy" => Box::new(AgePolicy::LAZY),
+        "age" => Box::new(AgePolicy::HALF_BOUND),
+        "weighted" => Box::new(WeightedPolicy::default()),
+        _ => {
+            let share = name.strip_prefix("fixed:").and_then(|text| text.parse().ok());
+            let share = share.filter(|&share: &f64| share > 0.0 && share <= 1.0);
+            let share = share.ok_or_else(|| PolicyError(name.to_owned()))?;
+            Box::new(ConstantPolicy::with_share_ahead_of_reads(share))
+        }
+    })
+}
+
+impl ReplayPlan {
+    /// Replays everything, in all the time that reads leave.
+    pub(super) const UNLIMITED: Self = Self {
+        chain_limit: Some(CHAIN_LIMIT),
+        replay_up_to: Position::MAX,
+        cpu_share: 1.0,
+        disk_operations_per_second: f64::INFINITY,
+        is_ahead_of_reads: false,
+        shed_read_fraction: 0.0,
+    };
+}

@@ -1,0 +1,69 @@
+//! The measurements that a worker gives its controller.
+
+use std::time::Duration;
+
+use surgepage_format::Position;
+
+/// A read counts in [`ReadWaitCounts`] if it waited longer than this.
+pub const SLOW_READ_THRESHOLD: Duration = Duration::from_millis(1);
+
+/// A snapshot of one worker. Times and counts are totals since the worker started.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct WorkerSample {
+    /// The end of the saved log, as far as the worker knows.
+    pub saved: Position,
+    /// The `next_append_bytes` of the last progress reply.
+    pub next_append_bytes: u64,
+    /// The end of the log that it has indexed.
+    pub received: Position,
+    /// Every record up to here is in a page image, which may not be durable yet.
+    pub replayed: Position,
+    /// Every record up to here is in a durable page image.
+    pub applied: Position,
+    /// The time that the worker spent on any work.
+    pub busy_time: Duration,
+    /// The part of `busy_time` spent on urgent replay.
+    pub urgent_replay_time: Duration,
+    /// The part of `busy_time` spent on oldest-first replay.
+    pub oldest_replay_time: Duration,
+    /// The disk operations of oldest-first replay.
+    pub oldest_replay_disk_operations: u64,
+    /// The page reads that it has answered.
+    pub read_count: u64,
+    /// The reads that waited, by cause.
+    pub read_waits: ReadWaitCounts,
+    /// The used fraction of the memory that only replay or a checkpoint can free. At 1 the worker
+    /// cannot index more log.
+    pub memory_usage: f64,
+    /// The used fraction of the disk. At 1 the worker cannot store more log.
+    pub disk_usage: f64,
+    /// The estimated replay time of the chains in the urgent queue.
+    pub urgent_backlog: Duration,
+}
+
+/// How many reads waited longer than [`SLOW_READ_THRESHOLD`], by the cause of their longest wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReadWaitCounts {
+    /// The position was not yet received.
+    pub position: u64,
+    /// The page's pending records had to be replayed.
+    pub chain: u64,
+    /// The disk was slow.
+    pub disk: u64,
+    /// The worker was busy with other work.
+    pub cpu: u64,
+}
+
+impl WorkerSample {
+    /// Returns where the log would end after the append that waits at the leader. Policies measure
+    /// lag from here, so that they make room for a batch that is large relative to the bound.
+    pub(super) fn get_requested_log_end(&self) -> Position {
+        self.saved.max(self.received) + self.next_append_bytes
+    }
+}
+
+impl ReadWaitCounts {
+    pub(super) fn get_total(&self) -> u64 {
+        self.position + self.chain + self.disk + self.cpu
+    }
+}
