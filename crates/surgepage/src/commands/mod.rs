@@ -1,12 +1,14 @@
 //! The subcommands. Each module has an `Arguments` struct, whose documentation is the command's
 //! help and whose `after_help` is an example, and a `run` function.
 
+mod check;
 mod check_config;
 
 /// A subcommand with its arguments, in the order of `--help`.
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "a process has one value")]
 pub enum Command {
+    Check(check::Arguments),
     CheckConfig(check_config::Arguments),
 }
 
@@ -14,6 +16,7 @@ impl Command {
     /// Runs the subcommand.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Check(arguments) => check::run(arguments),
             Self::CheckConfig(arguments) => check_config::run(arguments),
         }
     }
