@@ -3,6 +3,7 @@
 
 mod check;
 mod check_config;
+mod probe;
 
 /// A subcommand with its arguments, in the order of `--help`.
 #[derive(clap::Subcommand)]
@@ -10,6 +11,7 @@ mod check_config;
 pub enum Command {
     Check(check::Arguments),
     CheckConfig(check_config::Arguments),
+    Probe(probe::Arguments),
 }
 
 impl Command {
@@ -18,6 +20,7 @@ impl Command {
         match self {
             Self::Check(arguments) => check::run(arguments),
             Self::CheckConfig(arguments) => check_config::run(arguments),
+            Self::Probe(arguments) => probe::run(arguments),
         }
     }
 }
