@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use surgepage_format::Position;
 use surgepage_protocol::control::progress::{Resource, ResourceLimit};
 
+use super::sample::SampleHistory;
 use super::{ReplaySettings, WorkerSample};
 use crate::filter::SmoothedRatio;
 
@@ -25,16 +25,14 @@ const MIN_REPORTED_USAGE: f64 = 0.5;
 #[derive(Debug, Default)]
 pub(super) struct LimitEstimator {
     ingest_rate: SmoothedRatio,
-    previous_sample: Option<(Duration, Position)>,
+    samples: SampleHistory,
 }
 
 impl LimitEstimator {
     pub fn add_sample(&mut self, now: Duration, sample: &WorkerSample) {
-        if let Some((time, received)) = self.previous_sample.replace((now, sample.received)) {
-            let seconds = now.saturating_sub(time).as_secs_f64();
-            let byte_count = sample.received.bytes_since(received) as f64;
-            self.ingest_rate.add_sample(byte_count, seconds, seconds / WINDOW_SECONDS);
-        }
+        let delta = self.samples.compute_delta(now, sample);
+        let age = delta.seconds / WINDOW_SECONDS;
+        self.ingest_rate.add_sample(delta.received_bytes, delta.seconds, age);
     }
 
     pub fn compute_limits(

@@ -67,3 +67,51 @@ impl ReadWaitCounts {
         self.position + self.chain + self.disk + self.cpu
     }
 }
+
+/// What changed between two samples.
+pub(super) struct SampleDelta {
+    pub seconds: f64,
+    pub received_bytes: f64,
+    pub replayed_bytes: f64,
+    /// The busy time other than replay.
+    pub foreground_seconds: f64,
+    pub oldest_replay_seconds: f64,
+    pub replay_disk_operations: f64,
+    pub read_count: f64,
+    pub read_waits: ReadWaitCounts,
+}
+
+/// Remembers the previous sample.
+#[derive(Debug, Default)]
+pub(super) struct SampleHistory(Option<(Duration, WorkerSample)>);
+
+impl SampleHistory {
+    /// Returns the change since the previous call, which is zero for the first.
+    pub fn compute_delta(&mut self, now: Duration, sample: &WorkerSample) -> SampleDelta {
+        let (time, previous) = self.0.replace((now, *sample)).unwrap_or((now, *sample));
+        let subtract_times = |select: fn(&WorkerSample) -> Duration| {
+            select(sample).saturating_sub(select(&previous)).as_secs_f64()
+        };
+        let subtract_counts =
+            |select: fn(&WorkerSample) -> u64| select(sample).saturating_sub(select(&previous));
+        let oldest_replay_seconds = subtract_times(|sample| sample.oldest_replay_time);
+        SampleDelta {
+            seconds: now.saturating_sub(time).as_secs_f64(),
+            received_bytes: subtract_counts(|sample| sample.received.0) as f64,
+            replayed_bytes: subtract_counts(|sample| sample.replayed.0) as f64,
+            foreground_seconds: subtract_times(|sample| sample.busy_time)
+                - subtract_times(|sample| sample.urgent_replay_time)
+                - oldest_replay_seconds,
+            oldest_replay_seconds,
+            replay_disk_operations: subtract_counts(|sample| sample.oldest_replay_disk_operations)
+                as f64,
+            read_count: subtract_counts(|sample| sample.read_count) as f64,
+            read_waits: ReadWaitCounts {
+                position: subtract_counts(|sample| sample.read_waits.position),
+                chain: subtract_counts(|sample| sample.read_waits.chain),
+                disk: subtract_counts(|sample| sample.read_waits.disk),
+                cpu: subtract_counts(|sample| sample.read_waits.cpu),
+            },
+        }
+    }
+}

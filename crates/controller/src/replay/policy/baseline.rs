@@ -6,6 +6,7 @@ use surgepage_format::Position;
 
 use super::{CHAIN_LIMIT, ReplayPolicy};
 use crate::pushback::THROTTLE_FRACTION;
+use crate::replay::sample::SampleHistory;
 use crate::replay::{ReplayPlan, ReplaySettings, WorkerSample};
 
 /// `idle`, `eager` and `fixed:SHARE`: a plan that ignores every measurement.
@@ -53,7 +54,8 @@ impl ReplayPolicy for AgePolicy {
 /// `weighted`: a share ahead of reads that is a weighted sum of raw 200 ms samples.
 #[derive(Default)]
 pub(super) struct WeightedPolicy {
-    previous_sample: Option<(Duration, WorkerSample)>,
+    samples: SampleHistory,
+    next_sample_time: Duration,
     peak_ingest_rate: f64,
     cpu_share: f64,
 }
@@ -76,17 +78,15 @@ impl ReplayPolicy for WeightedPolicy {
         sample: &WorkerSample,
         settings: &ReplaySettings,
     ) -> ReplayPlan {
-        let (previous_time, previous) = *self.previous_sample.get_or_insert((now, *sample));
-        if now >= previous_time + Self::SAMPLE_INTERVAL {
-            self.previous_sample = Some((now, *sample));
-            let ingest_rate = sample.received.bytes_since(previous.received) as f64
-                / (now - previous_time).as_secs_f64();
+        if now >= self.next_sample_time {
+            self.next_sample_time = now + Self::SAMPLE_INTERVAL;
+            let delta = self.samples.compute_delta(now, sample);
+            let ingest_rate =
+                delta.received_bytes / delta.seconds.max(Self::SAMPLE_INTERVAL.as_secs_f64());
             self.peak_ingest_rate = (self.peak_ingest_rate * Self::PEAK_DECAY).max(ingest_rate);
             let lag_fraction = sample.saved.bytes_since(sample.applied) as f64
                 / settings.max_apply_lag_bytes as f64;
-            let wait_fraction = (sample.read_waits.get_total() - previous.read_waits.get_total())
-                as f64
-                / (sample.read_count - previous.read_count).max(1) as f64;
+            let wait_fraction = delta.read_waits.get_total() as f64 / delta.read_count.max(1.0);
             self.cpu_share = Self::INGEST_WEIGHT * ingest_rate / self.peak_ingest_rate.max(1.0)
                 + Self::LAG_WEIGHT * lag_fraction.min(1.0)
                 + Self::WAIT_WEIGHT * (wait_fraction / Self::SATURATING_WAIT_FRACTION).min(1.0);

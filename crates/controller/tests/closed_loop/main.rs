@@ -1,0 +1,193 @@
+//! Both control loops against a model of a worker, in simulated time.
+
+mod simulation;
+mod worker;
+
+use std::time::Duration;
+
+use surgepage_controller::replay::ReplaySettings;
+use surgepage_format::mix_bits;
+
+use crate::simulation::{Conditions, Trace, run_simulation};
+
+const NORMAL_RATE: f64 = 0.6e6;
+/// About 70% of what the model can replay.
+const BURST_RATE: f64 = 5.25e6;
+const OVERLOAD_RATE: f64 = 13e6;
+
+/// The bound is 10 s of burst.
+const SETTINGS: ReplaySettings =
+    ReplaySettings { max_apply_lag_bytes: 52_500_000, max_record_age: Duration::from_secs(10) };
+
+#[track_caller]
+fn assert_no_pushback(trace: &Trace, seconds: std::ops::Range<usize>) {
+    assert_eq!(trace.summarize(seconds, |window| window.pushback_seconds).max, 0.0);
+}
+
+#[track_caller]
+fn assert_smooth_writers(trace: &Trace, seconds: std::ops::Range<usize>) -> f64 {
+    let saved_rate = trace.summarize(seconds, |window| window.saved_bytes_per_second);
+    assert!(saved_rate.variation < 0.15 && saved_rate.min > 0.0, "{saved_rate:?}");
+    saved_rate.mean
+}
+
+fn create_step(seconds: f64) -> Conditions {
+    Conditions::with_rate(if (20.0..60.0).contains(&seconds) { BURST_RATE } else { NORMAL_RATE })
+}
+
+fn create_pulse(seconds: f64, period_seconds: f64) -> Conditions {
+    let is_on = (seconds / period_seconds).fract() < 0.5;
+    Conditions::with_rate(if is_on { 1.6 * BURST_RATE } else { 0.0 })
+}
+
+#[test]
+fn step_settles_at_half_the_bound_and_drains_afterwards() {
+    let trace = run_simulation("feedback", SETTINGS, 80, create_step);
+    assert_no_pushback(&trace, 0..80);
+    let lag = trace.summarize(0..80, |window| window.lag_fraction);
+    assert!(lag.max < 0.56, "{lag:?}");
+    let settled_lag = trace.summarize(45..60, |window| window.lag_fraction);
+    assert!(settled_lag.min > 0.44, "{settled_lag:?}");
+    let budget = trace.summarize(45..60, |window| window.cpu_share);
+    assert!(budget.variation < 0.1, "{budget:?}");
+    let drained_lag = trace.summarize(72..80, |window| window.lag_fraction);
+    assert!(drained_lag.max < 0.13, "{drained_lag:?}");
+}
+
+#[test]
+fn step_needs_no_pushback_when_the_bound_is_under_two_seconds_of_burst() {
+    let settings = ReplaySettings { max_apply_lag_bytes: (1.5 * BURST_RATE) as u64, ..SETTINGS };
+    assert_no_pushback(&run_simulation("feedback", settings, 70, create_step), 0..70);
+}
+
+#[test]
+fn backlog_is_empty_one_record_age_after_writes_stop() {
+    let trace = run_simulation("feedback", SETTINGS, 18, |seconds| {
+        Conditions::with_rate(if seconds < 5.0 { BURST_RATE } else { 0.0 })
+    });
+    assert_eq!(trace.summarize(16..18, |window| window.lag_fraction).max, 0.0);
+}
+
+#[test]
+fn normal_load_writes_fewer_images_than_idle_replay() {
+    let [feedback, idle] = ["feedback", "idle"].map(|policy| {
+        run_simulation(policy, SETTINGS, 60, |_| Conditions::with_rate(NORMAL_RATE))
+            .summarize(30..60, |window| window.images_written)
+    });
+    assert!(feedback.mean < 0.6 * idle.mean, "{feedback:?} {idle:?}");
+}
+
+#[test]
+fn pulses_of_any_period_delay_neither_readers_nor_writers() {
+    for period_seconds in [0.1, 0.2, 0.42, 1.0, 3.0, 10.0] {
+        let trace = run_simulation("feedback", SETTINGS, 60, |seconds| {
+            create_pulse(seconds, period_seconds)
+        });
+        assert_no_pushback(&trace, 0..60);
+        let read_delay = trace.summarize(0..60, |window| window.read_delay_millis);
+        assert!(read_delay.max < 4.0, "period {period_seconds}: {read_delay:?}");
+    }
+}
+
+#[test]
+fn weighted_policy_oscillates_where_feedback_does_not() {
+    let [feedback, weighted] = ["feedback", "weighted"].map(|policy| {
+        run_simulation(policy, SETTINGS, 60, |seconds| Conditions {
+            read_share: 0.6,
+            ..create_pulse(seconds, 0.42)
+        })
+        .summarize(30..60, |window| window.read_delay_millis)
+    });
+    assert!(feedback.max < 4.0 && weighted.max > 40.0, "{feedback:?} {weighted:?}");
+}
+
+#[test]
+fn noise_in_the_ingest_rate_is_attenuated() {
+    let trace = run_simulation("feedback", SETTINGS, 60, |seconds| {
+        let noise = (mix_bits((seconds * 5.0) as u64) % 1000) as f64 / 500.0;
+        Conditions::with_rate(BURST_RATE * noise)
+    });
+    assert_no_pushback(&trace, 0..60);
+    let ingest = trace.summarize(30..60, |window| window.saved_bytes_per_second);
+    let budget = trace.summarize(30..60, |window| window.cpu_share);
+    assert!(budget.variation < ingest.variation / 2.0, "{budget:?} {ingest:?}");
+}
+
+#[test]
+fn overload_slows_writers_smoothly_to_capacity() {
+    let [feedback, idle] = ["feedback", "idle"].map(|policy| {
+        let trace = run_simulation(policy, SETTINGS, 50, |_| Conditions::with_rate(OVERLOAD_RATE));
+        assert_smooth_writers(&trace, 20..50);
+        trace.summarize(0..50, |window| window.saved_bytes_per_second).mean
+    });
+    assert!(feedback > 0.95 * idle && idle < 0.8 * OVERLOAD_RATE, "{feedback} {idle}");
+}
+
+#[test]
+fn late_and_lost_reports_cost_little_throughput() {
+    let rates = [(1, 0.0), (400, 0.0), (100, 0.5)].map(|(delay_millis, report_loss_fraction)| {
+        let trace = run_simulation("feedback", SETTINGS, 40, |_| Conditions {
+            report_delay: Duration::from_millis(delay_millis),
+            report_loss_fraction,
+            ..Conditions::with_rate(OVERLOAD_RATE)
+        });
+        assert_smooth_writers(&trace, 20..40)
+    });
+    assert!(rates.iter().all(|rate| *rate > 0.95 * rates[0]), "{rates:?}");
+}
+
+#[test]
+fn writers_stop_at_the_bound_without_reports_and_resume_with_them() {
+    let trace = run_simulation("feedback", SETTINGS, 90, |seconds| Conditions {
+        report_loss_fraction: if (20.0..30.0).contains(&seconds) { 1.0 } else { 0.0 },
+        ..Conditions::with_rate(BURST_RATE)
+    });
+    let stopped_rate = trace.summarize(29..30, |window| window.saved_bytes_per_second);
+    assert!(stopped_rate.max < 0.1 * BURST_RATE, "{stopped_rate:?}");
+    assert_no_pushback(&trace, 60..90);
+}
+
+#[test]
+fn halved_capacity_halves_the_write_rate_without_a_stall() {
+    let trace = run_simulation("feedback", SETTINGS, 90, |seconds| Conditions {
+        cost_factor: if (30.0..60.0).contains(&seconds) { 2.0 } else { 1.0 },
+        ..Conditions::with_rate(OVERLOAD_RATE)
+    });
+    let [before, during, after] =
+        [20..30, 35..60, 65..90].map(|seconds| assert_smooth_writers(&trace, seconds));
+    assert!((during / before - 0.5).abs() < 0.05, "{before} {during}");
+    assert!((after / before - 1.0).abs() < 0.05, "{before} {after}");
+    let transition = trace.summarize(30..35, |window| window.saved_bytes_per_second);
+    assert!(transition.min > 0.7 * during, "{transition:?}");
+}
+
+#[test]
+fn reads_that_fill_the_core_do_not_stop_writers() {
+    let trace = run_simulation("feedback", SETTINGS, 90, |_| Conditions {
+        read_share: 1.0,
+        ..Conditions::with_rate(BURST_RATE)
+    });
+    let saved_rate = trace.summarize(60..90, |window| window.saved_bytes_per_second);
+    assert!(saved_rate.min > 0.1 * BURST_RATE, "{saved_rate:?}");
+}
+
+#[test]
+fn batches_of_most_of_the_bound_are_admitted() {
+    let settings =
+        ReplaySettings { max_apply_lag_bytes: 1_000_000, max_record_age: Duration::from_secs(300) };
+    let trace = run_simulation("feedback", settings, 30, |_| Conditions {
+        batch_bytes: 900_000,
+        ..Conditions::with_rate(OVERLOAD_RATE)
+    });
+    let saved_rate = trace.summarize(10..30, |window| window.saved_bytes_per_second);
+    assert!(saved_rate.mean > 1e6, "{saved_rate:?}");
+}
+
+#[test]
+fn every_baseline_keeps_the_bound_and_makes_progress() {
+    for policy in ["eager", "lazy", "idle", "age", "fixed:0.5", "weighted"] {
+        let trace = run_simulation(policy, SETTINGS, 30, |_| Conditions::with_rate(OVERLOAD_RATE));
+        let saved_rate = trace.summarize(20..30, |window| window.saved_bytes_per_second);
+        assert!(saved_rate.mean > BURST_RATE, "{policy}: {saved_rate:?}");
+    }
+}

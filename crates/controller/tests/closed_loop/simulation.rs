@@ -1,0 +1,171 @@
+//! Writers, a log leader and a worker, connected in simulated time.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use surgepage_controller::pushback::{Admission, WriteLimiter};
+use surgepage_controller::replay::{ReplaySettings, UPDATE_INTERVAL};
+use surgepage_format::{Position, mix_bits};
+use surgepage_protocol::shard::{ShardCopies, ShardMap};
+use surgepage_protocol::{WorkerId, WriterId};
+
+use crate::worker::{RECORD_BYTES, Worker};
+
+pub const TICK: Duration = Duration::from_millis(1);
+const WINDOW: Duration = Duration::from_millis(100);
+const REPORT_INTERVAL: Duration = Duration::from_millis(20);
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(130);
+const WRITER_COUNT: f64 = 48.0;
+
+/// A seeded random number generator.
+pub struct Random(u64);
+
+impl Random {
+    pub fn draw_fraction(&mut self) -> f64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        (mix_bits(self.0) >> 11) as f64 / (1u64 << 53) as f64
+    }
+}
+
+/// The load and the environment at one instant.
+#[derive(Clone, Copy)]
+pub struct Conditions {
+    pub log_bytes_per_second: f64,
+    pub batch_bytes: u64,
+    /// The share of the core that reads need.
+    pub read_share: f64,
+    /// Multiplies the cost of replay.
+    pub cost_factor: f64,
+    pub report_delay: Duration,
+    pub report_loss_fraction: f64,
+}
+
+impl Conditions {
+    pub fn with_rate(log_bytes_per_second: f64) -> Self {
+        Self {
+            log_bytes_per_second,
+            batch_bytes: RECORD_BYTES,
+            read_share: 0.3,
+            cost_factor: 1.0,
+            report_delay: TICK,
+            report_loss_fraction: 0.0,
+        }
+    }
+}
+
+/// What happened in 100 ms.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Window {
+    pub saved_bytes_per_second: f64,
+    /// The largest apply lag, as a fraction of the bound.
+    pub lag_fraction: f64,
+    pub cpu_share: f64,
+    pub pushback_seconds: f64,
+    pub read_delay_millis: f64,
+    pub images_written: f64,
+}
+
+pub struct Trace(Vec<Window>);
+
+#[derive(Debug)]
+pub struct Summary {
+    pub mean: f64,
+    pub min: f64,
+    pub max: f64,
+    /// The standard deviation over the mean.
+    pub variation: f64,
+}
+
+impl Trace {
+    pub fn summarize(&self, seconds: Range<usize>, select: fn(&Window) -> f64) -> Summary {
+        let values = self.0[seconds.start * 10..seconds.end * 10].iter().map(select);
+        let count = values.len() as f64;
+        let mean = values.clone().sum::<f64>() / count;
+        let variance = values.clone().map(|value| (value - mean).powi(2)).sum::<f64>() / count;
+        let (min, max) = (values.clone().fold(f64::MAX, f64::min), values.fold(0.0, f64::max));
+        Summary { mean, min, max, variation: variance.sqrt() / mean }
+    }
+}
+
+struct Leader {
+    limiter: WriteLimiter<u64>,
+    log_end: Position,
+    next_arrival_in_batches: f64,
+}
+
+impl Leader {
+    /// Offers one tick of Poisson arrivals. Refused appends are dropped.
+    fn run_tick(&mut self, now: Duration, conditions: &Conditions, random: &mut Random) {
+        let batch_bytes = conditions.batch_bytes;
+        self.next_arrival_in_batches -=
+            conditions.log_bytes_per_second * TICK.as_secs_f64() / batch_bytes as f64;
+        while self.next_arrival_in_batches < 0.0 {
+            self.next_arrival_in_batches -= (1.0 - random.draw_fraction()).ln();
+            if self.limiter.try_admit(now, self.log_end, batch_bytes) {
+                self.log_end = self.log_end + batch_bytes;
+            } else {
+                let writer = WriterId((random.draw_fraction() * WRITER_COUNT) as u64);
+                self.limiter.enqueue_append(now, writer, batch_bytes, batch_bytes);
+            }
+        }
+        while let Some(admission) = self.limiter.poll_admission(now, self.log_end) {
+            if let Admission::Admitted(byte_count) = admission {
+                self.log_end = self.log_end + byte_count;
+            }
+        }
+    }
+}
+
+/// Runs `policy` under the conditions that `get_conditions` gives for each time in seconds.
+/// It asserts the lag bound at every tick.
+pub fn run_simulation(
+    policy: &str,
+    settings: ReplaySettings,
+    duration_seconds: u32,
+    get_conditions: impl Fn(f64) -> Conditions,
+) -> Trace {
+    let copies = ShardCopies { serving: vec![WorkerId::default()], ..ShardCopies::default() };
+    let map = ShardMap { shards: vec![copies], ..ShardMap::default() };
+    let bound = settings.max_apply_lag_bytes;
+    let limiter = WriteLimiter::new(Duration::ZERO, Position(0), bound, &map);
+    let mut leader = Leader { limiter, log_end: Position(0), next_arrival_in_batches: 0.0 };
+    let mut worker = Worker::new(policy, settings);
+    let (mut random, mut reports) = (Random(1), VecDeque::new());
+    let mut windows = vec![Window::default(); duration_seconds as usize * 10];
+    for now in (0..duration_seconds * 1000).map(|index| TICK * index) {
+        let is_due = |interval: Duration| now.as_millis().is_multiple_of(interval.as_millis());
+        let conditions = get_conditions(now.as_secs_f64());
+        let (start, pushback_time) = (leader.log_end, leader.limiter.get_pushback_time());
+        if is_due(UPDATE_INTERVAL) {
+            leader.limiter.handle_tick(now, leader.log_end);
+            worker.controller.update_plan(now, &worker.sample);
+        }
+        if is_due(CHECKPOINT_INTERVAL) {
+            worker.sample.applied = worker.sample.replayed;
+        }
+        if is_due(REPORT_INTERVAL) && random.draw_fraction() >= conditions.report_loss_fraction {
+            reports.push_back((now + conditions.report_delay, worker.build_report()));
+        }
+        while let Some((_, report)) = reports.pop_front_if(|(time, _)| *time <= now) {
+            worker.handle_reply(&leader.limiter.handle_report(now, leader.log_end, &report));
+        }
+        leader.run_tick(now, &conditions, &mut random);
+        worker.index_log(leader.log_end, &mut random);
+        worker.run_tick(now, &conditions);
+
+        let lag_bytes = leader.log_end.bytes_since(worker.sample.applied);
+        assert!(lag_bytes <= bound, "the lag is {lag_bytes} at {now:?}; the bound is {bound}");
+        let window = &mut windows[(now.as_millis() / WINDOW.as_millis()) as usize];
+        window.saved_bytes_per_second +=
+            leader.log_end.bytes_since(start) as f64 / WINDOW.as_secs_f64();
+        window.lag_fraction = window.lag_fraction.max(lag_bytes as f64 / bound as f64);
+        window.cpu_share = worker.controller.get_plan().cpu_share;
+        window.pushback_seconds +=
+            (leader.limiter.get_pushback_time() - pushback_time).as_secs_f64();
+        window.read_delay_millis =
+            window.read_delay_millis.max(worker.read_backlog.as_secs_f64() * 1e3);
+        window.images_written += std::mem::take(&mut worker.images_written) as f64;
+    }
+    Trace(windows)
+}

@@ -1,0 +1,124 @@
+//! A model of one worker: a core that serves reads and replays pages with skewed popularity.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use surgepage_controller::replay::{
+    ReplayController, ReplaySettings, SLOW_READ_THRESHOLD, WorkerSample, parse_policy,
+};
+use surgepage_format::Position;
+use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
+
+use crate::simulation::{Conditions, Random, TICK};
+
+pub const RECORD_BYTES: u64 = 1000;
+const PAGE_COUNT: usize = 100_000;
+const PAGE_COST: Duration = Duration::from_micros(100);
+const RECORD_COST: Duration = Duration::from_micros(50);
+const URGENT_CHAIN_LENGTH: u32 = 8;
+const READS_PER_TICK: u64 = 5;
+
+pub struct Worker {
+    pub controller: ReplayController,
+    pub sample: WorkerSample,
+    /// The read work that has arrived and is not done.
+    pub read_backlog: Duration,
+    pub images_written: u64,
+    /// The position of each page's first pending record, which is its key in `chain_lengths`.
+    chain_starts: Vec<Position>,
+    chain_lengths: BTreeMap<Position, u32>,
+    urgent_chains: VecDeque<Position>,
+    /// When the core finishes the work that it has started.
+    busy_until: Duration,
+}
+
+impl Worker {
+    pub fn new(policy: &str, settings: ReplaySettings) -> Self {
+        Self {
+            controller: ReplayController::new(parse_policy(policy).unwrap(), settings),
+            sample: WorkerSample::default(),
+            read_backlog: Duration::ZERO,
+            images_written: 0,
+            chain_starts: vec![Position(0); PAGE_COUNT],
+            chain_lengths: BTreeMap::new(),
+            urgent_chains: VecDeque::new(),
+            busy_until: Duration::ZERO,
+        }
+    }
+
+    pub fn index_log(&mut self, log_end: Position, random: &mut Random) {
+        while self.sample.received < log_end {
+            self.sample.received = self.sample.received + RECORD_BYTES;
+            // A log-uniform rank approximates a Zipf distribution with exponent 1.
+            let page = (PAGE_COUNT as f64).powf(random.draw_fraction()) as usize - 1;
+            if !self.chain_lengths.contains_key(&self.chain_starts[page]) {
+                self.chain_starts[page] = self.sample.received;
+            }
+            let chain_length = self.chain_lengths.entry(self.chain_starts[page]).or_default();
+            *chain_length += 1;
+            if *chain_length == URGENT_CHAIN_LENGTH {
+                self.urgent_chains.push_back(self.chain_starts[page]);
+            }
+        }
+        self.sample.saved = log_end;
+    }
+
+    pub fn run_tick(&mut self, now: Duration, conditions: &Conditions) {
+        let plan = *self.controller.get_plan();
+        self.busy_until = self.busy_until.max(now);
+        self.read_backlog += TICK.mul_f64(conditions.read_share * (1.0 - plan.shed_read_fraction));
+        if plan.is_ahead_of_reads {
+            self.replay_pages(now + TICK, conditions.cost_factor);
+        }
+        let read_time = self.read_backlog.min((now + TICK).saturating_sub(self.busy_until));
+        self.read_backlog -= read_time;
+        self.busy_until += read_time;
+        self.sample.busy_time += read_time;
+        self.sample.read_count += READS_PER_TICK;
+        if self.read_backlog > SLOW_READ_THRESHOLD {
+            self.sample.read_waits.cpu += READS_PER_TICK;
+        }
+        self.replay_pages(now + TICK, conditions.cost_factor);
+        self.sample.replayed = match self.chain_lengths.first_key_value() {
+            Some((position, _)) => Position(position.0 - 1),
+            None => self.sample.received,
+        };
+    }
+
+    fn replay_pages(&mut self, deadline: Duration, cost_factor: f64) {
+        while self.busy_until < deadline
+            && let Some(start) = self.urgent_chains.pop_front()
+        {
+            let cost = self.replay_chain(start, cost_factor);
+            self.sample.urgent_replay_time += cost;
+        }
+        while let Some((&start, _)) = self.chain_lengths.first_key_value()
+            && start <= self.controller.get_plan().replay_up_to
+            && self.busy_until < deadline
+            && self.controller.get_wait_time(self.busy_until).is_zero()
+        {
+            let cost = self.replay_chain(start, cost_factor);
+            self.controller.charge_quantum(self.busy_until, cost, 1);
+            self.sample.oldest_replay_time += cost;
+            self.sample.oldest_replay_disk_operations += 1;
+        }
+    }
+
+    fn replay_chain(&mut self, start: Position, cost_factor: f64) -> Duration {
+        let Some(length) = self.chain_lengths.remove(&start) else { return Duration::ZERO };
+        let cost = (PAGE_COST + RECORD_COST * length).mul_f64(cost_factor);
+        self.busy_until += cost;
+        self.sample.busy_time += cost;
+        self.images_written += 1;
+        cost
+    }
+
+    pub fn build_report(&self) -> ReportProgress {
+        let limits = self.controller.compute_limits(&self.sample);
+        ReportProgress { is_serving: true, limits, ..ReportProgress::default() }
+    }
+
+    pub fn handle_reply(&mut self, reply: &ProgressReply) {
+        self.sample.next_append_bytes = reply.next_append_bytes;
+    }
+}

@@ -1,0 +1,111 @@
+//! The in-sync set and fair admission, through the leader's API.
+
+use std::time::Duration;
+
+use surgepage_controller::pushback::{Admission, WriteLimiter};
+use surgepage_format::Position;
+use surgepage_protocol::control::progress::{ReportProgress, Resource, ResourceLimit};
+use surgepage_protocol::shard::{ShardCopies, ShardMap};
+use surgepage_protocol::{ServerId, WorkerId, WriterId};
+
+const BOUND: u64 = 1_000_000;
+
+fn create_worker_id(server: u32) -> WorkerId {
+    WorkerId { server: ServerId(server), index: 0 }
+}
+
+/// Servers 2n and 2n + 1 hold shard n.
+fn create_limiter(shard_count: u32) -> WriteLimiter<u64> {
+    let shards = (0..shard_count).map(|index| ShardCopies {
+        serving: vec![create_worker_id(2 * index), create_worker_id(2 * index + 1)],
+        ..ShardCopies::default()
+    });
+    let map = ShardMap { shards: shards.collect(), ..ShardMap::default() };
+    WriteLimiter::new(Duration::ZERO, Position(0), BOUND, &map)
+}
+
+fn create_report(server: u32, applied: u64) -> ReportProgress {
+    let position_limit = Position(applied + BOUND);
+    let limit = ResourceLimit { resource: Resource::ApplyLag, position_limit, window_bytes: BOUND };
+    let worker = create_worker_id(server);
+    ReportProgress { worker, is_serving: true, limits: vec![limit], ..ReportProgress::default() }
+}
+
+#[test]
+fn silent_copy_leaves_unless_it_is_the_last() {
+    let mut limiter = create_limiter(1);
+    limiter.handle_report(Duration::from_millis(1), Position(0), &create_report(1, 0));
+    limiter.handle_report(Duration::from_millis(2), Position(0), &create_report(0, 500));
+    assert!(!limiter.try_admit(Duration::from_millis(2), Position(BOUND), 500));
+    let now = Duration::from_secs(1);
+    limiter.handle_tick(now, Position(BOUND));
+    assert!(limiter.is_in_sync(create_worker_id(0)) && !limiter.is_in_sync(create_worker_id(1)));
+    assert!(!limiter.try_admit(now, Position(BOUND), 501));
+    assert!(limiter.try_admit(now, Position(BOUND), 500));
+}
+
+#[test]
+fn recovering_copy_rejoins_only_with_headroom() {
+    let (mut limiter, now, saved) = (create_limiter(1), Duration::ZERO, Position(2 * BOUND));
+    limiter.handle_report(now, saved, &create_report(0, saved.0));
+    let recovering_report = ReportProgress { is_serving: false, ..create_report(1, saved.0) };
+    assert!(!limiter.handle_report(now, saved, &recovering_report).is_in_sync);
+    assert!(!limiter.handle_report(now, saved, &create_report(1, BOUND + 1000)).is_in_sync);
+    assert!(limiter.handle_report(now, saved, &create_report(1, BOUND + BOUND / 2)).is_in_sync);
+}
+
+#[test]
+fn blocked_appends_are_refused_in_order_with_the_server_and_resource() {
+    let mut limiter = create_limiter(2000);
+    let mut report = create_report(1234, 0);
+    let resource = Resource::Memory;
+    report.limits.push(ResourceLimit { resource, position_limit: Position(0), window_bytes: 100 });
+    limiter.handle_report(Duration::ZERO, Position(0), &report);
+    for sequence in 1..=3 {
+        limiter.enqueue_append(Duration::ZERO, WriterId(7), 10, sequence);
+    }
+    assert_eq!(limiter.poll_admission(Duration::from_millis(100), Position(0)), None);
+    for expected_sequence in 1..=3 {
+        let admission = limiter.poll_admission(Duration::from_secs(1), Position(0));
+        let Some(Admission::Refused(sequence, error)) = admission else { panic!("{admission:?}") };
+        assert_eq!(sequence, expected_sequence);
+        assert!(error.to_string().ends_with("by memory on page-server:1234 worker 0"), "{error}");
+    }
+}
+
+#[test]
+fn batch_larger_than_the_bound_is_admitted_only_when_nothing_is_pending() {
+    let (mut limiter, now) = (create_limiter(1), Duration::ZERO);
+    for (applied, is_admitted) in [(99, false), (100, true)] {
+        for server in 0..2 {
+            limiter.handle_report(now, Position(100), &create_report(server, applied));
+        }
+        assert_eq!(limiter.try_admit(now, Position(100), 2 * BOUND), is_admitted);
+    }
+}
+
+#[test]
+fn writers_get_equal_bytes_whatever_their_batch_size_and_pipeline_depth() {
+    const BATCH_BYTES: [u64; 4] = [100, 100, 5000, 5000];
+    const PIPELINE_DEPTHS: [usize; 4] = [1, 64, 1, 64];
+    let (mut limiter, mut log_end, mut saved_bytes) = (create_limiter(1), Position(BOUND), [0; 4]);
+    for (writer, (byte_count, depth)) in (0..).zip(BATCH_BYTES.into_iter().zip(PIPELINE_DEPTHS)) {
+        for _ in 0..depth {
+            limiter.enqueue_append(Duration::ZERO, WriterId(writer), byte_count, writer);
+        }
+    }
+    for millis in 1..10_000 {
+        let now = Duration::from_millis(millis);
+        limiter.handle_report(now, log_end, &create_report(0, millis * 200));
+        limiter.handle_tick(now, log_end);
+        while let Some(admission) = limiter.poll_admission(now, log_end) {
+            let Admission::Admitted(writer) = admission else { panic!("{admission:?}") };
+            let byte_count = BATCH_BYTES[writer as usize];
+            log_end = log_end + byte_count;
+            saved_bytes[writer as usize] += byte_count;
+            limiter.enqueue_append(now, WriterId(writer), byte_count, writer);
+        }
+    }
+    let is_fair = |bytes: &u64| *bytes > 400_000 && bytes.abs_diff(saved_bytes[0]) <= 10_000;
+    assert!(saved_bytes.iter().all(is_fair), "{saved_bytes:?}");
+}
