@@ -1,0 +1,110 @@
+//! Finds the stripes of the page table by page, by file and by shard. It is not stored: recovery
+//! derives it from the table.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use hashbrown::HashTable;
+use surgepage_format::{FileId, PageId};
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, hash_stripe};
+
+use super::table::{Ordinal, PageTable};
+
+/// The memory of one stripe in the two ordered sets.
+const SET_BYTES_PER_STRIPE: usize = 24;
+
+pub(crate) struct StripeDirectory {
+    by_page: HashTable<u32>,
+    /// The first block of each stripe of a file.
+    by_file: BTreeMap<FileId, BTreeSet<u32>>,
+    by_shard: Vec<BTreeSet<u32>>,
+    /// The indexes of the table's stripes that are not in use.
+    pub unused_stripes: BTreeSet<u32>,
+}
+
+pub(crate) fn get_first_page(page_id: PageId) -> PageId {
+    PageId { block: page_id.block - page_id.block % STRIPE_PAGES, ..page_id }
+}
+
+/// Rotates the stripe hash, whose high bits select the shard and so repeat within one store.
+fn hash_page(page_id: PageId) -> u64 {
+    hash_stripe(page_id).rotate_right(7)
+}
+
+impl StripeDirectory {
+    pub fn new(table: &PageTable, shard_count: u32) -> Self {
+        let mut directory = Self {
+            by_page: HashTable::with_capacity(table.get_stripe_count() as usize),
+            by_file: BTreeMap::new(),
+            by_shard: vec![BTreeSet::new(); shard_count as usize],
+            unused_stripes: BTreeSet::new(),
+        };
+        for stripe_index in 0..table.get_stripe_count() {
+            if table.is_stripe_empty(stripe_index) {
+                directory.unused_stripes.insert(stripe_index);
+            } else {
+                directory.insert_stripe(table, stripe_index);
+            }
+        }
+        directory
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.by_page.allocation_size() + self.by_page.len() * SET_BYTES_PER_STRIPE
+    }
+
+    #[inline]
+    pub fn find_page(&self, table: &PageTable, page_id: PageId) -> Option<Ordinal> {
+        let first_page = get_first_page(page_id);
+        let stripe_index = self.by_page.find(hash_page(page_id), |index| {
+            table.get_page_id(index * STRIPE_PAGES) == first_page
+        })?;
+        Some(stripe_index * STRIPE_PAGES + page_id.block % STRIPE_PAGES)
+    }
+
+    pub fn insert_stripe(&mut self, table: &PageTable, stripe_index: u32) {
+        let first_page = table.get_page_id(stripe_index * STRIPE_PAGES);
+        self.by_page.insert_unique(hash_page(first_page), stripe_index, |index| {
+            hash_page(table.get_page_id(index * STRIPE_PAGES))
+        });
+        self.by_file.entry(first_page.file).or_default().insert(first_page.block);
+        self.get_shard_stripes_mut(first_page).insert(stripe_index);
+    }
+
+    /// Makes an empty stripe's index available for another stripe.
+    pub fn release_stripe(&mut self, table: &PageTable, stripe_index: u32) {
+        if !self.unused_stripes.insert(stripe_index) {
+            return;
+        }
+        let first_page = table.get_page_id(stripe_index * STRIPE_PAGES);
+        self.by_page
+            .find_entry(hash_page(first_page), |index| *index == stripe_index)
+            .expect("the stripe is in use")
+            .remove();
+        let first_blocks = self.by_file.get_mut(&first_page.file).expect("the stripe is in use");
+        first_blocks.remove(&first_page.block);
+        if first_blocks.is_empty() {
+            self.by_file.remove(&first_page.file);
+        }
+        self.get_shard_stripes_mut(first_page).remove(&stripe_index);
+    }
+
+    fn get_shard_stripes_mut(&mut self, page_id: PageId) -> &mut BTreeSet<u32> {
+        let shard = ShardId::for_page(page_id, self.by_shard.len() as u32);
+        &mut self.by_shard[shard.0 as usize]
+    }
+
+    pub fn list_shard_stripes(&self, shard: ShardId) -> impl Iterator<Item = u32> {
+        self.by_shard.get(shard.0 as usize).into_iter().flatten().copied()
+    }
+
+    pub fn list_files(&self, files: RangeInclusive<FileId>) -> Vec<FileId> {
+        self.by_file.range(files).map(|(file, _)| *file).collect()
+    }
+
+    /// Returns the first page of the last stripe of `file` that begins before `end_block`.
+    pub fn find_stripe_before(&self, file: FileId, end_block: u32) -> Option<PageId> {
+        let block = *self.by_file.get(&file)?.range(..end_block).next_back()?;
+        Some(PageId { file, block })
+    }
+}

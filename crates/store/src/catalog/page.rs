@@ -1,0 +1,191 @@
+//! What the catalog knows about one page.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+
+use crate::journal::Address;
+
+/// The state of a page in one version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Content {
+    /// The page is unwritten or truncated.
+    #[default]
+    Absent,
+    Stored {
+        slot: u32,
+        checksum: u32,
+    },
+    /// The marker of a record that failed in redo.
+    RedoFailed,
+    /// The marker of stored data that failed its checksum.
+    Damaged,
+}
+
+impl Content {
+    pub fn get_slot(self) -> Option<u32> {
+        match self {
+            Self::Stored { slot, .. } => Some(slot),
+            _ => None,
+        }
+    }
+}
+
+/// Which records a state of a page includes. The default stamp precedes every retained record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// The state includes exactly the records up to this position.
+    pub position: Position,
+    /// The state includes every record at or before this journal address.
+    pub last_record: Address,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Version {
+    pub stamp: Stamp,
+    pub content: Content,
+}
+
+/// The amount of replay in a sequence of records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChainLength {
+    pub record_count: u64,
+    pub cost_nanos: u64,
+}
+
+impl ChainLength {
+    pub fn add_record(&mut self, cost_nanos: u32) {
+        self.record_count += 1;
+        self.cost_nanos += u64::from(cost_nanos);
+    }
+
+    pub fn add(self, other: Self) -> Self {
+        Self {
+            record_count: self.record_count + other.record_count,
+            cost_nanos: self.cost_nanos + other.cost_nanos,
+        }
+    }
+
+    pub fn saturating_sub(self, other: Self) -> Self {
+        Self {
+            record_count: self.record_count.saturating_sub(other.record_count),
+            cost_nanos: self.cost_nanos.saturating_sub(other.cost_nanos),
+        }
+    }
+
+    /// Returns whether the count or the cost is at least `percent` percent of its `limit`.
+    pub fn reaches_percent(self, limit: Self, percent: u64) -> bool {
+        self.record_count * 100 >= limit.record_count * percent
+            || self.cost_nanos * 100 >= limit.cost_nanos * percent
+    }
+}
+
+/// The records after a page's latest version.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Pending {
+    /// Exact, except that it may still count records that an installed image includes.
+    pub length: ChainLength,
+    /// No pending record is older.
+    pub oldest: Position,
+}
+
+impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.length.record_count == 0
+    }
+}
+
+/// A page that has pending records, or a version newer than the horizon.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ActivePage {
+    /// The page's newest record or version.
+    pub head: Stamp,
+    pub pending: Pending,
+    pub latest: Version,
+    /// The retained versions before `latest`, oldest first.
+    #[allow(clippy::box_collection, reason = "most pages have none, and this type must be small")]
+    pub older_versions: Option<Box<VecDeque<Version>>>,
+    /// The position of the page's entry in the oldest-first queue, or 0 without one.
+    #[serde(skip)]
+    pub queued_position: Position,
+    /// Whether the page is in the urgent queue or has an urgent replay task.
+    #[serde(skip)]
+    pub is_urgent: bool,
+    /// How many pending records are known to have left memory.
+    #[serde(skip)]
+    pub spilled_count: u8,
+}
+
+/// Where the reconstruction of a page at some position starts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ReadPlan {
+    pub base: Version,
+    /// The newest record that the reconstruction may need.
+    pub newest_record: Address,
+}
+
+impl ActivePage {
+    pub fn is_present(&self) -> bool {
+        !self.pending.is_empty() || self.latest.content != Content::Absent
+    }
+
+    /// Returns `None` if an installed image has replaced the history at `position`.
+    pub fn plan_read(&self, position: Position) -> Option<ReadPlan> {
+        if self.latest.stamp.position <= position {
+            let needs_records = !self.pending.is_empty() && position >= self.pending.oldest;
+            let newest_record = if needs_records { self.head.last_record } else { 0 };
+            return Some(ReadPlan { base: self.latest, newest_record });
+        }
+        let versions = self.older_versions.as_ref()?;
+        let successor_index =
+            versions.partition_point(|version| version.stamp.position <= position);
+        let successor = versions.get(successor_index).unwrap_or(&self.latest);
+        Some(ReadPlan {
+            base: versions[successor_index.checked_sub(1)?],
+            newest_record: successor.stamp.last_record,
+        })
+    }
+
+    pub fn add_record(&mut self, stamp: Stamp, cost_nanos: u32) {
+        if self.pending.is_empty() {
+            self.pending.oldest = stamp.position;
+        }
+        self.pending.length.add_record(cost_nanos);
+        self.head = stamp;
+    }
+
+    pub fn add_version(&mut self, version: Version, pending: Pending) {
+        let previous = std::mem::replace(&mut self.latest, version);
+        assert!(
+            previous.stamp.position <= version.stamp.position,
+            "{version:?} precedes {previous:?}"
+        );
+        self.older_versions
+            .get_or_insert_with(|| Box::new(VecDeque::with_capacity(1)))
+            .push_back(previous);
+        self.head.position = self.head.position.max(version.stamp.position);
+        self.pending = pending;
+        self.spilled_count = 0;
+    }
+
+    /// Removes the versions that no read at or after `horizon` needs.
+    pub fn expire_versions(&mut self, horizon: Position, retired_slots: &mut Vec<u32>) {
+        let Some(versions) = &mut self.older_versions else {
+            return;
+        };
+        while !versions.is_empty()
+            && versions.get(1).unwrap_or(&self.latest).stamp.position <= horizon
+        {
+            retired_slots
+                .extend(versions.pop_front().and_then(|version| version.content.get_slot()));
+        }
+        if versions.is_empty() {
+            self.older_versions = None;
+        }
+    }
+
+    pub fn list_versions(&self) -> impl Iterator<Item = &Version> {
+        self.older_versions.iter().flat_map(|versions| versions.iter()).chain([&self.latest])
+    }
+}

@@ -1,0 +1,245 @@
+//! The dense table of pages: 12 bytes for each page, plus an [`ActivePage`] for recent ones.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+use slab::Slab;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::shard::STRIPE_PAGES;
+
+use super::page::{ActivePage, Content, Pending, ReadPlan, Version};
+use crate::cache::CacheHandle;
+
+/// A page's index in the table: its stripe's index times [`STRIPE_PAGES`], plus its offset.
+pub(crate) type Ordinal = u32;
+
+pub(crate) fn list_ordinals(stripe_index: u32) -> Range<Ordinal> {
+    stripe_index * STRIPE_PAGES..(stripe_index + 1) * STRIPE_PAGES
+}
+
+const ABSENT: u32 = u32::MAX;
+const REDO_FAILED: u32 = u32::MAX - 1;
+const DAMAGED: u32 = u32::MAX - 2;
+const ACTIVE: u32 = u32::MAX - 3;
+
+/// The heap memory of an older version and its expiry entry, with allocator overhead.
+const VERSION_MEMORY_BYTES: usize = 112;
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// An image slot, or one of the constants above.
+    slot_or_tag: u32,
+    /// The image's checksum, or the key of the [`ActivePage`].
+    value: u32,
+    cache_handle: CacheHandle,
+}
+
+impl Entry {
+    const EMPTY: Self = Self { slot_or_tag: ABSENT, value: 0, cache_handle: CacheHandle::UNCACHED };
+
+    fn set_content(&mut self, content: Content) {
+        (self.slot_or_tag, self.value) = match content {
+            Content::Absent => (ABSENT, 0),
+            Content::RedoFailed => (REDO_FAILED, 0),
+            Content::Damaged => (DAMAGED, 0),
+            Content::Stored { slot, checksum } => (slot, checksum),
+        };
+    }
+}
+
+/// The state of a page. `Active` is a reference to an [`ActivePage`] or an owned one.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(crate) enum PageState<Active> {
+    /// The page has this content at every retained position.
+    Settled(Content),
+    Active(Active),
+}
+
+#[derive(Default)]
+pub(crate) struct PageTable {
+    /// The first page of each stripe.
+    first_pages: Vec<[u8; PageId::ENCODED_BYTES]>,
+    entries: Vec<Entry>,
+    active_pages: Slab<ActivePage>,
+    /// Each version's position and page. Its predecessor expires when the horizon gets there.
+    expiry_queue: BinaryHeap<Reverse<(Position, Ordinal)>>,
+}
+
+impl PageTable {
+    pub fn get_stripe_count(&self) -> u32 {
+        self.first_pages.len() as u32
+    }
+
+    pub fn get_active_count(&self) -> usize {
+        self.active_pages.len()
+    }
+
+    pub fn get_index_bytes(&self) -> usize {
+        size_of_val(&self.first_pages[..]) + size_of_val(&self.entries[..])
+    }
+
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.active_pages.capacity() * size_of::<ActivePage>()
+            + self.expiry_queue.len() * VERSION_MEMORY_BYTES
+    }
+
+    pub fn get_page_id(&self, ordinal: Ordinal) -> PageId {
+        let first_page = PageId::from_bytes(&self.first_pages[(ordinal / STRIPE_PAGES) as usize]);
+        PageId { block: first_page.block + ordinal % STRIPE_PAGES, ..first_page }
+    }
+
+    /// Makes the stripe at `stripe_index` an empty one that begins with `first_page`.
+    pub fn reset_stripe(
+        &mut self,
+        stripe_index: u32,
+        first_page: PageId,
+        retired_slots: &mut Vec<u32>,
+    ) {
+        if stripe_index >= self.get_stripe_count() {
+            assert!(stripe_index < u32::MAX / STRIPE_PAGES, "a worker is limited to 2^32 pages");
+            self.first_pages.resize(stripe_index as usize + 1, Default::default());
+            self.entries.resize(list_ordinals(stripe_index).end as usize, Entry::EMPTY);
+        }
+        self.first_pages[stripe_index as usize] = first_page.to_bytes();
+        for ordinal in list_ordinals(stripe_index) {
+            self.collect_slots(ordinal, retired_slots);
+            let entry = std::mem::replace(&mut self.entries[ordinal as usize], Entry::EMPTY);
+            if entry.slot_or_tag == ACTIVE {
+                self.active_pages.remove(entry.value as usize);
+            }
+        }
+    }
+
+    /// Returns whether no page of the stripe exists at any retained position.
+    pub fn is_stripe_empty(&self, stripe_index: u32) -> bool {
+        list_ordinals(stripe_index).all(|ordinal| !self.has_history(ordinal))
+    }
+
+    /// Returns whether the page may exist at some retained position.
+    pub fn has_history(&self, ordinal: Ordinal) -> bool {
+        self.entries[ordinal as usize].slot_or_tag != ABSENT
+    }
+
+    /// Returns whether the page exists at its newest position.
+    pub fn is_present(&self, ordinal: Ordinal) -> bool {
+        self.get_active(ordinal).map_or(self.has_history(ordinal), ActivePage::is_present)
+    }
+
+    pub fn collect_slots(&self, ordinal: Ordinal, slots: &mut Vec<u32>) {
+        match self.get_state(ordinal) {
+            PageState::Settled(content) => slots.extend(content.get_slot()),
+            PageState::Active(page) => {
+                slots.extend(page.list_versions().filter_map(|version| version.content.get_slot()))
+            }
+        }
+    }
+
+    #[inline]
+    pub fn get_state(&self, ordinal: Ordinal) -> PageState<&ActivePage> {
+        let entry = self.entries[ordinal as usize];
+        PageState::Settled(match entry.slot_or_tag {
+            ACTIVE => return PageState::Active(&self.active_pages[entry.value as usize]),
+            ABSENT => Content::Absent,
+            REDO_FAILED => Content::RedoFailed,
+            DAMAGED => Content::Damaged,
+            slot => Content::Stored { slot, checksum: entry.value },
+        })
+    }
+
+    /// Sets the state of a page in a stripe that was just reset.
+    pub fn restore_state(&mut self, ordinal: Ordinal, state: PageState<ActivePage>) {
+        match state {
+            PageState::Settled(content) => self.entries[ordinal as usize].set_content(content),
+            PageState::Active(page) => {
+                self.expiry_queue.extend(
+                    page.list_versions().map(|version| Reverse((version.stamp.position, ordinal))),
+                );
+                *self.activate_page(ordinal) = page;
+            }
+        }
+    }
+
+    #[inline]
+    pub fn get_active(&self, ordinal: Ordinal) -> Option<&ActivePage> {
+        match self.get_state(ordinal) {
+            PageState::Active(page) => Some(page),
+            PageState::Settled(_) => None,
+        }
+    }
+
+    pub fn get_active_mut(&mut self, ordinal: Ordinal) -> Option<&mut ActivePage> {
+        let entry = self.entries[ordinal as usize];
+        (entry.slot_or_tag == ACTIVE).then(|| &mut self.active_pages[entry.value as usize])
+    }
+
+    /// Returns the page's [`ActivePage`], to which the caller must add a record or a version.
+    #[inline]
+    pub fn activate_page(&mut self, ordinal: Ordinal) -> &mut ActivePage {
+        if let PageState::Settled(content) = self.get_state(ordinal) {
+            let page = ActivePage {
+                latest: Version { content, ..Version::default() },
+                ..ActivePage::default()
+            };
+            let entry = &mut self.entries[ordinal as usize];
+            (entry.slot_or_tag, entry.value) = (ACTIVE, self.active_pages.insert(page) as u32);
+        }
+        &mut self.active_pages[self.entries[ordinal as usize].value as usize]
+    }
+
+    pub fn plan_read(&self, ordinal: Ordinal, position: Position) -> Option<ReadPlan> {
+        match self.get_state(ordinal) {
+            PageState::Settled(content) => {
+                Some(ReadPlan { base: Version { content, ..Version::default() }, newest_record: 0 })
+            }
+            PageState::Active(page) => page.plan_read(position),
+        }
+    }
+
+    pub fn add_version(
+        &mut self,
+        ordinal: Ordinal,
+        version: Version,
+        pending: Pending,
+    ) -> &mut ActivePage {
+        self.expiry_queue.push(Reverse((version.stamp.position, ordinal)));
+        let page = self.activate_page(ordinal);
+        page.add_version(version, pending);
+        page
+    }
+
+    /// Takes the next page that has a version to expire at `horizon`.
+    pub fn pop_expired_page(&mut self, horizon: Position) -> Option<Ordinal> {
+        let &Reverse((_, ordinal)) =
+            self.expiry_queue.peek().filter(|entry| entry.0.0 <= horizon)?;
+        self.expiry_queue.pop();
+        Some(ordinal)
+    }
+
+    /// Removes what no read at or after `horizon` needs. If that settles the page, returns the
+    /// position of its remaining version, which the table then forgets.
+    pub fn expire_page(
+        &mut self,
+        ordinal: Ordinal,
+        horizon: Position,
+        retired_slots: &mut Vec<u32>,
+    ) -> Option<Position> {
+        let page = self.get_active_mut(ordinal)?;
+        page.expire_versions(horizon, retired_slots);
+        if !page.pending.is_empty() || page.latest.stamp.position > horizon {
+            return None;
+        }
+        let entry = &mut self.entries[ordinal as usize];
+        let version = self.active_pages.remove(entry.value as usize).latest;
+        entry.set_content(version.content);
+        Some(version.stamp.position)
+    }
+
+    pub fn get_cache_handle(&self, ordinal: Ordinal) -> CacheHandle {
+        self.entries[ordinal as usize].cache_handle
+    }
+
+    pub fn set_cache_handle(&mut self, ordinal: Ordinal, handle: CacheHandle) {
+        self.entries[ordinal as usize].cache_handle = handle;
+    }
+}

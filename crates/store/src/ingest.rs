@@ -1,0 +1,241 @@
+//! Indexing the log: records go to the journal, and nothing is replayed.
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+
+use surgepage_format::{FileId, MAX_PAGE_RECORD_BYTES, PAGE_SIZE, PageId, Position, Truncation};
+use surgepage_protocol::DecodeError;
+use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
+use surgepage_protocol::shard::STRIPE_PAGES;
+
+use crate::catalog::{Catalog, Content, Ordinal, Pending, Stamp, Update, Version};
+use crate::journal::{NewEntry, Record};
+use crate::{IngestError, Store};
+
+/// Ingest pauses while this many bytes wait to be written.
+pub(crate) const MAX_UNFINISHED_WRITE_BYTES: usize = 8 << 20;
+
+/// An initializing record of this size becomes an image at once, so it is written only once.
+const MIN_DIRECT_IMAGE_BYTES: usize = PAGE_SIZE * 3 / 4;
+
+pub(crate) struct IngestState {
+    pub shard_set_digest: u64,
+    pub present_page_count: u64,
+    /// Every truncation after `truncations_start`, oldest first.
+    pub truncations: VecDeque<(Position, Truncation)>,
+    pub truncations_start: Position,
+    /// The ordinal of each record of the current frame, where its stripe exists.
+    ordinals: Vec<Option<Ordinal>>,
+}
+
+impl IngestState {
+    pub fn new(catalog: &Catalog, received: Position) -> Self {
+        let ordinals = 0..catalog.pages.get_stripe_count() * STRIPE_PAGES;
+        Self {
+            shard_set_digest: catalog.summary.list_shards().compute_digest(),
+            present_page_count: ordinals
+                .filter(|ordinal| catalog.pages.is_present(*ordinal))
+                .count() as u64,
+            truncations: VecDeque::new(),
+            truncations_start: received,
+            ordinals: Vec::new(),
+        }
+    }
+}
+
+impl Store {
+    /// Returns whether the disk keeps up. While it does not, more input only costs memory.
+    pub fn can_ingest(&self) -> bool {
+        self.io.unfinished_write_bytes < MAX_UNFINISHED_WRITE_BYTES
+    }
+
+    /// Indexes `frame`, which must start at the received position and cover [`Self::list_shards`].
+    pub fn ingest(&mut self, frame: &RecordsFrame<'_>) -> Result<(), IngestError> {
+        self.prepare_frame(frame)?;
+        let mut entries = frame.entries;
+        let mut record_index = 0;
+        while !entries.is_empty() {
+            match decode_entry(&mut entries).expect("the frame was validated") {
+                (position, Change::Record(page_id, payload)) => {
+                    let ordinal = self.ingest.ordinals[record_index]
+                        .unwrap_or_else(|| self.find_or_add_page(page_id));
+                    record_index += 1;
+                    self.index_record(ordinal, position, payload);
+                }
+                (position, Change::Truncation(truncation)) => {
+                    self.ingest.truncations.push_back((position, truncation));
+                    for file in
+                        self.directory.list_files(truncation.first_file..=truncation.last_file)
+                    {
+                        self.truncate_file(file, truncation.block_count, position);
+                    }
+                }
+            }
+        }
+        self.counters.records_indexed += record_index as u64;
+        self.received = frame.header.end;
+        self.advance_horizon(frame.header.horizon.min(self.received));
+        self.enforce_journal_memory_limit();
+        Ok(())
+    }
+
+    pub(crate) fn advance_horizon(&mut self, horizon: Position) {
+        self.horizon = self.horizon.max(horizon);
+        self.ingest.truncations_start = self.ingest.truncations_start.max(horizon);
+        while self.ingest.truncations.pop_front_if(|(position, _)| *position <= horizon).is_some() {
+        }
+    }
+
+    /// Validates `frame` and looks up its pages.
+    fn prepare_frame(&mut self, frame: &RecordsFrame<'_>) -> Result<(), IngestError> {
+        let header = frame.header;
+        if header.start != self.received || header.end < header.start {
+            return Err(IngestError::Gap {
+                start: header.start,
+                end: header.end,
+                received: self.received,
+            });
+        }
+        if header.shard_set_digest != self.ingest.shard_set_digest {
+            return Err(IngestError::WrongShardSet {
+                frame_digest: header.shard_set_digest,
+                store_digest: self.ingest.shard_set_digest,
+            });
+        }
+        self.ingest.ordinals.clear();
+        let mut entries = frame.entries;
+        let mut min_position = header.start + 1;
+        while !entries.is_empty() {
+            let (position, change) = decode_entry(&mut entries)?;
+            let is_well_formed = match change {
+                Change::Record(page_id, payload) => {
+                    self.ingest.ordinals.push(self.find_page(page_id));
+                    payload.len() <= MAX_PAGE_RECORD_BYTES
+                }
+                Change::Truncation(truncation) => truncation.first_file <= truncation.last_file,
+            };
+            if !is_well_formed || !(min_position..=header.end).contains(&position) {
+                return Err(DecodeError(format!(
+                    "the entry at position {position} is malformed or outside {min_position}..={}",
+                    header.end
+                ))
+                .into());
+            }
+            min_position = position;
+        }
+        // These loads are independent, so their cache misses overlap. In `index_record` they would not.
+        let known_ordinals = || self.ingest.ordinals.iter().flatten();
+        black_box(
+            known_ordinals().filter(|ordinal| self.catalog.pages.has_history(**ordinal)).count(),
+        );
+        black_box(
+            known_ordinals().filter(|ordinal| self.catalog.pages.is_present(**ordinal)).count(),
+        );
+        Ok(())
+    }
+
+    #[inline]
+    fn index_record(&mut self, ordinal: Ordinal, position: Position, payload: &[u8]) {
+        let page = self.catalog.pages.activate_page(ordinal);
+        if position <= page.latest.stamp.position {
+            // An installed image already includes the record.
+            return;
+        }
+        let (previous, is_urgent) = (page.head.last_record, page.is_urgent);
+        if !page.is_present() {
+            self.count_new_page(ordinal, position);
+        }
+        let traits = self.format.describe_record(payload);
+        self.counters.indexed_cost_nanos += u64::from(traits.cost_nanos);
+        // An urgent page needs its replay to finish, for the intermediate images.
+        if traits.initializes_page && payload.len() >= MIN_DIRECT_IMAGE_BYTES && !is_urgent {
+            return self.write_record_as_image(ordinal, position, payload);
+        }
+        let record = Record { position, previous, ordinal, payload };
+        let address = NewEntry::with_record(&record, |entry| self.append_to_journal(entry));
+        self.journal.get_last_segment_mut().info.last_position = position;
+        let page = self.catalog.pages.activate_page(ordinal);
+        page.add_record(Stamp { position, last_record: address }, traits.cost_nanos);
+        self.replay.enqueue_page(ordinal, page, position);
+    }
+
+    fn write_record_as_image(&mut self, ordinal: Ordinal, position: Position, payload: &[u8]) {
+        let mut image = self.io.take_page_buffer();
+        image.fill(0);
+        let page_id = self.catalog.pages.get_page_id(ordinal);
+        let content =
+            match self.format.apply_record(page_id, position, payload, image.as_page_mut()) {
+                Ok(()) => self.write_image(image),
+                Err(error) => {
+                    self.count_redo_failure(page_id, position, error);
+                    Content::RedoFailed
+                }
+            };
+        self.supersede_page(ordinal, position, content, false);
+    }
+
+    /// Adds a version that includes every record of the page so far.
+    pub(crate) fn supersede_page(
+        &mut self,
+        ordinal: Ordinal,
+        position: Position,
+        content: Content,
+        replaces_history: bool,
+    ) {
+        self.cancel_replay(ordinal);
+        let page = self.catalog.pages.activate_page(ordinal);
+        page.queued_position = Position(0);
+        let version =
+            Version { stamp: Stamp { position, last_record: page.head.last_record }, content };
+        self.update_catalog(Update::AddVersion {
+            ordinal,
+            version,
+            pending: Pending::default(),
+            replaces_history,
+        });
+    }
+
+    /// Accounts for a page that becomes present at `position`.
+    pub(crate) fn count_new_page(&mut self, ordinal: Ordinal, position: Position) {
+        self.ingest.present_page_count += 1;
+        let PageId { file, block } = self.catalog.pages.get_page_id(ordinal);
+        let block_count = u64::from(block) + 1;
+        if block_count > self.catalog.summary.file_sizes.get_newest_size(file) {
+            self.update_catalog(Update::SetFileSize { file, position, block_count });
+        }
+    }
+
+    /// Removes pages from the file's end, down to its highest present page below `kept_block_count`.
+    fn truncate_file(&mut self, file: FileId, kept_block_count: u32, position: Position) {
+        let mut block_count = 0;
+        let mut end_block = u32::MAX;
+        'stripes: while let Some(first_page) = self.directory.find_stripe_before(file, end_block) {
+            end_block = first_page.block;
+            let first_ordinal = self.find_page(first_page).expect("the stripe is in use");
+            for offset in (0..STRIPE_PAGES).rev() {
+                let (ordinal, block) = (first_ordinal + offset, first_page.block + offset);
+                if !self.catalog.pages.is_present(ordinal) {
+                    continue;
+                }
+                let has_newer_image = self
+                    .catalog
+                    .pages
+                    .get_active(ordinal)
+                    .is_some_and(|page| page.latest.stamp.position > position);
+                if block < kept_block_count || has_newer_image {
+                    block_count = block_count.max(u64::from(block) + 1);
+                } else {
+                    self.ingest.present_page_count -= 1;
+                    self.supersede_page(ordinal, position, Content::Absent, false);
+                    self.cache.remove_page(ordinal, &mut self.catalog.pages, |_| true);
+                }
+                if block < kept_block_count {
+                    break 'stripes;
+                }
+            }
+        }
+        if block_count != self.catalog.summary.file_sizes.get_newest_size(file) {
+            self.update_catalog(Update::SetFileSize { file, position, block_count });
+        }
+    }
+}

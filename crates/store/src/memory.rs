@@ -1,0 +1,49 @@
+//! The equal-sized memory regions that the journal and the page cache share.
+
+use memmap2::{Advice, MmapMut};
+
+/// A journal segment in memory, or a slab of cache frames.
+pub(crate) type Region = MmapMut;
+
+/// Regions move between the journal and the cache through this pool, so a store at its memory
+/// limit takes no page faults.
+pub(crate) struct RegionPool {
+    region_bytes: usize,
+    idle_regions: Vec<Region>,
+    /// The regions that exist, idle ones included.
+    pub region_count: usize,
+    /// How many regions fit in the memory limit beside the index.
+    pub max_region_count: usize,
+}
+
+impl RegionPool {
+    pub fn new(region_bytes: usize) -> Self {
+        Self { region_bytes, idle_regions: Vec::new(), region_count: 0, max_region_count: 0 }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.region_count - self.idle_regions.len() < self.max_region_count
+    }
+
+    /// Returns a region with arbitrary contents, even past the limit.
+    pub fn take_region(&mut self) -> Region {
+        self.idle_regions.pop().unwrap_or_else(|| {
+            self.region_count += 1;
+            let region = MmapMut::map_anon(self.region_bytes).expect("out of memory");
+            // A kernel without transparent huge pages refuses the advice, which only costs speed.
+            let _ = region.advise(Advice::HugePage);
+            region
+        })
+    }
+
+    pub fn return_region(&mut self, region: Region) {
+        self.idle_regions.push(region);
+    }
+
+    /// Returns an idle region to the kernel. Returns whether there was one.
+    pub fn free_idle_region(&mut self) -> bool {
+        let was_freed = self.idle_regions.pop().is_some();
+        self.region_count -= usize::from(was_freed);
+        was_freed
+    }
+}

@@ -1,0 +1,117 @@
+//! Which page replay takes next: urgent pages, whose chains are above the limit, and otherwise
+//! the page with the oldest pending record.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use surgepage_format::Position;
+use surgepage_protocol::shard::STRIPE_PAGES;
+
+use crate::catalog::{ActivePage, ChainLength, Ordinal, PageTable};
+use crate::reconstruction::TaskId;
+
+/// The count limit bounds the cache misses of walking a chain, whatever its records cost to apply.
+pub(crate) const DEFAULT_CHAIN_LIMIT: ChainLength =
+    ChainLength { record_count: 256, cost_nanos: 200_000 };
+
+/// Every pending record is covered by a running task or by an entry of `oldest_pages` or
+/// `blocked_pages` that is no newer than the record.
+pub(crate) struct ReplayQueue {
+    pub chain_limit: Option<ChainLength>,
+    /// In position order. An entry is stale unless it equals its page's `queued_position`.
+    oldest_pages: VecDeque<(Position, Ordinal)>,
+    /// The entries that left the front of `oldest_pages` while their shards were loading.
+    blocked_pages: Vec<(Position, Ordinal)>,
+    /// An entry is stale unless its page `is_urgent` and has no task.
+    pub urgent_pages: VecDeque<Ordinal>,
+    pub tasks: BTreeMap<Ordinal, TaskId>,
+    /// The tasks that may be able to continue. Entries may be stale or repeated.
+    pub urgent_tasks: VecDeque<TaskId>,
+    pub spill_tasks: VecDeque<TaskId>,
+    pub oldest_tasks: VecDeque<TaskId>,
+}
+
+impl ReplayQueue {
+    pub fn new(table: &mut PageTable) -> Self {
+        let mut queue = Self {
+            chain_limit: Some(DEFAULT_CHAIN_LIMIT),
+            oldest_pages: VecDeque::new(),
+            blocked_pages: Vec::new(),
+            urgent_pages: VecDeque::new(),
+            tasks: BTreeMap::new(),
+            urgent_tasks: VecDeque::new(),
+            spill_tasks: VecDeque::new(),
+            oldest_tasks: VecDeque::new(),
+        };
+        for ordinal in 0..table.get_stripe_count() * STRIPE_PAGES {
+            if let Some(page) =
+                table.get_active_mut(ordinal).filter(|page| !page.pending.is_empty())
+            {
+                queue.enqueue_page(ordinal, page, page.pending.oldest);
+            }
+        }
+        queue.oldest_pages.make_contiguous().sort_unstable();
+        queue
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        (self.oldest_pages.capacity() + self.blocked_pages.capacity())
+            * size_of::<(Position, Ordinal)>()
+    }
+
+    /// Accounts for a pending record of `page` at `position`.
+    #[inline]
+    pub fn enqueue_page(&mut self, ordinal: Ordinal, page: &mut ActivePage, position: Position) {
+        if page.queued_position == Position(0) {
+            page.queued_position = position;
+            self.oldest_pages.push_back((position, ordinal));
+        }
+        self.check_chain_length(ordinal, page);
+    }
+
+    #[inline]
+    pub fn check_chain_length(&mut self, ordinal: Ordinal, page: &mut ActivePage) {
+        if !page.is_urgent
+            && self.chain_limit.is_some_and(|limit| page.pending.length.reaches_percent(limit, 100))
+        {
+            page.is_urgent = true;
+            self.urgent_pages.push_back(ordinal);
+        }
+    }
+
+    /// Queues `page` again after its task was cancelled.
+    pub fn requeue_page(&mut self, ordinal: Ordinal, page: &mut ActivePage) {
+        self.unblock_pages();
+        page.queued_position = page.pending.oldest;
+        let index =
+            self.oldest_pages.partition_point(|(position, _)| *position < page.queued_position);
+        self.oldest_pages.insert(index, (page.queued_position, ordinal));
+    }
+
+    /// Returns the first entry that is not stale.
+    pub fn peek_oldest_page(&mut self, table: &PageTable) -> Option<(Position, Ordinal)> {
+        let is_stale = |(position, ordinal): &mut (Position, Ordinal)| {
+            table.get_active(*ordinal).is_none_or(|page| page.queued_position != *position)
+        };
+        while self.oldest_pages.pop_front_if(is_stale).is_some() {}
+        self.oldest_pages.front().copied()
+    }
+
+    /// Returns a position that no pending record without a task precedes.
+    pub fn get_oldest_queued_position(&mut self, table: &PageTable) -> Option<Position> {
+        self.blocked_pages
+            .first()
+            .copied()
+            .or(self.peek_oldest_page(table))
+            .map(|(position, _)| position)
+    }
+
+    pub fn block_oldest_page(&mut self) {
+        self.blocked_pages.extend(self.oldest_pages.pop_front());
+    }
+
+    pub fn unblock_pages(&mut self) {
+        for entry in self.blocked_pages.drain(..).rev() {
+            self.oldest_pages.push_front(entry);
+        }
+    }
+}

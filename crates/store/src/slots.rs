@@ -1,0 +1,112 @@
+//! The allocator of 8 KiB slots in the image file.
+//!
+//! It sweeps the file and fills the holes of its emptier extents, so writes are runs of adjacent
+//! slots and no live image is ever copied. Its state is not stored: the catalog implies it.
+
+use std::ops::Range;
+
+const EXTENT_SLOTS: u32 = u64::BITS;
+
+/// Small files may have this many free slots, so that their writes are long runs too.
+const MIN_SPARE_SLOTS: f64 = 1024.0;
+
+pub(crate) struct SlotAllocator {
+    /// One bit for each slot, set if the slot is free.
+    extents: Vec<u64>,
+    /// Extents that became wholly free. The sweep may have used some of them since.
+    empty_extents: Vec<u32>,
+    current_extent: usize,
+    sweep_extent: usize,
+    free_count: u64,
+    spare_fraction: f64,
+}
+
+impl SlotAllocator {
+    pub fn new(spare_fraction: f64) -> Self {
+        Self {
+            extents: vec![u64::MAX],
+            empty_extents: Vec::new(),
+            current_extent: 0,
+            sweep_extent: 0,
+            free_count: EXTENT_SLOTS.into(),
+            spare_fraction,
+        }
+    }
+
+    pub fn set_spare_fraction(&mut self, spare_fraction: f64) {
+        self.spare_fraction = spare_fraction;
+    }
+
+    pub fn get_slot_count(&self) -> u64 {
+        self.extents.len() as u64 * u64::from(EXTENT_SLOTS)
+    }
+
+    pub fn get_free_count(&self) -> u64 {
+        self.free_count
+    }
+
+    /// Marks `slot` as used during recovery. Returns whether it was free.
+    pub fn claim_slot(&mut self, slot: u32) -> bool {
+        while self.get_slot_count() <= slot.into() {
+            self.add_extent();
+        }
+        let (extent, bit) = self.locate_slot(slot);
+        let was_free = *extent & bit != 0;
+        *extent &= !bit;
+        self.free_count -= u64::from(was_free);
+        was_free
+    }
+
+    pub fn free_slot(&mut self, slot: u32) {
+        let (extent, bit) = self.locate_slot(slot);
+        assert_eq!(*extent & bit, 0, "image slot {slot} is freed twice");
+        *extent |= bit;
+        if *extent == u64::MAX {
+            self.empty_extents.push(slot / EXTENT_SLOTS);
+        }
+        self.free_count += 1;
+    }
+
+    /// Allocates between 1 and `max_length` adjacent slots. `max_length` is below 64.
+    pub fn allocate_run(&mut self, max_length: u32) -> Range<u32> {
+        while self.extents[self.current_extent] == 0 {
+            self.current_extent = self.select_extent();
+        }
+        let extent = &mut self.extents[self.current_extent];
+        let first_bit = extent.trailing_zeros();
+        let length = (*extent >> first_bit).trailing_ones().min(max_length);
+        *extent &= !(((1 << length) - 1) << first_bit);
+        self.free_count -= u64::from(length);
+        let first_slot = self.current_extent as u32 * EXTENT_SLOTS + first_bit;
+        first_slot..first_slot + length
+    }
+
+    fn select_extent(&mut self) -> usize {
+        if let Some(index) = self.empty_extents.pop() {
+            return index as usize;
+        }
+        let used_count = self.get_slot_count() - self.free_count;
+        if (self.free_count as f64) < (used_count as f64 * self.spare_fraction).max(MIN_SPARE_SLOTS)
+        {
+            return self.add_extent();
+        }
+        let mean_free_count = self.free_count.div_ceil(self.extents.len() as u64);
+        loop {
+            self.sweep_extent = (self.sweep_extent + 1) % self.extents.len();
+            if u64::from(self.extents[self.sweep_extent].count_ones()) >= mean_free_count {
+                return self.sweep_extent;
+            }
+        }
+    }
+
+    fn add_extent(&mut self) -> usize {
+        self.extents.push(u64::MAX);
+        assert!(self.get_slot_count() < 1 << 32, "a worker's image file is limited to 32 TiB");
+        self.free_count += u64::from(EXTENT_SLOTS);
+        self.extents.len() - 1
+    }
+
+    fn locate_slot(&mut self, slot: u32) -> (&mut u64, u64) {
+        (&mut self.extents[(slot / EXTENT_SLOTS) as usize], 1 << (slot % EXTENT_SLOTS))
+    }
+}

@@ -1,0 +1,168 @@
+//! Drives a store as a worker would, and checks every reply against the model.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use surgepage_format::native::Operation;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
+use surgepage_protocol::shard::ShardId;
+use surgepage_store::simulated_disk::SimulatedDisk;
+use surgepage_store::{IoRequest, ReadError, ReadKind, ReadReply, ReadRequest, Store, StoreConfig};
+
+use crate::model::{ExpectedPage, ModelLog, TestFormat};
+
+pub const SHARD_COUNT: u32 = 4;
+
+pub fn list_all_shards() -> impl Iterator<Item = ShardId> {
+    (0..SHARD_COUNT).map(ShardId)
+}
+
+#[derive(Default)]
+pub struct Replies {
+    pub unanswered_count: usize,
+    pub checked_count: usize,
+    pub errors: Vec<(ReadRequest, ReadError)>,
+}
+
+impl Replies {
+    fn check_reply(&mut self, log: &ModelLog, reply: ReadReply<'_>) {
+        self.unanswered_count -= 1;
+        let actual = match reply.result {
+            Ok(None) => ExpectedPage::Absent,
+            Ok(Some(page)) => ExpectedPage::Present(Box::new(*page)),
+            Err(ReadError::RedoFailed) => ExpectedPage::RedoFailed,
+            Err(error) => return self.errors.push((reply.request, error)),
+        };
+        self.checked_count += 1;
+        let expected = log.get_page(reply.request.page_id, reply.request.position);
+        assert!(actual == expected, "wrong page for {:?}", reply.request);
+    }
+}
+
+pub struct Harness {
+    pub store: Store,
+    pub config: StoreConfig,
+    pub disk: SimulatedDisk,
+    pub log: ModelLog,
+    pub horizon: Position,
+    pub replies: Replies,
+    pub random: Rng,
+    unfinished_requests: Vec<IoRequest>,
+}
+
+impl Harness {
+    pub fn new(seed: u64, memory_limit_bytes: u64) -> Self {
+        let config = StoreConfig {
+            segment_bytes: 128 << 10,
+            ..StoreConfig::new(SHARD_COUNT, Position(0), memory_limit_bytes)
+        };
+        let mut disk = SimulatedDisk::default();
+        let mut store = disk.open_store(config, Arc::new(TestFormat)).unwrap();
+        store.add_shards(list_all_shards());
+        list_all_shards().for_each(|shard| store.finish_loading(shard));
+        let mut harness = Self {
+            store,
+            config,
+            disk,
+            log: ModelLog::default(),
+            horizon: Position(0),
+            replies: Replies::default(),
+            random: Rng::with_seed(seed),
+            unfinished_requests: Vec::new(),
+        };
+        harness.commit();
+        harness
+    }
+
+    pub fn append_insert(&mut self, page_id: PageId) {
+        let value = vec![self.random.u8(..); self.random.usize(..200)];
+        self.log.append_record(
+            page_id,
+            Operation::InsertOrSplit { key: self.random.u64(..), value: &value },
+        );
+    }
+
+    pub fn ingest_frame(&mut self, max_record_count: usize) {
+        let (start, shards) = (self.store.get_positions().received, self.store.list_shards());
+        let is_held = |page_id| shards.0.contains(&ShardId::for_page(page_id, SHARD_COUNT));
+        let (end, entries) = self.log.encode_entries(start, max_record_count, is_held);
+        let header = RecordsHeader {
+            start,
+            end,
+            horizon: self.horizon,
+            shard_set_digest: shards.compute_digest(),
+            ..RecordsHeader::default()
+        };
+        self.store.ingest(&RecordsFrame { header, entries: &entries }).unwrap();
+    }
+
+    pub fn start_read(&mut self, page_id: PageId, position: Position, kind: ReadKind) {
+        self.replies.unanswered_count += 1;
+        let request = ReadRequest { token: 0, page_id, position, kind };
+        self.store.start_read(request, |reply| self.replies.check_reply(&self.log, reply));
+    }
+
+    pub fn run_read_step(&mut self) -> bool {
+        self.store.run_read_step(|reply| self.replies.check_reply(&self.log, reply))
+    }
+
+    /// Completes a random one of the outstanding disk requests.
+    pub fn complete_request(&mut self) -> bool {
+        self.unfinished_requests.extend(std::iter::from_fn(|| self.store.poll_io()));
+        let Some(index) = self.random.choice(0..self.unfinished_requests.len()) else {
+            return false;
+        };
+        let mut request = self.unfinished_requests.swap_remove(index);
+        self.disk.execute_request(&mut request);
+        self.store.complete_io(request.tag, request.buffer, true);
+        true
+    }
+
+    /// Runs until nothing is left to do, with oldest-first replay up to `max_position`.
+    pub fn run_until_idle(&mut self, max_position: Position) {
+        while self.run_read_step()
+            | self.store.run_urgent_step()
+            | self.store.run_maintenance_step()
+            | self.store.run_oldest_step(max_position)
+            | self.complete_request()
+        {}
+        assert_eq!(self.replies.unanswered_count, 0);
+    }
+
+    pub fn commit(&mut self) {
+        while self.complete_request() {}
+        self.store.start_commit();
+        while self.complete_request() {}
+    }
+
+    pub fn apply_everything(&mut self) {
+        self.ingest_frame(usize::MAX);
+        self.run_until_idle(Position::MAX);
+        self.commit();
+        assert_eq!(self.store.get_positions().applied, self.log.end);
+    }
+
+    /// Reads a page, checks it, and returns the error if there is one.
+    pub fn read_page(&mut self, page_id: PageId, position: Position) -> Result<(), ReadError> {
+        self.start_read(page_id, position, ReadKind::Client);
+        self.run_until_idle(Position(0));
+        self.replies.errors.pop().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    pub fn list_page_ids(&self) -> Vec<PageId> {
+        self.log.pages.keys().copied().collect()
+    }
+
+    pub fn restart(&mut self, loses_power: bool) {
+        let before = self.store.get_positions();
+        if loses_power {
+            self.disk.lose_power(|| self.random.bool());
+        }
+        self.unfinished_requests.clear();
+        self.replies.unanswered_count = 0;
+        self.store = self.disk.open_store(self.config, Arc::new(TestFormat)).unwrap();
+        let after = self.store.get_positions();
+        assert!(after.received >= before.checkpointed && after.applied >= before.applied);
+    }
+}

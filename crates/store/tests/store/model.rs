@@ -1,0 +1,147 @@
+//! The log that the tests feed to a store, and the pages that it implies.
+
+use std::collections::BTreeMap;
+
+use surgepage_format::native::{self, NativeFormat, Operation};
+use surgepage_format::{
+    FileId, PAGE_SIZE, Page, PageId, Position, RecordError, RecordFormat, RecordSink, RecordTraits,
+    RedoError, Truncation,
+};
+use surgepage_protocol::records::{encode_record_entry, encode_truncation_entry};
+
+/// The key of the delete operation on which [`TestFormat`] fails.
+pub const FAILING_KEY: u64 = u64::MAX;
+
+/// The native format, with one operation that fails in redo.
+pub struct TestFormat;
+
+const NATIVE: NativeFormat = NativeFormat { allows_compute: true };
+
+impl RecordFormat for TestFormat {
+    fn split_batch(
+        &self,
+        start: Position,
+        batch: &[u8],
+        sink: &mut dyn RecordSink,
+    ) -> Result<(), RecordError> {
+        NATIVE.split_batch(start, batch, sink)
+    }
+
+    fn describe_record(&self, payload: &[u8]) -> RecordTraits {
+        NATIVE.describe_record(payload)
+    }
+
+    fn apply_record(
+        &self,
+        page_id: PageId,
+        position: Position,
+        payload: &[u8],
+        page: &mut Page,
+    ) -> Result<(), RedoError> {
+        if Operation::decode(payload) == Ok(Operation::Delete { key: FAILING_KEY }) {
+            return Err(RedoError("the test record fails".to_owned()));
+        }
+        NATIVE.apply_record(page_id, position, payload, page)
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum ExpectedPage {
+    Absent,
+    Present(Box<Page>),
+    RedoFailed,
+}
+
+#[derive(Default)]
+pub struct ModelLog {
+    pub end: Position,
+    records: Vec<(Position, PageId, Vec<u8>)>,
+    /// The indexes of each page's records, truncations included.
+    pub pages: BTreeMap<PageId, Vec<usize>>,
+}
+
+impl ModelLog {
+    pub fn append_record(&mut self, page_id: PageId, operation: Operation<'_>) {
+        let mut record = Vec::new();
+        native::encode_record(&mut record, page_id, operation).unwrap();
+        self.end = self.end + record.len() as u64;
+        if operation == Operation::Truncate {
+            for (_, indexes) in
+                self.pages.range_mut(page_id..=PageId { block: u32::MAX, ..page_id })
+            {
+                indexes.push(self.records.len());
+            }
+        } else {
+            self.pages.entry(page_id).or_default().push(self.records.len());
+        }
+        self.records.push((self.end, page_id, record.split_off(native::RECORD_HEADER_BYTES)));
+    }
+
+    /// Returns the end and the entries of a frame of at most `max_count` records after `start`.
+    pub fn encode_entries(
+        &self,
+        start: Position,
+        max_count: usize,
+        is_held: impl Fn(PageId) -> bool,
+    ) -> (Position, Vec<u8>) {
+        let (mut end, mut entries) = (start, Vec::new());
+        let first_index = self.records.partition_point(|record| record.0 <= start);
+        for (position, page_id, payload) in self.records[first_index..].iter().take(max_count) {
+            end = *position;
+            if Operation::decode(payload) == Ok(Operation::Truncate) {
+                let truncation = Truncation {
+                    first_file: page_id.file,
+                    last_file: page_id.file,
+                    block_count: page_id.block,
+                };
+                encode_truncation_entry(&mut entries, end, truncation);
+            } else if is_held(*page_id) {
+                encode_record_entry(&mut entries, *page_id, end, &[payload]);
+            }
+        }
+        (end, entries)
+    }
+
+    fn list_page_records(
+        &self,
+        page_id: PageId,
+        position: Position,
+    ) -> impl DoubleEndedIterator<Item = &[u8]> {
+        let indexes = self.pages.get(&page_id).map_or(&[][..], Vec::as_slice);
+        let count = indexes.partition_point(|index| self.records[*index].0 <= position);
+        indexes[..count].iter().map(|index| &self.records[*index].2[..])
+    }
+
+    pub fn get_page(&self, page_id: PageId, position: Position) -> ExpectedPage {
+        let mut state = ExpectedPage::Absent;
+        for payload in self.list_page_records(page_id, position) {
+            let mut page = match (Operation::decode(payload).unwrap(), state) {
+                (Operation::Truncate, _) => {
+                    state = ExpectedPage::Absent;
+                    continue;
+                }
+                (Operation::Image(_), _) | (_, ExpectedPage::Absent) => {
+                    Some(Box::new([0; PAGE_SIZE]))
+                }
+                (_, ExpectedPage::Present(page)) => Some(page),
+                (_, ExpectedPage::RedoFailed) => None,
+            };
+            page.take_if(|page| TestFormat.apply_record(page_id, position, payload, page).is_err());
+            state = page.map_or(ExpectedPage::RedoFailed, ExpectedPage::Present);
+        }
+        state
+    }
+
+    pub fn is_present(&self, page_id: PageId, position: Position) -> bool {
+        let last_record = self.list_page_records(page_id, position).next_back();
+        last_record.is_some_and(|payload| Operation::decode(payload) != Ok(Operation::Truncate))
+    }
+
+    pub fn get_file_size(&self, file: FileId, position: Position) -> u64 {
+        let last_page = self
+            .pages
+            .keys()
+            .rfind(|page_id| page_id.file == file && self.is_present(**page_id, position));
+        last_page.map_or(0, |page_id| u64::from(page_id.block) + 1)
+    }
+}

@@ -1,0 +1,203 @@
+//! The store's bounds and its handling of damage, one scenario each.
+
+use std::sync::Arc;
+
+use surgepage_format::native::Operation;
+use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
+use surgepage_store::{IngestError, OpenError, ReadError, ReadKind, StoreConfig, StoreFile};
+
+use crate::harness::Harness;
+use crate::model::{ExpectedPage, FAILING_KEY, TestFormat};
+
+const PAGE: PageId = PageId::new(1, 7);
+
+fn append_uniform_records(harness: &mut Harness, page_count: u32, record_count: usize) {
+    for _ in 0..record_count {
+        let block = harness.random.u32(..page_count);
+        harness.append_insert(PageId::new(1, block));
+    }
+}
+
+#[test]
+fn readers_share_the_replay_of_a_long_chain_and_old_positions_stay_cheap() {
+    let mut harness = Harness::new(1, 64 << 20);
+    (0..50_000).for_each(|_| harness.append_insert(PAGE));
+    harness.ingest_frame(usize::MAX);
+    for index in 1..=48 {
+        harness.start_read(PAGE, Position(harness.log.end.0 * index / 48), ReadKind::Client);
+    }
+    harness.run_until_idle(Position(0));
+    let counters = harness.store.get_counters();
+    assert_eq!(harness.replies.checked_count, 48);
+    assert_eq!(counters.records_replayed, 50_000);
+    let nanos_per_record = counters.replayed_cost_nanos / 50_000;
+    assert!(counters.read_cost_nanos <= 48 * 256 * nanos_per_record);
+}
+
+#[test]
+fn a_backlog_larger_than_memory_costs_a_read_at_most_two_journal_reads() {
+    let mut harness = Harness::new(2, 4 << 20);
+    for _ in 0..500 {
+        append_uniform_records(&mut harness, 4000, 100);
+        harness.ingest_frame(usize::MAX);
+        harness.run_until_idle(Position(0));
+    }
+    assert!(harness.store.get_usage().resident_journal_bytes < harness.log.end.0 / 2);
+    let reads_at_start = harness.store.get_counters().journal_reads;
+    for page_id in harness.list_page_ids() {
+        let previous_count = harness.store.get_counters().journal_reads;
+        assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
+        assert!(harness.store.get_counters().journal_reads - previous_count <= 2);
+    }
+    assert!(harness.store.get_counters().journal_reads > reads_at_start);
+}
+
+#[test]
+fn disk_and_memory_use_level_off_behind_the_horizon() {
+    let mut harness = Harness::new(3, 8 << 20);
+    let mut run_rounds = |round_count| {
+        for _ in 0..round_count {
+            harness.horizon = harness.log.end;
+            append_uniform_records(&mut harness, 500, 1000);
+            harness.apply_everything();
+        }
+        harness.store.get_usage()
+    };
+    let (early, late) = (run_rounds(20), run_rounds(60));
+    assert!(late.disk_bytes < early.disk_bytes * 11 / 10, "{early:?} grew to {late:?}");
+    assert!(
+        late.pinned_memory_bytes < early.pinned_memory_bytes * 11 / 10,
+        "{early:?} grew to {late:?}"
+    );
+}
+
+#[test]
+fn the_index_needs_under_16_bytes_for_each_page() {
+    let mut harness = Harness::new(4, 64 << 20);
+    (0..100_000).for_each(|block| {
+        harness.log.append_record(PageId::new(1, block), Operation::Delete { key: 0 })
+    });
+    harness.ingest_frame(usize::MAX);
+    let usage = harness.store.get_usage();
+    assert_eq!(usage.stored_page_count, 100_000);
+    assert!(usage.index_bytes < 16 * usage.stored_page_count, "{usage:?}");
+}
+
+#[test]
+fn positions_outside_the_retained_range_are_refused() {
+    let mut harness = Harness::new(5, 8 << 20);
+    append_uniform_records(&mut harness, 10, 100);
+    harness.horizon = Position(500);
+    harness.ingest_frame(usize::MAX);
+    let received = harness.log.end;
+    assert_eq!(
+        harness.read_page(PAGE, Position(499)),
+        Err(ReadError::TooOld { oldest_readable: Position(500) })
+    );
+    assert_eq!(harness.read_page(PAGE, Position(500)), Ok(()));
+    assert_eq!(harness.read_page(PAGE, received + 1), Err(ReadError::NotYetReceived { received }));
+}
+
+#[test]
+fn a_frame_with_a_gap_other_shards_or_a_cut_entry_has_no_effect() {
+    let mut harness = Harness::new(6, 8 << 20);
+    append_uniform_records(&mut harness, 10, 100);
+    let (end, entries) = harness.log.encode_entries(Position(0), usize::MAX, |_| true);
+    let header = RecordsHeader {
+        end,
+        shard_set_digest: harness.store.list_shards().compute_digest(),
+        ..RecordsHeader::default()
+    };
+    let mut ingest = |header, entries| harness.store.ingest(&RecordsFrame { header, entries });
+    assert!(matches!(
+        ingest(RecordsHeader { start: Position(1), ..header }, &entries),
+        Err(IngestError::Gap { .. })
+    ));
+    assert!(matches!(
+        ingest(RecordsHeader { shard_set_digest: 1, ..header }, &entries),
+        Err(IngestError::WrongShardSet { .. })
+    ));
+    assert!(matches!(
+        ingest(header, &entries[..entries.len() - 1]),
+        Err(IngestError::Malformed(_))
+    ));
+    assert_eq!(harness.store.get_usage().stored_page_count, 0);
+    assert_eq!(harness.store.get_positions().received, Position(0));
+}
+
+#[test]
+fn a_redo_failure_marks_only_its_page_and_counts_as_applied() {
+    let mut harness = Harness::new(7, 8 << 20);
+    append_uniform_records(&mut harness, 10, 100);
+    let before_failure = harness.log.end;
+    harness.log.append_record(PAGE, Operation::Delete { key: FAILING_KEY });
+    append_uniform_records(&mut harness, 10, 100);
+    harness.apply_everything();
+    harness.restart(true);
+    assert_eq!(harness.read_page(PAGE, harness.log.end), Err(ReadError::RedoFailed));
+    assert_eq!(harness.read_page(PAGE, before_failure), Ok(()));
+    assert_eq!(harness.read_page(PageId::new(1, 8), harness.log.end), Ok(()));
+    harness.log.append_record(PAGE, Operation::Image(&[1; PAGE_SIZE]));
+    harness.ingest_frame(usize::MAX);
+    assert_eq!(harness.read_page(PAGE, harness.log.end), Ok(()));
+}
+
+#[test]
+fn bit_rot_is_never_served_and_an_installed_page_repairs_it() {
+    let (mut repair_count, mut refusal_count) = (0, 0);
+    for seed in 0..25 {
+        let mut harness = Harness::new(seed, 1 << 20);
+        append_uniform_records(&mut harness, 100, 500);
+        harness.apply_everything();
+        harness.horizon = harness.log.end;
+        append_uniform_records(&mut harness, 100, 10_000);
+        harness.ingest_frame(usize::MAX);
+        harness.run_until_idle(Position(0));
+        harness.commit();
+        let file = StoreFile::ALL[seed as usize % StoreFile::ALL.len()];
+        harness.disk.flip_bit(file, harness.random.u64(..));
+        if let Err(error) = harness.disk.open_store(harness.config, Arc::new(TestFormat)) {
+            assert!(
+                matches!(error, OpenError::Corrupt(_)) && file != StoreFile::Manifest,
+                "{error}"
+            );
+            refusal_count += 1;
+            continue;
+        }
+        harness.restart(true);
+        if seed % 2 == 0 {
+            harness.apply_everything();
+        }
+        let end = harness.log.end;
+        for page_id in harness.list_page_ids() {
+            if let Err(error) = harness.read_page(page_id, end) {
+                assert_eq!(
+                    (error, harness.store.poll_damaged_page()),
+                    (ReadError::Damaged, Some(page_id))
+                );
+                let ExpectedPage::Present(image) = harness.log.get_page(page_id, end) else {
+                    unreachable!()
+                };
+                harness.store.install_page(page_id, end, &image).unwrap();
+                assert_eq!(harness.read_page(page_id, end), Ok(()));
+                repair_count += 1;
+            }
+        }
+    }
+    assert!(
+        repair_count > 0 && refusal_count > 0,
+        "{repair_count} repairs, {refusal_count} refusals"
+    );
+}
+
+#[test]
+fn a_store_with_another_shard_count_is_refused() {
+    let mut harness = Harness::new(8, 8 << 20);
+    let config = StoreConfig { shard_count: 5, ..harness.config };
+    let error = harness.disk.open_store(config, Arc::new(TestFormat)).err().unwrap();
+    assert_eq!(
+        error.to_string(),
+        "the page store is incompatible: it was created with shard_count = 4, not 5"
+    );
+}
