@@ -49,14 +49,17 @@ impl Append {
         let sequence = body.try_get_u64_le()?;
         let expected_start =
             Some(Position(body.try_get_u64_le()?)).filter(|start| *start != Position::MAX);
-        if !(1..=MAX_BATCH_BYTES).contains(&body.len()) {
-            return Err(DecodeError(format!(
-                "the batch has {} bytes, outside 1..={MAX_BATCH_BYTES}",
-                body.len()
-            )));
-        }
+        check_batch_size(body.len())?;
         Ok(Self { writer, sequence, expected_start, batch: body })
     }
+}
+
+/// Checks that one append can carry a batch of `byte_count` bytes.
+pub fn check_batch_size(byte_count: usize) -> Result<(), DecodeError> {
+    if (1..=MAX_BATCH_BYTES).contains(&byte_count) {
+        return Ok(());
+    }
+    Err(DecodeError(format!("the batch has {byte_count} bytes, outside 1..={MAX_BATCH_BYTES}")))
 }
 
 /// Confirms that a majority of log replicas has saved a batch.

@@ -51,9 +51,8 @@ impl Connection {
     }
 }
 
-pub(crate) fn parse_reply<T: serde::de::DeserializeOwned>(
-    frame: &Frame,
-) -> Result<T, TransportError> {
+/// Parses the reply to a control request.
+pub fn parse_reply<T: serde::de::DeserializeOwned>(frame: &Frame) -> Result<T, TransportError> {
     match frame.kind {
         FrameKind::ControlReply => Ok(frame.parse_json()?),
         FrameKind::Error => Err(frame.parse_json::<ServiceError>()?.into()),

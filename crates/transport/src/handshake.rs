@@ -4,8 +4,8 @@
 //! speaks (`u16` each), the endpoint (`u16` kind, `u16` worker index, `u32` node id) and the
 //! cluster id. The node answers with a control reply that holds the version, or with an error.
 
-use std::io;
 use std::time::Duration;
+use std::{fmt, io};
 
 use bytes::{Buf, BufMut};
 use surgepage_protocol::config::ClusterConfig;
@@ -31,6 +31,15 @@ pub enum Endpoint {
     LogReplica(ReplicaId),
     /// One worker of a page server.
     Worker(WorkerId),
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::LogReplica(id) => write!(formatter, "log-replica:{id}"),
+            Self::Worker(id) => id.fmt(formatter),
+        }
+    }
 }
 
 /// Opens connections to the nodes of one cluster.
@@ -130,7 +139,7 @@ impl Acceptor {
             return Err(format!("this node does not belong to cluster {cluster_id}"));
         }
         if !self.endpoints.contains(&endpoint) {
-            return Err(format!("this node does not host {endpoint:?}"));
+            return Err(format!("this node does not host {endpoint}"));
         }
         Ok(endpoint)
     }

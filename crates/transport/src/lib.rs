@@ -9,7 +9,7 @@ mod handshake;
 mod reader;
 mod sender;
 
-pub use connection::{Connection, TransportError};
+pub use connection::{Connection, TransportError, parse_reply};
 pub use handshake::{Acceptor, Connector, Endpoint, IncomingConnection};
 pub use reader::FrameReader;
 pub use sender::FrameSender;

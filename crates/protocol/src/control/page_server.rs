@@ -15,6 +15,9 @@ pub struct GetFileSize {
     pub file: FileId,
     /// The position, for which the worker waits as for a page read.
     pub position: Position,
+    /// The shard map by which the client chose the workers. A worker with another version, or that
+    /// cannot answer for all its serving shards, refuses: its answer could miss a shard.
+    pub shard_map_version: u64,
 }
 define_method!(GetFileSize, "get_file_size", Reader, u64);
 

@@ -1,0 +1,79 @@
+//! When a slow read is repeated at another copy, and how many reads may be.
+//!
+//! Concurrent updates may overwrite each other, which only blurs an estimate.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+const MIN_DELAY_NANOS: u32 = 1_500_000;
+const MAX_DELAY_NANOS: u32 = 200_000_000;
+
+/// A read slower than the delay raises it by 1/16, and a faster one lowers it by 1/768. The delay
+/// therefore settles at the 98th percentile of latency.
+const INCREASE_DIVISOR: u32 = 16;
+const DECREASE_DIVISOR: u32 = 768;
+
+/// Each read earns one token, so at most 5% of reads are hedged.
+const TOKENS_PER_HEDGE: u32 = 20;
+const MAX_TOKENS: u32 = 16 * TOKENS_PER_HEDGE;
+
+pub(crate) struct HedgePolicy {
+    delay_nanos: AtomicU32,
+    token_count: AtomicU32,
+}
+
+impl HedgePolicy {
+    pub fn new() -> Self {
+        Self { delay_nanos: MIN_DELAY_NANOS.into(), token_count: MAX_TOKENS.into() }
+    }
+
+    /// Returns how long a read waits before it asks another copy.
+    pub fn get_delay(&self) -> Duration {
+        Duration::from_nanos(self.delay_nanos.load(Relaxed).into())
+    }
+
+    /// Records a successful read.
+    pub fn record_latency(&self, latency: Duration) {
+        let nanos = self.delay_nanos.load(Relaxed);
+        let nanos = if latency.as_nanos() > nanos.into() {
+            nanos + nanos / INCREASE_DIVISOR
+        } else {
+            nanos - nanos / DECREASE_DIVISOR
+        };
+        self.delay_nanos.store(nanos.clamp(MIN_DELAY_NANOS, MAX_DELAY_NANOS), Relaxed);
+        self.token_count.store(MAX_TOKENS.min(self.token_count.load(Relaxed) + 1), Relaxed);
+    }
+
+    /// Takes the budget for one hedge, if there is enough.
+    pub fn try_spend_budget(&self) -> bool {
+        let spend = |count: u32| count.checked_sub(TOKENS_PER_HEDGE);
+        self.token_count.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_settles_near_the_98th_percentile() {
+        let policy = HedgePolicy::new();
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..100_000 {
+            policy.record_latency(Duration::from_micros(random.u64(..10_000)));
+        }
+        assert!((8_500..11_000).contains(&policy.get_delay().as_micros()));
+    }
+
+    #[test]
+    fn budget_allows_a_burst_and_then_one_read_in_twenty() {
+        let policy = HedgePolicy::new();
+        let hedge_count = (0..2000)
+            .filter(|_| {
+                policy.record_latency(Duration::ZERO);
+                policy.try_spend_budget()
+            })
+            .count();
+        assert_eq!(hedge_count, 115);
+    }
+}

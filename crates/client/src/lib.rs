@@ -1,0 +1,32 @@
+//! The async client of a surgepage cluster, on tokio.
+//!
+//! A [`Client`] reads pages directly from the page servers and hides the failure of one copy.
+//! A [`Writer`] appends batches of records exactly once and in order, across leader changes.
+//!
+//! ```no_run
+#![doc = include_str!("../examples/append_and_read.rs")]
+//! ```
+
+mod channel;
+mod client;
+mod error;
+mod hedging;
+mod log_service;
+mod read;
+mod routing;
+mod status;
+mod subscription;
+mod writer;
+
+pub use bytes::Bytes;
+pub use client::Client;
+pub use error::ClientError;
+pub use read::ReadOptions;
+pub use status::{ClusterStatus, NodeStatus};
+pub use subscription::{SavedBatch, SavedRange, Subscription};
+pub use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, native};
+pub use surgepage_protocol::config::ClusterConfig;
+pub use surgepage_protocol::message::Appended;
+pub use surgepage_protocol::{LeaseId, ServiceError};
+pub use surgepage_transport::Endpoint;
+pub use writer::{PendingAppend, Writer};

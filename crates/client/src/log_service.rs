@@ -1,0 +1,129 @@
+//! The client's view of the log replicas: finding the leader, and calls that follow it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::future::select_ok;
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_transport::{Connector, Endpoint};
+use tokio::time::{sleep, timeout};
+
+use crate::ClientError;
+use crate::channel::{Channel, Target};
+
+/// How long a replica may be silent before the others are asked whether one of them leads.
+pub(crate) const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The delay between attempts while no leader is known.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(15);
+
+pub(crate) struct LogService {
+    pub replicas: Vec<Arc<Channel>>,
+    /// The index in `replicas` of the presumed leader.
+    leader_index: AtomicUsize,
+}
+
+impl LogService {
+    pub fn new(config: &ClusterConfig, connector: &Connector) -> Self {
+        let replicas = config.log_replicas.iter().map(|replica| {
+            Channel::new(Target {
+                connector: connector.clone(),
+                endpoint: Endpoint::LogReplica(replica.id),
+                address: replica.address.clone(),
+            })
+        });
+        Self { replicas: replicas.collect(), leader_index: AtomicUsize::new(0) }
+    }
+
+    pub fn get_leader_index(&self) -> usize {
+        self.leader_index.load(Relaxed)
+    }
+
+    pub fn find_replica_index(&self, endpoint: Endpoint) -> Option<usize> {
+        self.replicas.iter().position(|replica| replica.target.endpoint == endpoint)
+    }
+
+    /// Chooses the next presumed leader after the replica at `failed_index` gave `error`, and
+    /// waits until the next attempt is due.
+    pub async fn redirect_after_error(&self, failed_index: usize, error: &ClientError) {
+        let hinted_index = match error {
+            ClientError::Service(ServiceError::NotLeader { leader: Some(leader) }) => {
+                self.find_replica_index(Endpoint::LogReplica(*leader))
+            }
+            _ => None,
+        };
+        let next_index = hinted_index.unwrap_or((failed_index + 1) % self.replicas.len());
+        // A concurrent call may have found the leader already.
+        let _ = self.leader_index.compare_exchange(failed_index, next_index, Relaxed, Relaxed);
+        sleep(if hinted_index.is_some() { Duration::ZERO } else { RETRY_DELAY }).await;
+    }
+
+    /// Returns once a replica other than the one at `silent_index` reports that it leads. That is
+    /// the only sign of a leader that is paused or cut off.
+    pub async fn wait_for_other_leader(&self, silent_index: usize) {
+        let watch_replica = async |index: usize| {
+            if index == silent_index {
+                return std::future::pending().await;
+            }
+            loop {
+                sleep(LEADER_CHECK_INTERVAL).await;
+                let status = self.replicas[index].call(&GetReplicaStatus {}).await;
+                if status.is_ok_and(|status| status.leader == Some(status.id)) {
+                    return self.leader_index.store(index, Relaxed);
+                }
+            }
+        };
+        let watchers = (0..self.replicas.len()).map(|index| Box::pin(watch_replica(index)));
+        futures_util::future::select_all(watchers).await;
+    }
+
+    /// Sends `request` to the leader, and repeats it after each retryable error.
+    pub async fn call_leader<Request: ControlRequest>(
+        &self,
+        request: &Request,
+        call_timeout: Duration,
+    ) -> Result<Request::Response, ClientError> {
+        let mut last_error = ClientError::Timeout { timeout: call_timeout };
+        let attempts = async {
+            loop {
+                let index = self.get_leader_index();
+                let result = tokio::select! {
+                    biased;
+                    result = self.replicas[index].call(request) => result,
+                    () = self.wait_for_other_leader(index) => continue,
+                };
+                match result {
+                    Err(error) if error.is_retryable() => last_error = error,
+                    result => return result,
+                }
+                self.redirect_after_error(index, &last_error).await;
+            }
+        };
+        timeout(call_timeout, attempts).await.unwrap_or(Err(last_error))
+    }
+
+    /// Sends `request` to a random replica, and to each next one after an error or a silence.
+    /// Returns the first success or the last error.
+    pub async fn call_any_replica<Request: ControlRequest>(
+        &self,
+        request: &Request,
+    ) -> Result<Request::Response, ClientError> {
+        let replica_count = self.replicas.len();
+        let first_index = fastrand::usize(..replica_count);
+        let failed = &tokio::sync::Notify::new();
+        let calls = (0..replica_count).map(|rank| {
+            Box::pin(async move {
+                if rank > 0 {
+                    let _ = timeout(LEADER_CHECK_INTERVAL * rank as u32, failed.notified()).await;
+                }
+                let replica = &self.replicas[(first_index + rank) % replica_count];
+                replica.call(request).await.inspect_err(|_| failed.notify_one())
+            })
+        });
+        Ok(select_ok(calls).await?.0)
+    }
+}

@@ -1,0 +1,61 @@
+//! The size of a file, which is the maximum over workers that together hold every shard.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use surgepage_format::{FileId, Position};
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::page_server::GetFileSize;
+
+use super::RoundFailure;
+use crate::client::retry_until_timeout;
+use crate::routing::{CopySet, Routes};
+use crate::{Client, ClientError};
+
+const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Client {
+    /// Returns 1 + the highest written block of `file` at `position`, or 0 if it has none.
+    pub async fn get_file_size(
+        &self,
+        file: FileId,
+        position: Position,
+    ) -> Result<u64, ClientError> {
+        retry_until_timeout(self.timeout, || async {
+            let routes = self.wait_for_routes(self.timeout).await?;
+            let request = GetFileSize { file, position, shard_map_version: routes.version };
+            query_workers(&routes, request).await.inspect_err(|_| {
+                self.shared.router.refresh_in_background(REFRESH_INTERVAL);
+            })
+        })
+        .await
+    }
+}
+
+/// Asks every serving worker, and returns as soon as one copy of each shard has answered.
+async fn query_workers(routes: &Routes, request: GetFileSize) -> Result<u64, ClientError> {
+    let mut replies = FuturesUnordered::new();
+    for worker in routes.workers.values() {
+        let channel = &worker.channel;
+        replies.push(async move { (channel.target.endpoint, channel.call(&request).await) });
+    }
+    let mut unanswered_sets: Vec<&CopySet> = routes.copy_sets.iter().collect();
+    let mut failure = RoundFailure { error: None, is_retryable: false };
+    let mut block_count = 0;
+    while let Some((endpoint, reply)) = replies.next().await {
+        match reply {
+            Ok(worker_block_count) => block_count = worker_block_count.max(block_count),
+            Err(error) => {
+                failure.merge_error(error);
+                continue;
+            }
+        }
+        unanswered_sets
+            .retain(|set| set.iter().all(|worker| worker.channel.target.endpoint != endpoint));
+        if unanswered_sets.is_empty() {
+            return Ok(block_count);
+        }
+    }
+    Err(failure.error.unwrap_or(ServiceError::unavailable("a shard has no serving copy").into()))
+}

@@ -1,0 +1,182 @@
+//! Page reads: grouping pages by their copies, and retrying until the timeout.
+
+mod file_size;
+mod probe;
+mod round;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::message::MAX_PAGES_PER_REQUEST;
+use tokio::time::{Instant, sleep_until};
+
+use self::round::Round;
+use crate::{Client, ClientError};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// How often the shard map is fetched while every copy of a shard fails.
+const OUTAGE_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The limits of one read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadOptions {
+    /// The limit on the whole call, with its retries. `None` means the client's timeout.
+    pub timeout: Option<Duration>,
+    /// How long a server waits for the position, at most the cluster's `position_wait_timeout`.
+    /// With a value, the first `NotYetReceived` error ends the call. With `None`, that
+    /// error is retried until `timeout`.
+    pub position_wait_timeout: Option<Duration>,
+}
+
+/// One requested page and its result.
+struct PageSlot {
+    page_id: PageId,
+    /// The page's index in the caller's list.
+    caller_index: usize,
+    /// The body of the page frame, once one has arrived.
+    body: Option<Bytes>,
+}
+
+impl PageSlot {
+    fn into_page(self) -> Option<Bytes> {
+        self.body.filter(|body| !body.is_empty())
+    }
+}
+
+/// What all requests of one call share.
+struct Read<'a> {
+    client: &'a Client,
+    position: Position,
+    position_wait_timeout: Option<Duration>,
+    start_time: Instant,
+    timeout: Duration,
+}
+
+/// Why a round ended without all its pages.
+struct RoundFailure {
+    /// The most informative error, if any copy gave one.
+    error: Option<ClientError>,
+    /// Whether some copy may still succeed later.
+    is_retryable: bool,
+}
+
+impl RoundFailure {
+    /// Keeps a refusal in preference to a connection failure, and a permanent refusal above all.
+    fn merge_error(&mut self, error: ClientError) {
+        let rank =
+            |error: &ClientError| (!error.is_retryable(), matches!(error, ClientError::Service(_)));
+        self.is_retryable |= error.is_retryable();
+        if self.error.as_ref().is_none_or(|known_error| rank(known_error) <= rank(&error)) {
+            self.error = Some(error);
+        }
+    }
+}
+
+impl Client {
+    /// Returns the page with exactly the saved records up to `position` applied, or `None` if the
+    /// page is unwritten or truncated there.
+    ///
+    /// The result shares a receive buffer of up to 512 KiB. Copy a page that is kept for long.
+    pub async fn get_page(
+        &self,
+        page_id: PageId,
+        position: Position,
+    ) -> Result<Option<Bytes>, ClientError> {
+        self.get_page_with_options(page_id, position, ReadOptions::default()).await
+    }
+
+    /// Like [`Self::get_page`], with explicit limits.
+    pub async fn get_page_with_options(
+        &self,
+        page_id: PageId,
+        position: Position,
+        options: ReadOptions,
+    ) -> Result<Option<Bytes>, ClientError> {
+        let mut slot = PageSlot { page_id, caller_index: 0, body: None };
+        Read::new(self, position, options).fill_slots(std::slice::from_mut(&mut slot)).await?;
+        Ok(slot.into_page())
+    }
+
+    /// Reads any number of pages at one position, from all their servers at once. The results are
+    /// in the order of `page_ids`.
+    pub async fn get_pages(
+        &self,
+        page_ids: &[PageId],
+        position: Position,
+    ) -> Result<Vec<Option<Bytes>>, ClientError> {
+        self.get_pages_with_options(page_ids, position, ReadOptions::default()).await
+    }
+
+    /// Like [`Self::get_pages`], with explicit limits.
+    pub async fn get_pages_with_options(
+        &self,
+        page_ids: &[PageId],
+        position: Position,
+        options: ReadOptions,
+    ) -> Result<Vec<Option<Bytes>>, ClientError> {
+        let read = Read::new(self, position, options);
+        let mut slots: Vec<PageSlot> = (0..)
+            .zip(page_ids)
+            .map(|(caller_index, &page_id)| PageSlot { page_id, caller_index, body: None })
+            .collect();
+        let routes = self.wait_for_routes(read.timeout).await?;
+        let get_key = |slot: &PageSlot| routes.get_copy_set_index(slot.page_id);
+        slots.sort_by_cached_key(get_key);
+        let mut requests = Vec::new();
+        for group in slots.chunk_by_mut(|left, right| get_key(left) == get_key(right)) {
+            requests.extend(
+                group.chunks_mut(MAX_PAGES_PER_REQUEST).map(|chunk| read.fill_slots(chunk)),
+            );
+        }
+        try_join_all(requests).await?;
+        slots.sort_unstable_by_key(|slot| slot.caller_index);
+        Ok(slots.into_iter().map(PageSlot::into_page).collect())
+    }
+}
+
+impl<'a> Read<'a> {
+    fn new(client: &'a Client, position: Position, options: ReadOptions) -> Self {
+        Self {
+            client,
+            position,
+            position_wait_timeout: options.position_wait_timeout,
+            start_time: Instant::now(),
+            timeout: options.timeout.unwrap_or(client.timeout).min(Client::MAX_TIMEOUT),
+        }
+    }
+
+    fn get_deadline(&self) -> Instant {
+        self.start_time + self.timeout
+    }
+
+    /// Runs rounds until each of at most [`MAX_PAGES_PER_REQUEST`] slots has a body.
+    async fn fill_slots(&self, slots: &mut [PageSlot]) -> Result<(), ClientError> {
+        let mut round_start = self.start_time;
+        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut last_error = None;
+        loop {
+            let routes = self.client.wait_for_routes(self.timeout).await?;
+            let result = Round::new(self, &routes, slots).run(round_start).await;
+            match result {
+                Ok(()) if slots.iter().all(|slot| slot.body.is_some()) => return Ok(()),
+                // A newer shard map has split the slots over several copy sets.
+                Ok(()) => {}
+                Err(RoundFailure { error: Some(error), is_retryable: false }) => return Err(error),
+                Err(RoundFailure { error, .. }) => {
+                    last_error = error.or(last_error);
+                    self.client.shared.router.refresh_in_background(OUTAGE_REFRESH_INTERVAL);
+                    sleep_until(self.get_deadline().min(Instant::now() + retry_delay)).await;
+                    retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+                }
+            }
+            round_start = Instant::now();
+            if round_start >= self.get_deadline() {
+                return Err(last_error.unwrap_or(ClientError::Timeout { timeout: self.timeout }));
+            }
+        }
+    }
+}

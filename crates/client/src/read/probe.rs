@@ -1,0 +1,51 @@
+//! Probes of suspect workers, off the request path.
+//!
+//! A probe is a copy of a real read, so it succeeds only when the worker is connected, serving and
+//! at the readers' position. A worker has one probe at a time, and none while nobody reads from it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use surgepage_protocol::frame::FrameKind;
+use tokio::time::{sleep, timeout};
+
+use crate::Client;
+use crate::channel::PendingRequest;
+use crate::routing::Worker;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The range of the delay after a failed probe. It spreads the clients' return to a restarted
+/// server, whose cache is empty.
+const PROBE_DELAY_MILLIS: std::ops::Range<u64> = 50..250;
+
+/// One failed probe in this many fetches the shard map, to find the worker's replacement. The
+/// choice is random, so that clients do not all fetch at the moment of a crash.
+const FAILED_PROBES_PER_REFRESH: u32 = 200;
+
+/// Clears the suspicion of `worker` if the request from `send_request` returns a page.
+#[cold]
+pub(super) fn start_probe(
+    client: &Client,
+    worker: &Arc<Worker>,
+    send_request: impl FnOnce() -> PendingRequest,
+) {
+    if worker.is_probed.swap(true, Relaxed) {
+        return;
+    }
+    let (request, worker) = (send_request(), worker.clone());
+    let router = client.shared.router.clone();
+    tokio::spawn(async move {
+        match timeout(PROBE_TIMEOUT, request.receive_reply()).await {
+            Ok(Ok(frame)) if frame.kind == FrameKind::Page => worker.set_suspect(false),
+            _ => {
+                if fastrand::u32(..FAILED_PROBES_PER_REFRESH) == 0 {
+                    router.refresh_in_background(PROBE_TIMEOUT);
+                }
+                sleep(Duration::from_millis(fastrand::u64(PROBE_DELAY_MILLIS))).await;
+            }
+        }
+        worker.is_probed.store(false, Relaxed);
+    });
+}

@@ -1,0 +1,179 @@
+//! The cached shard map, with a channel to each worker and that worker's health.
+//!
+//! A stale map costs only time: a worker refuses a shard that it does not hold.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use surgepage_format::PageId;
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::log::GetShardMap;
+use surgepage_protocol::shard::{ShardId, ShardMap};
+use surgepage_protocol::{ServerId, ServiceError, WorkerId};
+use surgepage_transport::{Connector, Endpoint};
+use tokio::time::{Instant, timeout};
+
+use crate::ClientError;
+use crate::channel::{Channel, Target};
+use crate::log_service::LogService;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One worker of a page server. It keeps its connection and health across shard map versions.
+pub(crate) struct Worker {
+    pub channel: Arc<Channel>,
+    /// Reads try a suspect worker last, until it returns a page again.
+    is_suspect: AtomicBool,
+    /// Whether a probe of the worker is in flight or has just failed.
+    pub is_probed: AtomicBool,
+}
+
+impl Worker {
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect.load(Relaxed)
+    }
+
+    pub fn set_suspect(&self, is_suspect: bool) {
+        self.is_suspect.store(is_suspect, Relaxed);
+    }
+}
+
+/// The serving copies of a shard. Every client prefers the first, so that the copies' caches hold
+/// different pages.
+pub(crate) type CopySet = SmallVec<[Arc<Worker>; 2]>;
+
+/// One version of the shard map, in the form that reads need.
+pub(crate) struct Routes {
+    pub version: u64,
+    /// The workers that serve some shard.
+    pub workers: BTreeMap<WorkerId, Arc<Worker>>,
+    /// The distinct copy sets.
+    pub copy_sets: Vec<CopySet>,
+    /// For each shard, its index in `copy_sets`. It is not empty.
+    copy_set_indexes: Vec<u16>,
+}
+
+impl Routes {
+    fn build(map: &ShardMap, workers: &BTreeMap<WorkerId, Arc<Worker>>) -> Self {
+        let mut copy_sets = Vec::new();
+        let mut known_indexes = HashMap::new();
+        let copy_set_indexes = map.shards.iter().map(|copies| {
+            *known_indexes.entry(&copies.serving).or_insert_with(|| {
+                let copy_set = copies.serving.iter().filter_map(|id| workers.get(id).cloned());
+                copy_sets.push(copy_set.collect());
+                (copy_sets.len() - 1) as u16
+            })
+        });
+        let copy_set_indexes = copy_set_indexes.collect();
+        let serving_ids = known_indexes.into_keys().flatten();
+        let workers = serving_ids.filter_map(|id| Some((*id, workers.get(id)?.clone()))).collect();
+        Self { version: map.version, workers, copy_sets, copy_set_indexes }
+    }
+
+    pub fn get_copy_set_index(&self, page_id: PageId) -> usize {
+        let shard = ShardId::for_page(page_id, self.copy_set_indexes.len() as u32);
+        self.copy_set_indexes[shard.0 as usize].into()
+    }
+}
+
+/// Holds the newest [`Routes`] and refreshes them.
+pub(crate) struct Router {
+    log_service: Arc<LogService>,
+    state: RwLock<RouterState>,
+    /// The end of the last refresh. Its lock admits one refresh at a time.
+    refresh_time: Arc<tokio::sync::Mutex<Instant>>,
+}
+
+struct RouterState {
+    connector: Connector,
+    /// The workers of the configuration file and of every shard map so far.
+    workers: BTreeMap<WorkerId, Arc<Worker>>,
+    routes: Option<Arc<Routes>>,
+}
+
+impl RouterState {
+    fn register_server(&mut self, server: ServerId, address: &str, worker_count: u16) {
+        for id in (0..worker_count).map(|index| WorkerId { server, index }) {
+            if self.workers.get(&id).is_none_or(|worker| worker.channel.target.address != address) {
+                let channel = Channel::new(Target {
+                    connector: self.connector.clone(),
+                    endpoint: Endpoint::Worker(id),
+                    address: address.to_owned(),
+                });
+                let worker = Worker { channel, is_suspect: false.into(), is_probed: false.into() };
+                self.workers.insert(id, Arc::new(worker));
+            }
+        }
+    }
+}
+
+impl Router {
+    pub fn new(config: &ClusterConfig, log_service: Arc<LogService>, connector: Connector) -> Self {
+        let mut state = RouterState { connector, workers: BTreeMap::new(), routes: None };
+        for server in &config.page_servers {
+            state.register_server(server.id, &server.address, server.worker_count);
+        }
+        Self { log_service, state: state.into(), refresh_time: Arc::new(Instant::now().into()) }
+    }
+
+    fn read_state(&self) -> RwLockReadGuard<'_, RouterState> {
+        self.state.read().expect("building routes does not panic")
+    }
+
+    pub fn get_cached_routes(&self) -> Option<Arc<Routes>> {
+        self.read_state().routes.clone()
+    }
+
+    /// Fetches the first routes. Concurrent calls share one fetch.
+    pub async fn load_routes(&self) -> Result<Arc<Routes>, ClientError> {
+        let _refresh_guard = self.refresh_time.lock().await;
+        if self.get_cached_routes().is_none() {
+            self.fetch_shard_map().await?;
+        }
+        Ok(self.get_cached_routes().expect("a successful fetch installs routes"))
+    }
+
+    /// Returns the channel to a worker. It fetches the shard map only if the worker is unknown.
+    pub async fn find_channel(&self, id: WorkerId) -> Result<Option<Arc<Channel>>, ClientError> {
+        if !self.read_state().workers.contains_key(&id) {
+            self.fetch_shard_map().await?;
+        }
+        Ok(self.read_state().workers.get(&id).map(|worker| worker.channel.clone()))
+    }
+
+    /// Starts a refresh, unless one is running or ended less than `max_age` ago.
+    pub fn refresh_in_background(self: &Arc<Self>, max_age: Duration) {
+        if let Ok(mut refresh_time) = self.refresh_time.clone().try_lock_owned()
+            && refresh_time.elapsed() > max_age
+        {
+            let router = self.clone();
+            tokio::spawn(async move {
+                if let Err(error) = router.fetch_shard_map().await {
+                    tracing::debug!(%error, "cannot refresh the shard map");
+                }
+                *refresh_time = Instant::now();
+            });
+        }
+    }
+
+    /// Fetches a replica's shard map, and routes by it if it is newer than the cached one.
+    pub async fn fetch_shard_map(&self) -> Result<ShardMap, ClientError> {
+        let map = timeout(FETCH_TIMEOUT, self.log_service.call_any_replica(&GetShardMap {}))
+            .await
+            .map_err(|_| ClientError::Timeout { timeout: FETCH_TIMEOUT })??;
+        if map.shards.is_empty() {
+            return Err(ServiceError::unavailable("the shard map has no shards").into());
+        }
+        let mut state = self.state.write().expect("building routes does not panic");
+        if state.routes.as_ref().is_none_or(|routes| routes.version < map.version) {
+            for server in &map.servers {
+                state.register_server(server.id, &server.address, server.worker_count);
+            }
+            state.routes = Some(Arc::new(Routes::build(&map, &state.workers)));
+        }
+        Ok(map)
+    }
+}

@@ -1,0 +1,148 @@
+//! Following the saved log. The stream has no gap and no repetition, also across replicas.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use surgepage_format::Position;
+use surgepage_protocol::control::log::Subscribe;
+use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::records::{Change, RecordsFrame, RecordsHeader, decode_entry};
+use surgepage_protocol::shard::ShardSet;
+use surgepage_protocol::{DecodeError, ServiceError};
+use surgepage_transport::{Connection, TransportError};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::channel::Target;
+use crate::log_service::RETRY_DELAY;
+use crate::{Client, ClientError};
+
+/// A replica sends a frame at least every 100 ms, so one that is silent for this long has failed.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One batch of the saved log, as its writer appended it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedBatch {
+    /// The end of the log before the batch.
+    pub start: Position,
+    /// The position of the batch's last record.
+    pub end: Position,
+    /// The batch's records.
+    pub records: Bytes,
+}
+
+/// One frame of a subscription.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedRange {
+    /// The range of the log that the frame covers.
+    pub header: RecordsHeader,
+    /// Input for [`decode_entry`]. It is empty if the frame only reports progress.
+    pub entries: Bytes,
+}
+
+/// A stream of the saved log on a connection of its own. It moves to another replica on failure.
+pub struct Subscription {
+    client: Client,
+    /// Its `start` is the end of the last range returned.
+    request: Subscribe,
+    replica_index: usize,
+    connection: Option<Connection>,
+    /// The entries that [`Self::read_batch`] has yet to return.
+    unread_entries: Bytes,
+}
+
+impl Client {
+    /// Follows the whole batches that end after `start`. Use [`Subscription::read_batch`].
+    pub fn subscribe(&self, start: Position) -> Subscription {
+        Subscription {
+            client: self.clone(),
+            request: Subscribe { start, shards: None },
+            replica_index: fastrand::usize(..self.shared.log_service.replicas.len()),
+            connection: None,
+            unread_entries: Bytes::new(),
+        }
+    }
+
+    /// Follows the records of `shards` after `start`. Use [`Subscription::read_range`].
+    pub fn subscribe_to_shards(&self, start: Position, shards: ShardSet) -> Subscription {
+        let mut subscription = self.subscribe(start);
+        subscription.request.shards = Some(shards);
+        subscription
+    }
+}
+
+impl Subscription {
+    /// Waits for the next batch, for as long as the log is idle. It is cancel-safe.
+    pub async fn read_batch(&mut self) -> Result<SavedBatch, ClientError> {
+        while self.unread_entries.is_empty() {
+            self.unread_entries = self.read_range().await?.entries;
+        }
+        let mut remainder = &self.unread_entries[..];
+        match decode_entry(&mut remainder).map_err(ServiceError::from)? {
+            (end, Change::Record(_, records)) if self.request.shards.is_none() => {
+                let start = Position(end.0.saturating_sub(records.len() as u64));
+                let records = self.unread_entries.slice_ref(records);
+                self.unread_entries = self.unread_entries.slice_ref(remainder);
+                Ok(SavedBatch { start, end, records })
+            }
+            _ => Err(ServiceError::invalid("a subscription to shards has no whole batches").into()),
+        }
+    }
+
+    /// Waits for the next frame, which arrives within 100 ms on an idle log. It is cancel-safe.
+    ///
+    /// It fails when every replica has refused for good, or after the client's timeout.
+    pub async fn read_range(&mut self) -> Result<SavedRange, ClientError> {
+        let log_service = self.client.shared.log_service.clone();
+        let start_time = Instant::now();
+        let mut refusal_count = 0;
+        let mut last_refusal = None;
+        loop {
+            let target = &log_service.replicas[self.replica_index].target;
+            let error = match timeout(SILENCE_TIMEOUT, self.read_from_replica(target)).await {
+                Ok(Ok(range)) => return Ok(range),
+                Ok(Err(error)) => target.convert_error(error),
+                Err(_) => ClientError::Timeout { timeout: SILENCE_TIMEOUT },
+            };
+            self.connection = None;
+            self.replica_index = (self.replica_index + 1) % log_service.replicas.len();
+            if error.is_retryable() {
+                refusal_count = 0;
+            } else {
+                refusal_count += 1;
+                last_refusal = Some(error.clone());
+            }
+            if refusal_count == log_service.replicas.len()
+                || start_time.elapsed() >= self.client.timeout
+            {
+                return Err(last_refusal.unwrap_or(error));
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn read_from_replica(&mut self, target: &Target) -> Result<SavedRange, TransportError> {
+        let connection = match &mut self.connection {
+            Some(connection) => connection,
+            None => {
+                let mut connection =
+                    target.connector.connect(&target.address, target.endpoint).await?;
+                connection.call(&self.request).await?;
+                self.connection.insert(connection)
+            }
+        };
+        let frame = connection.reader.read_frame().await?;
+        let RecordsFrame { header, entries } = match frame.kind {
+            FrameKind::Records => RecordsFrame::decode(&frame.body)?,
+            _ => return Err(frame.parse_json::<ServiceError>()?.into()),
+        };
+        if header.start != self.request.start {
+            return Err(DecodeError(format!(
+                "the records frame starts at {}, but the previous one ended at {}",
+                header.start, self.request.start
+            ))
+            .into());
+        }
+        self.request.start = header.end;
+        Ok(SavedRange { header, entries: frame.body.slice_ref(entries) })
+    }
+}

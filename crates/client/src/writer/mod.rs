@@ -1,0 +1,169 @@
+//! The handle through which an application appends to the log.
+
+mod session;
+mod window;
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use surgepage_format::Position;
+use surgepage_protocol::control::log::{OpenWriter, OpenedWriter};
+use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT, check_batch_size};
+use surgepage_protocol::{ServiceError, WriterId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+use self::session::Session;
+use crate::{Client, ClientError};
+
+/// A batch takes one slot of the window for each started unit of this size.
+const WINDOW_SLOT_BYTES: usize = 1 << 20;
+
+/// A session that saves batches exactly once, in the order of submission.
+///
+/// Up to 64 batches or 64 MiB are in flight. A background task retries each one with its original
+/// sequence number through pushback, lost connections and leader changes, without a time limit. To
+/// bound a wait, put a timeout around `&mut` [`PendingAppend`]; awaiting it later gives the outcome.
+///
+/// When a batch is refused for good, every batch that was submitted before the caller saw that
+/// error fails with [`ClientError::Aborted`]. So no batch overtakes a refused one unnoticed.
+pub struct Writer {
+    opened: OpenedWriter,
+    /// `window_slots` bounds its length.
+    submissions: mpsc::UnboundedSender<Submission>,
+    window_slots: Arc<Semaphore>,
+    counters: Arc<Counters>,
+    task: JoinHandle<Result<(), ClientError>>,
+    close_guard: oneshot::Sender<()>,
+}
+
+#[derive(Default)]
+struct Counters {
+    pushback_count: AtomicU64,
+    /// The highest [`Outcome::refusal_count`] that the caller has received.
+    observed_refusal_count: AtomicU64,
+}
+
+struct Submission {
+    batch: Bytes,
+    expected_start: Option<Position>,
+    observed_refusal_count: u64,
+    outcome: oneshot::Sender<Outcome>,
+    _window_slots: OwnedSemaphorePermit,
+}
+
+struct Outcome {
+    result: Result<Appended, ClientError>,
+    /// How many batches of the writer have been refused for good, including this one.
+    refusal_count: u64,
+}
+
+impl Client {
+    /// Opens a writer that shares the log with other writers.
+    pub async fn open_writer(&self) -> Result<Writer, ClientError> {
+        Writer::open(self, OpenWriter { is_exclusive: false }).await
+    }
+
+    /// Opens the only writer. Every earlier writer's appends fail with [`ServiceError::Fenced`].
+    pub async fn open_exclusive_writer(&self) -> Result<Writer, ClientError> {
+        Writer::open(self, OpenWriter { is_exclusive: true }).await
+    }
+}
+
+impl Writer {
+    async fn open(client: &Client, request: OpenWriter) -> Result<Self, ClientError> {
+        let opened = client.call_leader(&request).await?;
+        let (submissions, receiver) = mpsc::unbounded_channel();
+        let counters = Arc::new(Counters::default());
+        let session = Session::new(client.clone(), opened.writer, receiver, counters.clone());
+        let window_slots = Arc::new(Semaphore::new(MAX_APPENDS_IN_FLIGHT));
+        let (close_guard, closed) = oneshot::channel();
+        let task = tokio::spawn(session.run(closed));
+        Ok(Self { opened, submissions, window_slots, counters, task, close_guard })
+    }
+
+    /// Returns the session's id.
+    pub fn get_id(&self) -> WriterId {
+        self.opened.writer
+    }
+
+    /// Returns the end of the log when the session opened. No fenced writer appends past it.
+    pub fn get_initial_log_end(&self) -> Position {
+        self.opened.log_end
+    }
+
+    /// Returns how many times the log leader has answered this writer with pushback.
+    pub fn get_pushback_count(&self) -> u64 {
+        self.counters.pushback_count.load(Relaxed)
+    }
+
+    /// Saves `batch` atomically and returns its positions. Cancelling the call does not withdraw a
+    /// batch that is already submitted.
+    pub async fn append(&self, batch: impl Into<Bytes>) -> Result<Appended, ClientError> {
+        self.submit(batch, None).await?.await
+    }
+
+    /// Waits for room in the window, queues `batch`, and returns the future of its outcome. If the
+    /// call is cancelled or fails, the batch is not queued.
+    ///
+    /// With `expected_start`, the batch is saved only if the log ends there. Otherwise its outcome
+    /// is [`ServiceError::PositionMismatch`].
+    pub async fn submit(
+        &self,
+        batch: impl Into<Bytes>,
+        expected_start: Option<Position>,
+    ) -> Result<PendingAppend, ClientError> {
+        let batch = batch.into();
+        check_batch_size(batch.len()).map_err(ServiceError::from)?;
+        if expected_start == Some(Position::MAX) {
+            return Err(ServiceError::invalid("expected_start must be below 2^64 - 1").into());
+        }
+        let slot_count = batch.len().div_ceil(WINDOW_SLOT_BYTES) as u32;
+        let window_slots = self.window_slots.clone().acquire_many_owned(slot_count).await;
+        let (outcome, receiver) = oneshot::channel();
+        // If the task is gone, the dropped `outcome` reports that.
+        let _ = self.submissions.send(Submission {
+            batch,
+            expected_start,
+            observed_refusal_count: self.counters.observed_refusal_count.load(Relaxed),
+            outcome,
+            _window_slots: window_slots.expect("the semaphore is never closed"),
+        });
+        Ok(PendingAppend { receiver, counters: self.counters.clone() })
+    }
+
+    /// Waits for the outcome of every submitted batch and ends the session, within the client's
+    /// timeout for each step. Dropping a writer does the same in the background.
+    pub async fn close(self) -> Result<(), ClientError> {
+        drop((self.submissions, self.close_guard));
+        self.task.await.unwrap_or_else(|_| Err(create_abandoned_error()))
+    }
+}
+
+/// The outcome of a submitted batch. Dropping it does not withdraw the batch.
+#[must_use = "only the outcome says whether the batch was saved"]
+pub struct PendingAppend {
+    receiver: oneshot::Receiver<Outcome>,
+    counters: Arc<Counters>,
+}
+
+impl Future for PendingAppend {
+    type Output = Result<Appended, ClientError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let outcome = ready!(Pin::new(&mut self.receiver).poll(context));
+        let outcome = outcome.map_err(|_| create_abandoned_error())?;
+        if outcome.result.is_err() {
+            self.counters.observed_refusal_count.fetch_max(outcome.refusal_count, Relaxed);
+        }
+        Poll::Ready(outcome.result)
+    }
+}
+
+fn create_abandoned_error() -> ClientError {
+    let cause = ServiceError::unavailable("the writer was closed, or its runtime has shut down");
+    ClientError::OutcomeUnknown { cause }
+}

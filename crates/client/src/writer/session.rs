@@ -1,0 +1,143 @@
+//! The task that carries a writer's window to the log leader, on a connection of its own.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::future::{Fuse, FusedFuture, FutureExt};
+use surgepage_protocol::control::log::CloseWriter;
+use surgepage_protocol::frame::{Frame, FrameKind};
+use surgepage_protocol::message::Appended;
+use surgepage_protocol::{ServiceError, WriterId};
+use surgepage_transport::{Connection, TransportError};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
+
+use super::window::Window;
+use super::{Counters, Submission};
+use crate::log_service::{LEADER_CHECK_INTERVAL, LogService};
+use crate::{Client, ClientError};
+
+const MAX_PUSHBACK_DELAY: Duration = Duration::from_secs(1);
+
+pub(super) struct Session {
+    client: Client,
+    writer: WriterId,
+    submissions: mpsc::UnboundedReceiver<Submission>,
+    counters: Arc<Counters>,
+    window: Window,
+    /// How long the leader asked the writer to wait before it resends.
+    resend_delay: Duration,
+}
+
+impl Session {
+    pub fn new(
+        client: Client,
+        writer: WriterId,
+        submissions: mpsc::UnboundedReceiver<Submission>,
+        counters: Arc<Counters>,
+    ) -> Self {
+        let window = Window::new(writer);
+        Self { client, writer, submissions, counters, window, resend_delay: Duration::ZERO }
+    }
+
+    /// Saves batches until the handle is gone, which `closed` signals, and then ends the session.
+    pub async fn run(mut self, closed: oneshot::Receiver<()>) -> Result<(), ClientError> {
+        let timeout = self.client.timeout;
+        tokio::select! {
+            biased;
+            () = self.save_all_batches() => {}
+            () = closed.then(|_| sleep(timeout)) => return Err(ClientError::Timeout { timeout }),
+        }
+        match self.client.call_leader(&CloseWriter { writer: self.writer }).await {
+            Err(ClientError::Service(ServiceError::Fenced { .. })) => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn save_all_batches(&mut self) {
+        let log_service = self.client.shared.log_service.clone();
+        loop {
+            while self.window.is_empty() {
+                let Some(submission) = self.submissions.recv().await else { return };
+                self.window.push_submission(submission);
+            }
+            let leader_index = log_service.get_leader_index();
+            let result = self.exchange_with_replica(&log_service, leader_index).await;
+            self.window.handle_connection_loss();
+            if let Err(error) = result {
+                tracing::debug!(writer = %self.writer, %error, "looking for the log leader");
+                log_service.redirect_after_error(leader_index, &error).await;
+            }
+        }
+    }
+
+    /// Sends batches to one replica until the writer is finished or another replica leads.
+    async fn exchange_with_replica(
+        &mut self,
+        log_service: &LogService,
+        replica_index: usize,
+    ) -> Result<(), ClientError> {
+        let target = &log_service.replicas[replica_index].target;
+        let Connection { mut reader, sender, .. } = tokio::select! {
+            connection = target.connect() => connection?,
+            () = log_service.wait_for_other_leader(replica_index) => return Ok(()),
+        };
+        // One timer runs for each interval, not for each batch.
+        let mut silence_timer = pin!(sleep(LEADER_CHECK_INTERVAL));
+        let mut other_leader = pin!(Fuse::terminated());
+        let mut is_open = true;
+        while is_open || !self.window.is_empty() {
+            if self.window.needs_rewind() {
+                self.window.rewind();
+                sleep(std::mem::take(&mut self.resend_delay)).await;
+                continue;
+            }
+            while let Some(append) = self.window.take_next_append() {
+                sender.send(|output| append.encode(output, append.sequence));
+            }
+            let is_timed = self.window.has_unanswered_appends() && other_leader.is_terminated();
+            tokio::select! {
+                biased;
+                frame = reader.read_frame() => {
+                    other_leader.set(Fuse::terminated());
+                    let result = frame.and_then(|frame| self.handle_frame(&frame));
+                    result.map_err(|error| target.convert_error(error))?;
+                }
+                submission = self.submissions.recv(), if is_open => match submission {
+                    Some(submission) => self.window.push_submission(submission),
+                    None => is_open = false,
+                },
+                () = &mut other_leader => break,
+                () = &mut silence_timer, if is_timed => {
+                    silence_timer.as_mut().reset(Instant::now() + LEADER_CHECK_INTERVAL);
+                    other_leader.set(log_service.wait_for_other_leader(replica_index).fuse());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes a reply to the window. An error means that the replica cannot serve the writer.
+    fn handle_frame(&mut self, frame: &Frame) -> Result<(), TransportError> {
+        let reply = match frame.kind {
+            FrameKind::Appended => Ok(Appended::decode(&frame.body)?),
+            _ => Err(frame.parse_json()?),
+        };
+        match reply {
+            Err(error @ (ServiceError::NotLeader { .. } | ServiceError::Unavailable { .. })) => {
+                return Err(error.into());
+            }
+            Err(ServiceError::Pushback { retry_after_micros, .. }) => {
+                self.counters.pushback_count.fetch_add(1, Relaxed);
+                if self.resend_delay.is_zero() {
+                    self.resend_delay =
+                        Duration::from_micros(retry_after_micros).min(MAX_PUSHBACK_DELAY);
+                }
+            }
+            _ => {}
+        }
+        Ok(self.window.handle_reply(frame.request_id, reply)?)
+    }
+}

@@ -1,0 +1,175 @@
+//! A writer's unacknowledged batches and their sequence numbers, without I/O.
+//!
+//! After an error nothing is sent until every append in flight is answered. Then the window is sent
+//! again from its oldest batch. So a connection never has two appends with one sequence number in
+//! flight, and the sequence number serves as the request id.
+//!
+//! A sequence number goes to a different batch only if every append that carried it was refused.
+//! Otherwise a delayed copy of the old batch could be saved in place of the new one.
+
+use std::collections::VecDeque;
+
+use surgepage_protocol::message::{Append, Appended, MAX_APPENDS_IN_FLIGHT};
+use surgepage_protocol::{DecodeError, ServiceError, WriterId};
+
+use super::{Outcome, Submission};
+use crate::ClientError;
+
+struct Entry {
+    submission: Submission,
+    /// The reply to the entry's last transmission.
+    reply: Option<Result<Appended, ServiceError>>,
+}
+
+pub(super) struct Window {
+    writer: WriterId,
+    entries: VecDeque<Entry>,
+    /// The sequence number of the first entry.
+    first_sequence: u64,
+    /// How many leading entries were sent on this connection since the last rewind.
+    sent_count: usize,
+    unanswered_count: usize,
+    /// The limit on `sent_count`. An error lowers it to 1 and each saved batch raises it by 1, so
+    /// a writer under pushback does not resend its whole window each time.
+    send_limit: usize,
+    has_error_reply: bool,
+    /// An append with a sequence number up to this one may have been sent without a final reply.
+    last_ambiguous_sequence: u64,
+    refusal_count: u64,
+    last_refusal: Option<ServiceError>,
+    /// Set when the session can save no further batch.
+    terminal_error: Option<ServiceError>,
+}
+
+impl Window {
+    pub fn new(writer: WriterId) -> Self {
+        Self {
+            writer,
+            entries: VecDeque::new(),
+            first_sequence: 1,
+            sent_count: 0,
+            unanswered_count: 0,
+            send_limit: MAX_APPENDS_IN_FLIGHT,
+            has_error_reply: false,
+            last_ambiguous_sequence: 0,
+            refusal_count: 0,
+            last_refusal: None,
+            terminal_error: None,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn has_unanswered_appends(&self) -> bool {
+        self.unanswered_count > 0
+    }
+
+    /// Returns whether an error reply has stopped sending and every other reply has arrived.
+    pub fn needs_rewind(&self) -> bool {
+        self.has_error_reply && self.unanswered_count == 0
+    }
+
+    pub fn push_submission(&mut self, submission: Submission) {
+        match (&self.terminal_error, &self.last_refusal) {
+            (Some(error), _) => self.report_outcome(submission, Err(error.clone().into())),
+            (_, Some(cause)) if submission.observed_refusal_count < self.refusal_count => {
+                self.report_outcome(submission, Err(ClientError::Aborted { cause: cause.clone() }));
+            }
+            _ => self.entries.push_back(Entry { submission, reply: None }),
+        }
+    }
+
+    /// Returns the next append to send, if one may be sent now.
+    pub fn take_next_append(&mut self) -> Option<Append> {
+        if self.has_error_reply || self.sent_count >= self.send_limit {
+            return None;
+        }
+        let submission = &self.entries.get(self.sent_count)?.submission;
+        let append = Append {
+            writer: self.writer,
+            sequence: self.first_sequence + self.sent_count as u64,
+            expected_start: submission.expected_start,
+            batch: submission.batch.clone(),
+        };
+        self.sent_count += 1;
+        self.unanswered_count += 1;
+        Some(append)
+    }
+
+    /// Records a reply, and reports the saved batches at the start of the window.
+    pub fn handle_reply(
+        &mut self,
+        sequence: u64,
+        reply: Result<Appended, ServiceError>,
+    ) -> Result<(), DecodeError> {
+        let index = sequence.wrapping_sub(self.first_sequence) as usize;
+        if index >= self.sent_count || self.entries[index].reply.is_some() {
+            return Err(DecodeError(format!(
+                "request {sequence} is not in flight, but got {reply:?}"
+            )));
+        }
+        self.unanswered_count -= 1;
+        self.has_error_reply |= reply.is_err();
+        self.entries[index].reply = Some(reply);
+        while let Some(&Entry { reply: Some(Ok(appended)), .. }) = self.entries.front() {
+            let entry = self.entries.pop_front().expect("the window has a first entry");
+            self.report_outcome(entry.submission, Ok(appended));
+            self.first_sequence += 1;
+            self.sent_count -= 1;
+            self.send_limit = MAX_APPENDS_IN_FLIGHT.min(self.send_limit + 1);
+        }
+        Ok(())
+    }
+
+    /// Prepares to resend every batch on a new connection.
+    pub fn handle_connection_loss(&mut self) {
+        let last_sent_sequence = self.first_sequence + self.sent_count as u64 - 1;
+        self.last_ambiguous_sequence = self.last_ambiguous_sequence.max(last_sent_sequence);
+        self.rewind();
+    }
+
+    /// Fails every batch if the oldest was refused for good, and otherwise prepares to resend them.
+    pub fn rewind(&mut self) {
+        if let Some(Entry { reply: Some(Err(error)), .. }) = self.entries.front()
+            && !error.is_retryable()
+        {
+            self.fail_entries(error.clone());
+        }
+        self.entries.iter_mut().for_each(|entry| entry.reply = None);
+        (self.sent_count, self.unanswered_count, self.send_limit) = (0, 0, 1);
+        self.has_error_reply = false;
+    }
+
+    fn fail_entries(&mut self, cause: ServiceError) {
+        self.refusal_count += 1;
+        // Only these refusals are about the batch, and so prove that it was never saved.
+        let is_conclusive =
+            matches!(cause, ServiceError::Invalid { .. } | ServiceError::PositionMismatch { .. });
+        for (sequence, entry) in (self.first_sequence..).zip(std::mem::take(&mut self.entries)) {
+            let cause = cause.clone();
+            let error = match is_conclusive {
+                true if sequence > self.first_sequence => ClientError::Aborted { cause },
+                false if sequence <= self.last_ambiguous_sequence => {
+                    ClientError::OutcomeUnknown { cause }
+                }
+                _ => cause.into(),
+            };
+            self.report_outcome(entry.submission, Err(error));
+        }
+        if !is_conclusive {
+            self.terminal_error = Some(cause.clone());
+        } else if self.first_sequence <= self.last_ambiguous_sequence {
+            let reason =
+                format!("a batch was refused during a failover ({cause}); open a new writer");
+            self.terminal_error = Some(ServiceError::Fenced { reason });
+        }
+        self.last_refusal = Some(cause);
+    }
+
+    fn report_outcome(&self, submission: Submission, result: Result<Appended, ClientError>) {
+        // The caller may have dropped its `PendingAppend`.
+        let _ = submission.outcome.send(Outcome { result, refusal_count: self.refusal_count });
+    }
+}
