@@ -1,0 +1,58 @@
+//! The process's blocking connection to the agent.
+//!
+//! The postmaster never makes a request, so no child inherits a connection.
+
+use std::cell::Cell;
+use std::io::{self, BufReader, Read, Write};
+use std::mem::ManuallyDrop;
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::message::{FAILURE, Request, SOCKET_NAME};
+use crate::postgres;
+use crate::retention::{PAGE_BYTES, Page};
+use crate::shared::get_shared_state;
+
+thread_local! {
+    static CONNECTION: ManuallyDrop<Cell<Option<BufReader<UnixStream>>>> =
+        const { ManuallyDrop::new(Cell::new(None)) };
+}
+
+/// Sends `request`, reads the reply's pages into `pages`, and returns the reply's value.
+pub fn send_request(request: Request, pages: &mut [&mut Page]) -> io::Result<u64> {
+    // Any failure drops the connection, so a reply is never matched with another request.
+    let mut connection = match CONNECTION.with(|connection| connection.take()) {
+        Some(connection) => connection,
+        None => BufReader::with_capacity(8 * PAGE_BYTES, UnixStream::connect(SOCKET_NAME)?),
+    };
+    connection.get_mut().write_all(&request.encode())?;
+    let mut value = [0; 8];
+    connection.read_exact(&mut value)?;
+    if u64::from_le_bytes(value) == FAILURE {
+        return Err(io::ErrorKind::Other.into());
+    }
+    pages.iter_mut().try_for_each(|page| connection.read_exact(*page))?;
+    CONNECTION.with(|slot| slot.set(Some(connection)));
+    Ok(u64::from_le_bytes(value))
+}
+
+/// Notes that `pg_wal` is written up to `end`. Another process may be the one to sync it.
+pub fn record_wal_write(end: u64) {
+    get_shared_state().written_wal_end.fetch_max(end, SeqCst);
+}
+
+/// Returns once a majority has saved every complete record in `pg_wal`.
+pub fn flush_wal() -> io::Result<()> {
+    // SAFETY: the variable is constant after the process has started.
+    if unsafe { postgres::MyBackendType } == postgres::WAL_RECEIVER_BACKEND {
+        // This process writes only WAL that is already saved.
+        return Ok(());
+    }
+    let shared = get_shared_state();
+    let request = Request::FlushWal {
+        recovery_end: postgres::GetXLogReplayRecPtr(None),
+        written_end: shared.written_wal_end.load(SeqCst),
+    };
+    shared.saved_position.fetch_max(send_request(request, &mut [])?, SeqCst);
+    Ok(())
+}

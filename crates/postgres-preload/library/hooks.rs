@@ -1,0 +1,261 @@
+//! The libc functions that the library replaces. This module only translates arguments and results.
+//!
+//! Every hook has the safety contract of the libc function of its name, which its C caller upholds.
+//! A failure becomes `errno`, which PostgreSQL reports in its usual way.
+
+use std::ffi::{CStr, c_char, c_int};
+use std::{io, slice};
+
+use crate::descriptor::{OpenFile, Segment, get_open_file, set_open_file};
+use crate::libc::{self, IoVector, SparseFile};
+use crate::retention::{PAGE_BYTES, Page};
+use crate::{agent, overlay, postgres, redo};
+
+/// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int {
+    // SAFETY: the arguments are the caller's.
+    let descriptor = unsafe { libc::open(path, flags, mode) };
+    if descriptor >= 0 {
+        // SAFETY: the kernel has accepted `path` as a C string.
+        let path = unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default();
+        let mut file = OpenFile::from_path(descriptor, path);
+        if let Some(OpenFile::Relation(segment)) = file
+            && flags & libc::O_CREAT != 0
+        {
+            overlay::exclude_removed_pages();
+            if postgres::RecoveryInProgress() && segment.is_unlogged() {
+                file = Some(OpenFile::InitForkCopy);
+            }
+        }
+        set_open_file(descriptor, file);
+    }
+    descriptor
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn close(descriptor: c_int) -> c_int {
+    let mut result = Ok(());
+    if let Some(file) = get_open_file(descriptor) {
+        set_open_file(descriptor, None);
+        if let OpenFile::InitForkCopy = file {
+            result = overlay::mark_pages_unlogged(SparseFile(descriptor));
+        }
+    }
+    // SAFETY: the argument is the caller's.
+    unsafe { libc::close(descriptor) }.min(convert_result(result.map(|()| 0)) as c_int)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread(descriptor: c_int, base: *mut u8, length: usize, offset: i64) -> isize {
+    // SAFETY: the caller's buffer is writable.
+    unsafe {
+        match get_segment(descriptor) {
+            Some(segment) => read_vectors(&segment, &[IoVector { base, length }], offset),
+            None => libc::pread(descriptor, base, length, offset),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn preadv(
+    descriptor: c_int,
+    vectors: *const IoVector,
+    count: c_int,
+    offset: i64,
+) -> isize {
+    // SAFETY: the caller passes `count` vectors of writable buffers.
+    unsafe {
+        match get_segment(descriptor) {
+            Some(segment) => {
+                read_vectors(&segment, slice::from_raw_parts(vectors, count as usize), offset)
+            }
+            None => libc::preadv(descriptor, vectors, count, offset),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite(descriptor: c_int, base: *mut u8, length: usize, offset: i64) -> isize {
+    let file = get_open_file(descriptor);
+    if let Some(OpenFile::Relation(segment)) = file {
+        // SAFETY: the caller's buffer is readable.
+        return unsafe { write_vectors(&segment, &[IoVector { base, length }], offset) };
+    }
+    // SAFETY: the arguments are the caller's.
+    let written_bytes = unsafe { libc::pwrite(descriptor, base, length, offset) };
+    if let Some(OpenFile::Wal { high_bits, index }) = file
+        && written_bytes > 0
+    {
+        // SAFETY: the variable is constant once the control file has been read.
+        let segment_start =
+            (high_bits << 32) + index * unsafe { postgres::wal_segment_size } as u64;
+        agent::record_wal_write(segment_start + offset as u64 + written_bytes as u64);
+    }
+    written_bytes
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwritev(
+    descriptor: c_int,
+    vectors: *const IoVector,
+    count: c_int,
+    offset: i64,
+) -> isize {
+    // SAFETY: the caller passes `count` vectors of readable buffers.
+    unsafe {
+        match get_segment(descriptor) {
+            Some(segment) => {
+                write_vectors(&segment, slice::from_raw_parts(vectors, count as usize), offset)
+            }
+            None => libc::pwritev(descriptor, vectors, count, offset),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn ftruncate(descriptor: c_int, length: i64) -> c_int {
+    if get_segment(descriptor).is_some() {
+        overlay::exclude_removed_pages();
+    }
+    // SAFETY: the arguments are the caller's.
+    unsafe { libc::ftruncate(descriptor, length) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn posix_fallocate(descriptor: c_int, offset: i64, length: i64) -> c_int {
+    match get_segment(descriptor).map(|segment| segment.file.extend_to((offset + length) as u64)) {
+        Some(Ok(())) => 0,
+        Some(Err(error)) => error.raw_os_error().unwrap_or(libc::EIO),
+        // SAFETY: the arguments are the caller's.
+        None => unsafe { libc::posix_fallocate(descriptor, offset, length) },
+    }
+}
+
+/// Reading a hole ahead would only fill the kernel's page cache with zeros.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn posix_fadvise(
+    descriptor: c_int,
+    offset: i64,
+    length: i64,
+    advice: c_int,
+) -> c_int {
+    match get_segment(descriptor) {
+        Some(_) => 0,
+        // SAFETY: the arguments are the caller's.
+        None => unsafe { libc::posix_fadvise(descriptor, offset, length, advice) },
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    match get_open_file(descriptor) {
+        Some(OpenFile::Wal { .. }) => convert_result(agent::flush_wal().map(|()| 0)) as c_int,
+        _ => 0,
+    }
+}
+
+/// No local file is used after a crash, so none needs to reach the disk.
+#[unsafe(no_mangle)]
+extern "C" fn fsync(_descriptor: c_int) -> c_int {
+    0
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sync_file_range(
+    _descriptor: c_int,
+    _offset: i64,
+    _length: i64,
+    _flags: u32,
+) -> c_int {
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
+    // SAFETY: the caller passes a C string.
+    unsafe {
+        if CStr::from_ptr(path) == c"promote" {
+            redo::keep_timeline();
+        }
+        libc::unlink(path)
+    }
+}
+
+/// Builds with `_FILE_OFFSET_BITS=64` import the same functions under other names.
+macro_rules! define_aliases {
+    ($($alias:ident = $name:ident($($argument:ident: $type:ty),*) -> $output:ty;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $alias($($argument: $type),*) -> $output {
+            // SAFETY: both functions have the same contract.
+            unsafe { $name($($argument),*) }
+        }
+    )*};
+}
+
+define_aliases! {
+    open64 = open(path: *const c_char, flags: c_int, mode: u32) -> c_int;
+    pread64 = pread(file: c_int, base: *mut u8, length: usize, offset: i64) -> isize;
+    pwrite64 = pwrite(file: c_int, base: *mut u8, length: usize, offset: i64) -> isize;
+    preadv64 = preadv(file: c_int, vectors: *const IoVector, count: c_int, offset: i64) -> isize;
+    pwritev64 = pwritev(file: c_int, vectors: *const IoVector, count: c_int, offset: i64) -> isize;
+    ftruncate64 = ftruncate(file: c_int, length: i64) -> c_int;
+    posix_fallocate64 = posix_fallocate(file: c_int, offset: i64, length: i64) -> c_int;
+    posix_fadvise64 = posix_fadvise(file: c_int, offset: i64, length: i64, advice: c_int) -> c_int;
+}
+
+fn get_segment(descriptor: c_int) -> Option<Segment> {
+    match get_open_file(descriptor)? {
+        OpenFile::Relation(segment) => Some(segment),
+        _ => None,
+    }
+}
+
+/// # Safety
+/// The buffers of `vectors` must be writable, disjoint and otherwise unused during the call.
+unsafe fn read_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) -> isize {
+    let pages = vectors.iter().flat_map(|vector| {
+        // SAFETY: guaranteed by the caller.
+        unsafe { slice::from_raw_parts_mut(vector.base, vector.length) }.as_chunks_mut().0
+    });
+    let result = get_first_index(vectors, offset)
+        .and_then(|first_index| overlay::read_pages(segment, first_index, pages.collect()));
+    convert_result(result.map(|page_count| page_count * PAGE_BYTES))
+}
+
+/// # Safety
+/// The buffers of `vectors` must be readable. Only hint bits may change during the call.
+unsafe fn write_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) -> isize {
+    let mut pages = vectors.iter().flat_map(|vector| {
+        // SAFETY: guaranteed by the caller.
+        unsafe { slice::from_raw_parts(vector.base, vector.length) }.as_chunks().0
+    });
+    let total_bytes = vectors.iter().map(|vector| vector.length).sum();
+    let result = get_first_index(vectors, offset).and_then(|first_index| {
+        let is_zeros = pages.clone().all(|page: &Page| page == &[0; PAGE_BYTES]);
+        if is_zeros && offset as u64 >= segment.file.get_length()? {
+            return segment.file.extend_to(offset as u64 + total_bytes as u64);
+        }
+        (first_index..)
+            .zip(&mut pages)
+            .try_for_each(|(index, page)| overlay::write_page(segment, index, page))
+    });
+    convert_result(result.map(|()| total_bytes))
+}
+
+fn get_first_index(vectors: &[IoVector], offset: i64) -> io::Result<u64> {
+    let mut sizes = vectors.iter().map(|vector| vector.length).chain([offset as usize]);
+    if sizes.all(|size| size.is_multiple_of(PAGE_BYTES)) {
+        Ok(offset as u64 / PAGE_BYTES as u64)
+    } else {
+        Err(io::ErrorKind::InvalidInput.into())
+    }
+}
+
+fn convert_result(result: io::Result<usize>) -> isize {
+    result.map(usize::cast_signed).unwrap_or_else(|error| {
+        // SAFETY: the pointer is this thread's `errno`.
+        unsafe { *libc::__errno_location() = error.raw_os_error().unwrap_or(libc::EIO) };
+        -1
+    })
+}

@@ -1,0 +1,62 @@
+//! The shared object that runs inside PostgreSQL 18.6.
+//!
+//! `LD_PRELOAD` puts [`hooks`] between PostgreSQL and libc, and `shared_preload_libraries` calls
+//! [`_PG_init`]. Relation files become a sparse [`overlay`] on the page servers, a WAL sync returns
+//! once a majority has saved the WAL, and [`redo`] skips pages that are not in shared buffers.
+//!
+//! PostgreSQL raises errors with `longjmp`. No Rust frame that is live across a call that can raise
+//! one owns a value with a destructor, except in background workers, which exit on an error.
+
+mod agent;
+mod conflict;
+mod descriptor;
+mod heartbeat;
+mod hooks;
+mod libc;
+#[allow(dead_code, reason = "the agent uses the rest")]
+#[path = "../src/message.rs"]
+mod message;
+mod overlay;
+mod postgres;
+mod redo;
+mod refusal;
+#[path = "../src/retention.rs"]
+mod retention;
+mod server_state;
+#[path = "../src/settings.rs"]
+mod settings;
+mod shared;
+mod sweeper;
+mod worker;
+
+use postgres::ModuleMagic;
+
+/// Tells PostgreSQL which build options the library expects.
+#[unsafe(no_mangle)]
+extern "C" fn Pg_magic_func() -> &'static ModuleMagic {
+    static MAGIC: ModuleMagic = ModuleMagic {
+        length: size_of::<ModuleMagic>() as i32,
+        version: 1800,
+        max_function_arguments: 100,
+        max_index_keys: 32,
+        name_bytes: 64,
+        is_float8_by_value: 1,
+        abi_name: *b"PostgreSQL\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0",
+        module_name_and_version: [0; 2],
+    };
+    &MAGIC
+}
+
+/// Runs once, in the postmaster, before it creates shared memory.
+#[unsafe(no_mangle)]
+extern "C" fn _PG_init() {
+    // SAFETY: the postmaster has one thread. Programs that PostgreSQL starts, as for COPY PROGRAM,
+    // must not load a library that needs the server's symbols.
+    unsafe { std::env::remove_var("LD_PRELOAD") };
+    refusal::check_server();
+    refusal::install_statement_hook();
+    shared::install_memory_hooks();
+    redo::install_redo_hook();
+    worker::register_worker(c"surgepage heartbeat", c"surgepage_run_heartbeat");
+    worker::register_worker(c"surgepage sweeper", c"surgepage_run_sweeper");
+}

@@ -1,0 +1,153 @@
+//! Relation files as a sparse overlay on the page servers.
+//!
+//! A file has its relation's true length. It holds a page only while a retention rule applies, and
+//! then holds the last version that PostgreSQL wrote. A hole means "ask a page server", at a
+//! position no earlier than the LSN of the version that was discarded. In recovery every change
+//! comes from the WAL, so nothing is retained.
+
+use std::io;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::agent::send_request;
+use crate::descriptor::Segment;
+use crate::libc::SparseFile;
+use crate::message::Request;
+use crate::postgres::{self, LockMode};
+use crate::retention::{
+    BUILD_LSN, PAGE_BYTES, Page, find_retention_rule, get_page_lsn, is_page_new,
+};
+use crate::server_state::RunningServer;
+use crate::shared::{get_shared_state, run_with_segment_lock};
+
+/// Reads consecutive `pages`, and returns how many of them are before the end of the file.
+pub fn read_pages(
+    segment: &Segment,
+    first_index: u64,
+    mut pages: Vec<&mut Page>,
+) -> io::Result<usize> {
+    let file_page_count = segment.file.get_length()? / PAGE_BYTES as u64;
+    pages.truncate(file_page_count.saturating_sub(first_index) as usize);
+    let is_local = run_with_segment_lock(segment, LockMode::Shared, || {
+        read_local_pages(segment.file, first_index, &mut pages)
+    })?;
+    let mut run_start = 0;
+    for run in is_local.chunk_by(PartialEq::eq) {
+        if !run[0] {
+            fetch_pages(
+                segment,
+                first_index + run_start as u64,
+                &mut pages[run_start..][..run.len()],
+            )?;
+        }
+        run_start += run.len();
+    }
+    Ok(pages.len())
+}
+
+/// Stores `page` if a rule retains it, and discards it otherwise.
+pub fn write_page(segment: &Segment, index: u64, page: &Page) -> io::Result<()> {
+    let (file, offset) = (segment.file, get_offset(index));
+    let is_retained = !postgres::RecoveryInProgress()
+        && find_retention_rule(page, &RunningServer::default()).is_some();
+    run_with_segment_lock(segment, LockMode::Shared, || {
+        if is_retained {
+            return file.write_at(page, offset);
+        }
+        record_discard(segment, index, page);
+        match file.find_data(offset)? {
+            Some(data_offset) if data_offset < get_offset(index + 1) => {
+                file.punch_hole(offset, PAGE_BYTES)
+            }
+            Some(_) => Ok(()),
+            None => file.extend_to(get_offset(index + 1)),
+        }
+    })
+}
+
+/// Discards the first stored page at or after `start_index` unless a rule still retains it.
+/// Returns its index.
+pub fn sweep_next_page(segment: &Segment, start_index: u64) -> io::Result<Option<u64>> {
+    let Some(data_offset) = segment.file.find_data(get_offset(start_index))? else {
+        return Ok(None);
+    };
+    let index = data_offset / PAGE_BYTES as u64;
+    run_with_segment_lock(segment, LockMode::Exclusive, || {
+        let mut page = [0; PAGE_BYTES];
+        if segment.file.read_at(&mut page, get_offset(index))?
+            && (is_page_new(&page)
+                || find_retention_rule(&page, &RunningServer::default()).is_none())
+        {
+            record_discard(segment, index, &page);
+            segment.file.punch_hole(get_offset(index), PAGE_BYTES)?;
+        }
+        Ok(Some(index))
+    })
+}
+
+/// Runs when a file is truncated or created. PostgreSQL has saved the record that removes the old
+/// pages, so reading at the saved position keeps them from reappearing when the file grows.
+pub fn exclude_removed_pages() {
+    let shared = get_shared_state();
+    shared.read_position.fetch_max(shared.saved_position.load(SeqCst), SeqCst);
+}
+
+/// Replaces the real LSNs that an unlogged relation inherits from its init fork. PostgreSQL changes
+/// those pages without advancing their LSNs, so they would appear to be on the page servers.
+pub fn mark_pages_unlogged(file: SparseFile) -> io::Result<()> {
+    #[repr(align(8))]
+    struct AlignedPage(Page);
+    let AlignedPage(page) = &mut AlignedPage([0; PAGE_BYTES]);
+    let mut index = 0;
+    while file.read_at(page, get_offset(index))? {
+        if !is_page_new(page) {
+            page[..8].copy_from_slice(&BUILD_LSN.rotate_left(32).to_le_bytes());
+            // SAFETY: the buffer is one aligned, writable page.
+            let checksum = unsafe { postgres::pg_checksum_page(page.as_mut_ptr(), index as u32) };
+            page[8..10].copy_from_slice(&checksum.to_le_bytes());
+            file.write_at(page, get_offset(index))?;
+        }
+        index += 1;
+    }
+    Ok(())
+}
+
+/// Reads those of `pages` that the file holds, and returns which they are.
+fn read_local_pages(
+    file: SparseFile,
+    first_index: u64,
+    pages: &mut [&mut Page],
+) -> io::Result<Vec<bool>> {
+    let data_offset = file.find_data(get_offset(first_index))?.unwrap_or(u64::MAX);
+    let read_page = |(index, page): (u64, &mut &mut Page)| {
+        Ok(data_offset < get_offset(index + 1)
+            && file.read_at(*page, get_offset(index))?
+            && !is_page_new(page))
+    };
+    (first_index..).zip(pages).map(read_page).collect()
+}
+
+fn fetch_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> io::Result<()> {
+    let shared = get_shared_state();
+    let page_count = pages.len() as u64;
+    let position = (first_index..first_index + page_count)
+        .map(|index| shared.get_discarded_lsn(segment, index).load(SeqCst))
+        .fold(shared.read_position.load(SeqCst), u64::max);
+    // In recovery, only a page that redo has already changed may be read past the read position.
+    if page_count > 1
+        && position > shared.read_position.load(SeqCst)
+        && postgres::RecoveryInProgress()
+    {
+        let mut single_pages = (first_index..).zip(pages.chunks_mut(1));
+        return single_pages.try_for_each(|(index, page)| fetch_pages(segment, index, page));
+    }
+    let path = segment.get_path();
+    send_request(Request::ReadPages { path, first_index, page_count, position }, pages).map(drop)
+}
+
+fn record_discard(segment: &Segment, index: u64, page: &Page) {
+    get_shared_state().get_discarded_lsn(segment, index).fetch_max(get_page_lsn(page), SeqCst);
+}
+
+fn get_offset(index: u64) -> u64 {
+    index * PAGE_BYTES as u64
+}

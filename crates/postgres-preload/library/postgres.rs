@@ -1,0 +1,229 @@
+//! Declarations of the PostgreSQL 18.6 symbols that the library uses, for 64-bit Linux.
+//!
+//! A struct may declare only the leading fields of its C counterpart. A function is marked `safe`
+//! if it takes no pointer and needs only a process that is attached to shared memory, as is every
+//! process that reads or writes a relation or the WAL.
+
+use std::ffi::{c_char, c_int, c_long, c_void};
+
+pub const ERROR: c_int = 21;
+pub const WAL_RECEIVER_BACKEND: c_int = 14;
+pub const MAIN_FORK: c_int = 0;
+pub const VISIBILITY_MAP_FORK: c_int = 2;
+pub const BTREE_VACUUM_LOCK_INDEX: usize = 20;
+pub const BUFFER_MAPPING_LOCK_INDEX: usize = 54;
+pub const BUFFER_PARTITION_COUNT: u32 = 128;
+pub const BUILTIN_RESOURCE_MANAGER_COUNT: usize = 22;
+
+/// `Pg_magic_struct`.
+#[repr(C)]
+pub struct ModuleMagic {
+    pub length: c_int,
+    pub version: c_int,
+    pub max_function_arguments: c_int,
+    pub max_index_keys: c_int,
+    pub name_bytes: c_int,
+    pub is_float8_by_value: c_int,
+    pub abi_name: [u8; 32],
+    pub module_name_and_version: [usize; 2],
+}
+
+/// `LWLockPadded`.
+#[repr(C)]
+pub struct PaddedLock([u8; 128]);
+
+/// `LWLockMode`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub enum LockMode {
+    Exclusive,
+    Shared,
+}
+
+/// `RelFileLocator`: the tablespace, the database and the relation file number.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct Locator(pub [u32; 3]);
+
+/// `BufferTag`.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct BufferTag {
+    pub locator: Locator,
+    pub fork: c_int,
+    pub block: u32,
+}
+
+/// `DecodedBkpBlock`.
+#[repr(C, align(8))]
+pub struct DecodedBlock {
+    pub is_in_use: bool,
+    pub tag: BufferTag,
+    _image_and_data: [u8; 40],
+}
+
+/// `DecodedXLogRecord`.
+#[repr(C)]
+pub struct DecodedRecord {
+    _queue_and_header: [u8; 56],
+    pub info: u8,
+    pub resource_manager: u8,
+    _checksum_and_origin: [u8; 14],
+    pub main_data: *mut u8,
+    pub main_data_bytes: u32,
+    pub max_block_id: c_int,
+    pub blocks: [DecodedBlock; 0],
+}
+
+/// `XLogReaderState`.
+#[repr(C)]
+pub struct WalReader {
+    _callbacks_and_start: [u8; 48],
+    pub record_end: u64,
+    _decoder_positions: [u8; 48],
+    pub record: *mut DecodedRecord,
+}
+
+pub type RedoFunction = unsafe extern "C" fn(*mut WalReader);
+
+/// `RmgrData`.
+#[repr(C)]
+pub struct ResourceManager {
+    _name: *const c_char,
+    pub redo: RedoFunction,
+    _other_callbacks: [usize; 6],
+}
+
+/// `BackgroundWorker`.
+#[repr(C, align(8))]
+pub struct BackgroundWorker {
+    pub name: [u8; 96],
+    pub kind: [u8; 96],
+    pub flags: c_int,
+    pub start_time: c_int,
+    pub restart_seconds: c_int,
+    pub library_name: [u8; 1024],
+    pub function_name: [u8; 96],
+    pub arguments: [u8; 148],
+}
+
+/// `ReplicationSlot`.
+#[repr(C)]
+pub struct ReplicationSlot {
+    _ownership: [u8; 12],
+    pub effective_xmin: u32,
+    _name_and_database: [u8; 80],
+    pub xmin: u32,
+}
+
+/// `PlannedStmt`.
+#[repr(C)]
+pub struct PlannedStatement {
+    _plan: [u8; 144],
+    pub utility_statement: *const Node,
+}
+
+/// A parse node whose leading fields are pointers.
+#[repr(C)]
+pub struct Node {
+    pub tag: c_int,
+    pub fields: [*const c_void; 0],
+}
+
+/// `List`.
+#[repr(C)]
+pub struct List {
+    _tag: c_int,
+    pub length: c_int,
+    _capacity: c_int,
+    pub elements: *const *const Node,
+}
+
+pub type Hook = Option<unsafe extern "C" fn()>;
+pub type Opaque = *mut c_void;
+pub type UtilityFunction = unsafe extern "C" fn(
+    *const PlannedStatement,
+    Opaque,
+    bool,
+    c_int,
+    Opaque,
+    Opaque,
+    Opaque,
+    Opaque,
+);
+
+unsafe extern "C" {
+    pub static mut ArchiveRecoveryRequested: bool;
+    pub static mut MainLWLockArray: *mut PaddedLock;
+    pub static mut MyBackendType: c_int;
+    pub static mut MyLatch: Opaque;
+    pub static mut MyReplicationSlot: *mut ReplicationSlot;
+    pub static mut PostmasterPid: c_int;
+    pub static mut ProcessUtility_hook: Option<UtilityFunction>;
+    pub static mut RecentXmin: u32;
+    pub static mut RmgrTable: [ResourceManager; BUILTIN_RESOURCE_MANAGER_COUNT];
+    pub static mut ShutdownRequestPending: c_int;
+    pub static mut TransactionXmin: u32;
+    pub static mut shmem_request_hook: Hook;
+    pub static mut shmem_startup_hook: Hook;
+    pub static mut wal_segment_size: c_int;
+
+    pub safe fn BTreeShmemSize() -> usize;
+    pub safe fn GetFakeLSNForUnloggedRel() -> u64;
+    pub safe fn GetOldestActiveTransactionId() -> u32;
+    pub safe fn GetOldestMultiXactId() -> u32;
+    pub safe fn GetXLogInsertEndRecPtr() -> u64;
+    pub safe fn GetXLogReplayRecPtr(timeline: Option<&mut u32>) -> u64;
+    pub safe fn ReadNextFullTransactionId() -> u64;
+    pub safe fn RecoveryInProgress() -> bool;
+    pub safe fn TransactionIdIsInProgress(xid: u32) -> bool;
+    pub safe fn XLogFlush(position: u64);
+    pub safe fn BufTableHashCode(tag: &BufferTag) -> u32;
+
+    pub fn BackgroundWorkerUnblockSignals();
+    pub fn BufTableLookup(tag: &BufferTag, hash: u32) -> c_int;
+    pub fn DropRelationBuffers(relation: Opaque, forks: *mut c_int, count: c_int, first: *mut u32);
+    pub fn GetConfigOption(name: *const c_char, missing_ok: bool, restrict: bool) -> *const c_char;
+    pub fn GetNamedLWLockTranche(name: *const c_char) -> *mut PaddedLock;
+    pub fn LWLockAcquire(lock: *mut PaddedLock, mode: LockMode) -> bool;
+    pub fn LWLockRelease(lock: *mut PaddedLock);
+    pub fn RegisterBackgroundWorker(worker: &mut BackgroundWorker);
+    pub fn ReplicationSlotCreate(
+        name: *const c_char,
+        is_logical: bool,
+        persistency: c_int,
+        two_phase: bool,
+        failover: bool,
+        synced: bool,
+    );
+    pub fn ReplicationSlotsComputeRequiredXmin(is_locked: bool);
+    pub fn RequestAddinShmemSpace(size: usize);
+    pub fn RequestNamedLWLockTranche(name: *const c_char, count: c_int);
+    pub fn ResetLatch(latch: Opaque);
+    pub fn ResolveRecoveryConflictWithSnapshot(horizon: u32, is_catalog: bool, locator: Locator);
+    pub fn ShmemInitStruct(name: *const c_char, size: usize, was_found: &mut bool) -> Opaque;
+    pub fn SignalHandlerForShutdownRequest(signal: c_int);
+    pub fn WaitLatch(latch: Opaque, events: c_int, timeout_ms: c_long, wait_event: u32) -> c_int;
+    pub fn ExtractSetVariableArgs(statement: *const Node) -> *const c_char;
+    pub fn defGetString(option: *const Node) -> *const c_char;
+    pub fn errcode(code: c_int) -> c_int;
+    pub fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
+    pub fn errmsg_internal(format: *const c_char, ...) -> c_int;
+    pub fn errstart(level: c_int, domain: *const c_char) -> bool;
+    pub fn pg_checksum_page(page: *mut u8, block: u32) -> u16;
+    pub fn pqsignal_be(signal: c_int, handler: unsafe extern "C" fn(c_int));
+    pub fn smgrcreate(relation: Opaque, fork: c_int, is_redo: bool);
+    pub fn smgrnblocks(relation: Opaque, fork: c_int) -> u32;
+    pub fn smgropen(locator: Locator, backend: c_int) -> Opaque;
+    pub fn smgrzeroextend(relation: Opaque, fork: c_int, block: u32, count: c_int, skip_sync: bool);
+    pub fn standard_ProcessUtility(
+        statement: *const PlannedStatement,
+        query: Opaque,
+        is_read_only: bool,
+        context: c_int,
+        parameters: Opaque,
+        environment: Opaque,
+        destination: Opaque,
+        completion: Opaque,
+    );
+}

@@ -1,0 +1,156 @@
+//! Skips the redo of records whose pages are not in shared buffers.
+//!
+//! Invariant: a page that enters the buffer table is fetched at the read position, and every later
+//! record for it goes through PostgreSQL's redo. A record is skipped, and the read position moved
+//! past it, only while the buffer mapping locks of all its pages are held and none of them is
+//! present. Otherwise PostgreSQL replays the whole record on pages from before it, so queries see
+//! its changes in the same order as on a stock standby.
+//!
+//! Until the node has caught up there are no queries, and every page is skipped. Starting a node
+//! therefore needs no page history.
+
+use std::ffi::c_int;
+use std::slice;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Release, SeqCst};
+
+use crate::conflict::find_snapshot_conflict;
+use crate::postgres::{
+    self, BUILTIN_RESOURCE_MANAGER_COUNT, BufferTag, DecodedBlock, Locator, LockMode, MAIN_FORK,
+    RedoFunction, VISIBILITY_MAP_FORK, WalReader,
+};
+use crate::shared::{get_catch_up_end, get_shared_state};
+
+// Record types, as the resource manager's id and the high bits of `xl_info`.
+const XLOG_SWITCH: (u8, u8) = (0, 0x40);
+const SMGR_TRUNCATE: (u8, u8) = (2, 0x20);
+const TABLESPACE_CREATE: (u8, u8) = (5, 0x00);
+const HEAP_INPLACE: (u8, u8) = (10, 0x70);
+const XLR_CHECK_CONSISTENCY: u8 = 0x02;
+const INVALID_PROC_NUMBER: c_int = -1;
+
+static STOCK_REDO: OnceLock<[RedoFunction; BUILTIN_RESOURCE_MANAGER_COUNT]> = OnceLock::new();
+
+pub fn install_redo_hook() {
+    let replace_redo = |index: usize| {
+        // SAFETY: the table is writable, and the postmaster has one thread and no children yet.
+        unsafe { (&raw mut postgres::RmgrTable[index].redo).replace(redo_record) }
+    };
+    STOCK_REDO.get_or_init(|| std::array::from_fn(replace_redo));
+}
+
+/// Makes a promotion end like crash recovery, on the same timeline. The log has one fenced writer,
+/// so its history never forks. Runs in the startup process when that sees the promotion request.
+pub fn keep_timeline() {
+    // SAFETY: the variable is private to this single-threaded process.
+    unsafe { postgres::ArchiveRecoveryRequested = false };
+}
+
+unsafe extern "C" fn redo_record(reader: *mut WalReader) {
+    // SAFETY: the startup process passes its reader, whose decoded record is private to it and has
+    // `max_block_id + 1` blocks.
+    let (record, end, kind, blocks) = unsafe {
+        let record = (*reader).record;
+        // The check would compare the record's images with pages that were not replayed.
+        (*record).info &= !XLR_CHECK_CONSISTENCY;
+        let block_count = ((*record).max_block_id + 1) as usize;
+        let blocks: &[DecodedBlock] =
+            slice::from_raw_parts((&raw const (*record).blocks).cast(), block_count);
+        (record, (*reader).record_end, ((*record).resource_manager, (*record).info & 0xf0), blocks)
+    };
+    let tags = blocks.iter().filter(|block| block.is_in_use).map(|block| &block.tag);
+    let is_catching_up = Some(end) <= get_catch_up_end();
+    // No record mixes these forks with the local ones.
+    if let Some(first_tag) = tags.clone().next()
+        && [MAIN_FORK, VISIBILITY_MAP_FORK].contains(&first_tag.fork)
+    {
+        tags.clone().for_each(extend_fork);
+        if is_catching_up {
+            return;
+        }
+        // SAFETY: the main data has the stated length, and the startup process holds no lock.
+        unsafe {
+            if (*record).main_data_bytes > 0 {
+                let data =
+                    slice::from_raw_parts((*record).main_data, (*record).main_data_bytes as usize);
+                if let Some((horizon, is_catalog)) = find_snapshot_conflict(kind, data) {
+                    postgres::ResolveRecoveryConflictWithSnapshot(
+                        horizon,
+                        is_catalog,
+                        first_tag.locator,
+                    );
+                }
+            }
+        }
+        // An in-place update also carries cache invalidations.
+        if kind != HEAP_INPLACE && try_skip_record(tags, end) {
+            return;
+        }
+    }
+    // SAFETY: the stock function gets the reader that it expects. A tablespace record's data is an
+    // OID and a C string, and a truncation's is a block number and a locator.
+    unsafe {
+        if kind == TABLESPACE_CREATE {
+            // The location belongs to the server that wrote the WAL. An empty one is in place.
+            *(*record).main_data.add(4) = 0;
+        }
+        STOCK_REDO.get().expect("the hook is installed")[usize::from(kind.0)](reader);
+        if kind == SMGR_TRUNCATE && is_catching_up {
+            drop_visibility_map_buffers((*record).main_data.add(4).cast::<Locator>().read());
+        }
+    }
+    // A switch ends at the end of its segment, and that padding may never be saved.
+    if kind != XLOG_SWITCH {
+        get_shared_state().read_position.fetch_max(end, SeqCst);
+    }
+}
+
+/// Creates and extends the local file as the redo of a record for `tag` would.
+fn extend_fork(tag: &BufferTag) {
+    // SAFETY: these are the calls that redo makes, and only the startup process extends files.
+    unsafe {
+        let relation = postgres::smgropen(tag.locator, INVALID_PROC_NUMBER);
+        postgres::smgrcreate(relation, tag.fork, true);
+        let block_count = postgres::smgrnblocks(relation, tag.fork);
+        if tag.block >= block_count {
+            let added_count = (tag.block - block_count + 1) as c_int;
+            postgres::smgrzeroextend(relation, tag.fork, block_count, added_count, true);
+        }
+    }
+}
+
+/// Moves the read position to `end` if none of `tags` is in shared buffers.
+fn try_skip_record<'a>(mut tags: impl Iterator<Item = &'a BufferTag> + Clone, end: u64) -> bool {
+    let partition_set = tags.clone().fold(0_u128, |set, tag| {
+        set | 1 << (postgres::BufTableHashCode(tag) % postgres::BUFFER_PARTITION_COUNT)
+    });
+    // SAFETY: each index is that of a buffer mapping lock. They are taken in ascending order, as
+    // PostgreSQL requires, and are held during the lookups.
+    unsafe {
+        let locks =
+            std::iter::successors(Some(partition_set), |set| Some(set & set.wrapping_sub(1)))
+                .take_while(|&set| set != 0)
+                .map(|set| postgres::BUFFER_MAPPING_LOCK_INDEX + set.trailing_zeros() as usize)
+                .map(|index| postgres::MainLWLockArray.add(index));
+        for lock in locks.clone() {
+            postgres::LWLockAcquire(lock, LockMode::Shared);
+        }
+        let is_absent =
+            tags.all(|tag| postgres::BufTableLookup(tag, postgres::BufTableHashCode(tag)) < 0);
+        if is_absent {
+            get_shared_state().read_position.store(end, Release);
+        }
+        locks.for_each(|lock| postgres::LWLockRelease(lock));
+        is_absent
+    }
+}
+
+/// Redo of a truncation edits a visibility map page that the record does not name. During catch-up
+/// that page comes from a later position, so the edit must not last.
+fn drop_visibility_map_buffers(locator: Locator) {
+    // SAFETY: no other process uses the relation before the node has caught up.
+    unsafe {
+        let relation = postgres::smgropen(locator, INVALID_PROC_NUMBER);
+        postgres::DropRelationBuffers(relation, &mut { VISIBILITY_MAP_FORK }, 1, &mut 0);
+    }
+}

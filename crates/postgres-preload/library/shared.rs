@@ -1,0 +1,107 @@
+//! The library's part of PostgreSQL's shared memory.
+
+use std::ffi::CStr;
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicPtr, AtomicU64};
+
+use crate::descriptor::Segment;
+use crate::message::CATCH_UP_END_VARIABLE;
+use crate::postgres::{self, Hook, LockMode, PaddedLock};
+use crate::server_state;
+
+const NAME: &CStr = c"surgepage";
+const SEGMENT_LOCK_COUNT: usize = 128;
+/// One for each page of a segment, so two pages of one segment never share a slot.
+const DISCARDED_LSN_SLOT_COUNT: usize = 1 << 17;
+
+static STATE: OnceLock<&SharedState> = OnceLock::new();
+static SEGMENT_LOCKS: AtomicPtr<PaddedLock> = AtomicPtr::new(null_mut());
+static PREVIOUS_HOOKS: OnceLock<[Hook; 2]> = OnceLock::new();
+
+/// Positions that only increase.
+#[repr(C)]
+pub struct SharedState {
+    /// No page is read at an earlier position. In recovery it is the end of the last record that
+    /// is replayed or skipped, and on a primary it is past the last truncation.
+    pub read_position: AtomicU64,
+    /// The end of the WAL that this primary knows to be saved.
+    pub saved_position: AtomicU64,
+    /// The end of the WAL in `pg_wal`.
+    pub written_wal_end: AtomicU64,
+    /// The largest LSN of any discarded page that hashes to each slot.
+    discarded_lsns: [AtomicU64; DISCARDED_LSN_SLOT_COUNT],
+}
+
+impl SharedState {
+    pub fn get_discarded_lsn(&self, segment: &Segment, index: u64) -> &AtomicU64 {
+        &self.discarded_lsns[segment.hash.wrapping_add(index) as usize % DISCARDED_LSN_SLOT_COUNT]
+    }
+}
+
+pub fn get_shared_state() -> &'static SharedState {
+    STATE.get().expect("PostgreSQL creates shared memory before it uses a relation or the WAL")
+}
+
+/// Returns the end of the WAL that the node replays before it accepts connections.
+pub fn get_catch_up_end() -> Option<u64> {
+    static POSITION: OnceLock<Option<u64>> = OnceLock::new();
+    *POSITION.get_or_init(|| std::env::var(CATCH_UP_END_VARIABLE).ok()?.parse().ok())
+}
+
+/// Runs `action` under the lock of `segment`. Reads and writes share it, because the buffer manager
+/// already serializes them for each page. The sweeper excludes both.
+pub fn run_with_segment_lock<T>(
+    segment: &Segment,
+    mode: LockMode,
+    action: impl FnOnce() -> T,
+) -> T {
+    let lock = SEGMENT_LOCKS.load(Relaxed).wrapping_add(segment.hash as usize % SEGMENT_LOCK_COUNT);
+    // SAFETY: the index is inside the tranche, and no caller holds another segment lock.
+    unsafe { postgres::LWLockAcquire(lock, mode) };
+    let result = action();
+    // SAFETY: this process holds the lock.
+    unsafe { postgres::LWLockRelease(lock) };
+    result
+}
+
+pub fn install_memory_hooks() {
+    // SAFETY: the postmaster has one thread, and this is how extensions install hooks.
+    unsafe {
+        PREVIOUS_HOOKS.get_or_init(|| [postgres::shmem_request_hook, postgres::shmem_startup_hook]);
+        postgres::shmem_request_hook = Some(request_memory);
+        postgres::shmem_startup_hook = Some(initialize_memory);
+    }
+}
+
+unsafe extern "C" fn request_memory() {
+    // SAFETY: these calls are valid in `shmem_request_hook`.
+    unsafe {
+        if let Some([Some(previous_hook), _]) = PREVIOUS_HOOKS.get() {
+            previous_hook();
+        }
+        postgres::RequestAddinShmemSpace(size_of::<SharedState>());
+        postgres::RequestNamedLWLockTranche(NAME.as_ptr(), SEGMENT_LOCK_COUNT as i32);
+    }
+}
+
+/// Runs once, because `restart_after_crash` is off.
+unsafe extern "C" fn initialize_memory() {
+    // SAFETY: these calls are valid in `shmem_startup_hook`. The allocation is aligned to a cache
+    // line, lasts as long as the server, and has the same address in every child. Zeros are valid
+    // atomics.
+    let state = unsafe {
+        if let Some([_, Some(previous_hook)]) = PREVIOUS_HOOKS.get() {
+            previous_hook();
+        }
+        SEGMENT_LOCKS.store(postgres::GetNamedLWLockTranche(NAME.as_ptr()), Relaxed);
+        server_state::attach_vacuum_table();
+        let state: *mut SharedState =
+            postgres::ShmemInitStruct(NAME.as_ptr(), size_of::<SharedState>(), &mut false).cast();
+        state.write_bytes(0, 1);
+        &*state
+    };
+    state.read_position.store(get_catch_up_end().unwrap_or_default(), SeqCst);
+    assert!(STATE.set(state).is_ok(), "a compute node cannot restart in its old data directory");
+}

@@ -1,0 +1,61 @@
+//! Registers and paces background workers that use shared memory but no database.
+
+use std::ffi::CStr;
+use std::time::Duration;
+
+use crate::libc;
+use crate::message::LIBRARY_PATH;
+use crate::postgres::{self, BackgroundWorker};
+
+/// Makes the postmaster start `function_name` at once, and again after an error.
+pub fn register_worker(name: &CStr, function_name: &CStr) {
+    const BGWORKER_SHMEM_ACCESS: i32 = 1;
+    let mut worker = BackgroundWorker {
+        name: pad_with_zeros(name.to_bytes()),
+        kind: pad_with_zeros(name.to_bytes()),
+        flags: BGWORKER_SHMEM_ACCESS,
+        start_time: 0,
+        restart_seconds: 1,
+        library_name: pad_with_zeros(LIBRARY_PATH.as_bytes()),
+        function_name: pad_with_zeros(function_name.to_bytes()),
+        arguments: [0; _],
+    };
+    // SAFETY: the caller is `_PG_init`, and PostgreSQL copies the struct.
+    unsafe { postgres::RegisterBackgroundWorker(&mut worker) };
+}
+
+/// Calls `run_step` and sleeps for the time that it returns, until the server shuts down.
+pub fn run_worker_loop(mut run_step: impl FnMut() -> Duration) {
+    const LATCH_TIMEOUT_OR_POSTMASTER_DEATH: i32 = 41;
+    const WAIT_EVENT_EXTENSION: u32 = 0x0700_0000;
+    // SAFETY: the caller is a background worker's main function, and the handler only sets a flag.
+    unsafe {
+        postgres::pqsignal_be(libc::SIGTERM, postgres::SignalHandlerForShutdownRequest);
+        postgres::BackgroundWorkerUnblockSignals();
+    }
+    while !is_shutdown_requested() {
+        let timeout_ms = run_step().as_millis() as i64;
+        // SAFETY: the latch is this process's own.
+        unsafe {
+            let latch = postgres::MyLatch;
+            postgres::WaitLatch(
+                latch,
+                LATCH_TIMEOUT_OR_POSTMASTER_DEATH,
+                timeout_ms,
+                WAIT_EVENT_EXTENSION,
+            );
+            postgres::ResetLatch(latch);
+        }
+    }
+}
+
+pub fn is_shutdown_requested() -> bool {
+    // SAFETY: the flag is a `sig_atomic_t` that only this process's signal handler writes.
+    unsafe { (&raw const postgres::ShutdownRequestPending).read_volatile() != 0 }
+}
+
+fn pad_with_zeros<const LENGTH: usize>(text: &[u8]) -> [u8; LENGTH] {
+    let mut field = [0; LENGTH];
+    field[..text.len()].copy_from_slice(text);
+    field
+}

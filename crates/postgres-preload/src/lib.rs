@@ -1,0 +1,12 @@
+//! The library that makes unmodified PostgreSQL a stateless compute node, and what it shares with
+//! the node's agent, which is the `surgepage postgres start` process.
+//!
+//! The library's source is in `library/`. It knows PostgreSQL's files and memory, and nothing of
+//! the cluster: the agent holds every connection.
+
+pub mod message;
+pub mod retention;
+pub mod settings;
+
+/// The shared object, for both `LD_PRELOAD` and `shared_preload_libraries`.
+pub static LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libsurgepage.so"));
