@@ -98,6 +98,8 @@ pub struct LogReplicaConfig {
     pub id: ReplicaId,
     /// The `host:port` at which it listens.
     pub address: String,
+    /// The `host:port` of its `/metrics`, `/healthz` and `/readyz` endpoints, if it has them.
+    pub metrics_address: Option<String>,
     /// Its data directory. A relative path starts at the configuration file's directory.
     pub data_directory: PathBuf,
 }
@@ -110,6 +112,8 @@ pub struct PageServerConfig {
     pub id: ServerId,
     /// The `host:port` at which it listens.
     pub address: String,
+    /// The `host:port` of its `/metrics`, `/healthz` and `/readyz` endpoints, if it has them.
+    pub metrics_address: Option<String>,
     /// Its data directory. A relative path starts at the configuration file's directory.
     pub data_directory: PathBuf,
     /// Its failure domain. The copies of a shard go to different zones.

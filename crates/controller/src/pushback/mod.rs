@@ -108,6 +108,7 @@ impl<T> WriteLimiter<T> {
             is_in_sync: self.is_in_sync(report.worker),
             report_interval_micros: self.workers.get_report_interval().as_micros() as u64,
             next_append_bytes: self.queue.peek_next_size().unwrap_or(0),
+            ..ProgressReply::default()
         }
     }
 

@@ -12,6 +12,7 @@ mod sample;
 use std::time::Duration;
 
 use surgepage_format::Position;
+use surgepage_protocol::control::overrides::ActiveOverrides;
 use surgepage_protocol::control::progress::ResourceLimit;
 
 use self::limits::LimitEstimator;
@@ -54,7 +55,11 @@ pub struct ReplayPlan {
 /// One worker's policy, with the token buckets that enforce its budget.
 pub struct ReplayController {
     policy: Box<dyn ReplayPolicy>,
+    /// The bounds in force, which follow the overrides.
     settings: ReplaySettings,
+    configured_max_apply_lag_bytes: u64,
+    overrides: ActiveOverrides,
+    previous_applied: Position,
     plan: ReplayPlan,
     cpu_bucket: TokenBucket,
     disk_bucket: TokenBucket,
@@ -67,6 +72,9 @@ impl ReplayController {
         Self {
             policy,
             settings,
+            configured_max_apply_lag_bytes: settings.max_apply_lag_bytes,
+            overrides: ActiveOverrides::default(),
+            previous_applied: Position::MAX,
             plan: ReplayPlan::UNLIMITED,
             cpu_bucket: TokenBucket::new(BURST_DURATION),
             disk_bucket: TokenBucket::new(BURST_DURATION),
@@ -77,11 +85,29 @@ impl ReplayController {
     /// Takes new measurements and returns the new plan.
     pub fn update_plan(&mut self, now: Duration, sample: &WorkerSample) -> ReplayPlan {
         self.limit_estimator.add_sample(now, sample);
+        self.update_lag_bound(sample);
         self.plan = self.policy.compute_plan(now, sample, &self.settings);
+        if self.overrides.is_draining_backlog {
+            self.plan.replay_up_to = Position::MAX;
+            self.plan.cpu_share = 1.0;
+            self.plan.disk_operations_per_second = f64::INFINITY;
+        }
+        self.plan.cpu_share =
+            self.plan.cpu_share.min(self.overrides.max_replay_share.unwrap_or(1.0));
         let cpu_share = self.plan.cpu_share;
         self.cpu_bucket.set_rate(now, if cpu_share < 1.0 { cpu_share } else { f64::INFINITY });
         self.disk_bucket.set_rate(now, self.plan.disk_operations_per_second);
         self.plan
+    }
+
+    /// Takes the live controls of a progress reply. They apply from the next update.
+    pub fn set_overrides(&mut self, overrides: ActiveOverrides) {
+        self.overrides = overrides;
+    }
+
+    /// Returns the lag bound in force.
+    pub fn get_max_apply_lag_bytes(&self) -> u64 {
+        self.settings.max_apply_lag_bytes
     }
 
     /// Returns the current plan.
@@ -108,5 +134,18 @@ impl ReplayController {
     /// Returns the position past which the worker must not index the log.
     pub fn get_fetch_limit(&self, applied: Position) -> Position {
         applied + self.settings.max_apply_lag_bytes
+    }
+
+    /// A higher bound applies at once. A lower one follows the lag down, since a bound below the
+    /// lag would stop writers until the whole difference is replayed.
+    fn update_lag_bound(&mut self, sample: &WorkerSample) {
+        let target_bytes =
+            self.overrides.max_apply_lag_bytes.unwrap_or(self.configured_max_apply_lag_bytes);
+        let applied_bytes = sample.applied.bytes_since(self.previous_applied);
+        self.previous_applied = sample.applied;
+        // Under overload the lag does not fall by itself, so a quarter of the progress goes to the bound.
+        let reduced_bytes = self.settings.max_apply_lag_bytes.saturating_sub(applied_bytes / 4);
+        let unthrottled_bytes = sample.saved.bytes_since(sample.applied) / 2 * 3;
+        self.settings.max_apply_lag_bytes = reduced_bytes.min(unthrottled_bytes).max(target_bytes);
     }
 }

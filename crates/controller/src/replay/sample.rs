@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use surgepage_format::Position;
+pub use surgepage_protocol::control::statistics::ReadWaitCounts;
 
 /// A read counts in [`ReadWaitCounts`] if it waited longer than this.
 pub const SLOW_READ_THRESHOLD: Duration = Duration::from_millis(1);
@@ -41,30 +42,11 @@ pub struct WorkerSample {
     pub urgent_backlog: Duration,
 }
 
-/// How many reads waited longer than [`SLOW_READ_THRESHOLD`], by the cause of their longest wait.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ReadWaitCounts {
-    /// The position was not yet received.
-    pub position: u64,
-    /// The page's pending records had to be replayed.
-    pub chain: u64,
-    /// The disk was slow.
-    pub disk: u64,
-    /// The worker was busy with other work.
-    pub cpu: u64,
-}
-
 impl WorkerSample {
     /// Returns where the log would end after the append that waits at the leader. Policies measure
     /// lag from here, so that they make room for a batch that is large relative to the bound.
     pub(super) fn get_requested_log_end(&self) -> Position {
         self.saved.max(self.received) + self.next_append_bytes
-    }
-}
-
-impl ReadWaitCounts {
-    pub(super) fn get_total(&self) -> u64 {
-        self.position + self.chain + self.disk + self.cpu
     }
 }
 

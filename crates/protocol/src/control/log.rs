@@ -7,6 +7,7 @@ use surgepage_format::Position;
 
 use super::define_method;
 use super::node::ProcessUsage;
+use super::overrides::TimedOverride;
 use super::progress::PushbackStatus;
 use crate::shard::{ShardMap, ShardSet};
 use crate::{LeaseId, ReplicaId, WriterId};
@@ -109,6 +110,8 @@ pub struct ReplicaStatus {
     pub pushback: Option<PushbackStatus>,
     /// The total time during which it slowed writers.
     pub pushback_seconds: f64,
+    /// The live controls in force, if it is the leader.
+    pub overrides: Vec<TimedOverride>,
     /// The process's resource use.
     pub process: ProcessUsage,
 }

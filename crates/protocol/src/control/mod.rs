@@ -5,8 +5,10 @@
 pub mod archive;
 pub mod log;
 pub mod node;
+pub mod overrides;
 pub mod page_server;
 pub mod progress;
+pub mod statistics;
 
 use bytes::BytesMut;
 use serde::de::DeserializeOwned;

@@ -5,6 +5,7 @@ use surgepage_format::{FileId, Position};
 
 use super::define_method;
 use super::node::ProcessUsage;
+use super::statistics::{ReadStatistics, ReplayStatistics};
 use crate::ServerId;
 
 /// Asks a worker for 1 + the highest block of a file that it holds at a position, or 0.
@@ -72,4 +73,8 @@ pub struct WorkerStatus {
     pub disk_read_bytes: u64,
     /// The bytes that it has written to disk.
     pub disk_written_bytes: u64,
+    /// Its page reads.
+    pub reads: ReadStatistics,
+    /// Its replay.
+    pub replay: ReplayStatistics,
 }

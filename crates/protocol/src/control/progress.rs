@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 use super::define_method;
+use super::overrides::ActiveOverrides;
 use crate::WorkerId;
 
 /// A worker's periodic report to the log leader. It drives pushback and trimming.
@@ -46,6 +47,9 @@ pub struct ProgressReply {
     pub report_interval_micros: u64,
     /// The size of the next append that pushback delays, or 0.
     pub next_append_bytes: u64,
+    /// The live controls in force.
+    #[serde(default)]
+    pub overrides: ActiveOverrides,
 }
 
 /// How far one resource lets the log grow.

@@ -7,7 +7,7 @@ use surgepage_format::Position;
 use super::{CHAIN_LIMIT, ReplayPolicy};
 use crate::pushback::THROTTLE_FRACTION;
 use crate::replay::sample::SampleHistory;
-use crate::replay::{ReplayPlan, ReplaySettings, WorkerSample};
+use crate::replay::{ReadWaitCounts, ReplayPlan, ReplaySettings, WorkerSample};
 
 /// `idle`, `eager` and `fixed:SHARE`: a plan that ignores every measurement.
 pub(super) struct ConstantPolicy(pub ReplayPlan);
@@ -86,7 +86,8 @@ impl ReplayPolicy for WeightedPolicy {
             self.peak_ingest_rate = (self.peak_ingest_rate * Self::PEAK_DECAY).max(ingest_rate);
             let lag_fraction = sample.saved.bytes_since(sample.applied) as f64
                 / settings.max_apply_lag_bytes as f64;
-            let wait_fraction = delta.read_waits.get_total() as f64 / delta.read_count.max(1.0);
+            let ReadWaitCounts { position, chain, disk, cpu } = delta.read_waits;
+            let wait_fraction = (position + chain + disk + cpu) as f64 / delta.read_count.max(1.0);
             self.cpu_share = Self::INGEST_WEIGHT * ingest_rate / self.peak_ingest_rate.max(1.0)
                 + Self::LAG_WEIGHT * lag_fraction.min(1.0)
                 + Self::WAIT_WEIGHT * (wait_fraction / Self::SATURATING_WAIT_FRACTION).min(1.0);
