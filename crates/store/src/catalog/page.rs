@@ -164,7 +164,9 @@ impl ActivePage {
         self.older_versions
             .get_or_insert_with(|| Box::new(VecDeque::with_capacity(1)))
             .push_back(previous);
-        self.head.position = self.head.position.max(version.stamp.position);
+        if pending.is_empty() {
+            self.head = version.stamp;
+        }
         self.pending = pending;
         self.spilled_count = 0;
     }

@@ -143,7 +143,7 @@ impl Harness {
         assert_eq!(self.store.get_positions().applied, self.log.end);
     }
 
-    /// Reads a page, checks it, and returns the error if there is one.
+    /// Reads a page and compares it with the model. Returns an error that the model cannot give.
     pub fn read_page(&mut self, page_id: PageId, position: Position) -> Result<(), ReadError> {
         self.start_read(page_id, position, ReadKind::Client);
         self.run_until_idle(Position(0));

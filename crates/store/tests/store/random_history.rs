@@ -201,8 +201,13 @@ fn run_seed(seed: u64) {
 fn random_histories_match_the_model() {
     let seed_count =
         std::env::var("SURGEPAGE_STORE_SEEDS").map_or(24, |text| text.parse().unwrap());
-    for seed in 0..seed_count {
-        println!("seed {seed}");
-        run_seed(seed);
+    let seeds: Vec<u64> = (0..seed_count).collect();
+    for seeds in seeds.chunks(std::thread::available_parallelism().unwrap().get()) {
+        std::thread::scope(|scope| {
+            for seed in seeds {
+                let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+                thread.spawn_scoped(scope, || run_seed(*seed)).unwrap();
+            }
+        });
     }
 }

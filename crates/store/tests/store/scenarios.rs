@@ -135,7 +135,8 @@ fn a_redo_failure_marks_only_its_page_and_counts_as_applied() {
     append_uniform_records(&mut harness, 10, 100);
     harness.apply_everything();
     harness.restart(true);
-    assert_eq!(harness.read_page(PAGE, harness.log.end), Err(ReadError::RedoFailed));
+    assert_eq!(harness.log.get_page(PAGE, harness.log.end), ExpectedPage::RedoFailed);
+    assert_eq!(harness.read_page(PAGE, harness.log.end), Ok(()));
     assert_eq!(harness.read_page(PAGE, before_failure), Ok(()));
     assert_eq!(harness.read_page(PageId::new(1, 8), harness.log.end), Ok(()));
     harness.log.append_record(PAGE, Operation::Image(&[1; PAGE_SIZE]));
