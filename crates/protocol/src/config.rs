@@ -10,6 +10,7 @@ use surgepage_format::Position;
 use uuid::Uuid;
 
 pub use crate::archive_config::ArchiveConfig;
+pub use crate::node_config::NodeConfig;
 use crate::{ReplicaId, ServerId};
 
 /// A configuration file that cannot be used.
@@ -91,13 +92,15 @@ impl Default for ClusterConfig {
 }
 
 /// A `[[log_replica]]` table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LogReplicaConfig {
     /// The replica's id.
     pub id: ReplicaId,
-    /// The `host:port` at which it listens.
+    /// The `host:port` to which others connect.
     pub address: String,
+    /// The `host:port` at which it listens, if that is not `address`.
+    pub listen_address: Option<String>,
     /// The `host:port` of its `/metrics`, `/healthz` and `/readyz` endpoints, if it has them.
     pub metrics_address: Option<String>,
     /// Its data directory. A relative path starts at the configuration file's directory.
@@ -105,13 +108,15 @@ pub struct LogReplicaConfig {
 }
 
 /// A `[[page_server]]` table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PageServerConfig {
     /// The server's id.
     pub id: ServerId,
-    /// The `host:port` at which it listens.
+    /// The `host:port` to which others connect.
     pub address: String,
+    /// The `host:port` at which it listens, if that is not `address`.
+    pub listen_address: Option<String>,
     /// The `host:port` of its `/metrics`, `/healthz` and `/readyz` endpoints, if it has them.
     pub metrics_address: Option<String>,
     /// Its data directory. A relative path starts at the configuration file's directory.
@@ -145,17 +150,31 @@ impl ClusterConfig {
             toml::from_str(&text).map_err(|error| to_error(error.to_string()))?;
         config.validate().map_err(to_error)?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
-        let replica_directories =
-            config.log_replicas.iter_mut().map(|replica| &mut replica.data_directory);
-        let server_directories =
-            config.page_servers.iter_mut().map(|server| &mut server.data_directory);
-        for directory in replica_directories.chain(server_directories) {
-            *directory = base_directory.join(&directory);
-        }
-        if let Some(ArchiveConfig { credentials_file: Some(file), .. }) = &mut config.archive {
-            *file = base_directory.join(&file);
-        }
+        config.edit_paths(|path| *path = base_directory.join(&path));
         Ok(config)
+    }
+
+    /// Validates the configuration and replaces the file at `path` with it.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let to_error = |reason: String| ConfigError { path: path.to_owned(), reason };
+        self.validate().map_err(to_error)?;
+        let base_directory = path.parent().unwrap_or(Path::new(""));
+        let mut config = self.clone();
+        config.edit_paths(|path| *path = path.strip_prefix(base_directory).unwrap_or(path).into());
+        let text = toml::to_string(&config).map_err(|error| to_error(error.to_string()))?;
+        let temporary_path = path.with_added_extension("tmp");
+        std::fs::write(&temporary_path, text)
+            .and_then(|()| std::fs::rename(&temporary_path, path))
+            .map_err(|error| to_error(error.to_string()))
+    }
+
+    /// Calls `edit` on each path that may be relative to the configuration file.
+    fn edit_paths(&mut self, edit: impl Fn(&mut PathBuf)) {
+        self.log_replicas.iter_mut().for_each(|replica| edit(&mut replica.data_directory));
+        self.page_servers.iter_mut().for_each(|server| edit(&mut server.data_directory));
+        if let Some(ArchiveConfig { credentials_file: Some(file), .. }) = &mut self.archive {
+            edit(file);
+        }
     }
 
     /// Checks the rules that span keys. The error names the key and its value.

@@ -1,6 +1,7 @@
 //! The ids of nodes, writers and leases.
 
 use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -50,5 +51,42 @@ pub struct WorkerId {
 impl fmt::Display for WorkerId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "page-server:{} worker {}", self.server, self.index)
+    }
+}
+
+/// One process of a cluster. Its text form is `log-replica:N` or `page-server:N`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum NodeId {
+    /// A log replica.
+    LogReplica(ReplicaId),
+    /// A page server.
+    PageServer(ServerId),
+}
+
+impl NodeId {
+    /// Returns the form for file and host names, such as `page-server-0`.
+    pub fn to_label(self) -> String {
+        self.to_string().replace(':', "-")
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::LogReplica(id) => write!(formatter, "log-replica:{id}"),
+            Self::PageServer(id) => write!(formatter, "page-server:{id}"),
+        }
+    }
+}
+
+impl FromStr for NodeId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.split_once(':').map(|(kind, id)| (kind, id.parse())) {
+            Some(("log-replica", Ok(id))) => Ok(Self::LogReplica(ReplicaId(id))),
+            Some(("page-server", Ok(id))) => Ok(Self::PageServer(ServerId(id))),
+            _ => Err(format!("node {text:?} is neither log-replica:N nor page-server:N")),
+        }
     }
 }

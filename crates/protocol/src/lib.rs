@@ -10,9 +10,10 @@ mod error;
 pub mod frame;
 mod ids;
 pub mod message;
+mod node_config;
 pub mod placement;
 pub mod records;
 pub mod shard;
 
 pub use error::{DecodeError, ServiceError};
-pub use ids::{LeaseId, ReplicaId, ServerId, WorkerId, WriterId};
+pub use ids::{LeaseId, NodeId, ReplicaId, ServerId, WorkerId, WriterId};

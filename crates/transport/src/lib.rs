@@ -6,10 +6,12 @@
 mod connection;
 pub mod fault;
 mod handshake;
+mod listener;
 mod reader;
 mod sender;
 
 pub use connection::{Connection, TransportError, parse_reply};
 pub use handshake::{Acceptor, Connector, Endpoint, IncomingConnection};
+pub use listener::Listener;
 pub use reader::FrameReader;
 pub use sender::FrameSender;

@@ -1,0 +1,327 @@
+//! A cluster's directory and the life cycle of its processes.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use rustix::process::{Signal, kill_process};
+use surgepage_client::Client;
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::{NodeId, ServerId};
+
+use crate::process::{find_process, spawn_process};
+use crate::readiness::check_readiness;
+use crate::{ClusterLayout, LocalClusterError, PortReservation, describe_io_error};
+
+type Result<T = ()> = std::result::Result<T, LocalClusterError>;
+
+const CONFIG_FILE_NAME: &str = "cluster.toml";
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const LOG_TAIL_LINES: usize = 20;
+
+/// The processes of one cluster on this machine. Dropping it kills those that are not detached.
+pub struct LocalCluster {
+    binary: PathBuf,
+    directory: PathBuf,
+    config: ClusterConfig,
+    port_reservations: Vec<PortReservation>,
+    cpus: BTreeMap<NodeId, Vec<usize>>,
+    is_detached: bool,
+    children: Mutex<BTreeMap<NodeId, Child>>,
+}
+
+impl LocalCluster {
+    /// Writes the configuration of a new cluster into `directory`, after `edit_config` has changed
+    /// it. Setting `no_archive` there removes the default archive. No node is started.
+    pub fn create(
+        binary: &Path,
+        directory: &Path,
+        layout: &ClusterLayout,
+        edit_config: impl FnOnce(&mut ClusterConfig),
+    ) -> Result<Self> {
+        let directory = fs::create_dir_all(directory)
+            .and_then(|()| directory.canonicalize())
+            .map_err(describe_io_error("create", directory))?;
+        let config_path = directory.join(CONFIG_FILE_NAME);
+        if Self::exists(&directory) {
+            return Err(describe_io_error("create", &config_path)(
+                io::ErrorKind::AlreadyExists.into(),
+            ));
+        }
+        let mut reservations = Vec::new();
+        let mut config = layout.build_config(&directory, || {
+            Ok(reservations.push_mut(PortReservation::acquire()?).get_address())
+        })?;
+        edit_config(&mut config);
+        config.archive.take_if(|_| config.no_archive);
+        config.save(&config_path)?;
+        let mut cluster = Self::open(binary, &directory)?;
+        cluster.port_reservations = reservations;
+        Ok(cluster)
+    }
+
+    /// Returns whether `directory` holds a cluster.
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(CONFIG_FILE_NAME).exists()
+    }
+
+    /// Opens the cluster in `directory`, whose detached nodes may be running.
+    pub fn open(binary: &Path, directory: &Path) -> Result<Self> {
+        let directory =
+            std::path::absolute(directory).map_err(describe_io_error("open", directory))?;
+        Ok(Self {
+            binary: binary.to_owned(),
+            config: ClusterConfig::load(&directory.join(CONFIG_FILE_NAME))?,
+            directory,
+            port_reservations: Vec::new(),
+            cpus: BTreeMap::new(),
+            is_detached: false,
+            children: Mutex::default(),
+        })
+    }
+
+    /// Returns the configuration, with absolute paths.
+    pub fn get_config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    /// Returns the path of `cluster.toml`.
+    pub fn get_config_path(&self) -> PathBuf {
+        self.directory.join(CONFIG_FILE_NAME)
+    }
+
+    /// Rewrites `cluster.toml`. Nodes read it when they start.
+    pub fn update_config(&mut self, edit_config: impl FnOnce(&mut ClusterConfig)) -> Result {
+        let mut config = self.config.clone();
+        edit_config(&mut config);
+        config.save(&self.get_config_path())?;
+        self.config = ClusterConfig::load(&self.get_config_path())?;
+        Ok(())
+    }
+
+    /// Adds a page server of `layout`'s size to `cluster.toml`, but not to the shard map.
+    pub fn add_page_server(&mut self, layout: &ClusterLayout) -> Result<ServerId> {
+        let ids = self.config.page_servers.iter().map(|server| server.id.0 + 1);
+        let id = ServerId(ids.max().unwrap_or(0));
+        let address = self.port_reservations.push_mut(PortReservation::acquire()?).get_address();
+        self.update_config(|config| {
+            config.page_servers.push(layout.build_page_server(id, address))
+        })?;
+        Ok(id)
+    }
+
+    /// Lists the log replicas and then the page servers.
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.config.list_nodes().map(|node| node.id).collect()
+    }
+
+    /// Restricts `node` to `cpus` from its next start.
+    pub fn set_cpus(&mut self, node: NodeId, cpus: Vec<usize>) {
+        self.cpus.insert(node, cpus);
+    }
+
+    /// Lets the nodes that start from now on outlive this value and this process.
+    pub fn detach(&mut self) {
+        self.is_detached = true;
+    }
+
+    /// Returns the process id of `node`, if it is running.
+    pub fn get_pid(&self, node: NodeId) -> Option<u32> {
+        find_process(&self.get_node_file(node, "pid")).map(|pid| pid.as_raw_pid() as u32)
+    }
+
+    /// Returns the last lines that `node` has logged.
+    pub fn read_log_tail(&self, node: NodeId) -> String {
+        let log = fs::read_to_string(self.get_node_file(node, "log")).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+    }
+
+    /// Starts `node`, unless it is running.
+    pub fn start(&self, node: NodeId) -> Result {
+        let mut children = self.lock_children();
+        if self.get_pid(node).is_some() {
+            return Ok(());
+        }
+        let (subcommand, id) = match node {
+            NodeId::LogReplica(id) => ("log-server", id.0),
+            NodeId::PageServer(id) => ("page-server", id.0),
+        };
+        let log_path = self.get_node_file(node, "log");
+        let open_log = || {
+            let log = File::options().create(true).append(true).open(&log_path);
+            log.map_err(describe_io_error("open", &log_path))
+        };
+        let mut command = Command::new(&self.binary);
+        command
+            .args([subcommand, "--id", &id.to_string(), "--cluster"])
+            .arg(self.get_config_path());
+        command.stdout(open_log()?).stderr(open_log()?);
+        let cpus = self.cpus.get(&node).map_or(&[][..], Vec::as_slice);
+        let child =
+            spawn_process(command, &self.get_node_file(node, "pid"), cpus, self.is_detached)
+                .map_err(describe_io_error("run", &self.binary))?;
+        if let Some(mut exited_child) = children.insert(node, child) {
+            let _ = exited_child.wait();
+        }
+        Ok(())
+    }
+
+    /// Starts every node that is not running.
+    pub fn start_all(&self) -> Result {
+        self.list_nodes().into_iter().try_for_each(|node| self.start(node))
+    }
+
+    /// Ends `node` with SIGKILL, if it is running, and blocks until it is gone.
+    pub fn kill(&self, node: NodeId) {
+        let child = self.lock_children().remove(&node);
+        self.send_signal(node, Signal::KILL);
+        if let Some(mut child) = child {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+        while self.get_pid(node).is_some() {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Ends every node with SIGKILL at the same moment, and blocks until all are gone.
+    pub fn kill_all(&self) {
+        let mut nodes = self.list_nodes();
+        nodes.extend(self.lock_children().keys());
+        nodes.iter().for_each(|node| self.send_signal(*node, Signal::KILL));
+        nodes.iter().for_each(|node| self.kill(*node));
+    }
+
+    /// Freezes `node` with SIGSTOP.
+    pub fn pause(&self, node: NodeId) {
+        self.send_signal(node, Signal::STOP);
+    }
+
+    /// Continues `node` with SIGCONT.
+    pub fn resume(&self, node: NodeId) {
+        self.send_signal(node, Signal::CONT);
+    }
+
+    /// Ends `node` with SIGTERM, if it is running. It is an error if the node then fails, or has to
+    /// be killed after 30 s.
+    pub async fn stop(&self, node: NodeId) -> Result {
+        let child = self.lock_children().remove(&node);
+        self.send_signal(node, Signal::TERM);
+        self.resume(node);
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while self.get_pid(node).is_some() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        self.kill(node);
+        match child.and_then(|mut child| child.wait().ok()) {
+            _ if Instant::now() >= deadline => Err(LocalClusterError::Timeout {
+                timeout: STOP_TIMEOUT,
+                reason: format!("{node} had not ended on SIGTERM and was killed"),
+            }),
+            Some(status) if !status.success() => Err(LocalClusterError::NodeExited {
+                node,
+                status,
+                log_tail: self.read_log_tail(node),
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Stops the page servers and then the log replicas, and returns the first error.
+    pub async fn stop_all(&self) -> Result {
+        let mut result = Ok(());
+        for node in self.list_nodes().into_iter().rev() {
+            result = result.and(self.stop(node).await);
+        }
+        result
+    }
+
+    /// Kills `node` and deletes its data directory.
+    pub fn wipe(&self, node: NodeId) -> Result {
+        self.kill(node);
+        match self.config.find_node(node).map(|node| node.data_directory) {
+            Ok(directory) if directory.exists() => {
+                fs::remove_dir_all(directory).map_err(describe_io_error("delete", directory))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a node that this value started has ended by itself.
+    pub fn check_processes(&self) -> Result {
+        for (&node, child) in self.lock_children().iter_mut() {
+            if let Ok(Some(status)) = child.try_wait() {
+                return Err(LocalClusterError::NodeExited {
+                    node,
+                    status,
+                    log_tail: self.read_log_tail(node),
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every running log replica follows a leader, and every running page server is in
+    /// sync and serving. It fails at once if a node ends by itself.
+    pub async fn wait_until_ready(&self, timeout: Duration) -> Result {
+        let mut nodes = self.list_nodes();
+        nodes.retain(|node| self.get_pid(*node).is_some());
+        self.wait_for_nodes(&nodes, timeout).await
+    }
+
+    /// Like [`Self::wait_until_ready`], for `nodes` only.
+    pub async fn wait_for_nodes(&self, nodes: &[NodeId], timeout: Duration) -> Result {
+        let start_time = Instant::now();
+        let client = self.create_client()?;
+        loop {
+            let status = client.get_cluster_status().await;
+            self.check_processes()?;
+            let Some(reason) = nodes.iter().find_map(|&node| {
+                check_readiness(&status, node)
+                    .err()
+                    .map(|reason| format!("{node} is not ready: {reason}"))
+            }) else {
+                return Ok(());
+            };
+            if start_time.elapsed() >= timeout {
+                return Err(LocalClusterError::Timeout { timeout, reason });
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Creates a client of the cluster.
+    pub fn create_client(&self) -> Result<Client> {
+        Client::new(&self.config).map_err(describe_io_error("create a client of", &self.directory))
+    }
+
+    fn get_node_file(&self, node: NodeId, extension: &str) -> PathBuf {
+        self.directory.join(node.to_label()).with_extension(extension)
+    }
+
+    fn send_signal(&self, node: NodeId, signal: Signal) {
+        if let Some(pid) = find_process(&self.get_node_file(node, "pid")) {
+            // The process may have just ended.
+            let _ = kill_process(pid, signal);
+        }
+    }
+
+    fn lock_children(&self) -> MutexGuard<'_, BTreeMap<NodeId, Child>> {
+        self.children.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if !self.is_detached {
+            let mut children = self.lock_children();
+            children.values_mut().for_each(|child| drop(child.kill()));
+            children.values_mut().for_each(|child| drop(child.wait()));
+        }
+    }
+}
