@@ -3,12 +3,16 @@
 
 mod check;
 mod check_config;
+mod overrides;
 mod probe;
+mod top;
 
 /// A subcommand with its arguments, in the order of `--help`.
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "a process has one value")]
 pub enum Command {
+    Top(top::Arguments),
+    Override(overrides::Arguments),
     Check(check::Arguments),
     CheckConfig(check_config::Arguments),
     Probe(probe::Arguments),
@@ -18,6 +22,8 @@ impl Command {
     /// Runs the subcommand.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Top(arguments) => top::run(arguments),
+            Self::Override(arguments) => overrides::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::CheckConfig(arguments) => check_config::run(arguments),
             Self::Probe(arguments) => probe::run(arguments),

@@ -1,0 +1,130 @@
+//! A node's HTTP endpoint: `/metrics`, `/healthz` and `/readyz`.
+//!
+//! Each request asks the node for its status through the node's own port, so a node that cannot
+//! answer clients fails its health check.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use surgepage_client::{Client, ClientError, ClusterConfig};
+use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::control::page_server::GetServerStatus;
+use surgepage_protocol::{NodeId, WorkerId};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+use crate::metrics::NodeSnapshot;
+
+const MAX_CONNECTIONS: usize = 64;
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const TEXT_CONTENT_TYPE: &str = "text/plain; charset=utf-8";
+
+fn find_metrics_address(config: &ClusterConfig, node: NodeId) -> Option<&str> {
+    match node {
+        NodeId::LogReplica(id) => {
+            config.log_replicas.iter().find(|node| node.id == id)?.metrics_address.as_deref()
+        }
+        NodeId::PageServer(id) => {
+            config.page_servers.iter().find(|node| node.id == id)?.metrics_address.as_deref()
+        }
+    }
+}
+
+async fn fetch_snapshot(client: &Client, node: NodeId) -> Result<NodeSnapshot, ClientError> {
+    Ok(match node {
+        NodeId::LogReplica(id) => {
+            NodeSnapshot::LogReplica(Box::new(client.call_replica(id, &GetReplicaStatus {}).await?))
+        }
+        NodeId::PageServer(server) => {
+            let worker = WorkerId { server, index: 0 };
+            NodeSnapshot::PageServer(client.call_worker(worker, &GetServerStatus {}).await?)
+        }
+    })
+}
+
+/// Serves the endpoint of `node` on a new thread until the process exits. It does nothing if the
+/// node has no `metrics_address`.
+pub fn spawn_endpoint(config: &ClusterConfig, node: NodeId) -> io::Result<()> {
+    let Some(address) = find_metrics_address(config, node) else { return Ok(()) };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = runtime.block_on(TcpListener::bind(address)).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on metrics_address {address}: {error}"))
+    })?;
+    let client = runtime.block_on(async { Client::new(config) })?.with_timeout(STATUS_TIMEOUT);
+    std::thread::Builder::new()
+        .name("monitoring".to_owned())
+        .spawn(move || runtime.block_on(accept_connections(listener, client, node)))?;
+    Ok(())
+}
+
+async fn accept_connections(listener: TcpListener, client: Client, node: NodeId) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                let connection = serve_connection(stream, client.clone(), node);
+                tokio::spawn(async move {
+                    let result = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
+                    tracing::debug!(?result, "a monitoring connection ended");
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a monitoring connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(stream: TcpStream, client: Client, node: NodeId) -> io::Result<()> {
+    let client = &client;
+    let service = service_fn(|request: Request<_>| async move {
+        Ok::<_, Infallible>(handle_request(request.uri().path(), client, node).await)
+    });
+    let connection =
+        http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
+    connection.await.map_err(io::Error::other)
+}
+
+async fn handle_request(path: &str, client: &Client, node: NodeId) -> Response<String> {
+    if !["/metrics", "/healthz", "/readyz"].contains(&path) {
+        let text = "the paths are /metrics, /healthz and /readyz\n".to_owned();
+        return build_response(StatusCode::NOT_FOUND, TEXT_CONTENT_TYPE, text);
+    }
+    let result = match (path, fetch_snapshot(client, node).await) {
+        (_, Err(error)) => Err(error.to_string()),
+        ("/metrics", Ok(snapshot)) => {
+            return build_response(StatusCode::OK, METRICS_CONTENT_TYPE, snapshot.encode_metrics());
+        }
+        ("/readyz", Ok(snapshot)) => snapshot.check_readiness(),
+        (_, Ok(_)) => Ok(()),
+    };
+    let (status, text) = match result {
+        Ok(()) => (StatusCode::OK, "ok".to_owned()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason),
+    };
+    build_response(status, TEXT_CONTENT_TYPE, text + "\n")
+}
+
+fn build_response(
+    status: StatusCode,
+    content_type: &'static str,
+    body: String,
+) -> Response<String> {
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}

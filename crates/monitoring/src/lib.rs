@@ -1,0 +1,8 @@
+//! Monitoring. Everything here derives from the status messages that nodes already answer, so
+//! metrics, `top` and `status` agree, and none of them adds work to the read path.
+
+mod endpoint;
+pub mod metrics;
+pub mod top;
+
+pub use endpoint::spawn_endpoint;

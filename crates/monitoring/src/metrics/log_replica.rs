@@ -1,0 +1,39 @@
+//! The metrics of a log replica.
+
+use std::fmt;
+
+use surgepage_protocol::control::log::ReplicaStatus;
+
+use super::{MetricDefinition, MetricWriter};
+
+#[rustfmt::skip]
+const REPLICA_METRICS: &[MetricDefinition<ReplicaStatus>] = &[
+    ("surgepage_log_leader", "Whether the replica is the leader.",
+        |status| (status.leader == Some(status.id)).into()),
+    ("surgepage_log_term", "The Raft term.",
+        |status| status.term as f64),
+    ("surgepage_log_saved_bytes_total", "The end of the saved log.",
+        |status| status.saved.0 as f64),
+    ("surgepage_log_retained_bytes", "The log on the replica's disk.",
+        |status| status.saved.bytes_since(status.trimmed) as f64),
+    ("surgepage_history_bytes", "The log that history and leases keep readable.",
+        |status| status.saved.bytes_since(status.horizon) as f64),
+    ("surgepage_pushback_seconds_total", "Time during which the replica slowed writers.",
+        |status| status.pushback_seconds),
+    ("surgepage_overrides", "Live controls in force.",
+        |status| status.overrides.len() as f64),
+];
+
+pub(super) fn write_metrics(writer: &mut MetricWriter, status: &ReplicaStatus) -> fmt::Result {
+    writer.write_table(REPLICA_METRICS, status)?;
+    let pushback_sample = status.pushback.as_ref().map(|pushback| {
+        let mut labels = vec![("resource", pushback.resource.to_string())];
+        labels.extend(pushback.worker.map(|worker| ("server", worker.server.to_string())));
+        (labels, pushback.allowed_bytes_per_second)
+    });
+    writer.write_family(
+        "surgepage_pushback_limit_bytes_per_second",
+        "The limit on writers and its cause. It is absent without pushback.",
+        pushback_sample,
+    )
+}

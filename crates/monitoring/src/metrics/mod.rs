@@ -1,0 +1,129 @@
+//! A node's status as OpenMetrics text. docs/monitoring.md lists the metrics.
+
+mod log_replica;
+mod page_server;
+
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::control::node::ProcessUsage;
+use surgepage_protocol::control::page_server::ServerStatus;
+
+/// The status of one node.
+#[derive(Debug)]
+pub enum NodeSnapshot {
+    /// A log replica's.
+    LogReplica(Box<ReplicaStatus>),
+    /// A page server's.
+    PageServer(ServerStatus),
+}
+
+impl NodeSnapshot {
+    /// Returns the node's metrics in the OpenMetrics text format.
+    pub fn encode_metrics(self) -> String {
+        let mut registry = Registry::default();
+        registry.register_collector(Box::new(self));
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("writing to a String cannot fail");
+        text
+    }
+
+    /// Returns why the node is not ready for requests, if it is not.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        match self {
+            Self::LogReplica(status) if status.is_recovering => {
+                Err("the replica has no proof yet that its disk is current".to_owned())
+            }
+            Self::LogReplica(status) => {
+                status.leader.map(drop).ok_or_else(|| "the replica knows no leader".to_owned())
+            }
+            Self::PageServer(status) => {
+                let index = status.workers.iter().position(|worker| !worker.is_serving);
+                index.map_or(Ok(()), |index| Err(format!("worker {index} is catching up")))
+            }
+        }
+    }
+}
+
+impl Collector for NodeSnapshot {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut writer = MetricWriter(encoder);
+        let version_label = vec![("version", env!("CARGO_PKG_VERSION").to_owned())];
+        writer.write_family("surgepage_build_info", "The release.", [(version_label, 1.0)])?;
+        let is_ready = self.check_readiness().is_ok();
+        writer.write_value("surgepage_ready", "Whether /readyz succeeds.", is_ready.into())?;
+        match self {
+            Self::LogReplica(status) => {
+                writer.write_table(PROCESS_METRICS, &status.process)?;
+                log_replica::write_metrics(&mut writer, status)
+            }
+            Self::PageServer(status) => {
+                writer.write_table(PROCESS_METRICS, &status.process)?;
+                page_server::write_metrics(&mut writer, status)
+            }
+        }
+    }
+}
+
+/// A metric's name, help text and value. A name that ends in `_total` is a counter.
+type MetricDefinition<Status> = (&'static str, &'static str, fn(&Status) -> f64);
+
+/// Label values are numbers and fixed names, which need no escaping.
+type Labels = Vec<(&'static str, String)>;
+
+const PROCESS_METRICS: &[MetricDefinition<ProcessUsage>] = &[
+    ("process_cpu_seconds_total", "User and system CPU time.", |usage| usage.cpu_seconds),
+    ("process_resident_memory_bytes", "Resident memory.", |usage| usage.memory_bytes as f64),
+];
+
+struct MetricWriter<'a>(DescriptorEncoder<'a>);
+
+impl MetricWriter<'_> {
+    fn write_table<Status>(
+        &mut self,
+        table: &[MetricDefinition<Status>],
+        status: &Status,
+    ) -> fmt::Result {
+        table
+            .iter()
+            .try_for_each(|(name, help, select)| self.write_value(name, help, select(status)))
+    }
+
+    fn write_value(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        let (name, metric_type) = split_metric_name(name);
+        encode_value(self.0.encode_descriptor(name, help, None, metric_type)?, metric_type, value)
+    }
+
+    fn write_family(
+        &mut self,
+        name: &str,
+        help: &str,
+        samples: impl IntoIterator<Item = (Labels, f64)>,
+    ) -> fmt::Result {
+        let (name, metric_type) = split_metric_name(name);
+        let mut family = self.0.encode_descriptor(name, help, None, metric_type)?;
+        samples.into_iter().try_for_each(|(labels, value)| {
+            encode_value(family.encode_family(&labels)?, metric_type, value)
+        })
+    }
+}
+
+/// The encoder appends `_total` to the name of a counter.
+fn split_metric_name(name: &str) -> (&str, MetricType) {
+    name.strip_suffix("_total")
+        .map_or((name, MetricType::Gauge), |name| (name, MetricType::Counter))
+}
+
+fn encode_value(encoder: MetricEncoder, metric_type: MetricType, value: f64) -> fmt::Result {
+    match metric_type {
+        MetricType::Counter => ConstCounter::new(value).encode(encoder),
+        _ => ConstGauge::new(value).encode(encoder),
+    }
+}

@@ -1,0 +1,94 @@
+//! The text form of a cluster's activity, 80 columns wide. The summary comes first, so that a
+//! short terminal loses only rows of the server table.
+
+use std::fmt;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+
+use super::{ClusterActivity, ServerActivity};
+
+/// A longer extrapolation of the lag is noise.
+const MAX_FORECAST_SECONDS: f64 = 3600.0;
+
+impl fmt::Display for ClusterActivity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let leader =
+            self.leader.map_or("NO LEADER".to_owned(), |id| format!("leader log-replica:{id}"));
+        let log_rate = format_bytes(self.log_bytes_per_second as u64);
+        writeln!(formatter, "Log        {log_rate}/s, {leader}")?;
+        let read_rate = self.servers.iter().fold(0.0, |sum, server| sum + server.reads_per_second);
+        let read_p99 = format_millis(self.read_p99_ms);
+        writeln!(formatter, "Reads      {read_rate:.0}/s, p99 in the server {read_p99}")?;
+        writeln!(formatter, "Pushback   {}", self.describe_pushback())?;
+        for entry in &self.overrides {
+            writeln!(formatter, "Override   {entry}")?;
+        }
+        if !self.unreachable_nodes.is_empty() {
+            writeln!(formatter, "DOWN       {}", self.unreachable_nodes.join(", "))?;
+        }
+        for page in &self.hot_pages {
+            let (page_id, rate) = (page.page_id, page.records_per_second);
+            writeln!(formatter, "Hot page   {page_id}, {rate:.0} records/s")?;
+        }
+        writeln!(formatter)?;
+        let titles = [
+            "ID", "STATE", "READS/S", "P99", "LAG", "BOUND", "BUDGET", "REPLAY", "CPU", "MEM",
+            "DISK",
+        ];
+        write_row(formatter, titles.map(str::to_owned))?;
+        self.servers.iter().try_for_each(|server| write_row(formatter, format_cells(server)))
+    }
+}
+
+impl ClusterActivity {
+    fn describe_pushback(&self) -> String {
+        let forecasts = self.servers.iter().filter_map(|server| server.seconds_until_pushback);
+        let forecast = forecasts.reduce(f64::min).filter(|seconds| *seconds < MAX_FORECAST_SECONDS);
+        match (&self.pushback, forecast) {
+            (Some(pushback), _) => pushback.to_string(),
+            (None, Some(seconds)) => {
+                let time = humantime::format_duration(Duration::from_secs(seconds as u64));
+                format!("none; starts in {time} if the lag keeps growing at this rate")
+            }
+            (None, None) => "none".to_owned(),
+        }
+    }
+}
+
+fn format_cells(server: &ServerActivity) -> [String; 11] {
+    let state = match (server.is_serving, server.is_in_sync) {
+        (false, _) => "recovering",
+        (true, false) => "behind",
+        (true, true) => "in sync",
+    };
+    let format_percent = |fraction: f64| format!("{:.0}%", fraction * 100.0);
+    [
+        server.id.to_string(),
+        state.to_owned(),
+        format!("{:.0}", server.reads_per_second),
+        format_millis(server.read_p99_ms),
+        format_bytes(server.apply_lag_bytes),
+        format_percent(server.apply_lag_fraction),
+        format_percent(server.replay_budget),
+        format_percent(server.replay_fraction),
+        format_percent(server.busy_fraction),
+        format_percent(server.memory_fraction),
+        format_percent(server.disk_fraction),
+    ]
+}
+
+fn write_row(formatter: &mut fmt::Formatter<'_>, cells: [String; 11]) -> fmt::Result {
+    for (cell, width) in cells.iter().zip([3, 11, 9, 10, 10, 6, 7, 7, 5, 5, 5]) {
+        write!(formatter, "{cell:>width$}")?;
+    }
+    writeln!(formatter)
+}
+
+fn format_bytes(byte_count: u64) -> String {
+    ByteSize(byte_count).display().si().to_string()
+}
+
+fn format_millis(millis: Option<f64>) -> String {
+    millis.map_or("-".to_owned(), |millis| format!("{millis:.2} ms"))
+}
