@@ -1,0 +1,143 @@
+//! Opens the object store that an `[archive]` table names, and writes objects durably.
+//!
+//! S3 always gets an explicit endpoint and static keys, so no request goes to any other address.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path as FilePath, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, PutMode, RetryConfig};
+use serde::Deserialize;
+use surgepage_protocol::config::ArchiveConfig;
+
+use crate::ArchiveError;
+use crate::direct_write::write_direct;
+
+/// Holds the objects of a directory archive while they are written.
+pub const STAGING_DIRECTORY: &str = "staging";
+
+/// Enough parallel requests for 700 MB/s at 60 MB/s for each connection.
+pub const MAX_WRITES_IN_FLIGHT: usize = 12;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Credentials {
+    access_key_id: String,
+    secret_access_key: String,
+}
+
+/// An object store whose root is the archive's prefix.
+#[derive(Clone)]
+pub struct Backend {
+    pub store: Arc<dyn ObjectStore>,
+    /// The root, if it is a directory.
+    directory: Option<PathBuf>,
+}
+
+impl Backend {
+    /// Opens the store without a request. A directory is created if it is missing.
+    pub fn open(config: &ArchiveConfig) -> Result<Self, ArchiveError> {
+        match config.url.split_once("://") {
+            Some(("file", directory)) if directory.starts_with('/') => {
+                let directory = PathBuf::from(directory);
+                fs::create_dir_all(&directory).map_err(ArchiveError::for_file(&directory))?;
+                let store = LocalFileSystem::new_with_prefix(&directory)?;
+                let store = Arc::new(store.with_automatic_cleanup(true));
+                Ok(Self { store, directory: Some(directory) })
+            }
+            Some(("s3", location)) => {
+                let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+                let store = configure_s3(config)?.with_bucket_name(bucket).build()?;
+                Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), directory: None })
+            }
+            _ => Err(ArchiveError::Invalid(format!(
+                "archive.url is {:?}; expected file:///directory or s3://bucket/prefix",
+                config.url
+            ))),
+        }
+    }
+
+    /// A directory may share its disk with page reads, so it takes one write at a time.
+    pub fn get_max_writes_in_flight(&self) -> usize {
+        if self.directory.is_some() { 1 } else { MAX_WRITES_IN_FLIGHT }
+    }
+
+    /// Writes an object atomically and durably. With [`PutMode::Create`], an existing object is
+    /// kept and the call succeeds.
+    pub async fn put(
+        &self,
+        path: &Path,
+        bytes: Vec<u8>,
+        mode: PutMode,
+    ) -> Result<(), ArchiveError> {
+        let Some(root) = self.directory.clone() else {
+            return match self.store.put_opts(path, bytes.into(), mode.clone().into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) if mode == PutMode::Create => Ok(()),
+                result => Ok(result.map(drop)?),
+            };
+        };
+        let destination = root.join(path.as_ref());
+        let write = move || {
+            write_file(&root, &destination, &bytes, &mode)
+                .map_err(ArchiveError::for_file(&destination))
+        };
+        tokio::task::spawn_blocking(write).await.map_err(object_store::Error::from)?
+    }
+}
+
+fn configure_s3(config: &ArchiveConfig) -> Result<AmazonS3Builder, ArchiveError> {
+    let (Some(endpoint), Some(credentials_file)) = (&config.endpoint, &config.credentials_file)
+    else {
+        let reason = "an s3:// archive.url needs archive.endpoint and archive.credentials_file";
+        return Err(ArchiveError::Invalid(reason.to_owned()));
+    };
+    let to_error = ArchiveError::for_file(credentials_file);
+    let text = fs::read_to_string(credentials_file).map_err(&to_error)?;
+    // The full TOML error quotes the line, which may hold the secret.
+    let credentials: Credentials =
+        toml::from_str(&text).map_err(|error| to_error(io::Error::other(error.message())))?;
+    // Nodes retry by themselves, and report an outage only once a request has failed.
+    let retry_timeout = Duration::from_secs(10);
+    Ok(AmazonS3Builder::new()
+        .with_endpoint(endpoint)
+        .with_allow_http(endpoint.starts_with("http://"))
+        .with_region(config.region.as_deref().unwrap_or("us-east-1"))
+        .with_access_key_id(credentials.access_key_id)
+        .with_secret_access_key(credentials.secret_access_key)
+        .with_retry(RetryConfig { max_retries: 5, retry_timeout, ..RetryConfig::default() }))
+}
+
+fn write_file(
+    root: &FilePath,
+    destination: &FilePath,
+    bytes: &[u8],
+    mode: &PutMode,
+) -> io::Result<()> {
+    // A missing root is an unmounted file system: it must not be created again.
+    fs::metadata(root)?;
+    let staging_directory = root.join(STAGING_DIRECTORY);
+    fs::create_dir_all(&staging_directory)?;
+    let staged = tempfile::NamedTempFile::new_in(staging_directory)?;
+    write_direct(staged.as_file(), 0, bytes)?;
+    staged.as_file().set_len(bytes.len() as u64)?;
+    staged.as_file().sync_all()?;
+    let directory = destination.parent().unwrap_or(root);
+    fs::create_dir_all(directory)?;
+    let persisted = match mode {
+        PutMode::Create => staged.persist_noclobber(destination),
+        _ => staged.persist(destination),
+    };
+    if let Err(failure) = persisted
+        && failure.error.kind() != io::ErrorKind::AlreadyExists
+    {
+        return Err(failure.error);
+    }
+    let mut directories = directory.ancestors().take_while(|ancestor| ancestor.starts_with(root));
+    directories.try_for_each(|directory| File::open(directory)?.sync_all())
+}

@@ -1,0 +1,78 @@
+//! Finds the snapshot from which each shard is rebuilt, whichever worker wrote it.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::try_join_all;
+use surgepage_format::Position;
+use surgepage_protocol::shard::{ShardId, ShardSet};
+
+use crate::snapshot::{BlockLocation, MANIFEST_DIRECTORY, Manifest, SnapshotName};
+use crate::{Archive, ArchiveError};
+
+const MAX_MANIFEST_READS_IN_FLIGHT: usize = 16;
+
+/// One shard's part of a snapshot.
+pub(crate) struct ShardSnapshot {
+    pub name: SnapshotName,
+    pub blocks: Vec<BlockLocation>,
+}
+
+impl Archive {
+    /// Returns the position from which a rebuild of each of `shards` would replay the log.
+    pub async fn find_replay_starts(
+        &self,
+        shards: &ShardSet,
+    ) -> Result<BTreeMap<ShardId, Position>, ArchiveError> {
+        let snapshots = self.find_snapshots(shards, Position::MAX).await?;
+        let find_start = |shard| (shard, self.get_replay_start(snapshots.get(&shard)));
+        Ok(shards.0.iter().copied().map(find_start).collect())
+    }
+
+    pub(crate) fn get_replay_start(&self, snapshot: Option<&ShardSnapshot>) -> Position {
+        snapshot.map_or(self.identity.start_position, |snapshot| snapshot.name.start)
+    }
+
+    /// Returns the snapshots that end at or before `position`, oldest first.
+    pub(crate) async fn list_snapshots(
+        &self,
+        position: Position,
+    ) -> Result<Vec<SnapshotName>, ArchiveError> {
+        let objects = self.list_directory(&MANIFEST_DIRECTORY.into()).await?;
+        let names = objects.iter().filter_map(|object| SnapshotName::from_path(&object.location));
+        let mut names: Vec<_> = names.filter(|name| name.end <= position).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    /// Returns, for each of `shards` that has one, the newest snapshot that is usable at `position`.
+    pub(crate) async fn find_snapshots(
+        &self,
+        shards: &ShardSet,
+        position: Position,
+    ) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
+        let mut names = self.list_snapshots(position).await?.into_iter().rev();
+        let mut missing_shards = shards.0.clone();
+        let mut snapshots = BTreeMap::new();
+        loop {
+            let may_hold_missing_shard = |name: &SnapshotName| {
+                let next_missing = missing_shards.range(name.first_shard..).next();
+                next_missing.is_some_and(|&shard| shard <= name.last_shard)
+            };
+            let candidates = names.by_ref().filter(may_hold_missing_shard);
+            let candidates: Vec<_> = candidates.take(MAX_MANIFEST_READS_IN_FLIGHT).collect();
+            if candidates.is_empty() {
+                return Ok(snapshots);
+            }
+            let paths: Vec<_> = candidates.iter().map(|name| name.to_path()).collect();
+            let reads = paths.iter().map(|path| self.find_json::<Manifest>(path));
+            for (name, manifest) in candidates.into_iter().zip(try_join_all(reads).await?) {
+                // Retention may have deleted the manifest since the listing.
+                for (shard, blocks) in manifest.unwrap_or_default().shards {
+                    if missing_shards.remove(&shard) {
+                        snapshots.insert(shard, ShardSnapshot { name, blocks });
+                    }
+                }
+            }
+        }
+    }
+}

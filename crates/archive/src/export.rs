@@ -1,0 +1,160 @@
+//! Writes every page at a position into a directory that [`crate::PageDirectory`] can import.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat};
+use surgepage_protocol::shard::{ShardId, ShardSet};
+use uuid::Uuid;
+
+use crate::shard_tasks::run_shard_tasks;
+use crate::{Archive, ArchiveError, ReconstructOptions, StoredPage, TransferSummary};
+
+pub(crate) const PROGRESS_FILE: &str = "export.json";
+const FORMAT_VERSION: u32 = 1;
+
+/// How many shards are exported between two updates of the progress file.
+const SHARDS_PER_STEP: u32 = 256;
+
+/// The contents of [`PROGRESS_FILE`].
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ExportProgress {
+    format_version: u32,
+    cluster_id: Uuid,
+    position: Position,
+    pub shard_count: u32,
+    /// The shards below this one are durable in the directory.
+    pub exported_shard_count: u32,
+}
+
+impl ExportProgress {
+    pub fn load(directory: &Path) -> io::Result<Option<Self>> {
+        let progress: Self = match fs::read(directory.join(PROGRESS_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => serde_json::from_slice(&result?)?,
+        };
+        match progress.format_version {
+            FORMAT_VERSION => Ok(Some(progress)),
+            version => Err(io::Error::other(format!("export format version {version} is unknown"))),
+        }
+    }
+
+    /// Makes the exported pages durable, and then replaces the progress file.
+    fn store(&self, directory: &Path) -> io::Result<()> {
+        let staged_path = directory.join(format!(".{PROGRESS_FILE}"));
+        fs::write(&staged_path, serde_json::to_vec_pretty(self)?)?;
+        let directory_file = File::open(directory)?;
+        rustix::fs::syncfs(&directory_file)?;
+        fs::rename(staged_path, directory.join(PROGRESS_FILE))?;
+        directory_file.sync_all()
+    }
+}
+
+/// Exports the pages at `position` into `directory`, which is new, empty, or holds an interrupted
+/// run of the same export. Without a position, a new export is of the end of the archived log.
+pub async fn export_pages(
+    archive: &Archive,
+    position: Option<Position>,
+    directory: &Path,
+    options: ReconstructOptions,
+) -> Result<TransferSummary, ArchiveError> {
+    let mut progress = start_export(archive, position, directory).await?;
+    let ExportProgress { position, shard_count, exported_shard_count, .. } = progress;
+    let format = options.format.clone();
+    let shards = ShardSet((exported_shard_count..shard_count).map(ShardId).collect());
+    let reconstruction = Arc::new(archive.reconstruct_pages(&shards, position, options).await?);
+    progress.store(directory).map_err(ArchiveError::for_file(directory))?;
+    let mut page_count = 0;
+    while progress.exported_shard_count < shard_count {
+        let step_end = shard_count.min(progress.exported_shard_count + SHARDS_PER_STEP);
+        let shards = ShardSet((progress.exported_shard_count..step_end).map(ShardId).collect());
+        page_count += run_shard_tasks(shards, |queue| {
+            let (reconstruction, format) = (reconstruction.clone(), format.clone());
+            let directory = directory.to_owned();
+            async move {
+                let mut page_count = 0;
+                for shard in queue {
+                    let mut next_page = Some(PageId::default());
+                    while let Some(first_page) = next_page {
+                        let pages;
+                        (pages, next_page) = reconstruction.read_pages(shard, first_page).await?;
+                        write_pages(&directory, &*format, &pages)?;
+                        page_count += pages.len() as u64;
+                    }
+                }
+                Ok(page_count)
+            }
+        })
+        .await?;
+        progress.exported_shard_count = step_end;
+        progress.store(directory).map_err(ArchiveError::for_file(directory))?;
+    }
+    Ok(TransferSummary { position, page_count, resumed_shard_count: exported_shard_count })
+}
+
+async fn start_export(
+    archive: &Archive,
+    position: Option<Position>,
+    directory: &Path,
+) -> Result<ExportProgress, ArchiveError> {
+    let to_error = ArchiveError::for_file(directory);
+    fs::create_dir_all(directory).map_err(&to_error)?;
+    if let Some(progress) = ExportProgress::load(directory).map_err(&to_error)? {
+        let is_interrupted = progress.exported_shard_count < progress.shard_count;
+        let is_same_position =
+            position.map_or(is_interrupted, |position| position == progress.position);
+        if progress.cluster_id == archive.cluster_id && is_same_position {
+            return Ok(progress);
+        }
+        return Err(to_error(io::Error::other(format!(
+            "the output directory already holds an export of cluster {} at position {}",
+            progress.cluster_id, progress.position
+        ))));
+    }
+    if fs::read_dir(directory).map_err(&to_error)?.next().is_some() {
+        return Err(to_error(io::Error::other("the output directory is not empty")));
+    }
+    Ok(ExportProgress {
+        format_version: FORMAT_VERSION,
+        cluster_id: archive.cluster_id,
+        position: match position {
+            Some(position) => position,
+            None => archive.find_log_end().await?,
+        },
+        shard_count: archive.identity.shard_count,
+        exported_shard_count: 0,
+    })
+}
+
+/// Writes `pages`, which are in id order, with one system call for each run of adjacent pages.
+fn write_pages(
+    directory: &Path,
+    format: &dyn RecordFormat,
+    pages: &[StoredPage],
+) -> Result<(), ArchiveError> {
+    let is_adjacent = |left: &StoredPage, right: &StoredPage| {
+        left.page_id.file == right.page_id.file && left.page_id.block + 1 == right.page_id.block
+    };
+    for run in pages.chunk_by(is_adjacent) {
+        let mut images = Vec::with_capacity(run.len());
+        for StoredPage { page_id, image } in run {
+            let image = image.as_deref().ok_or_else(|| {
+                ArchiveError::Invalid(format!(
+                    "page {page_id} has no contents at this position, because a record failed in redo"
+                ))
+            })?;
+            format.finish_page(*page_id, images.push_mut(*image));
+        }
+        let first_page = run[0].page_id;
+        let path = directory.join(first_page.file.to_string());
+        let offset = u64::from(first_page.block) * PAGE_SIZE as u64;
+        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path);
+        file.and_then(|file| file.write_all_at(images.as_flattened(), offset))
+            .map_err(ArchiveError::for_file(&path))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! Writes the first snapshot of a new cluster, from files (import) or another archive (restore).
+//!
+//! The identity names the source before any page is written, and nodes refuse the archive until
+//! every shard is complete. Running the same import again skips the shards that have a snapshot.
+
+use std::io;
+use std::sync::Arc;
+
+use surgepage_format::{PAGE_SIZE, Page, PageId};
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
+
+use crate::shard_tasks::run_shard_tasks;
+use crate::{
+    Archive, ArchiveError, MAX_BLOCK_PAGES, ReconstructOptions, Reconstruction, SnapshotWriter,
+    StoredPage, TransferSummary,
+};
+
+/// Consecutive pages of one file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Extent {
+    /// The first page.
+    pub first: PageId,
+    /// How many pages there are.
+    pub page_count: u32,
+}
+
+impl Extent {
+    /// Splits the extent at stripe boundaries, so that each part is on one shard.
+    pub fn split_stripes(mut self) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let page_count = self.page_count.min(STRIPE_PAGES - self.first.block % STRIPE_PAGES);
+            let stripe = Self { first: self.first, page_count };
+            self.first.block = self.first.block.wrapping_add(page_count);
+            self.page_count -= page_count;
+            (page_count > 0).then_some(stripe)
+        })
+    }
+}
+
+/// The pages to import. They must not change during the import.
+pub trait PageSource: Send + Sync {
+    /// Identifies the contents. An interrupted import resumes only with the same description.
+    fn describe(&self) -> String;
+
+    /// Returns the pages that exist, as extents that do not overlap.
+    fn list_extents(&self) -> io::Result<Vec<Extent>>;
+
+    /// Fills `pages` with consecutive pages of one extent, from `first` on.
+    fn read_pages(&self, first: PageId, pages: &mut [Page]) -> io::Result<()>;
+}
+
+/// Makes the pages of `source` the contents of the cluster of `config` at its `start_position`.
+/// No node of that cluster may have started.
+pub async fn import_pages(
+    config: &ClusterConfig,
+    source: Arc<dyn PageSource>,
+) -> Result<TransferSummary, ArchiveError> {
+    let description = source.describe();
+    let mut extents = source.list_extents().map_err(build_source_error)?;
+    extents.sort();
+    let mut stripes = vec![Vec::new(); config.shard_count as usize];
+    for stripe in extents.into_iter().flat_map(Extent::split_stripes) {
+        stripes[ShardId::for_page(stripe.first, config.shard_count).0 as usize].push(stripe);
+    }
+    let (archive, shards) = start_import(config, description).await?;
+    finish_import(archive, shards, ShardSource::Files { source, stripes }).await
+}
+
+/// Makes the pages that `source` has at the `start_position` of `target` the contents of that new
+/// cluster, and copies the named objects. No node of the new cluster may have started.
+pub async fn restore_cluster(
+    source: &Archive,
+    target: &ClusterConfig,
+    options: ReconstructOptions,
+) -> Result<TransferSummary, ArchiveError> {
+    let (record_format, shard_count) =
+        (&source.identity.record_format, source.identity.shard_count);
+    if target.cluster_id == source.cluster_id
+        || (&target.record_format, target.shard_count) != (record_format, shard_count)
+    {
+        return Err(ArchiveError::Invalid(format!(
+            "the target of a restore needs its own cluster_id, record_format = {record_format:?} \
+             and shard_count = {shard_count}"
+        )));
+    }
+    let position = target.start_position;
+    source.check_archived(position).await?;
+    let description = format!("cluster {} at position {position}", source.cluster_id);
+    let (archive, shards) = start_import(target, description).await?;
+    if !shards.0.is_empty() {
+        for name in source.list_objects("").await? {
+            if let Some(contents) = source.get_object(&name).await? {
+                archive.put_object(&name, contents).await?;
+            }
+        }
+    }
+    let reconstruction = Box::new(source.reconstruct_pages(&shards, position, options).await?);
+    finish_import(archive, shards, ShardSource::Archive(reconstruction)).await
+}
+
+/// Claims the archive for the import of `description`, and returns the shards that remain.
+async fn start_import(
+    config: &ClusterConfig,
+    description: String,
+) -> Result<(Archive, ShardSet), ArchiveError> {
+    let archive = Archive::claim_prefix(config, Some(description.clone())).await?;
+    if archive.identity.import_source.as_ref() != Some(&description) {
+        let contents = archive.identity.import_source.as_deref();
+        return Err(ArchiveError::Invalid(format!(
+            "cannot load {description}: the archive at {} already holds {}; only a cluster that \
+             has never started can be loaded through its archive",
+            archive.config.url,
+            contents.unwrap_or("a started cluster"),
+        )));
+    }
+    let mut shards = archive.list_shards();
+    if archive.is_import_complete().await? {
+        shards.0.clear();
+    }
+    let snapshots = archive.find_snapshots(&shards, config.start_position).await?;
+    shards.0.retain(|shard| !snapshots.contains_key(shard));
+    Ok((archive, shards))
+}
+
+async fn finish_import(
+    archive: Archive,
+    shards: ShardSet,
+    source: ShardSource,
+) -> Result<TransferSummary, ArchiveError> {
+    let position = archive.identity.start_position;
+    let resumed_shard_count = archive.identity.shard_count - shards.0.len() as u32;
+    let source = Arc::new(source);
+    let page_count = run_shard_tasks(shards, |queue| {
+        let (archive, source) = (archive.clone(), source.clone());
+        async move {
+            let mut writer = SnapshotWriter::new(archive.clone(), position);
+            let mut page_count = 0;
+            for shard in queue {
+                let mut next_page = Some(PageId::default());
+                while let Some(first_page) = next_page {
+                    let pages;
+                    (pages, next_page) = source.read_pages(shard, first_page).await?;
+                    writer.write_pages(shard, position, &pages).await?;
+                    page_count += pages.len() as u64;
+                }
+                if writer.is_full() {
+                    writer.publish(position).await?;
+                    writer = SnapshotWriter::new(archive.clone(), position);
+                }
+            }
+            writer.publish(position).await?;
+            Ok(page_count)
+        }
+    })
+    .await?;
+    archive.mark_import_complete().await?;
+    Ok(TransferSummary { position, page_count, resumed_shard_count })
+}
+
+enum ShardSource {
+    /// `stripes` holds the sorted stripes of each shard.
+    Files {
+        source: Arc<dyn PageSource>,
+        stripes: Vec<Vec<Extent>>,
+    },
+    Archive(Box<Reconstruction>),
+}
+
+impl ShardSource {
+    /// Has the contract of [`Reconstruction::read_pages`].
+    async fn read_pages(
+        &self,
+        shard: ShardId,
+        first_page: PageId,
+    ) -> Result<(Vec<StoredPage>, Option<PageId>), ArchiveError> {
+        let (source, stripes) = match self {
+            Self::Archive(reconstruction) => {
+                return reconstruction.read_pages(shard, first_page).await;
+            }
+            Self::Files { source, stripes } => (source, &stripes[shard.0 as usize]),
+        };
+        let mut images = vec![[0; PAGE_SIZE]; STRIPE_PAGES as usize];
+        let mut pages = Vec::new();
+        for stripe in &stripes[stripes.partition_point(|stripe| stripe.first < first_page)..] {
+            let images = &mut images[..stripe.page_count as usize];
+            if pages.len() + images.len() > MAX_BLOCK_PAGES {
+                return Ok((pages, Some(stripe.first)));
+            }
+            source.read_pages(stripe.first, images).map_err(build_source_error)?;
+            pages.extend(images.iter().zip(stripe.first.block..=u32::MAX).map(|(image, block)| {
+                StoredPage {
+                    page_id: PageId { block, ..stripe.first },
+                    image: Some(Box::new(*image)),
+                }
+            }));
+        }
+        Ok((pages, None))
+    }
+}
+
+fn build_source_error(error: io::Error) -> ArchiveError {
+    ArchiveError::Invalid(format!("cannot read the pages to import: {error}"))
+}

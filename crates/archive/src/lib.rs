@@ -1,0 +1,40 @@
+//! A cluster's saved log and page snapshots in object storage: S3 or a directory.
+//!
+//! | Object | Content |
+//! |---|---|
+//! | `identity` | The cluster that owns the prefix, and whether it began with an import. |
+//! | `import-complete` | Exists once every shard of that import has a snapshot. |
+//! | `log/DIRECTORY/END-START` | The batches from `START` to `END`. |
+//! | `log-start` | The position before which retention has deleted the log. |
+//! | `pins/NAME` | A position after which retention keeps the log. |
+//! | `packs/ID/INDEX` | Page images of one snapshot. |
+//! | `manifests/END-START-FIRST-LAST-ID` | A snapshot's shards and their offsets in its packs. |
+//! | `objects/NAME` | A small object of a database engine. |
+//!
+//! Every object has a format version, the cluster's id and checksums, and appears atomically.
+
+mod archive;
+mod backend;
+mod catalog;
+mod direct_write;
+mod envelope;
+mod error;
+mod export;
+mod import;
+mod log_segment;
+mod page_directory;
+mod reconstruct;
+mod record_spill;
+mod retention;
+mod shard_tasks;
+mod snapshot;
+
+pub use archive::Archive;
+pub use error::ArchiveError;
+pub use export::export_pages;
+pub use import::{Extent, PageSource, import_pages, restore_cluster};
+pub use log_segment::{Batch, LogUploader, SEGMENT_BYTES, SegmentBuilder};
+pub use page_directory::PageDirectory;
+pub use reconstruct::{ReconstructOptions, Reconstruction};
+pub use shard_tasks::TransferSummary;
+pub use snapshot::{MAX_BLOCK_PAGES, SnapshotWriter, StoredPage};

@@ -1,0 +1,231 @@
+//! The format and the writer of page snapshots.
+//!
+//! A snapshot holds whole shards, and is taken while pages change. Each block of images has its own
+//! position between the snapshot's `start` and `end`. A page without an image either did not exist
+//! at `start` or was truncated by `end`. So the log after `start` turns the snapshot into the exact
+//! pages of any position from `end` on.
+//!
+//! A pack is a sequence of blocks. A block's body is its `u32` shard and `u64` position, then for
+//! each page its id, a `u8` that is 1 if an image follows and 0 if redo failed, and the image. The
+//! manifest is written last, and only it makes the packs visible.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::SystemTime;
+
+use bytes::{Buf, BufMut};
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode};
+use serde::{Deserialize, Serialize};
+use surgepage_format::{PAGE_SIZE, Page, PageId, Position};
+use surgepage_protocol::shard::ShardId;
+use uuid::Uuid;
+
+use crate::archive::parse_name_fields;
+use crate::retention::ABANDONED_AGE;
+use crate::{Archive, ArchiveError, envelope};
+
+/// The largest page count of a block, which is the unit of checksums and reads.
+pub const MAX_BLOCK_PAGES: usize = 128;
+
+/// The size at which a pack is uploaded. It bounds the writer's memory.
+const PACK_BYTES: usize = 4 << 20;
+
+/// The pack count after which a snapshot takes no further shard. It bounds the work a crash loses.
+const FULL_PACK_COUNT: u32 = 32;
+
+pub(crate) const MANIFEST_DIRECTORY: &str = "manifests";
+pub(crate) const PACK_DIRECTORY: &str = "packs";
+
+/// A page that exists at some position.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredPage {
+    /// The page's id.
+    pub page_id: PageId,
+    /// Its contents, or `None` if a record failed in redo.
+    pub image: Option<Box<Page>>,
+}
+
+/// The fields of a manifest's name. Newer snapshots sort later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SnapshotName {
+    pub end: Position,
+    pub start: Position,
+    pub first_shard: ShardId,
+    pub last_shard: ShardId,
+    pub id: u64,
+}
+
+impl SnapshotName {
+    pub fn from_path(path: &Path) -> Option<Self> {
+        let [end, start, first_shard, last_shard, id] = parse_name_fields(path)?;
+        Some(Self {
+            end: Position(end),
+            start: Position(start),
+            first_shard: ShardId(first_shard.try_into().ok()?),
+            last_shard: ShardId(last_shard.try_into().ok()?),
+            id,
+        })
+    }
+
+    pub fn to_path(self) -> Path {
+        let Self { end, start, first_shard, last_shard, id } = self;
+        Path::from(format!(
+            "{MANIFEST_DIRECTORY}/{:016x}-{:016x}-{:04x}-{:04x}-{id:016x}",
+            end.0, start.0, first_shard.0, last_shard.0
+        ))
+    }
+}
+
+/// The blocks of each shard of a snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub shards: BTreeMap<ShardId, Vec<BlockLocation>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BlockLocation {
+    pack_index: u32,
+    bytes: Range<u64>,
+}
+
+pub(crate) fn build_pack_directory(snapshot_id: u64) -> Path {
+    format!("{PACK_DIRECTORY}/{snapshot_id:016x}").into()
+}
+
+fn build_pack_path(snapshot_id: u64, pack_index: u32) -> Path {
+    build_pack_directory(snapshot_id).join(format!("{pack_index:08x}"))
+}
+
+/// Writes one snapshot. After an error it must be dropped; retention deletes its packs.
+pub struct SnapshotWriter {
+    archive: Archive,
+    id: u64,
+    start: Position,
+    manifest: Manifest,
+    /// When the writer last checked that retention cannot have deleted its packs.
+    renewed_at: SystemTime,
+    pack: Vec<u8>,
+    pack_index: u32,
+}
+
+impl SnapshotWriter {
+    /// Starts a snapshot. The pages of its shards must be listed and read at or after `start`.
+    pub fn new(archive: Archive, start: Position) -> Self {
+        let (high_bits, low_bits) = Uuid::new_v4().as_u64_pair();
+        let id = high_bits ^ low_bits;
+        Self {
+            archive,
+            id,
+            start,
+            manifest: Manifest::default(),
+            renewed_at: SystemTime::now(),
+            pack: Vec::new(),
+            pack_index: 0,
+        }
+    }
+
+    /// Adds `shard` to the snapshot, with `pages` as they are at `position`. A shard without pages
+    /// needs one call too.
+    pub async fn write_pages(
+        &mut self,
+        shard: ShardId,
+        position: Position,
+        pages: &[StoredPage],
+    ) -> Result<(), ArchiveError> {
+        assert!(position >= self.start);
+        self.manifest.shards.entry(shard).or_default();
+        for block_pages in pages.chunks(MAX_BLOCK_PAGES) {
+            let offset = self.pack.len();
+            self.pack.put_bytes(0, envelope::HEADER_BYTES);
+            encode_block(&mut self.pack, shard, position, block_pages);
+            envelope::write_header(&mut self.pack[offset..], self.archive.cluster_id);
+            let bytes = offset as u64..self.pack.len() as u64;
+            let location = BlockLocation { pack_index: self.pack_index, bytes };
+            self.manifest.shards.entry(shard).or_default().push(location);
+            if self.pack.len() >= PACK_BYTES {
+                self.upload_pack().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the snapshot should be published once its current shard is complete.
+    pub fn is_full(&self) -> bool {
+        self.pack_index >= FULL_PACK_COUNT
+    }
+
+    /// Makes the snapshot visible, unless it has no shard. Every shard must be complete, and `end`
+    /// must be at or past every position at which pages were listed or read.
+    pub async fn publish(mut self, end: Position) -> Result<(), ArchiveError> {
+        let mut shards = self.manifest.shards.keys().copied();
+        let Some(first_shard) = shards.next() else { return Ok(()) };
+        let last_shard = shards.next_back().unwrap_or(first_shard);
+        if !self.pack.is_empty() {
+            self.upload_pack().await?;
+        }
+        self.renew_packs()?;
+        let name = SnapshotName { end, start: self.start, first_shard, last_shard, id: self.id };
+        self.archive.write_json(&name.to_path(), &self.manifest, PutMode::Overwrite).await
+    }
+
+    /// Fails if the writer was paused for so long that its packs may count as abandoned.
+    fn renew_packs(&mut self) -> Result<(), ArchiveError> {
+        let idle_time = self.renewed_at.elapsed().unwrap_or_default();
+        if idle_time > ABANDONED_AGE / 2 {
+            return Err(ArchiveError::Invalid(format!("the snapshot was idle for {idle_time:?}")));
+        }
+        self.renewed_at = SystemTime::now();
+        Ok(())
+    }
+
+    async fn upload_pack(&mut self) -> Result<(), ArchiveError> {
+        self.renew_packs()?;
+        let path = build_pack_path(self.id, self.pack_index);
+        self.pack_index += 1;
+        self.archive.backend.put(&path, std::mem::take(&mut self.pack), PutMode::Overwrite).await
+    }
+}
+
+impl Archive {
+    /// Returns the position and the pages of a block of `shard`.
+    pub(crate) async fn read_block(
+        &self,
+        snapshot: SnapshotName,
+        shard: ShardId,
+        location: BlockLocation,
+    ) -> Result<(Position, Vec<StoredPage>), ArchiveError> {
+        let path = build_pack_path(snapshot.id, location.pack_index);
+        let bytes = self.backend.store.get_range(&path, location.bytes).await?;
+        let body = envelope::extract_body(bytes, &path, self.cluster_id)?;
+        decode_block(&body, shard)
+            .filter(|(position, _)| (snapshot.start..=snapshot.end).contains(position))
+            .ok_or_else(|| ArchiveError::corrupt(path, "a block does not match its manifest"))
+    }
+}
+
+fn encode_block(output: &mut Vec<u8>, shard: ShardId, position: Position, pages: &[StoredPage]) {
+    output.put_u32_le(shard.0);
+    output.put_u64_le(position.0);
+    for page in pages {
+        output.put_slice(&page.page_id.to_bytes());
+        output.put_u8(page.image.is_some().into());
+        output.put_slice(page.image.as_ref().map_or(&[], |image| &image[..]));
+    }
+}
+
+fn decode_block(mut body: &[u8], shard: ShardId) -> Option<(Position, Vec<StoredPage>)> {
+    body.try_get_u32_le().ok().filter(|&stored_shard| stored_shard == shard.0)?;
+    let position = Position(body.try_get_u64_le().ok()?);
+    let mut pages = Vec::new();
+    while body.has_remaining() {
+        let page_id = PageId::new(body.try_get_u128_le().ok()?, body.try_get_u32_le().ok()?);
+        let image = match body.try_get_u8().ok()? {
+            0 => None,
+            1 => Some(body.split_off(..PAGE_SIZE)?.to_vec().try_into().ok()?),
+            _ => return None,
+        };
+        pages.push(StoredPage { page_id, image });
+    }
+    Some((position, pages))
+}

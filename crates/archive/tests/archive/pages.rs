@@ -1,0 +1,85 @@
+//! Reconstruction from snapshots and log, damaged objects, and retention.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use surgepage_format::Position;
+
+use crate::fixture::{Fixture, RECORD_COUNT, SHARD_COUNT, assert_error};
+
+/// Uploads the log, and snapshots by workers whose shards change between the generations.
+pub async fn fill_archive(fixture: &Fixture) -> Result<()> {
+    fixture.upload_log(0..RECORD_COUNT, 100).await?;
+    fixture.write_snapshot(0..3, 100..400).await?;
+    fixture.write_snapshot(3..SHARD_COUNT, 450..700).await?;
+    fixture.write_snapshot((0..SHARD_COUNT).step_by(2), 1001..1300).await?;
+    fixture.write_snapshot((1..SHARD_COUNT).step_by(2), 1250..1700).await
+}
+
+pub async fn check_retention(fixture: &Fixture) -> Result<()> {
+    let archive = &fixture.archive;
+    archive.delete_expired(SystemTime::now(), Position::MAX).await?;
+    fixture.assert_pages_match(50).await?;
+
+    let next_month = SystemTime::now() + Duration::from_hours(30 * 24);
+    archive.delete_expired(next_month, fixture.get_position(650)).await?;
+    fixture.assert_pages_match(650).await?;
+
+    archive.set_log_pin("engine", fixture.get_position(1500)).await?;
+    archive.delete_expired(next_month, Position::MAX).await?;
+    fixture.assert_pages_match(1500).await?;
+    assert_error(fixture.read_pages(archive, fixture.get_position(50)).await, "older than");
+
+    archive.set_log_pin("engine", Position::MAX).await?;
+    archive.delete_expired(next_month, Position::MAX).await?;
+    fixture.assert_pages_match(1700).await?;
+    assert_error(fixture.read_pages(archive, fixture.get_position(1500)).await, "older than");
+    assert_eq!(archive.find_log_end().await?, fixture.get_position(RECORD_COUNT));
+    Ok(())
+}
+
+#[tokio::test]
+async fn pages_are_exact_before_during_and_after_snapshots() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fill_archive(&fixture).await?;
+    for record_count in (0..=RECORD_COUNT).step_by(37).chain([400, 700, 1300, 1700, RECORD_COUNT]) {
+        fixture.assert_pages_match(record_count).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn retention_deletes_only_what_no_retained_position_needs() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 10..20).await?;
+    // A writer that crashes before its manifest leaves only packs.
+    fs::remove_file(&fixture.list_files("manifests")[0])?;
+    fill_archive(&fixture).await?;
+    check_retention(&fixture).await?;
+    let file_counts = ["log", "manifests", "packs"].map(|name| fixture.list_files(name).len());
+    assert_eq!(file_counts, [10, 2, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn damaged_objects_give_errors() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..200, 200).await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 20..40).await?;
+    for path in ["log", "manifests", "packs"].into_iter().flat_map(|name| fixture.list_files(name))
+    {
+        let original = fs::read(&path)?;
+        for offset in [0, 8, 12, 20, 33, original.len() / 2, original.len() - 1] {
+            let mut flipped = original.clone();
+            flipped[offset] ^= 4;
+            for damaged in [&flipped[..], &original[..offset]] {
+                fs::write(&path, damaged)?;
+                let result = fixture.read_pages(&fixture.archive, fixture.get_position(200)).await;
+                assert!(result.is_err(), "damage at offset {offset} of {path:?} was not detected");
+            }
+        }
+        fs::write(&path, original)?;
+    }
+    fixture.assert_pages_match(200).await
+}

@@ -1,0 +1,89 @@
+//! Runs the archive against SeaweedFS on loopback. It needs `weed` on `PATH`.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use anyhow::Result;
+use surgepage_archive::Archive;
+use surgepage_format::Position;
+use surgepage_protocol::config::ArchiveConfig;
+use tokio::process::{Child, Command};
+
+use crate::fixture::{Fixture, assert_error, build_config};
+use crate::{log, pages};
+
+const IDENTITIES: &str = r#"{"identities": [{"name": "test", "actions": ["Admin"],
+    "credentials": [{"accessKey": "test-id", "secretKey": "test-secret"}]}]}"#;
+
+/// Starts a server, and returns it with its S3 port.
+fn start_server(directory: &Path) -> io::Result<(Child, u16)> {
+    fs::write(directory.join("identities.json"), IDENTITIES)?;
+    let mut command = Command::new("weed");
+    command.current_dir(directory).stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true);
+    command.args([
+        "server",
+        "-dir=.",
+        "-ip=127.0.0.1",
+        "-master.telemetry=false",
+        "-master.peers=none",
+    ]);
+    command.args(["-volume.max=64", "-volume.minFreeSpace=0", "-filer.localSocket=filer.socket"]);
+    command.args([
+        "-s3",
+        "-s3.config=identities.json",
+        "-s3.port.iceberg=0",
+        "-s3.localSocket=s3.socket",
+    ]);
+    let mut listeners = Vec::new();
+    for service in ["s3", "master", "volume", "filer"] {
+        for option in ["port", "port.grpc"] {
+            let port = listeners.push_mut(TcpListener::bind("127.0.0.1:0")?).local_addr()?.port();
+            command.arg(format!("-{service}.{option}={port}"));
+        }
+    }
+    let s3_port = listeners[0].local_addr()?.port();
+    drop(listeners);
+    Ok((command.spawn()?, s3_port))
+}
+
+#[tokio::test]
+async fn archive_works_on_an_s3_server() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (_server, port) = match start_server(directory.path()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            eprintln!("skipped: the SeaweedFS program `weed` is not on PATH");
+            return Ok(());
+        }
+        result => result?,
+    };
+    let credentials_file = directory.path().join("credentials.toml");
+    fs::write(&credentials_file, "access_key_id = 'test-id'\r\nsecret_access_key = 'test-secret'")?;
+    let config = ArchiveConfig {
+        url: "s3://bucket/clusters/first".to_owned(),
+        endpoint: Some(format!("http://127.0.0.1:{port}")),
+        credentials_file: Some(credentials_file.clone()),
+        ..ArchiveConfig::default()
+    };
+    let deadline = Instant::now() + Duration::from_secs(120);
+    let fixture = loop {
+        match Fixture::create_with(|_| config.clone()).await {
+            Err(_) if Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(200)).await
+            }
+            result => break result?,
+        }
+    };
+    log::check_ownership(&fixture).await;
+    log::check_named_objects(&fixture.archive).await?;
+    pages::fill_archive(&fixture).await?;
+    pages::check_retention(&fixture).await?;
+
+    fs::write(&credentials_file, "access_key_id = 'test-id'\nsecret_access_key = 'mistyped'")?;
+    assert_error(Archive::open(&fixture.config).await, "403");
+    fs::write(&credentials_file, "access_key_id = 'test-id'")?;
+    assert_error(Archive::open(&build_config(config, Position(0))).await, "secret_access_key");
+    Ok(())
+}
