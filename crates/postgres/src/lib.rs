@@ -1,10 +1,64 @@
 //! The `postgres` record format: PostgreSQL 18 WAL in, exact PostgreSQL pages out.
 //!
 //! Positions are LSNs. A batch is the raw WAL between two record ends, page headers and padding
-//! included, and [`WalCutter`] finds those ends in a byte stream.
+//! included, and [`WalCutter`] finds those ends in a byte stream. `split` turns each record into
+//! one `payload` for each page that it changes, and `redo` applies a payload to that page alone.
 
+mod bytes;
+mod image;
+mod import;
+mod page;
+mod payload;
+mod redo;
 mod relation;
+mod split;
 pub mod wal;
 
+pub use import::{MAX_IMPORT_RECORD_BYTES, encode_import_record};
+pub use page::checksum::compute_page_checksum;
 pub use relation::{Fork, RelationFile, SEGMENT_BLOCKS};
+use surgepage_format::{
+    Page, PageId, Position, RecordError, RecordFormat, RecordSink, RecordTraits, RedoError,
+};
 pub use wal::{Lsn, WalCutter, WalError, WalIdentity};
+
+/// The [`RecordFormat`] of PostgreSQL 18 WAL.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PostgresFormat;
+
+impl RecordFormat for PostgresFormat {
+    fn split_batch(
+        &self,
+        start: Position,
+        batch: &[u8],
+        sink: &mut dyn RecordSink,
+    ) -> Result<(), RecordError> {
+        split::split_batch(start, batch, sink)
+    }
+
+    fn describe_record(&self, payload: &[u8]) -> RecordTraits {
+        payload::describe_payload(payload)
+    }
+
+    fn apply_record(
+        &self,
+        page_id: PageId,
+        position: Position,
+        payload: &[u8],
+        page: &mut Page,
+    ) -> Result<(), RedoError> {
+        redo::apply_payload(page_id.block, position, payload, page).map_err(|cause| {
+            let file = RelationFile::from_file_id(page_id.file).unwrap_or_default();
+            RedoError(format!(
+                "redo of {} at {} failed on block {} of relation {file}: {cause}",
+                payload::get_payload_name(payload),
+                Lsn(position),
+                page_id.block
+            ))
+        })
+    }
+
+    fn finish_page(&self, page_id: PageId, page: &mut Page) {
+        page::checksum::set_page_checksum(page, page_id.block);
+    }
+}

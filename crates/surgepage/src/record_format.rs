@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use surgepage_format::RecordFormat;
 use surgepage_format::native::NativeFormat;
+use surgepage_postgres::PostgresFormat;
 use surgepage_protocol::config::ClusterConfig;
 
 use crate::exit_status::UsageError;
@@ -12,6 +13,9 @@ use crate::exit_status::UsageError;
 pub fn create_record_format(config: &ClusterConfig) -> Result<Arc<dyn RecordFormat>, UsageError> {
     match config.record_format.as_str() {
         "native" => Ok(Arc::new(NativeFormat { allows_compute: config.enable_test_features })),
-        name => Err(UsageError(format!("record_format {name:?} is unknown; expected \"native\""))),
+        "postgres" => Ok(Arc::new(PostgresFormat)),
+        name => Err(UsageError(format!(
+            "record_format {name:?} is unknown; expected \"native\" or \"postgres\""
+        ))),
     }
 }

@@ -5,7 +5,7 @@
 
 use surgepage_format::Position;
 
-use super::{Frame, Lsn, WAL_PAGE_BYTES, WalError, WalIdentity, WalReader};
+use super::{Frame, Lsn, RecordType, WAL_PAGE_BYTES, WalError, WalIdentity, WalReader};
 
 /// Finds the complete, valid records in a stream of WAL from one system and timeline.
 #[derive(Clone, Debug)]
@@ -34,11 +34,6 @@ impl WalCutter {
     /// Returns the end of the last batch.
     pub fn get_position(&self) -> Position {
         self.state.position
-    }
-
-    /// Expects `timeline` in the headers of all later pages, after a promotion.
-    pub fn set_timeline(&mut self, timeline: u32) {
-        self.identity.timeline = timeline;
     }
 
     /// Returns the length of the next batch in `bytes`, which begin at [`Self::get_position`], and
@@ -80,7 +75,7 @@ impl WalCutter {
                     let reason = format!("the record does not link back to {}", Lsn(expected));
                     return Err(WalError::corrupt(start, reason));
                 }
-                state.allows_padding = bytes[17] == 0 && bytes[16] & 0xf0 == 0x40;
+                state.allows_padding = RecordType::from_record(bytes) == RecordType::SEGMENT_SWITCH;
                 let bytes_to_page_end = reader.get_position().0.wrapping_neg() % WAL_PAGE_BYTES;
                 if state.allows_padding { bytes_to_page_end } else { 0 }
             }

@@ -2,14 +2,23 @@
 
 mod cutter;
 mod reader;
+mod record;
+mod record_type;
 
 use std::fmt;
 use std::str::FromStr;
 
 pub use cutter::WalCutter;
 pub use reader::{Frame, WalReader};
+pub use record::{BlockReference, Record};
+pub(crate) use record::{MAX_BLOCK_REFERENCES, take_relation};
+pub use record_type::RecordType;
+pub(crate) use record_type::manager;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+
+pub use crate::bytes::InvalidField;
+pub use crate::image::PageImage;
 
 /// The size of a WAL page.
 pub const WAL_PAGE_BYTES: u64 = 8192;
