@@ -98,7 +98,7 @@ impl Client {
         position: Position,
         duration: Duration,
     ) -> Result<LeaseId, ClientError> {
-        self.call_leader(&AcquireLease { lease: None, position, duration }).await
+        self.call_leader(&AcquireLease { lease: None, position, duration, tag: None }).await
     }
 
     /// Moves `lease` to `position` and makes it last for `duration` from now.
@@ -108,7 +108,7 @@ impl Client {
         position: Position,
         duration: Duration,
     ) -> Result<LeaseId, ClientError> {
-        self.call_leader(&AcquireLease { lease: Some(lease), position, duration }).await
+        self.call_leader(&AcquireLease { lease: Some(lease), position, duration, tag: None }).await
     }
 
     /// Ends `lease`.

@@ -46,6 +46,15 @@ pub struct ClusterConfig {
     /// How long a position stays readable without a lease.
     #[serde(with = "humantime_serde")]
     pub history: Duration,
+    /// The longest that a lease lasts without a renewal.
+    #[serde(with = "humantime_serde")]
+    pub max_lease_duration: Duration,
+    /// A lease ends when its position is this many log bytes behind the end of the log.
+    #[serde(serialize_with = "serialize_exact_size")]
+    pub max_lease_lag: ByteSize,
+    /// The most disk space that one log replica uses. The default is its whole file system.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_log_size: Option<ByteSize>,
     /// The longest that a read waits for its position.
     #[serde(with = "humantime_serde")]
     pub position_wait_timeout: Duration,
@@ -79,6 +88,9 @@ impl Default for ClusterConfig {
             max_apply_lag: ByteSize::gb(105),
             max_record_age: Duration::from_secs(300),
             history: Duration::from_secs(60),
+            max_lease_duration: Duration::from_hours(24),
+            max_lease_lag: ByteSize::gb(500),
+            max_log_size: None,
             position_wait_timeout: Duration::from_secs(1),
             rereplication_timeout: Duration::from_secs(20),
             policy: "feedback".to_owned(),
@@ -196,6 +208,9 @@ impl ClusterConfig {
         }
         if !(1..=65536).contains(&self.shard_count) {
             return Err(format!("shard_count is {}, outside 1..=65536", self.shard_count));
+        }
+        if let Some(size) = self.max_log_size.filter(|size| *size < ByteSize::mib(192)) {
+            return Err(format!("max_log_size is {size}, below the minimum of 192 MiB"));
         }
         if self.no_archive == self.archive.is_some() {
             return Err(

@@ -72,8 +72,16 @@ pub struct AcquireLease {
     /// How long the lease lasts.
     #[serde(with = "humantime_serde")]
     pub duration: Duration,
+    /// A value that the holder publishes for [`GetMinimumLeaseTag`], such as its oldest snapshot.
+    #[serde(default)]
+    pub tag: Option<u64>,
 }
 define_method!(AcquireLease, "acquire_lease", Reader, LeaseId);
+
+/// Asks for the smallest [`AcquireLease::tag`] of the leases that have not ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetMinimumLeaseTag {}
+define_method!(GetMinimumLeaseTag, "get_minimum_lease_tag", Reader, Option<u64>);
 
 /// Ends a lease.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -82,6 +90,42 @@ pub struct ReleaseLease {
     pub lease: LeaseId,
 }
 define_method!(ReleaseLease, "release_lease", Reader, ());
+
+/// Asks any replica for a committed entry. The reply is a replication frame with its bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FetchEntry {
+    /// The entry's Raft index.
+    pub index: u64,
+}
+define_method!(FetchEntry, "fetch_entry", Node, ());
+
+/// Tells a running replica the new address of another replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetReplicaAddress {
+    /// The replica that moved.
+    pub replica: ReplicaId,
+    /// Its new `host:port`.
+    pub address: String,
+}
+define_method!(SetReplicaAddress, "set_replica_address", Admin, ());
+
+/// Makes a replica that knows no leader trust its disk without proof. It can lose saved records.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ForceTrust {}
+define_method!(ForceTrust, "force_trust", Admin, ());
+
+/// What a replica knows about whether its disk holds everything that it has confirmed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskTrust {
+    /// The disk is empty, damaged or older than the high-water mark.
+    #[default]
+    Stale,
+    /// The high-water mark is gone, as after a reboot, so the disk may be an older one.
+    Unproven,
+    /// The disk matches the high-water mark, or the replica has caught up since it started.
+    Proven,
+}
 
 /// Asks any replica for its state.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -98,8 +142,18 @@ pub struct ReplicaStatus {
     pub leader: Option<ReplicaId>,
     /// Whether it still lacks proof that its disk is current.
     pub is_recovering: bool,
+    /// What it knows about its disk.
+    pub disk_trust: DiskTrust,
+    /// Whether it has been at the end of the saved log within the last second.
+    pub is_current: bool,
     /// Its Raft term.
     pub term: u64,
+    /// The term of its last entry.
+    pub last_term: u64,
+    /// The index of its last entry.
+    pub last_index: u64,
+    /// The end of its log, including records that may not be saved.
+    pub log_end: Position,
     /// The end of the saved log, as far as it knows.
     pub saved: Position,
     /// The start of the log on its disk.
@@ -112,6 +166,18 @@ pub struct ReplicaStatus {
     pub pushback_seconds: f64,
     /// The live controls in force, if it is the leader.
     pub overrides: Vec<TimedOverride>,
+    /// The size of its segment files in use.
+    pub disk_used_bytes: u64,
+    /// How much more log its disk can take.
+    pub disk_free_bytes: u64,
+    /// Whether its disk has room only for control entries.
+    pub is_disk_full: bool,
+    /// How many subscriptions it serves.
+    pub subscriber_count: u64,
+    /// How often it found damage on its disk.
+    pub damage_count: u64,
+    /// How much of that damage it repaired.
+    pub repair_count: u64,
     /// The process's resource use.
     pub process: ProcessUsage,
 }

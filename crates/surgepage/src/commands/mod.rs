@@ -3,6 +3,7 @@
 
 mod check;
 mod check_config;
+mod log_server;
 mod overrides;
 mod probe;
 mod top;
@@ -15,6 +16,7 @@ pub enum Command {
     Override(overrides::Arguments),
     Check(check::Arguments),
     CheckConfig(check_config::Arguments),
+    LogServer(log_server::Arguments),
     Probe(probe::Arguments),
 }
 
@@ -26,6 +28,7 @@ impl Command {
             Self::Override(arguments) => overrides::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::CheckConfig(arguments) => check_config::run(arguments),
+            Self::LogServer(arguments) => log_server::run(arguments),
             Self::Probe(arguments) => probe::run(arguments),
         }
     }

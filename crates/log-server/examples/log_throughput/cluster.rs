@@ -1,0 +1,55 @@
+//! Three replica processes, each pinned to its own cores.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use surgepage_local_cluster::{ClusterLayout, LocalCluster, NodeId};
+use surgepage_protocol::ReplicaId;
+use tempfile::TempDir;
+
+use crate::Options;
+
+/// The time for the first election, and for every replica to get its proof.
+const STARTUP_DELAY: Duration = Duration::from_secs(1);
+
+pub struct Cluster {
+    pub processes: LocalCluster,
+    _directory: TempDir,
+}
+
+impl Cluster {
+    /// Starts the replicas, and moves this thread and its future threads to the remaining cores.
+    pub fn start(options: &Options) -> anyhow::Result<Self> {
+        let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
+        rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        let directory = tempfile::tempdir_in(&options.data_directory)?;
+        let layout = ClusterLayout { page_server_count: options.subscribers, ..Default::default() };
+        let mut processes =
+            LocalCluster::create(&std::env::current_exe()?, directory.path(), &layout, |config| {
+                config.no_archive = true;
+            })?;
+        let mut cpu_set = sched_getaffinity(None)?;
+        let cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|cpu| cpu_set.is_set(*cpu)).collect();
+        for (id, cpus) in (0..layout.log_replica_count).zip(cpus.chunks(options.cores_per_replica))
+        {
+            let node = NodeId::LogReplica(ReplicaId(id));
+            processes.set_cpus(node, cpus.to_vec());
+            processes.start(node)?;
+            cpus.iter().for_each(|cpu| cpu_set.unset(*cpu));
+        }
+        sched_setaffinity(None, &cpu_set).context("no CPU is left for the load")?;
+        std::thread::sleep(STARTUP_DELAY);
+        Ok(Self { processes, _directory: directory })
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let config = self.processes.get_config();
+        for replica in &config.log_replicas {
+            let _ = std::fs::remove_file(surgepage_log_server::get_mark_path(config, replica.id));
+        }
+    }
+}

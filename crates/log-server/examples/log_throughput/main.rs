@@ -1,0 +1,134 @@
+//! Measures the log service alone: real replica processes, writers, and subscribers that check
+//! every record and report progress as page servers do.
+
+mod cluster;
+mod load;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use clap::Parser;
+use surgepage_client::Client;
+use surgepage_format::native::NativeFormat;
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+#[derive(Clone, Parser)]
+struct Options {
+    /// The offered log rate in MB/s. With 0, every writer keeps two appends in flight
+    #[arg(long, default_value_t = 0.0)]
+    rate: f64,
+    #[arg(long, default_value_t = 48)]
+    writers: u64,
+    /// How many 130-byte records a batch has
+    #[arg(long, default_value_t = 128)]
+    batch_records: usize,
+    /// How many page server workers subscribe. Every record goes to two of them
+    #[arg(long, default_value_t = 16)]
+    subscribers: u32,
+    #[arg(long, default_value_t = 10)]
+    seconds: u64,
+    #[arg(long, default_value = "/dev/shm")]
+    data_directory: PathBuf,
+    #[arg(long, default_value_t = 2)]
+    cores_per_replica: usize,
+    #[command(subcommand)]
+    child: Option<ChildCommand>,
+}
+
+#[derive(Clone, clap::Subcommand)]
+enum ChildCommand {
+    #[command(hide = true)]
+    LogServer {
+        #[arg(long)]
+        id: u32,
+        #[arg(long)]
+        cluster: PathBuf,
+    },
+}
+
+fn main() -> anyhow::Result<()> {
+    let options = Options::parse();
+    if let Some(ChildCommand::LogServer { id, cluster }) = options.child {
+        let (config, format) = (ClusterConfig::load(&cluster)?, Arc::new(NativeFormat::default()));
+        return Ok(surgepage_log_server::run(config, ReplicaId(id), format)?);
+    }
+    let cluster = cluster::Cluster::start(&options)?;
+    tokio::runtime::Runtime::new()?.block_on(run_load(&options, cluster.processes.get_config()))
+}
+
+async fn run_load(options: &Options, config: &ClusterConfig) -> anyhow::Result<()> {
+    let client = Client::new(config)?;
+    client.get_saved_position().await?;
+    let statuses = fetch_statuses(&client).await?;
+    let followers: Vec<_> =
+        statuses.iter().filter(|status| status.leader != Some(status.id)).collect();
+    let (final_position, _) = watch::channel(None);
+    let mut subscribers = JoinSet::new();
+    let map = client.get_shard_map().await?;
+    for (server, follower) in map.servers.iter().zip(followers.iter().cycle()) {
+        let subscriber = load::Subscriber::connect(config, &map, server.id, follower.id).await?;
+        subscribers.spawn(subscriber.receive_records(final_position.subscribe()));
+    }
+
+    let initial_statuses = fetch_statuses(&client).await?;
+    let start_time = Instant::now();
+    let writers = (0..options.writers)
+        .map(|seed| load::run_writer(config.clone(), options.clone(), seed, start_time));
+    let written = JoinSet::from_iter(writers).join_all().await.into_iter();
+    let written = written.collect::<anyhow::Result<Vec<_>>>()?;
+    let seconds = start_time.elapsed().as_secs_f64();
+    let final_statuses = fetch_statuses(&client).await?;
+    let saved = client.get_saved_position().await?;
+    final_position.send_replace(Some(saved));
+    let received = subscribers.join_all().await.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
+
+    let written_digest = written.iter().fold(0, |sum, result| result.digest.wrapping_add(sum));
+    let received_digest = received.iter().fold(0, |sum, result| result.digest.wrapping_add(sum));
+    ensure!(received_digest == written_digest.wrapping_mul(2), "the records received are wrong");
+
+    let commits: Vec<_> = written.iter().flat_map(|result| &result.commits).collect();
+    let frame_count: usize = received.iter().map(|result| result.frames.len()).sum();
+    println!(
+        "saved {:.0} MB/s in {:.0} appends/s, {:.0} frames/s for each subscriber",
+        saved.0 as f64 / 1e6 / seconds,
+        commits.len() as f64 / seconds,
+        (frame_count / received.len()) as f64 / seconds
+    );
+    print_percentiles("commit", commits.iter().map(|commit| commit.latency).collect());
+    let delivery_delays = commits.iter().zip(received.iter().cycle()).map(|(commit, result)| {
+        let frame_index = result.frames.partition_point(|(end, _)| *end < commit.end);
+        result.frames[frame_index].1.saturating_duration_since(commit.time)
+    });
+    print_percentiles("acknowledgement to subscriber", delivery_delays.collect());
+    for (initial, last) in initial_statuses.iter().zip(&final_statuses) {
+        println!(
+            "{}: {:.2} cores, {} MB peak memory, {} elections",
+            if last.leader == Some(last.id) { "leader" } else { "follower" },
+            (last.process.cpu_seconds - initial.process.cpu_seconds) / seconds,
+            last.process.peak_memory_bytes / 1_000_000,
+            last.term - initial.term
+        );
+    }
+    Ok(())
+}
+
+async fn fetch_statuses(client: &Client) -> anyhow::Result<Vec<ReplicaStatus>> {
+    let mut statuses = Vec::new();
+    for replica in &client.get_config().log_replicas {
+        statuses.push(client.call_replica(replica.id, &GetReplicaStatus {}).await?);
+    }
+    Ok(statuses)
+}
+
+fn print_percentiles(name: &str, mut samples: Vec<Duration>) {
+    samples.sort_unstable();
+    let [p50, p99, p999] =
+        [500, 990, 999].map(|rank| samples[samples.len() * rank / 1000].as_secs_f64() * 1e3);
+    println!("{name}: p50 {p50:.2} ms, p99 {p99:.2} ms, p99.9 {p999:.2} ms");
+}

@@ -1,0 +1,188 @@
+//! Incoming connections from clients, page servers and other replicas.
+
+use surgepage_log::{Message, Replica, Request};
+use surgepage_protocol::control::log::{
+    AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetMinimumLeaseTag, GetReplicaStatus,
+    GetSavedPosition, GetShardMap, OpenWriter, ReleaseLease, SetReplicaAddress, Subscribe,
+};
+use surgepage_protocol::control::node::InjectFault;
+use surgepage_protocol::control::progress::ReportProgress;
+use surgepage_protocol::control::{ControlCall, ControlRequest};
+use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
+use surgepage_protocol::message::Append;
+use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_transport::{Connection, FrameSender, Listener, TransportError, fault};
+
+use crate::driver::Responder;
+use crate::subscription::{SubscriptionGuard, Subscriptions};
+use crate::{peer, repair};
+
+/// Requests are not read while this much of the connection's output is unsent.
+const MAX_UNSENT_BYTES: usize = 32 << 20;
+
+pub(crate) async fn accept_connections(mut listener: Listener, subscriptions: Subscriptions) {
+    loop {
+        let (incoming, subscriptions) = (listener.accept().await, subscriptions.clone());
+        tokio::spawn(async move {
+            let error = match incoming.finish_handshake().await {
+                Ok(connection) => serve_connection(connection, subscriptions).await,
+                Err(error) => error,
+            };
+            tracing::debug!(%error, "connection closed");
+        });
+    }
+}
+
+async fn serve_connection(connection: Connection, subscriptions: Subscriptions) -> TransportError {
+    let Connection { mut reader, sender, .. } = connection;
+    let mut session = Session { sender, subscriptions, subscription: None, peer: None };
+    let error = loop {
+        let frame = match reader.read_frame().await {
+            Ok(frame) => frame,
+            Err(error) => break error,
+        };
+        let request_id = frame.request_id;
+        if let Err(error) = session.handle_frame(frame).await {
+            session.send_error(request_id, &error);
+        }
+        if session.sender.get_queued_bytes() > MAX_UNSENT_BYTES {
+            session.sender.wait_until_below(MAX_UNSENT_BYTES).await;
+        }
+    };
+    if let TransportError::Decode(error) = &error {
+        session.send_error(0, &ServiceError::invalid(error));
+    }
+    if let Some(peer) = session.peer {
+        session.subscriptions.handle.step_replica(|driver| driver.replica.handle_disconnect(peer));
+    }
+    error
+}
+
+struct Session {
+    sender: FrameSender,
+    subscriptions: Subscriptions,
+    subscription: Option<SubscriptionGuard>,
+    /// The replica whose messages arrive on this connection.
+    peer: Option<ReplicaId>,
+}
+
+impl Session {
+    async fn handle_frame(&mut self, frame: Frame) -> Result<(), ServiceError> {
+        match frame.kind {
+            FrameKind::Append => {
+                self.submit_request(frame.request_id, Request::Append(Append::decode(frame.body)?))
+            }
+            FrameKind::Replication => {
+                let message = Message::decode(frame.body)?;
+                self.peer = Some(message.sender);
+                let handle = &self.subscriptions.handle;
+                handle.step_replica(|driver| driver.replica.handle_message(message));
+            }
+            FrameKind::Control => {
+                let call = frame.parse_json()?;
+                match parse_leader_request(&call)? {
+                    Some(request) => self.submit_request(frame.request_id, request),
+                    None => self.handle_local_call(frame.request_id, &call).await?,
+                }
+            }
+            kind => {
+                return Err(ServiceError::invalid(format!(
+                    "a log replica takes no {kind:?} frame"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers the control requests that any replica takes.
+    async fn handle_local_call(
+        &mut self,
+        request_id: u64,
+        call: &ControlCall,
+    ) -> Result<(), ServiceError> {
+        let handle = &self.subscriptions.handle;
+        match call.method.as_str() {
+            Subscribe::METHOD => {
+                self.subscription = None;
+                let subscription = self.subscriptions.start_subscription(
+                    &self.sender,
+                    request_id,
+                    call.parse_params()?,
+                );
+                self.subscription = Some(subscription.await?);
+            }
+            GetShardMap::METHOD => {
+                let json = handle.inspect_replica(Replica::get_shard_map_json)?;
+                self.send_frame(FrameKind::ControlReply, request_id, |body| {
+                    body.extend_from_slice(&json)
+                });
+            }
+            FetchEntry::METHOD => {
+                let FetchEntry { index } = call.parse_params()?;
+                let entry = repair::fetch_local_entry(handle, index).await?;
+                self.send_frame(FrameKind::Replication, request_id, |body| entry.encode(body));
+            }
+            GetReplicaStatus::METHOD => {
+                self.answer_call(request_id, call, |GetReplicaStatus {}| Ok(handle.get_status()))
+            }
+            InjectFault::METHOD => self.answer_call(request_id, call, |request| {
+                fault::inject_fault(handle.get_config(), request)
+            }),
+            SetReplicaAddress::METHOD => self
+                .answer_call(request_id, call, |request| peer::set_peer_address(handle, request)),
+            ForceTrust::METHOD => self.answer_call(request_id, call, |ForceTrust {}| {
+                tracing::warn!("an operator forces trust in this replica's disk");
+                handle.step_replica(|driver| driver.replica.force_trust())
+            }),
+            method => {
+                return Err(ServiceError::invalid(format!(
+                    "a log replica has no method {method:?}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn answer_call<Call: ControlRequest>(
+        &self,
+        request_id: u64,
+        call: &ControlCall,
+        compute_reply: impl FnOnce(Call) -> Result<Call::Response, ServiceError>,
+    ) {
+        let reply = call.parse_params().map_err(ServiceError::from).and_then(compute_reply);
+        self.sender.send(|output| Call::encode_reply(output, request_id, &reply));
+    }
+
+    fn submit_request(&self, request_id: u64, request: Request) {
+        let responder = Responder::Connection { sender: self.sender.clone(), request_id };
+        self.subscriptions.handle.step_replica(|driver| driver.submit_request(request, responder));
+    }
+
+    fn send_frame(
+        &self,
+        kind: FrameKind,
+        request_id: u64,
+        write_body: impl FnOnce(&mut bytes::BytesMut),
+    ) {
+        self.sender
+            .send(|output| encode_frame(output, kind, request_id, WHOLE_REQUEST, write_body));
+    }
+
+    fn send_error(&self, request_id: u64, error: &ServiceError) {
+        self.sender.send(|output| encode_error(output, request_id, WHOLE_REQUEST, error));
+    }
+}
+
+/// Returns `None` if `call` is not one of the requests that only the leader answers.
+fn parse_leader_request(call: &ControlCall) -> Result<Option<Request>, ServiceError> {
+    Ok(Some(match call.method.as_str() {
+        ReportProgress::METHOD => Request::ReportProgress(call.parse_params()?),
+        GetSavedPosition::METHOD => Request::GetSavedPosition,
+        OpenWriter::METHOD => Request::OpenWriter(call.parse_params()?),
+        CloseWriter::METHOD => Request::CloseWriter(call.parse_params()?),
+        AcquireLease::METHOD => Request::AcquireLease(call.parse_params()?),
+        ReleaseLease::METHOD => Request::ReleaseLease(call.parse_params()?),
+        GetMinimumLeaseTag::METHOD => Request::GetMinimumLeaseTag,
+        _ => return Ok(None),
+    }))
+}

@@ -1,0 +1,190 @@
+//! [`LogDisk`] on a real data directory, with direct I/O, and the high-water mark in shared memory.
+
+use std::cell::RefCell;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use bytes::{BufMut, Bytes};
+use surgepage_disk::{AlignedBuffer, DataDirectory, DiskFile, Identity, Operation};
+use surgepage_log::storage::{BLOCK_BYTES, FORMAT_VERSION, LogDisk, LogFile};
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::config::{ClusterConfig, LogReplicaConfig};
+use surgepage_transport::fault::get_disk_delay;
+
+use crate::LogServerError;
+
+const SEGMENT_SUFFIX: &str = ".segment";
+
+thread_local! {
+    static WRITE_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
+}
+
+/// Returns the path of a replica's high-water mark, which a reboot removes.
+pub fn get_mark_path(config: &ClusterConfig, id: ReplicaId) -> PathBuf {
+    format!("/dev/shm/surgepage-{}-{id}.mark", config.cluster_id).into()
+}
+
+/// A log replica's locked data directory.
+pub struct FileDisk {
+    directory: DataDirectory,
+    mark_file: Option<File>,
+    max_log_bytes: u64,
+    /// The file of the latest write, which stays open.
+    written_file: Mutex<Option<(LogFile, DiskFile)>>,
+}
+
+impl FileDisk {
+    pub(crate) fn open(
+        config: &ClusterConfig,
+        replica: &LogReplicaConfig,
+    ) -> Result<Self, LogServerError> {
+        let identity = Identity {
+            format_version: FORMAT_VERSION,
+            cluster_id: config.cluster_id,
+            node: format!("log-replica:{}", replica.id),
+        };
+        let directory = DataDirectory::open(&replica.data_directory, &identity)?;
+        let mark_path = get_mark_path(config, replica.id);
+        let mark_file = open_mark_file(&mark_path).map_err(|error| {
+            io::Error::new(error.kind(), format!("{}: {error}", mark_path.display()))
+        })?;
+        let max_log_bytes = config.max_log_size.map_or(u64::MAX, |size| size.as_u64());
+        Ok(Self { directory, mark_file: Some(mark_file), max_log_bytes, written_file: None.into() })
+    }
+
+    /// Opens the directory of a stopped replica for reading, without its high-water mark.
+    pub fn open_offline(path: &Path) -> Result<Self, LogServerError> {
+        let directory = DataDirectory::open_existing(path)?;
+        let node = directory.read_identity()?.node;
+        if !node.starts_with("log-replica:") {
+            let reason = format!("{} belongs to {node}, not to a log replica", path.display());
+            return Err(io::Error::other(reason).into());
+        }
+        Ok(Self { directory, mark_file: None, max_log_bytes: 0, written_file: None.into() })
+    }
+
+    /// Returns how many bytes all segment files together may have.
+    pub(crate) fn compute_capacity(&self, segment_bytes: usize) -> io::Result<u64> {
+        let allocated_bytes = (self.list_segment_files()?.len() * segment_bytes) as u64;
+        Ok((allocated_bytes + self.directory.get_disk_space()?.free_bytes).min(self.max_log_bytes))
+    }
+
+    fn get_path(&self, file: LogFile) -> PathBuf {
+        self.directory.get_path().join(match file {
+            LogFile::Vote => "vote".to_owned(),
+            LogFile::Segment(number) => format!("{number:08}{SEGMENT_SUFFIX}"),
+        })
+    }
+
+    fn open_for_writing(&self, file: LogFile) -> io::Result<DiskFile> {
+        let lock_file = || self.written_file.lock().expect("cloning a handle does not panic");
+        if let Some((_, handle)) = lock_file().as_ref().filter(|(open_file, _)| *open_file == file)
+        {
+            return Ok(handle.clone());
+        }
+        let handle = DiskFile::open(&self.get_path(file))?;
+        *lock_file() = Some((file, handle.clone()));
+        Ok(handle)
+    }
+}
+
+/// Opens the mark. Its directory is writable by everybody, so the file must be this user's own.
+fn open_mark_file(path: &Path) -> io::Result<File> {
+    let file = File::options()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .custom_flags(rustix::fs::OFlags::NOFOLLOW.bits() as i32)
+        .open(path)?;
+    let metadata = file.metadata()?;
+    if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.nlink() != 1 {
+        return Err(io::Error::other("the file belongs to another user, or has other links"));
+    }
+    Ok(file)
+}
+
+fn apply_injected_delay() {
+    if let Some(delay) = get_disk_delay() {
+        std::thread::sleep(delay);
+    }
+}
+
+impl LogDisk for FileDisk {
+    fn list_segment_files(&self) -> io::Result<Vec<u32>> {
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(self.directory.get_path())? {
+            let name = entry?.file_name();
+            let stem = name.to_str().and_then(|name| name.strip_suffix(SEGMENT_SUFFIX));
+            numbers.extend(stem.and_then(|stem| stem.parse::<u32>().ok()));
+        }
+        Ok(numbers)
+    }
+
+    fn allocate_file(&self, file: LogFile, byte_count: usize) -> io::Result<()> {
+        if file != LogFile::Vote
+            && self.max_log_bytes != u64::MAX
+            && ((self.list_segment_files()?.len() + 1) * byte_count) as u64 > self.max_log_bytes
+        {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        let handle = DiskFile::open(&self.get_path(file))?;
+        handle.run_operation(Operation::Allocate(byte_count as u64), 0, &mut [])?;
+        handle.run_operation(Operation::Sync, 0, &mut [])
+    }
+
+    fn remove_file(&self, file: LogFile) -> io::Result<()> {
+        // An open handle would keep the file's space allocated.
+        self.written_file.lock().expect("cloning a handle does not panic").take();
+        fs::remove_file(self.get_path(file))
+    }
+
+    fn read_bytes(&self, file: LogFile, offset: usize, byte_count: usize) -> io::Result<Bytes> {
+        apply_injected_delay();
+        let skipped_bytes = offset % BLOCK_BYTES;
+        let mut buffer = AlignedBuffer::new(skipped_bytes + byte_count);
+        match DiskFile::open_read_only(&self.get_path(file)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && file == LogFile::Vote => {}
+            handle => handle?.run_operation(
+                Operation::Read,
+                (offset - skipped_bytes) as u64,
+                &mut buffer,
+            )?,
+        }
+        Ok(Bytes::from_owner(buffer).slice(skipped_bytes..skipped_bytes + byte_count))
+    }
+
+    fn write_blocks(&self, file: LogFile, offset: usize, parts: &[&[u8]]) -> io::Result<()> {
+        let handle = self.open_for_writing(file)?;
+        let byte_count = parts.iter().map(|part| part.len()).sum::<usize>();
+        WRITE_BUFFER.with_borrow_mut(|buffer| {
+            buffer.resize(buffer.len().max(byte_count));
+            let blocks = &mut buffer[..byte_count.next_multiple_of(BLOCK_BYTES)];
+            let mut remainder = &mut *blocks;
+            parts.iter().for_each(|part| remainder.put_slice(part));
+            remainder.fill(0);
+            handle.run_operation(Operation::Write, offset as u64, blocks)
+        })
+    }
+
+    fn sync_file(&self, file: LogFile) -> io::Result<()> {
+        apply_injected_delay();
+        self.open_for_writing(file)?.run_operation(Operation::Sync, 0, &mut [])
+    }
+
+    fn read_mark(&self) -> io::Result<Vec<u8>> {
+        let mut mark = Vec::new();
+        if let Some(file) = &self.mark_file {
+            file.take(BLOCK_BYTES as u64).read_to_end(&mut mark)?;
+        }
+        Ok(mark)
+    }
+
+    fn write_mark(&self, mark: &[u8]) -> io::Result<()> {
+        self.mark_file.as_ref().ok_or(io::ErrorKind::ReadOnlyFilesystem)?.write_all_at(mark, 0)
+    }
+}

@@ -1,0 +1,161 @@
+//! Steps the replica, and passes its output to sockets, the writer thread and waiting callers.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use bytes::BufMut;
+use surgepage_log::storage::StorageWrite;
+use surgepage_log::{
+    EntryRead, Output, Replica, Reply, Request, RequestToken, Response, TICK_INTERVAL,
+};
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
+use surgepage_transport::FrameSender;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::LogHandle;
+
+/// Messages for a peer are dropped while this much is unsent. The protocol recovers from the loss.
+const MAX_PEER_QUEUE_BYTES: usize = 64 << 20;
+
+/// Where a reply goes.
+pub(crate) enum Responder {
+    Connection { sender: FrameSender, request_id: u64 },
+    Channel(oneshot::Sender<Reply>),
+}
+
+impl Responder {
+    fn send_reply(self, reply: Reply) {
+        match self {
+            Self::Channel(sender) => drop(sender.send(reply)),
+            Self::Connection { sender, request_id } => sender.send(|output| match reply {
+                Ok(Response::Appended(appended)) => appended.encode(output, request_id),
+                Ok(response) => encode_frame(
+                    output,
+                    FrameKind::ControlReply,
+                    request_id,
+                    WHOLE_REQUEST,
+                    |body| {
+                        serde_json::to_writer(body.writer(), &response)
+                            .expect("responses serialize")
+                    },
+                ),
+                Err(error) => encode_error(output, request_id, WHOLE_REQUEST, &error),
+            }),
+        }
+    }
+}
+
+/// The replica, and the destinations of its output.
+pub(crate) struct Driver {
+    pub replica: Replica,
+    pub peer_senders: BTreeMap<ReplicaId, FrameSender>,
+    start_time: Instant,
+    /// When the timer task wakes next.
+    timer_deadline: Instant,
+    output: Output,
+    responders: HashMap<RequestToken, Responder>,
+    next_token: u64,
+    write_sender: mpsc::Sender<StorageWrite>,
+}
+
+impl Driver {
+    pub fn new(replica: Replica, write_sender: mpsc::Sender<StorageWrite>) -> Self {
+        Self {
+            replica,
+            peer_senders: BTreeMap::new(),
+            start_time: Instant::now(),
+            timer_deadline: Instant::now(),
+            output: Output::default(),
+            responders: HashMap::new(),
+            next_token: 0,
+            write_sender,
+        }
+    }
+
+    pub fn advance_time(&mut self) {
+        self.replica.advance_time(self.start_time.elapsed());
+    }
+
+    pub fn submit_request(&mut self, request: Request, responder: Responder) {
+        let token = RequestToken(self.next_token);
+        self.next_token += 1;
+        self.responders.insert(token, responder);
+        self.replica.handle_request(token, request);
+    }
+
+    /// Queues the replica's output without blocking, and returns the reads that it requests.
+    pub fn dispatch_output(&mut self) -> Vec<EntryRead> {
+        self.replica.poll_output(&mut self.output);
+        for write in self.output.writes.drain(..) {
+            // The writer thread ends only after a failure, which stops the process.
+            let _ = self.write_sender.send(write);
+        }
+        for (peer, message) in self.output.messages.drain(..) {
+            let Some(sender) = self.peer_senders.get(&peer) else { continue };
+            if sender.get_queued_bytes() < MAX_PEER_QUEUE_BYTES {
+                sender.send(|output| {
+                    encode_frame(output, FrameKind::Replication, 0, WHOLE_REQUEST, |body| {
+                        message.encode(body)
+                    })
+                });
+            }
+        }
+        for (token, reply) in self.output.replies.drain(..) {
+            self.responders.remove(&token).expect("a request has one reply").send_reply(reply);
+        }
+        std::mem::take(&mut self.output.reads)
+    }
+
+    /// Moves the timer's deadline to the replica's next poll time, if that is earlier, and returns
+    /// whether it did.
+    pub fn advance_timer_deadline(&mut self) -> bool {
+        let poll_time = self.replica.get_next_poll_time().map(|time| self.start_time + time);
+        let earlier_time = poll_time.filter(|time| *time < self.timer_deadline);
+        earlier_time.inspect(|time| self.timer_deadline = *time).is_some()
+    }
+}
+
+/// Ticks the replica, polls it when it asks for that, and logs changes of its role.
+pub(crate) async fn run_timers(handle: LogHandle) {
+    let (mut next_tick_time, mut logged_role) = (Instant::now(), None);
+    loop {
+        let deadline = handle.step_replica(|driver| {
+            let now = Instant::now();
+            if now >= next_tick_time {
+                next_tick_time = now + TICK_INTERVAL;
+                driver.replica.handle_tick();
+            }
+            driver.timer_deadline = next_tick_time;
+            driver.advance_timer_deadline();
+            driver.timer_deadline
+        });
+        let status = handle.inspect_replica(Replica::get_status);
+        let role = (status.leader, status.disk_trust);
+        if logged_role.replace(role) != Some(role) {
+            let leader = status.leader.map(|leader| leader.0);
+            tracing::info!(term = status.term, leader, disk_trust = ?role.1, "log role changed");
+        }
+        tokio::select! {
+            () = sleep_until(deadline) => {}
+            () = handle.0.timer_wakeup.notified() => {}
+        }
+    }
+}
+
+/// Returns once this replica is not the leader, or has no follower that could take over.
+pub(crate) async fn hand_over_leadership(handle: &LogHandle) {
+    /// How long a follower may take to become a candidate, and the last replies to leave.
+    const GRACE_TIME: Duration = Duration::from_millis(100);
+    let start_time = Instant::now();
+    handle.step_replica(|driver| driver.replica.begin_shutdown());
+    while handle.inspect_replica(|replica| {
+        let has_successor = replica.get_status().leader != Some(handle.get_id());
+        replica.is_leader() && (has_successor || start_time.elapsed() < GRACE_TIME)
+    }) {
+        sleep(TICK_INTERVAL).await;
+    }
+    sleep(TICK_INTERVAL).await;
+}

@@ -1,0 +1,112 @@
+//! Runs one [`surgepage_log::Replica`] on real sockets, files and time.
+//!
+//! The replica sits behind one mutex. Whichever thread has an input steps it and queues its
+//! output, so no input waits for a thread switch. One thread writes and syncs the segments.
+
+mod connection;
+mod disk;
+mod driver;
+mod handle;
+mod maintenance;
+mod peer;
+mod repair;
+mod subscription;
+mod writer;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use surgepage_disk::DirectoryError;
+use surgepage_format::RecordFormat;
+use surgepage_log::storage::{LogStorage, StorageError};
+use surgepage_log::{Limits, Replica};
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::{NodeId, ReplicaId};
+use surgepage_transport::Listener;
+use tokio::signal::unix::{SignalKind, signal};
+use uuid::Uuid;
+
+pub use disk::{FileDisk, get_mark_path};
+pub use handle::LogHandle;
+
+/// More threads than this only contend for the replica.
+const MAX_NETWORK_THREADS: usize = 2;
+
+/// The longest that a leader delays its exit to hand over.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The reason why a log server could not start or had to stop.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum LogServerError {
+    #[error("the configuration has no [[log_replica]] with id {0}")]
+    UnknownReplica(ReplicaId),
+    #[error(transparent)]
+    Directory(#[from] DirectoryError),
+    #[error("cannot open the log: {0}")]
+    Recovery(#[from] StorageError),
+    #[error("a log write or sync failed; check the disk and restart this replica: {0}")]
+    Write(io::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Runs the replica `id` until SIGTERM or SIGINT, on which a leader first hands over.
+pub fn run(
+    config: ClusterConfig,
+    id: ReplicaId,
+    format: Arc<dyn RecordFormat>,
+) -> Result<(), LogServerError> {
+    let thread_count = std::thread::available_parallelism()?.get().min(MAX_NETWORK_THREADS);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("log-network")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve_replica(Arc::new(config), id, format));
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve_replica(
+    config: Arc<ClusterConfig>,
+    id: ReplicaId,
+    format: Arc<dyn RecordFormat>,
+) -> Result<(), LogServerError> {
+    let mut terminate_signal = signal(SignalKind::terminate())?;
+    let mut interrupt_signal = signal(SignalKind::interrupt())?;
+    let replica_config = config.log_replicas.iter().find(|replica| replica.id == id);
+    let replica_config = replica_config.ok_or(LogServerError::UnknownReplica(id))?;
+    let disk = Arc::new(FileDisk::open(&config, replica_config)?);
+
+    let limits = Limits::default();
+    let (writer_seed, replica_seed) = Uuid::new_v4().as_u64_pair();
+    let (storage, recovered) =
+        LogStorage::open(disk.clone(), config.start_position, limits.segment_bytes)?;
+    let segment_writer = storage.start_writer(&recovered, writer_seed)?;
+    let listener = Listener::bind(&config, NodeId::LogReplica(id)).await?;
+    let (log_end, disk_trust) = (recovered.get_end().position.0, recovered.vote.trust);
+    tracing::info!(%id, log_end, ?disk_trust, "log replica started");
+
+    let replica = Replica::new(config.clone(), id, format.clone(), limits, recovered, replica_seed);
+    let (write_sender, write_receiver) = std::sync::mpsc::channel();
+    let handle = LogHandle::new(config, format, disk, storage, replica, write_sender)?;
+    let writer_failure = writer::spawn_writer(handle.clone(), segment_writer, write_receiver)?;
+    peer::spawn_peer_links(&handle);
+    tokio::spawn(driver::run_timers(handle.clone()));
+    tokio::spawn(repair::run_scrub(handle.clone()));
+    let subscriptions = subscription::Subscriptions::spawn(handle.clone());
+    tokio::spawn(connection::accept_connections(listener, subscriptions));
+
+    tokio::select! {
+        Ok(error) = writer_failure => return Err(LogServerError::Write(error)),
+        error = maintenance::run_maintenance(&handle) => return Err(LogServerError::Write(error)),
+        _ = terminate_signal.recv() => {}
+        _ = interrupt_signal.recv() => {}
+    }
+    // After the timeout, the other replicas elect a leader by themselves.
+    let _ = tokio::time::timeout(HANDOVER_TIMEOUT, driver::hand_over_leadership(&handle)).await;
+    tracing::info!(%id, "log replica stopped");
+    Ok(())
+}

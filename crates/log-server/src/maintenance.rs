@@ -1,0 +1,45 @@
+//! Trims the log and keeps spare segment files ready, off the write path.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use surgepage_log::{Limits, Replica};
+
+use crate::LogHandle;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How often the directory is listed for the status.
+const CAPACITY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Runs until a file operation fails.
+pub(crate) async fn run_maintenance(handle: &LogHandle) -> io::Error {
+    let (mut had_space, mut next_capacity_time) = (true, Instant::now());
+    loop {
+        let trim_position = handle.inspect_replica(Replica::get_trim_position);
+        let is_capacity_due = Instant::now() >= next_capacity_time;
+        if is_capacity_due {
+            next_capacity_time = Instant::now() + CAPACITY_INTERVAL;
+        }
+        let result = handle.run_blocking(move |node| {
+            let _guard = node.maintenance_lock.lock();
+            if is_capacity_due {
+                let capacity_bytes = node.disk.compute_capacity(Limits::default().segment_bytes)?;
+                node.gauges.capacity_bytes.store(capacity_bytes, Relaxed);
+            }
+            node.storage.trim_segments(trim_position)?;
+            node.storage.reserve_space()
+        });
+        let has_space = match result.await {
+            Ok(has_space) => has_space,
+            Err(error) => return error,
+        };
+        if std::mem::replace(&mut had_space, has_space) != has_space {
+            tracing::warn!(is_disk_full = !has_space, "log disk space changed");
+            handle.step_replica(|driver| driver.replica.set_has_space(has_space));
+        }
+        let segment_started = handle.0.maintenance_wakeup.notified();
+        let _ = tokio::time::timeout(MAINTENANCE_INTERVAL, segment_started).await;
+    }
+}

@@ -1,0 +1,118 @@
+//! Finds bit rot with a slow scrub, and repairs a damaged entry with another replica's copy.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use surgepage_log::entry::Entry;
+use surgepage_log::storage::{DamagedEntry, ReadError, ReadStart};
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::FetchEntry;
+use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_transport::TransportError;
+use tokio::time::{sleep, timeout};
+
+use crate::LogHandle;
+use crate::peer::connect_to_peer;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The scrub's read rate. It covers a whole burst's log, 420 GB, in about a day.
+const SCRUB_BYTES_PER_SECOND: f64 = 5e6;
+
+/// The time between the end of one scrub and the start of the next.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(600);
+
+const SCRUB_START_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns whether the entry was repaired.
+pub(crate) async fn repair_entry(handle: &LogHandle, damage: DamagedEntry) -> bool {
+    let index = damage.get_index();
+    handle.0.gauges.damage_count.fetch_add(1, Relaxed);
+    for &peer in handle.0.peer_addresses.keys() {
+        match copy_entry(handle, peer, damage).await {
+            Ok(()) => {
+                handle.0.gauges.repair_count.fetch_add(1, Relaxed);
+                tracing::warn!(index, %peer, "repaired a damaged log entry");
+                return true;
+            }
+            Err(error) => {
+                tracing::error!(index, %peer, %error, "cannot repair a damaged log entry")
+            }
+        }
+    }
+    false
+}
+
+async fn copy_entry(
+    handle: &LogHandle,
+    peer: ReplicaId,
+    damage: DamagedEntry,
+) -> Result<(), TransportError> {
+    let mut connection = connect_to_peer(handle, peer).await?;
+    connection.sender.send(|output| FetchEntry { index: damage.get_index() }.encode(output, 0));
+    let reply = timeout(FETCH_TIMEOUT, connection.reader.read_frame()).await;
+    let mut frame = reply.map_err(std::io::Error::from)??;
+    if frame.kind == FrameKind::Error {
+        return Err(frame.parse_json::<ServiceError>()?.into());
+    }
+    let entry = Entry::decode(&mut frame.body, 0)?;
+    let write_entry = handle.run_blocking(move |node| {
+        let _guard = node.maintenance_lock.lock();
+        node.storage.repair_entry(damage, &entry)
+    });
+    Ok(write_entry.await?)
+}
+
+/// Answers [`FetchEntry`]. It repairs nothing, so two replicas never wait for each other.
+pub(crate) async fn fetch_local_entry(
+    handle: &LogHandle,
+    index: u64,
+) -> Result<Entry, ServiceError> {
+    let start = ReadStart::AfterIndex(index.saturating_sub(1));
+    let entries = match handle.inspect_replica(|replica| replica.get_log().read_committed(start, 1))
+    {
+        Some(entries) => entries,
+        None => handle.run_blocking(move |node| node.storage.read_entries(start, index)).await?,
+    };
+    let entry = entries.into_iter().find(|entry| entry.end.index == index);
+    entry.ok_or_else(|| ServiceError::unavailable(format!("entry {index} is not committed here")))
+}
+
+/// Reads every header, and every committed entry that is not being written, again and again.
+pub(crate) async fn run_scrub(handle: LogHandle) {
+    sleep(SCRUB_START_DELAY).await;
+    loop {
+        if let Err(error) = scrub_log(&handle).await {
+            tracing::error!(%error, "the scrub of the log failed");
+        }
+        sleep(SCRUB_INTERVAL).await;
+    }
+}
+
+async fn scrub_log(handle: &LogHandle) -> Result<(), ReadError> {
+    let last_index = handle.inspect_replica(|replica| replica.get_log().get_cache_start().index);
+    let (mut index, mut segment_count) = (0, 0);
+    while index < last_index {
+        let entries = match handle.read_segments(ReadStart::AfterIndex(index), last_index).await {
+            Err(ReadError::Trimmed { log_start }) => {
+                index = log_start.index;
+                continue;
+            }
+            result => result?,
+        };
+        index = entries.last().map_or(last_index, |entry| entry.end.index);
+        let byte_count: usize = entries.iter().map(Entry::get_byte_count).sum();
+        sleep(Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND)).await;
+    }
+    loop {
+        let repair_header = handle.run_blocking(move |node| {
+            let _guard = node.maintenance_lock.lock();
+            node.storage.repair_header(segment_count)
+        });
+        let Some(was_damaged) = repair_header.await? else { return Ok(()) };
+        handle.0.gauges.damage_count.fetch_add(was_damaged.into(), Relaxed);
+        handle.0.gauges.repair_count.fetch_add(was_damaged.into(), Relaxed);
+        segment_count += 1;
+    }
+}

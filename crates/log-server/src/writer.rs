@@ -1,0 +1,50 @@
+//! The thread that writes and syncs. Whatever arrives during one sync shares the next one.
+
+use std::io;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use surgepage_log::storage::{SegmentWriter, StorageWrite};
+use tokio::sync::oneshot;
+
+use crate::LogHandle;
+
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Starts the thread, and returns a receiver of the error that ends it.
+pub(crate) fn spawn_writer(
+    handle: LogHandle,
+    writer: SegmentWriter,
+    receiver: Receiver<StorageWrite>,
+) -> io::Result<oneshot::Receiver<io::Error>> {
+    let (failure_sender, failure_receiver) = oneshot::channel();
+    std::thread::Builder::new().name("log-writer".to_owned()).spawn(move || {
+        perform_writes(&handle, writer, &receiver).map_err(|error| failure_sender.send(error))
+    })?;
+    Ok(failure_receiver)
+}
+
+fn perform_writes(
+    handle: &LogHandle,
+    mut writer: SegmentWriter,
+    receiver: &Receiver<StorageWrite>,
+) -> io::Result<()> {
+    let mut writes = Vec::new();
+    while let Ok(first_write) = receiver.recv() {
+        writes.push(first_write);
+        while !writes.is_empty() {
+            writes.extend(receiver.try_iter());
+            let write_count = writer.perform_writes(&writes)?;
+            if write_count == 0 {
+                std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
+                continue;
+            }
+            handle.step_replica(|driver| driver.replica.handle_writes_completed(write_count));
+            if matches!(writes[0], StorageWrite::StartSegment(_)) {
+                handle.0.maintenance_wakeup.notify_one();
+            }
+            writes.drain(..write_count);
+        }
+    }
+    Ok(())
+}

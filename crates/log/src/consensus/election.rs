@@ -1,0 +1,121 @@
+//! Elections. A pre-vote comes first, so a replica that is cut off cannot depose a live leader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::log::DiskTrust;
+
+use super::message::Body;
+use super::{Consensus, ELECTION_JITTER, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
+use crate::entry::LogPoint;
+use crate::planted_bug::PlantedBug;
+use crate::storage::VoteRecord;
+
+/// How long the other followers get to notice that the leader's connections have closed.
+const DISCONNECT_DELAY: Duration = Duration::from_millis(5);
+
+pub(super) struct Election {
+    is_pre_vote: bool,
+    /// Random, so that no reply to an earlier election or incarnation counts.
+    id: u64,
+    voters: BTreeMap<ReplicaId, DiskTrust>,
+}
+
+impl Consensus {
+    /// Shortens the election timeout if `peer` is the leader, whose process has probably ended.
+    pub fn handle_disconnect(&mut self, peer: ReplicaId) {
+        if matches!(&self.role, Role::Follower(follower) if follower.leader == peer) {
+            self.role = Role::Leaderless;
+            // The followers start in id order, which avoids a split vote.
+            let earlier_peers = self.peer_ids.iter().filter(|id| **id != peer && **id < self.id);
+            let delay = DISCONNECT_DELAY + HEARTBEAT_INTERVAL * earlier_peers.count() as u32;
+            self.schedule_election(delay, DISCONNECT_DELAY);
+        }
+    }
+
+    pub(super) fn start_election(&mut self, is_pre_vote: bool) {
+        if self.is_stopping {
+            return;
+        }
+        if is_pre_vote {
+            self.schedule_election(2 * HEARTBEAT_INTERVAL, ELECTION_JITTER);
+            if !self.log.is_vote_durable() {
+                return;
+            }
+        } else {
+            self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
+            let term = self.vote.term + 1;
+            self.save_vote(VoteRecord { term, voted_for: Some(self.id), ..self.vote });
+        }
+        // A repeated pre-vote keeps its id, so replies that are slower than the retries still count.
+        let election_id = match &self.role {
+            Role::Candidate(election) if is_pre_vote && election.is_pre_vote => election.id,
+            _ => self.draw_random(),
+        };
+        self.role =
+            Role::Candidate(Election { is_pre_vote, id: election_id, voters: BTreeMap::new() });
+        let log_end = self.log.get_end();
+        for peer in self.peer_ids.clone() {
+            self.send_message(peer, Body::RequestVote { is_pre_vote, election_id, log_end });
+        }
+        self.handle_vote_reply(self.id, self.vote.trust, election_id, true);
+    }
+
+    /// Returns whether to grant a request of the current term, and records a granted vote.
+    pub(super) fn decide_vote(
+        &mut self,
+        candidate: ReplicaId,
+        is_pre_vote: bool,
+        candidate_end: LogPoint,
+    ) -> bool {
+        let log_end = self.log.get_end();
+        if (candidate_end.term, candidate_end.index) < (log_end.term, log_end.index)
+            && !PlantedBug::VoteForShorterLog.is_active()
+        {
+            return false;
+        }
+        if is_pre_vote {
+            return match &self.role {
+                Role::Leader(_) => false,
+                Role::Follower(follower) => {
+                    self.now - follower.last_contact_time >= ELECTION_TIMEOUT - HEARTBEAT_INTERVAL
+                }
+                Role::Leaderless | Role::Candidate(_) => true,
+            };
+        }
+        if self.vote.voted_for.is_some() {
+            return false;
+        }
+        self.save_vote(VoteRecord { voted_for: Some(candidate), ..self.vote });
+        self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
+        true
+    }
+
+    pub(super) fn handle_vote_reply(
+        &mut self,
+        voter: ReplicaId,
+        trust: DiskTrust,
+        election_id: u64,
+        is_granted: bool,
+    ) {
+        let Role::Candidate(election) = &mut self.role else { return };
+        if election.id != election_id {
+            return;
+        }
+        if !is_granted {
+            if !election.is_pre_vote {
+                // The vote is probably split, so a whole election timeout would be wasted.
+                self.schedule_election(HEARTBEAT_INTERVAL, ELECTION_JITTER);
+            }
+            return;
+        }
+        election.voters.insert(voter, trust);
+        let is_pre_vote = election.is_pre_vote;
+        let supporters: Vec<_> = election.voters.values().copied().collect();
+        if !self.has_quorum(supporters) {
+            return;
+        }
+        if is_pre_vote { self.start_election(false) } else { self.become_leader() }
+    }
+}

@@ -1,0 +1,251 @@
+//! The leader's side of replication: commits, flow control and leadership transfer.
+
+use std::time::Duration;
+
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::log::DiskTrust;
+
+use super::message::{Body, Replicate};
+use super::peer::{EntryRead, Notification, Peer};
+use super::{Consensus, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role, quorum};
+use crate::entry::Entry;
+use crate::storage::{ReadError, ReadStart};
+
+pub(super) struct Leader {
+    peers: Vec<Peer>,
+    /// The first index of this term. Earlier entries commit only together with it.
+    first_index: u64,
+    transfer: Option<Transfer>,
+}
+
+struct Transfer {
+    successor: ReplicaId,
+    deadline: Duration,
+    is_notified: bool,
+}
+
+impl Leader {
+    pub fn get_successor(&self) -> Option<ReplicaId> {
+        self.transfer.as_ref().map(|transfer| transfer.successor)
+    }
+
+    fn find_peer(&mut self, id: ReplicaId) -> &mut Peer {
+        self.peers.iter_mut().find(|peer| peer.id == id).expect("the id is that of a peer")
+    }
+
+    fn iterate_live_peers(&self, now: Duration) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(move |peer| {
+            peer.incarnation.is_some() && now - peer.last_reply_time < ELECTION_TIMEOUT
+        })
+    }
+
+    /// Returns the trust of each peer whose disk holds `index`, other than `excluded_peer`.
+    fn iterate_holders(
+        &self,
+        index: u64,
+        excluded_peer: Option<ReplicaId>,
+    ) -> impl Iterator<Item = DiskTrust> {
+        let peers = self.peers.iter().filter(move |peer| Some(peer.id) != excluded_peer);
+        peers.filter(move |peer| peer.durable_index >= index).map(|peer| peer.trust)
+    }
+}
+
+impl Consensus {
+    pub(super) fn become_leader(&mut self) {
+        let log_end = self.log.get_end();
+        let peers = self.peer_ids.iter().map(|id| Peer::new(*id, log_end, self.now)).collect();
+        self.role = Role::Leader(Leader { peers, first_index: log_end.index + 1, transfer: None });
+        self.election_deadline = self.now + 2 * ELECTION_TIMEOUT;
+    }
+
+    /// Steps down without a live quorum, and abandons a transfer that has timed out.
+    pub(super) fn check_leadership(&mut self) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        leader.transfer.take_if(|transfer| self.now >= transfer.deadline);
+        let Role::Leader(leader) = &self.role else { return };
+        let live_peers = leader.iterate_live_peers(self.now).map(|peer| peer.trust);
+        if self.has_quorum(live_peers.chain([self.vote.trust])) {
+            self.election_deadline = self.now + ELECTION_TIMEOUT;
+            self.last_current_time = Some(self.now);
+        } else if self.now >= self.election_deadline {
+            self.become_leaderless();
+        }
+    }
+
+    /// Returns whether a follower waits for a new entry as proof that its disk is current.
+    pub fn needs_proof_entry(&self) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let last_index = self.log.get_end().index;
+        leader.peers.iter().filter_map(Peer::get_proof).any(|(_, index)| index > last_index)
+    }
+
+    /// Returns whether records may be appended. The first record ends the exception for the empty
+    /// disks of a new cluster, so it waits until enough of them are proven.
+    pub fn has_trusted_quorum(&self) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let supporters = leader.iterate_holders(0, None).chain([self.vote.trust]);
+        self.log.is_vote_durable() && quorum::has_quorum(supporters, leader.peers.len() + 1, false)
+    }
+
+    /// Returns whether the leader, and enough followers for a majority, have room for records.
+    pub fn has_quorum_with_space(&self) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let count_peers = |has_space| {
+            leader.iterate_live_peers(self.now).filter(|peer| peer.has_space == has_space).count()
+        };
+        self.has_space && (count_peers(false) == 0 || count_peers(true) >= leader.peers.len() / 2)
+    }
+
+    /// Starts to hand over to the most advanced healthy follower whose disk holds `min_index`.
+    pub fn start_transfer(&mut self, min_index: u64) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let candidates = leader.iterate_live_peers(self.now).filter(|peer| {
+            peer.has_space && peer.trust == DiskTrust::Proven && peer.durable_index >= min_index
+        });
+        let successor = candidates.max_by_key(|peer| (peer.durable_index, peer.last_reply_time));
+        if let Some(successor) = successor.map(|peer| peer.id) {
+            let deadline = self.now + ELECTION_TIMEOUT;
+            leader.transfer.get_or_insert(Transfer { successor, deadline, is_notified: false });
+        }
+    }
+
+    pub(super) fn handle_follower_reply(
+        &mut self,
+        sender: ReplicaId,
+        incarnation: u64,
+        trust: DiskTrust,
+        body: &Body,
+    ) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let leader_end = self.log.get_end();
+        let peer = leader.find_peer(sender);
+        if peer.incarnation != Some(incarnation) {
+            // The restarted follower's disk may lack what it acknowledged before.
+            peer.incarnation = Some(incarnation);
+            (peer.durable_index, peer.notification) = (0, Notification::default());
+            peer.proof_index = leader_end.index + 1;
+        }
+        (peer.trust, peer.last_reply_time) = (trust, self.now);
+        match *body {
+            Body::Acknowledge { durable_index, has_space } if durable_index <= leader_end.index => {
+                peer.has_space = has_space;
+                peer.durable_index = peer.durable_index.max(durable_index);
+                peer.stream.release_window(peer.durable_index);
+            }
+            Body::Reject { stream_id, log_end, commit } if stream_id == peer.stream.id => {
+                let is_matching =
+                    log_end.term == self.vote.term || self.log.contains_point(log_end);
+                peer.stream.restart_at(if is_matching { log_end } else { commit });
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_entries_read(&mut self, read: EntryRead, result: Result<Vec<Entry>, ReadError>) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let stream = &mut leader.find_peer(read.peer).stream;
+        if stream.pending_read.take_if(|pending_read| *pending_read == read).is_none() {
+            return;
+        }
+        match result {
+            Ok(entries) => stream.read_entries = entries,
+            Err(ReadError::Trimmed { log_start }) if log_start.index <= read.last_index => {
+                stream.restart_at(log_start);
+                stream.needs_snapshot = true;
+            }
+            Err(_) => stream.next_read_time = self.now + HEARTBEAT_INTERVAL,
+        }
+    }
+
+    /// Returns the largest index of this term that a quorum holds, assuming that `assumed_holder`
+    /// is proven and holds everything.
+    fn find_quorum_index(&self, leader: &Leader, assumed_holder: Option<ReplicaId>) -> u64 {
+        let own_index = self.log.get_durable_index();
+        let indexes = leader.peers.iter().map(|peer| peer.durable_index).chain([own_index]);
+        let quorum_indexes = indexes.filter(|index| {
+            let holders = leader
+                .iterate_holders(*index, assumed_holder)
+                .chain((own_index >= *index).then_some(self.vote.trust))
+                .chain(assumed_holder.map(|_| DiskTrust::Proven));
+            *index >= leader.first_index && self.has_quorum(holders)
+        });
+        quorum_indexes.max().unwrap_or(0)
+    }
+
+    pub(super) fn update_leader_commit(&mut self) {
+        let Role::Leader(leader) = &self.role else { return };
+        let (commit_index, first_index) =
+            (self.find_quorum_index(leader, None), leader.first_index);
+        self.log.advance_commit(commit_index);
+        self.check_proof(first_index);
+    }
+
+    pub(super) fn replicate_to_peers(&mut self, reads: &mut Vec<EntryRead>) {
+        for peer_index in 0..self.peer_ids.len() {
+            let peer_id = self.peer_ids[peer_index];
+            while let Some(replicate) = self.build_replicate(peer_id, reads) {
+                self.send_message(peer_id, Body::Replicate(replicate));
+            }
+        }
+        self.continue_transfer();
+    }
+
+    /// Returns the next message for `peer_id`, if it has anything to learn or a heartbeat is due.
+    fn build_replicate(
+        &mut self,
+        peer_id: ReplicaId,
+        reads: &mut Vec<EntryRead>,
+    ) -> Option<Replicate> {
+        let Role::Leader(leader) = &self.role else { return None };
+        let conditional_commit_index = self.find_quorum_index(leader, Some(peer_id));
+        let Role::Leader(leader) = &mut self.role else { return None };
+        let peer = leader.find_peer(peer_id);
+        let (stream, commit) = (&mut peer.stream, self.log.get_commit());
+        let previous = stream.sent;
+        let entries = stream.take_entries(&self.log, self.limits.window_bytes);
+        if entries.is_none() && stream.pending_read.is_none() && self.now >= stream.next_read_time {
+            let start = ReadStart::AfterIndex(previous.index);
+            let last_index = self.log.get_stable_index();
+            reads.push(*stream.pending_read.insert(EntryRead { peer: peer_id, start, last_index }));
+        }
+        let entries = entries.unwrap_or_default();
+        let needs_snapshot = std::mem::take(&mut stream.needs_snapshot);
+        let needs_reply = self.now >= peer.next_heartbeat_time;
+        let has_commit_news = peer.notification.lacks_commit(
+            commit.index.min(previous.index),
+            conditional_commit_index.min(previous.index),
+            if peer.trust == DiskTrust::Proven { peer.durable_index } else { 0 },
+        );
+        if entries.is_empty() && !needs_snapshot && !needs_reply && !has_commit_news {
+            return None;
+        }
+        peer.notification = Notification { commit_index: commit.index, conditional_commit_index };
+        if needs_reply {
+            peer.next_heartbeat_time = self.now + HEARTBEAT_INTERVAL;
+        }
+        Some(Replicate {
+            stream_id: peer.stream.id,
+            previous,
+            commit,
+            conditional_commit_index,
+            proof: peer.get_proof(),
+            trim_position: self.trim_position,
+            needs_reply,
+            snapshot: needs_snapshot.then(|| Box::new(self.log.get_state().clone())),
+            entries,
+        })
+    }
+
+    /// Tells the successor to start its election, once it holds the whole log and that is committed.
+    fn continue_transfer(&mut self) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let Some(successor) = leader.get_successor() else { return };
+        let successor_index = leader.find_peer(successor).durable_index;
+        if successor_index.min(self.log.get_commit().index) == self.log.get_end().index
+            && let Some(transfer) = &mut leader.transfer
+            && !std::mem::replace(&mut transfer.is_notified, true)
+        {
+            self.send_message(successor, Body::StartElection);
+        }
+    }
+}

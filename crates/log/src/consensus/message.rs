@@ -1,0 +1,103 @@
+//! The messages between replicas. The encoding is the postcard fields and then any entries.
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::{DecodeError, ReplicaId};
+
+use crate::entry::{Entry, LogPoint};
+use crate::state::LogState;
+
+/// A message between replicas. It may be lost, delayed, reordered or duplicated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Message {
+    /// The sender.
+    pub sender: ReplicaId,
+    /// The random number that the sender drew when its process started.
+    pub(crate) incarnation: u64,
+    pub(crate) term: u64,
+    pub(crate) trust: DiskTrust,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// A pre-vote asks about the term after the message's, and changes no vote.
+    RequestVote {
+        is_pre_vote: bool,
+        election_id: u64,
+        log_end: LogPoint,
+    },
+    VoteReply {
+        election_id: u64,
+        is_granted: bool,
+    },
+    Replicate(Replicate),
+    Acknowledge {
+        durable_index: u64,
+        has_space: bool,
+    },
+    /// The follower lacks [`Replicate::previous`].
+    Reject {
+        stream_id: u64,
+        log_end: LogPoint,
+        commit: LogPoint,
+    },
+    /// The leader hands over: the receiver starts an election without a pre-vote.
+    StartElection,
+}
+
+/// Entries from the leader. Without entries, it is a heartbeat or a commit notification.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Replicate {
+    /// Changes whenever the leader rewinds, so that it reacts to only one rejection of a pipeline.
+    pub stream_id: u64,
+    pub previous: LogPoint,
+    pub commit: LogPoint,
+    /// This index is committed as soon as it is durable on the receiver, if the receiver is proven.
+    pub conditional_commit_index: u64,
+    /// An incarnation of the receiver, and an index whose entry was created after it started.
+    pub proof: Option<(u64, u64)>,
+    pub trim_position: Position,
+    pub needs_reply: bool,
+    /// A state at or after `previous`, if the leader has trimmed the log up to `previous`.
+    pub snapshot: Option<Box<LogState>>,
+    #[serde(skip)]
+    pub entries: Vec<Entry>,
+}
+
+impl Message {
+    /// Appends the message to `output`.
+    pub fn encode(&self, output: &mut impl BufMut) {
+        postcard::to_io(self, (&mut *output).writer()).expect("a message serializes");
+        if let Body::Replicate(replicate) = &self.body {
+            replicate.entries.iter().for_each(|entry| entry.encode(output));
+        }
+    }
+
+    /// Decodes a message, and checks that its entries are contiguous.
+    pub fn decode(mut input: Bytes) -> Result<Self, DecodeError> {
+        let (mut message, remainder) = postcard::take_from_bytes::<Self>(&input)
+            .map_err(|error| DecodeError(format!("a replication message is invalid: {error}")))?;
+        input.advance(input.len() - remainder.len());
+        if let Body::Replicate(replicate) = &mut message.body {
+            let mut previous = replicate.previous;
+            if replicate.snapshot.as_ref().is_some_and(|state| state.index < previous.index) {
+                return Err(DecodeError(format!("a snapshot is older than {previous:?}")));
+            }
+            while !input.is_empty() {
+                let entry = Entry::decode(&mut input, 0)?;
+                if !entry.follows_point(previous) {
+                    return Err(DecodeError(format!(
+                        "entry {:?} does not follow {previous:?}",
+                        entry.end
+                    )));
+                }
+                previous = entry.end;
+                replicate.entries.push(entry);
+            }
+        }
+        Ok(message)
+    }
+}

@@ -1,0 +1,248 @@
+//! Raft with pre-vote, check-quorum, leadership transfer and the stale-disk rule of [`quorum`].
+//!
+//! No message leaves while a term or vote is not durable, and a follower acknowledges only durable
+//! entries. The leader sends entries while it writes them itself.
+
+mod election;
+mod follower;
+mod leader;
+mod message;
+mod peer;
+pub mod quorum;
+
+use std::time::Duration;
+
+use surgepage_format::{Position, mix_bits};
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::log::DiskTrust;
+
+use self::election::Election;
+use self::follower::Follower;
+use self::leader::Leader;
+use self::message::Body;
+pub use self::message::Message;
+pub use self::peer::EntryRead;
+use crate::local_log::LocalLog;
+use crate::storage::{RecoveredLog, VoteRecord};
+use crate::{Limits, Output};
+
+/// The time between a leader's heartbeats.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How long a follower is silent about a silent leader. It adds up to [`ELECTION_JITTER`].
+const ELECTION_TIMEOUT: Duration = Duration::from_millis(450);
+
+const ELECTION_JITTER: Duration = Duration::from_millis(150);
+
+/// A longer interval between ticks means that this process was not running.
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How far [`Consensus::force_trust`] advances the term, past any that a lost disk has used.
+const FORCED_TERM_INCREMENT: u64 = 1_000_000;
+
+enum Role {
+    /// The replica knows no leader of its term.
+    Leaderless,
+    Follower(Follower),
+    Candidate(Election),
+    Leader(Leader),
+}
+
+pub(crate) struct Consensus {
+    pub id: ReplicaId,
+    peer_ids: Vec<ReplicaId>,
+    start_position: Position,
+    limits: Limits,
+    incarnation: u64,
+    random_state: u64,
+    vote: VoteRecord,
+    role: Role,
+    pub log: LocalLog,
+    /// Nobody needs the log up to here from the replicas any more.
+    pub trim_position: Position,
+    /// Whether this replica's disk has room for more than control entries.
+    pub has_space: bool,
+    /// Whether the process is about to exit, and so must not become the leader.
+    pub is_stopping: bool,
+    now: Duration,
+    election_deadline: Duration,
+    /// When this replica last knew itself to be near the end of the committed log.
+    last_current_time: Option<Duration>,
+    outbox: Vec<(ReplicaId, Message)>,
+}
+
+impl Consensus {
+    pub fn new(
+        config: &ClusterConfig,
+        id: ReplicaId,
+        limits: Limits,
+        recovered: RecoveredLog,
+        seed: u64,
+    ) -> Self {
+        let replica_ids = config.log_replicas.iter().map(|replica| replica.id);
+        let mut consensus = Self {
+            id,
+            peer_ids: replica_ids.filter(|peer_id| *peer_id != id).collect(),
+            start_position: config.start_position,
+            limits,
+            incarnation: seed,
+            random_state: seed,
+            vote: recovered.vote,
+            role: Role::Leaderless,
+            log: LocalLog::new(limits, recovered),
+            trim_position: config.start_position,
+            has_space: true,
+            is_stopping: false,
+            now: Duration::ZERO,
+            election_deadline: Duration::ZERO,
+            last_current_time: None,
+            outbox: Vec::new(),
+        };
+        consensus.schedule_election(Duration::ZERO, ELECTION_JITTER);
+        consensus
+    }
+
+    pub fn get_vote(&self) -> VoteRecord {
+        self.vote
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.now
+    }
+
+    /// Returns the leader, or the replica to which this leader is handing over.
+    pub fn get_leader(&self) -> Option<ReplicaId> {
+        match &self.role {
+            Role::Leader(leader) => Some(leader.get_successor().unwrap_or(self.id)),
+            Role::Follower(follower) => Some(follower.leader),
+            Role::Leaderless | Role::Candidate(_) => None,
+        }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Leader(_))
+    }
+
+    /// Returns how long ago this replica knew itself to be near the end of the committed log.
+    pub fn get_staleness(&self) -> Duration {
+        self.last_current_time.map_or(Duration::MAX, |time| self.now - time)
+    }
+
+    pub fn advance_time(&mut self, now: Duration) {
+        let now = now.max(self.now);
+        if now - self.now > MAX_TICK_INTERVAL {
+            // Messages that arrived during the pause have not been read yet.
+            self.election_deadline = self.election_deadline.max(now + 2 * HEARTBEAT_INTERVAL);
+        }
+        self.now = now;
+    }
+
+    pub fn handle_tick(&mut self) {
+        if self.is_leader() {
+            self.check_leadership();
+        } else if self.now >= self.election_deadline {
+            self.start_election(true);
+        }
+    }
+
+    pub fn handle_message(&mut self, message: Message) {
+        let Message { sender, incarnation, term, trust, body } = message;
+        if !self.peer_ids.contains(&sender) {
+            return;
+        }
+        if term > self.vote.term {
+            self.save_vote(VoteRecord { term, voted_for: None, ..self.vote });
+            self.become_leaderless();
+        }
+        let is_current_term = term == self.vote.term;
+        match body {
+            Body::RequestVote { is_pre_vote, election_id, log_end } => {
+                let is_granted = is_current_term && self.decide_vote(sender, is_pre_vote, log_end);
+                self.send_message(sender, Body::VoteReply { election_id, is_granted });
+            }
+            // The reply's term makes the deposed leader step down.
+            Body::Replicate(replicate) if !is_current_term => {
+                self.send_rejection(sender, &replicate)
+            }
+            _ if !is_current_term => {}
+            Body::VoteReply { election_id, is_granted } => {
+                self.handle_vote_reply(sender, trust, election_id, is_granted)
+            }
+            Body::Replicate(replicate) => self.handle_replicate(sender, replicate),
+            Body::StartElection => self.start_election(false),
+            Body::Acknowledge { .. } | Body::Reject { .. } => {
+                self.handle_follower_reply(sender, incarnation, trust, &body)
+            }
+        }
+    }
+
+    /// Declares this replica's disk current, on an operator's word.
+    pub fn force_trust(&mut self) {
+        let term = self.vote.term + FORCED_TERM_INCREMENT;
+        self.save_vote(VoteRecord { term, voted_for: None, trust: DiskTrust::Proven });
+        self.become_leaderless();
+    }
+
+    /// Advances the commit index after messages or completed writes.
+    pub fn update_commit(&mut self) {
+        self.update_leader_commit();
+        self.update_follower_commit();
+    }
+
+    /// Moves every message, write and read that is due to `output`.
+    pub fn poll_output(&mut self, output: &mut Output) {
+        self.replicate_to_peers(&mut output.reads);
+        self.send_acknowledgement();
+        self.log.take_writes(&mut output.writes);
+        if self.log.is_vote_durable() {
+            output.messages.append(&mut self.outbox);
+        }
+    }
+
+    fn become_leaderless(&mut self) {
+        if self.is_leader() {
+            self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
+        }
+        self.role = Role::Leaderless;
+    }
+
+    fn save_vote(&mut self, vote: VoteRecord) {
+        if vote != self.vote {
+            self.vote = vote;
+            self.log.save_vote(vote);
+        }
+    }
+
+    /// Becomes proven if the entry at `proof_index` is both committed and durable here.
+    fn check_proof(&mut self, proof_index: u64) {
+        if self.log.get_stable_index() >= proof_index {
+            self.save_vote(VoteRecord { trust: DiskTrust::Proven, ..self.vote });
+        }
+    }
+
+    fn has_quorum(&self, supporters: impl IntoIterator<Item = DiskTrust>) -> bool {
+        let is_log_empty = self.log.get_end().position == self.start_position;
+        quorum::has_quorum(supporters, self.peer_ids.len() + 1, is_log_empty)
+    }
+
+    fn send_message(&mut self, receiver: ReplicaId, body: Body) {
+        // The outbox fills only while the disk is stalled on a vote, and messages may be lost.
+        const MAX_OUTBOX_MESSAGES: usize = 1024;
+        if self.outbox.len() < MAX_OUTBOX_MESSAGES {
+            let VoteRecord { term, trust, .. } = self.vote;
+            let (sender, incarnation) = (self.id, self.incarnation);
+            self.outbox.push((receiver, Message { sender, incarnation, term, trust, body }));
+        }
+    }
+
+    fn draw_random(&mut self) -> u64 {
+        self.random_state = mix_bits(self.random_state.wrapping_add(1));
+        self.random_state
+    }
+
+    fn schedule_election(&mut self, delay: Duration, max_jitter: Duration) {
+        let jitter = Duration::from_micros(self.draw_random() % max_jitter.as_micros() as u64);
+        self.election_deadline = self.now + delay + jitter;
+    }
+}

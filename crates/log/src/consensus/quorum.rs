@@ -1,0 +1,55 @@
+//! The quorum rule, which tolerates a replica that restarts with an empty or older disk.
+//!
+//! Such a replica has forgotten votes and acknowledgements, so a plain majority that includes it
+//! need not intersect an earlier majority. Every vote and acknowledgement therefore carries the
+//! sender's [`DiskTrust`], and a quorum must be a majority without the stale disks in it.
+//!
+//! A replica becomes [`DiskTrust::Proven`] in two ways. At startup, its disk matches the high-water
+//! mark. Or it durably holds a committed entry that was created after it started: a majority of
+//! current disks then holds that entry, so nothing that it forgot can decide anything any more.
+
+use surgepage_protocol::control::log::DiskTrust;
+
+/// Returns whether `supporters` are a quorum of `replica_count` replicas.
+///
+/// With `is_log_empty` the log has no records, so the empty disks of a new cluster are not known
+/// to be stale.
+pub fn has_quorum(
+    supporters: impl IntoIterator<Item = DiskTrust>,
+    replica_count: usize,
+    is_log_empty: bool,
+) -> bool {
+    let (mut supporter_count, mut stale_count, mut has_unproven) = (0, 0, false);
+    for trust in supporters {
+        supporter_count += 1;
+        stale_count += usize::from(trust == DiskTrust::Stale && !is_log_empty);
+        has_unproven |= trust != DiskTrust::Proven;
+    }
+    // A single replica has nobody to outvote it.
+    let discounted_count = stale_count.max(usize::from(has_unproven && replica_count > 1));
+    supporter_count - discounted_count > replica_count / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::DiskTrust::{Proven, Stale, Unproven};
+    use super::has_quorum;
+
+    #[test]
+    fn quorum_outvotes_one_stale_disk() {
+        assert!(has_quorum([Proven, Proven], 3, false));
+        assert!(!has_quorum([Proven, Unproven], 3, false));
+        assert!(has_quorum([Unproven, Unproven, Stale], 3, false));
+        assert!(!has_quorum([Proven, Proven, Unproven], 5, false));
+        assert!(has_quorum([Unproven; 4], 5, false));
+        assert!(has_quorum([Unproven], 1, false));
+    }
+
+    #[test]
+    fn stale_disks_count_only_in_a_new_cluster() {
+        assert!(!has_quorum([Proven, Stale, Stale], 3, false));
+        assert!(!has_quorum([Stale], 1, false));
+        assert!(!has_quorum([Stale; 2], 3, true));
+        assert!(has_quorum([Stale; 3], 3, true));
+    }
+}

@@ -1,0 +1,255 @@
+//! A log entry, the unit of replication and of disk writes. Integers are little-endian.
+//!
+//! | Offset | Field |
+//! |---|---|
+//! | 0 | `u32` CRC-32C of the rest of the entry |
+//! | 4 | `u32` length of the whole entry |
+//! | 8 | `u64` term, `u64` index |
+//! | 24 | `u64` start position, `u64` end position |
+//! | 40 | commands |
+//!
+//! A command is a `u64` writer id, a `u64` sequence number, a `u32` length and that many bytes.
+//! With the writer id 0 they are a [`ControlCommand`] in postcard encoding, otherwise a batch.
+//! An entry has the same bytes on every replica.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+use surgepage_format::{Position, compute_checksum};
+use surgepage_protocol::{DecodeError, LeaseId, WriterId};
+
+use crate::state::{EncodedShardMap, Lease};
+
+/// The size of an entry without commands.
+pub const ENTRY_HEADER_BYTES: usize = 40;
+
+/// The largest entry. It has room for the largest batch behind a full group of small ones.
+pub const MAX_ENTRY_BYTES: usize = 32 << 20;
+
+const COMMAND_HEADER_BYTES: usize = 20;
+const CONTROL_WRITER: WriterId = WriterId(0);
+
+/// The size of the allocations that consecutive entries share.
+const ARENA_BYTES: usize = 2 << 20;
+
+/// The boundary after an entry. The empty log ends at term 0 and index 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPoint {
+    /// The term of the leader that created the entry.
+    pub term: u64,
+    /// The entry's index, from 1.
+    pub index: u64,
+    /// The end of the log's records.
+    pub position: Position,
+}
+
+/// A change to the replicated state that holds no records. New variants go at the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ControlCommand {
+    OpenWriter { writer: WriterId, is_exclusive: bool },
+    CloseWriter(WriterId),
+    SetLease(LeaseId, Lease),
+    ReleaseLease(LeaseId),
+    AdvanceHorizon(Position),
+    SetShardMap(EncodedShardMap),
+}
+
+/// One writer's batch in an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Batch<'a> {
+    /// The session that appended it.
+    pub writer: WriterId,
+    /// Its sequence number in that session.
+    pub sequence: u64,
+    /// The end of the log before it.
+    pub start: Position,
+    /// Its records.
+    pub records: &'a [u8],
+}
+
+impl Batch<'_> {
+    /// Returns the position of the batch's last record.
+    pub fn get_end(&self) -> Position {
+        self.start + self.records.len() as u64
+    }
+}
+
+pub(crate) enum Command<'a> {
+    Batch(Batch<'a>),
+    Control(ControlCommand),
+}
+
+/// An entry whose checksum and commands are valid. Cloning shares its bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// The end of the log's records before the entry.
+    pub start: Position,
+    /// The entry's term, index and end position.
+    pub end: LogPoint,
+    checksum: u32,
+    /// The encoding after the checksum.
+    content: Bytes,
+}
+
+impl Entry {
+    /// Returns the length that the entry at the start of `bytes` states, if it is in range.
+    pub(crate) fn peek_length(bytes: &[u8]) -> Option<usize> {
+        let length = bytes.get(4..8)?.get_u32_le() as usize;
+        (ENTRY_HEADER_BYTES..=MAX_ENTRY_BYTES).contains(&length).then_some(length)
+    }
+
+    /// Removes the first entry from `input`. Its stored checksum is XORed with `checksum_mask`.
+    pub fn decode(input: &mut Bytes, checksum_mask: u32) -> Result<Self, DecodeError> {
+        let length = Self::peek_length(input).filter(|length| *length <= input.len());
+        let length = length.ok_or_else(|| {
+            DecodeError(format!("{} bytes do not begin with a whole log entry", input.len()))
+        })?;
+        let checksum = input.get_u32_le() ^ checksum_mask;
+        let content = input.split_to(length - 4);
+        if compute_checksum(&content) != checksum {
+            return Err(DecodeError("a log entry fails its checksum".to_owned()));
+        }
+        let mut fields = &content[4..];
+        let (term, index) = (fields.get_u64_le(), fields.get_u64_le());
+        let (start, position) = (Position(fields.get_u64_le()), Position(fields.get_u64_le()));
+        let mut command_end = start;
+        while !fields.is_empty() {
+            decode_command(&mut fields, &mut command_end)?;
+        }
+        if command_end != position {
+            return Err(DecodeError(format!(
+                "log entry {index} states the end {position}, but its batches end at {command_end}"
+            )));
+        }
+        Ok(Self { start, end: LogPoint { term, index, position }, checksum, content })
+    }
+
+    /// Appends the entry to `output`.
+    pub fn encode(&self, output: &mut impl BufMut) {
+        output.put_u32_le(self.checksum);
+        output.put_slice(&self.content);
+    }
+
+    /// Returns the encoding in two parts: the checksum XORed with `checksum_mask`, and the rest.
+    pub(crate) fn get_masked_parts(&self, checksum_mask: u32) -> ([u8; 4], &[u8]) {
+        ((self.checksum ^ checksum_mask).to_le_bytes(), &self.content)
+    }
+
+    /// Returns whether the entry can be the next after `previous`.
+    pub(crate) fn follows_point(&self, previous: LogPoint) -> bool {
+        Some(self.end.index) == previous.index.checked_add(1)
+            && self.start == previous.position
+            && self.end.term >= previous.term
+    }
+
+    /// Returns the size of the encoding.
+    pub fn get_byte_count(&self) -> usize {
+        4 + self.content.len()
+    }
+
+    /// Iterates over the entry's batches in log order.
+    pub fn iterate_batches(&self) -> impl Iterator<Item = Batch<'_>> {
+        self.iterate_commands().filter_map(|command| match command {
+            Command::Batch(batch) => Some(batch),
+            Command::Control(_) => None,
+        })
+    }
+
+    pub(crate) fn iterate_commands(&self) -> impl Iterator<Item = Command<'_>> {
+        let mut commands = &self.content[ENTRY_HEADER_BYTES - 4..];
+        let mut position = self.start;
+        std::iter::from_fn(move || {
+            (!commands.is_empty()).then(|| {
+                decode_command(&mut commands, &mut position).expect("an Entry's commands are valid")
+            })
+        })
+    }
+}
+
+fn decode_command<'a>(
+    input: &mut &'a [u8],
+    position: &mut Position,
+) -> Result<Command<'a>, DecodeError> {
+    let (writer, sequence) = (WriterId(input.try_get_u64_le()?), input.try_get_u64_le()?);
+    let length = input.try_get_u32_le()? as usize;
+    let bytes = input.split_off(..length).ok_or_else(|| {
+        DecodeError(format!("a command of {length} bytes ends after its log entry"))
+    })?;
+    if writer == CONTROL_WRITER {
+        return postcard::from_bytes(bytes)
+            .map(Command::Control)
+            .map_err(|error| DecodeError(format!("a control command is invalid: {error}")));
+    }
+    let batch = Batch { writer, sequence, start: *position, records: bytes };
+    *position = batch.get_end();
+    Ok(Command::Batch(batch))
+}
+
+/// Collects the commands of a leader's next entry.
+pub(crate) struct EntryBuilder {
+    buffer: BytesMut,
+    start: Position,
+    /// The end of the entry, with the commands so far.
+    pub end: LogPoint,
+}
+
+impl EntryBuilder {
+    /// Creates a builder for the entries of `term` that follow `previous`.
+    pub fn new(term: u64, previous: LogPoint) -> Self {
+        let end = LogPoint { term, index: previous.index + 1, position: previous.position };
+        Self { buffer: BytesMut::new(), start: previous.position, end }
+    }
+
+    /// Returns the size of the entry so far, which is 0 until [`Self::open_entry`] or a command.
+    pub fn get_byte_count(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Starts the entry if there is none, and makes room for `command_bytes` more.
+    pub fn open_entry(&mut self, command_bytes: usize) {
+        let required_bytes = ENTRY_HEADER_BYTES + command_bytes;
+        if self.buffer.capacity() - self.buffer.len() < required_bytes {
+            let mut arena =
+                BytesMut::with_capacity(ARENA_BYTES.max(self.buffer.len() + required_bytes));
+            arena.put_slice(&self.buffer);
+            self.buffer = arena;
+        }
+        if self.buffer.is_empty() {
+            self.buffer.put_bytes(0, ENTRY_HEADER_BYTES);
+        }
+    }
+
+    pub fn push_batch(&mut self, batch: &Batch<'_>) {
+        assert_eq!(batch.start, self.end.position, "batches must be contiguous");
+        self.push_command(batch.writer, batch.sequence, batch.records);
+        self.end.position = batch.get_end();
+    }
+
+    pub fn push_control(&mut self, command: &ControlCommand) {
+        self.push_command(CONTROL_WRITER, 0, &crate::encode_postcard(command));
+    }
+
+    fn push_command(&mut self, writer: WriterId, sequence: u64, bytes: &[u8]) {
+        self.open_entry(COMMAND_HEADER_BYTES + bytes.len());
+        self.buffer.put_u64_le(writer.0);
+        self.buffer.put_u64_le(sequence);
+        self.buffer.put_u32_le(bytes.len() as u32);
+        self.buffer.put_slice(bytes);
+    }
+
+    /// Completes the entry and continues with the next index.
+    pub fn seal_entry(&mut self) -> Entry {
+        self.open_entry(0);
+        let (start, end) = (self.start, self.end);
+        let mut content = self.buffer.split();
+        let length = content.len() as u32;
+        content.advance(4);
+        let mut header = &mut content[..];
+        header.put_u32_le(length);
+        for field in [end.term, end.index, start.0, end.position.0] {
+            header.put_u64_le(field);
+        }
+        self.start = end.position;
+        self.end.index += 1;
+        Entry { start, end, checksum: compute_checksum(&content), content: content.freeze() }
+    }
+}

@@ -1,0 +1,245 @@
+//! Splits each committed batch once, and routes its records to every subscriber of their shards.
+//!
+//! Each subscriber has its own position, so its frames are gap-free whoever joins or leaves.
+
+use std::sync::Arc;
+
+use surgepage_format::{PageId, Position, RecordError, RecordFormat, RecordSink, Truncation};
+use surgepage_protocol::records::{
+    RecordsFrame, RecordsHeader, encode_record_entry, encode_truncation_entry,
+};
+use surgepage_protocol::shard::{ShardId, ShardSet};
+
+use crate::entry::Entry;
+
+/// A frame ends at the first change of position after this many bytes.
+const FULL_FRAME_BYTES: usize = 256 << 10;
+
+/// Takes a subscriber's frames.
+pub trait FrameTarget {
+    /// Takes the next frame.
+    fn send_frame(&mut self, frame: &RecordsFrame<'_>);
+}
+
+/// The fields that every subscriber's frames share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogProgress {
+    /// The end of the saved log.
+    pub saved: Position,
+    /// The replicated horizon.
+    pub horizon: Position,
+    /// The version of the committed shard map.
+    pub shard_map_version: u64,
+}
+
+/// One subscription.
+pub struct Subscriber<Target> {
+    /// Where its frames go.
+    pub target: Target,
+    /// `None` subscribes to whole batches.
+    shards: Option<ShardSet>,
+    shard_set_digest: u64,
+    sent: Position,
+    entries: Vec<u8>,
+    last_entry_position: Position,
+}
+
+impl<Target: FrameTarget> Subscriber<Target> {
+    /// Creates a subscription to the records of `shards` after `start`.
+    pub fn new(target: Target, start: Position, shards: Option<ShardSet>) -> Self {
+        let shard_set_digest = shards.as_ref().map_or(0, ShardSet::compute_digest);
+        let entries = Vec::new();
+        Self { target, shards, shard_set_digest, sent: start, entries, last_entry_position: start }
+    }
+
+    /// Returns the end of the last frame.
+    pub fn get_sent_position(&self) -> Position {
+        self.sent
+    }
+
+    /// Returns the buffer for an entry at `position`, or `None` if that is already sent.
+    #[inline]
+    fn prepare_entry(
+        &mut self,
+        position: Position,
+        progress: &LogProgress,
+    ) -> Option<&mut Vec<u8>> {
+        if position <= self.sent {
+            return None;
+        }
+        if self.entries.len() >= FULL_FRAME_BYTES && position > self.last_entry_position {
+            self.send_frame(self.last_entry_position, progress);
+        }
+        self.last_entry_position = position;
+        Some(&mut self.entries)
+    }
+
+    fn send_frame(&mut self, end: Position, progress: &LogProgress) {
+        let header = RecordsHeader {
+            start: self.sent,
+            end,
+            saved: progress.saved.max(end),
+            horizon: progress.horizon.min(end),
+            shard_map_version: progress.shard_map_version,
+            shard_set_digest: self.shard_set_digest,
+        };
+        self.target.send_frame(&RecordsFrame { header, entries: &self.entries });
+        self.entries.clear();
+        self.entries.shrink_to(2 * FULL_FRAME_BYTES);
+        self.sent = end;
+    }
+}
+
+/// Subscribers that follow the log together.
+pub struct Fanout<Target> {
+    format: Arc<dyn RecordFormat>,
+    /// The end of the last batch.
+    position: Position,
+    router: Router<Target>,
+}
+
+struct Router<Target> {
+    shard_count: u32,
+    progress: LogProgress,
+    subscribers: Vec<Subscriber<Target>>,
+    /// For each shard, where its subscribers start in `routes`. Empty when it needs a rebuild.
+    route_starts: Vec<u32>,
+    /// Subscriber indexes by shard, and then those of the subscribers to whole batches.
+    routes: Vec<u32>,
+}
+
+impl<Target: FrameTarget> Fanout<Target> {
+    /// Creates a fan-out without subscribers, whose next batch includes `position` or starts there.
+    pub fn new(format: Arc<dyn RecordFormat>, shard_count: u32, position: Position) -> Self {
+        let (progress, subscribers, route_starts, routes) = Default::default();
+        let router = Router { shard_count, progress, subscribers, route_starts, routes };
+        Self { format, position, router }
+    }
+
+    /// Returns the end of the last batch.
+    pub fn get_position(&self) -> Position {
+        self.position
+    }
+
+    /// Returns the number of subscribers.
+    pub fn get_subscriber_count(&self) -> usize {
+        self.router.subscribers.len()
+    }
+
+    /// Iterates over the subscribers' targets.
+    pub fn iterate_targets(&self) -> impl Iterator<Item = &Target> {
+        self.router.subscribers.iter().map(|subscriber| &subscriber.target)
+    }
+
+    /// Adds a subscriber, which must not be behind [`Self::get_position`].
+    pub fn add_subscriber(&mut self, subscriber: Subscriber<Target>) {
+        assert!(subscriber.sent >= self.position, "the subscriber would miss records");
+        self.router.subscribers.push(subscriber);
+        self.router.route_starts.clear();
+    }
+
+    /// Removes the subscribers that match `predicate`. Call it only after [`Self::send_frames`].
+    pub fn remove_subscribers(
+        &mut self,
+        mut predicate: impl FnMut(&Target) -> bool,
+    ) -> Vec<Subscriber<Target>> {
+        let subscribers = &mut self.router.subscribers;
+        let removed: Vec<_> =
+            subscribers.extract_if(.., |entry| predicate(&entry.target)).collect();
+        if !removed.is_empty() {
+            self.router.route_starts.clear();
+        }
+        removed
+    }
+
+    /// Sets the header fields of the frames that follow.
+    pub fn set_progress(&mut self, progress: LogProgress) {
+        self.router.progress = progress;
+    }
+
+    /// Calls [`Self::push_batch`] for each batch of `entries`.
+    pub fn push_entries(&mut self, entries: &[Entry]) -> Result<(), RecordError> {
+        let mut batches = entries.iter().flat_map(Entry::iterate_batches);
+        batches.try_for_each(|batch| self.push_batch(batch.start, batch.records))
+    }
+
+    /// Routes the next committed batch, which starts at `start`, and skips an earlier one. Full
+    /// frames are sent at once.
+    ///
+    /// After an error, every subscription of this fan-out must end.
+    pub fn push_batch(&mut self, start: Position, records: &[u8]) -> Result<(), RecordError> {
+        let (router, end) = (&mut self.router, start + records.len() as u64);
+        if end <= self.position {
+            return Ok(());
+        } else if start > self.position {
+            let reason = format!("the batch {start}..{end} does not continue at {}", self.position);
+            return Err(RecordError { offset: 0, reason });
+        }
+        self.position = end;
+        if router.route_starts.is_empty() {
+            router.build_routes();
+        }
+        let whole_batch_routes =
+            &router.routes[router.route_starts[router.shard_count as usize] as usize..];
+        for &index in whole_batch_routes {
+            if let Some(entries) =
+                router.subscribers[index as usize].prepare_entry(end, &router.progress)
+            {
+                encode_record_entry(entries, PageId::default(), end, &[records]);
+            }
+        }
+        if whole_batch_routes.len() < router.subscribers.len() {
+            self.format.split_batch(start, records, router)?;
+        }
+        Ok(())
+    }
+
+    /// Sends every subscriber that is behind a frame up to [`Self::get_position`]. With
+    /// `is_heartbeat`, the others get an empty frame.
+    pub fn send_frames(&mut self, is_heartbeat: bool) {
+        for subscriber in &mut self.router.subscribers {
+            if is_heartbeat || subscriber.sent < self.position {
+                subscriber.send_frame(subscriber.sent.max(self.position), &self.router.progress);
+            }
+        }
+    }
+}
+
+impl<Target> Router<Target> {
+    fn build_routes(&mut self) {
+        let mut routes_by_shard = vec![Vec::new(); self.shard_count as usize + 1];
+        for (index, subscriber) in (0..).zip(&self.subscribers) {
+            match &subscriber.shards {
+                Some(shards) => (shards.0.range(..ShardId(self.shard_count)))
+                    .for_each(|shard| routes_by_shard[shard.0 as usize].push(index)),
+                None => routes_by_shard[self.shard_count as usize].push(index),
+            }
+        }
+        self.routes.clear();
+        for shard_routes in routes_by_shard {
+            self.route_starts.push(self.routes.len() as u32);
+            self.routes.extend::<Vec<u32>>(shard_routes);
+        }
+    }
+}
+
+impl<Target: FrameTarget> RecordSink for Router<Target> {
+    fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
+        let shard = ShardId::for_page(page_id, self.shard_count).0 as usize;
+        let routes = self.route_starts[shard] as usize..self.route_starts[shard + 1] as usize;
+        for &index in &self.routes[routes] {
+            let subscriber = &mut self.subscribers[index as usize];
+            if let Some(entries) = subscriber.prepare_entry(position, &self.progress) {
+                encode_record_entry(entries, page_id, position, payload_parts);
+            }
+        }
+    }
+
+    fn push_truncation(&mut self, position: Position, truncation: Truncation) {
+        for subscriber in self.subscribers.iter_mut().filter(|entry| entry.shards.is_some()) {
+            if let Some(entries) = subscriber.prepare_entry(position, &self.progress) {
+                encode_truncation_entry(entries, position, truncation);
+            }
+        }
+    }
+}

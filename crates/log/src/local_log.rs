@@ -1,0 +1,235 @@
+//! A replica's log in memory: the newest entries, the committed state and the writes in flight.
+//!
+//! Every entry that is not both committed and durable is in memory. Older ones stay there up to
+//! [`Limits::cache_bytes`], and are read from the segments after that.
+
+use std::collections::VecDeque;
+
+use crate::Limits;
+use crate::entry::{Entry, LogPoint};
+use crate::fanout::LogProgress;
+use crate::state::LogState;
+use crate::storage::{ReadStart, RecoveredLog, SegmentStart, StorageWrite, VoteRecord};
+
+/// What a [`StorageWrite`] in flight makes durable.
+struct PendingWrite {
+    last_index: u64,
+    byte_count: usize,
+    is_vote: bool,
+}
+
+/// The part of a replica's log that is in memory.
+pub struct LocalLog {
+    limits: Limits,
+    /// The boundary before `entries`.
+    cache_start: LogPoint,
+    entries: VecDeque<Entry>,
+    cached_bytes: usize,
+    commit: LogPoint,
+    /// The state at `commit`. After a snapshot is installed, it is ahead until `commit` arrives.
+    state: LogState,
+    durable_index: u64,
+    /// The space left in the current segment, or `None` if the next entry needs a new segment.
+    segment_free_bytes: Option<usize>,
+    unsubmitted_writes: Vec<StorageWrite>,
+    pending_writes: VecDeque<PendingWrite>,
+    unsynced_bytes: usize,
+    unsynced_vote_count: usize,
+}
+
+impl LocalLog {
+    pub(crate) fn new(limits: Limits, recovered: RecoveredLog) -> Self {
+        Self {
+            limits,
+            cache_start: recovered.commit,
+            cached_bytes: recovered.entries.iter().map(Entry::get_byte_count).sum(),
+            commit: recovered.commit,
+            durable_index: recovered.get_end().index,
+            entries: recovered.entries.into(),
+            state: recovered.state,
+            // Appending behind a torn write could make the rest of that write valid again.
+            segment_free_bytes: None,
+            unsubmitted_writes: Vec::new(),
+            pending_writes: VecDeque::new(),
+            unsynced_bytes: 0,
+            unsynced_vote_count: 0,
+        }
+    }
+
+    /// Returns the end of the log, committed or not.
+    pub fn get_end(&self) -> LogPoint {
+        self.entries.back().map_or(self.cache_start, |entry| entry.end)
+    }
+
+    /// Returns the end of the entries that this replica holds and knows to be committed.
+    pub fn get_commit(&self) -> LogPoint {
+        self.commit
+    }
+
+    /// Returns the committed state.
+    pub fn get_state(&self) -> &LogState {
+        &self.state
+    }
+
+    /// Returns what subscribers learn about the committed log.
+    pub fn get_progress(&self) -> LogProgress {
+        let shard_map_version = self.state.get_shard_map().version;
+        LogProgress { saved: self.commit.position, horizon: self.state.horizon, shard_map_version }
+    }
+
+    /// Returns the boundary before the entries in memory.
+    pub fn get_cache_start(&self) -> LogPoint {
+        self.cache_start
+    }
+
+    /// Returns the last index that may be read from the segments.
+    pub fn get_stable_index(&self) -> u64 {
+        self.commit.index.min(self.durable_index)
+    }
+
+    /// Returns about `max_bytes` of committed entries from `start`, or `None` if the first of them
+    /// is no longer in memory.
+    pub fn read_committed(&self, start: ReadStart, max_bytes: usize) -> Option<Vec<Entry>> {
+        self.read_cached(start, self.commit.index, max_bytes)
+    }
+
+    pub(crate) fn read_cached(
+        &self,
+        start: ReadStart,
+        last_index: u64,
+        max_bytes: usize,
+    ) -> Option<Vec<Entry>> {
+        if start.is_before(self.cache_start) {
+            return None;
+        }
+        let skipped_count = self.entries.partition_point(|entry| !start.is_before(entry.end));
+        let mut byte_count = 0;
+        let entries = self.entries.range(skipped_count..).take_while(|entry| {
+            let is_included = entry.end.index <= last_index && byte_count < max_bytes;
+            byte_count += entry.get_byte_count();
+            is_included
+        });
+        Some(entries.cloned().collect())
+    }
+
+    pub(crate) fn get_durable_index(&self) -> u64 {
+        self.durable_index
+    }
+
+    pub(crate) fn get_unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
+    }
+
+    pub(crate) fn is_vote_durable(&self) -> bool {
+        self.unsynced_vote_count == 0
+    }
+
+    /// Returns whether `point` is a boundary in memory.
+    pub(crate) fn contains_point(&self, point: LogPoint) -> bool {
+        point == self.cache_start
+            || self.find_entry(point.index).is_some_and(|entry| entry.end == point)
+    }
+
+    pub(crate) fn find_entry(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.cache_start.index + 1)? as usize)
+    }
+
+    /// Returns the state after every entry, committed or not.
+    pub(crate) fn compute_end_state(&self) -> LogState {
+        let mut state = self.state.clone();
+        self.entries.iter().for_each(|entry| state.apply_entry(entry));
+        state
+    }
+
+    pub(crate) fn append_entry(&mut self, entry: Entry) {
+        let previous = self.get_end();
+        assert_eq!((entry.end.index, entry.start), (previous.index + 1, previous.position));
+        let byte_count = entry.get_byte_count();
+        if self.segment_free_bytes.is_none_or(|free_bytes| free_bytes < byte_count) {
+            self.start_segment(false);
+        }
+        self.segment_free_bytes =
+            self.segment_free_bytes.map(|free_bytes| free_bytes.saturating_sub(byte_count));
+        self.cached_bytes += byte_count;
+        self.entries.push_back(entry.clone());
+        self.submit_write(StorageWrite::Entry(entry), byte_count);
+    }
+
+    /// Removes the entries after `last_index`. On disk, the next segment supersedes them.
+    pub(crate) fn truncate_entries(&mut self, last_index: u64) {
+        assert!(last_index >= self.commit.index, "committed entries must not be truncated");
+        while let Some(entry) = self.entries.pop_back_if(|entry| entry.end.index > last_index) {
+            self.cached_bytes -= entry.get_byte_count();
+        }
+        self.durable_index = self.durable_index.min(last_index);
+        for write in &mut self.pending_writes {
+            write.last_index = write.last_index.min(last_index);
+        }
+        self.segment_free_bytes = None;
+    }
+
+    /// Replaces the log with an empty one that ends at the committed boundary `start`.
+    pub(crate) fn install_snapshot(&mut self, start: LogPoint, state: LogState) {
+        self.truncate_entries(self.commit.index);
+        self.entries.clear();
+        self.cached_bytes = 0;
+        (self.cache_start, self.commit) = (start, start);
+        if state.index > self.state.index {
+            self.state = state;
+        }
+        self.start_segment(true);
+    }
+
+    fn start_segment(&mut self, is_base: bool) {
+        let snapshot = crate::encode_postcard(&self.state).into();
+        let start =
+            SegmentStart { previous: self.get_end(), commit: self.commit, is_base, snapshot };
+        self.segment_free_bytes =
+            Some(self.limits.segment_bytes.saturating_sub(start.get_byte_count()));
+        self.submit_write(StorageWrite::StartSegment(start), 0);
+    }
+
+    pub(crate) fn save_vote(&mut self, vote: VoteRecord) {
+        self.unsynced_vote_count += 1;
+        self.submit_write(StorageWrite::Vote(vote), 0);
+    }
+
+    fn submit_write(&mut self, write: StorageWrite, byte_count: usize) {
+        let (last_index, is_vote) = (self.get_end().index, matches!(write, StorageWrite::Vote(_)));
+        self.unsynced_bytes += byte_count;
+        self.pending_writes.push_back(PendingWrite { last_index, byte_count, is_vote });
+        self.unsubmitted_writes.push(write);
+    }
+
+    pub(crate) fn take_writes(&mut self, writes: &mut Vec<StorageWrite>) {
+        writes.append(&mut self.unsubmitted_writes);
+    }
+
+    pub(crate) fn complete_writes(&mut self, write_count: usize) {
+        for write in self.pending_writes.drain(..write_count) {
+            self.durable_index = write.last_index;
+            self.unsynced_bytes -= write.byte_count;
+            self.unsynced_vote_count -= usize::from(write.is_vote);
+        }
+        self.evict_entries();
+    }
+
+    pub(crate) fn advance_commit(&mut self, index: u64) {
+        while self.commit.index < index {
+            let entry = &self.entries[(self.commit.index - self.cache_start.index) as usize];
+            self.state.apply_entry(entry);
+            self.commit = entry.end;
+        }
+        self.evict_entries();
+    }
+
+    fn evict_entries(&mut self) {
+        let stable_index = self.get_stable_index();
+        while self.cached_bytes > self.limits.cache_bytes
+            && let Some(entry) = self.entries.pop_front_if(|entry| entry.end.index <= stable_index)
+        {
+            self.cached_bytes -= entry.get_byte_count();
+            self.cache_start = entry.end;
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Deliberate bugs that show that the simulator detects violations.
+//!
+//! They exist only with debug assertions: in a release build every check is the constant `false`.
+
+/// A deliberate bug.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedBug {
+    /// Entries count as durable without a sync.
+    AcknowledgeBeforeSync,
+    /// A follower treats every received entry as committed.
+    ServeUncommittedLog,
+    /// The log is trimmed behind the fastest copy, not the slowest.
+    TrimEarly,
+    /// A restarted replica trusts its disk without proof, as plain Raft does.
+    TrustStaleDisk,
+    /// A retried append is saved again.
+    SkipDeduplication,
+    /// An append is accepted although an earlier sequence number is missing.
+    AcceptSequenceGap,
+    /// A replica votes for a candidate with a shorter log.
+    VoteForShorterLog,
+}
+
+#[cfg(debug_assertions)]
+thread_local! {
+    static ACTIVE_BUG: std::cell::Cell<Option<PlantedBug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Activates `bug` on the current thread.
+#[cfg(debug_assertions)]
+pub fn set_planted_bug(bug: Option<PlantedBug>) {
+    ACTIVE_BUG.set(bug);
+}
+
+impl PlantedBug {
+    #[inline]
+    pub(crate) fn is_active(self) -> bool {
+        #[cfg(debug_assertions)]
+        return ACTIVE_BUG.get() == Some(self);
+        #[cfg(not(debug_assertions))]
+        false
+    }
+}

@@ -1,0 +1,255 @@
+//! One log replica as a state machine. `now` is the monotonic time since it was created.
+//!
+//! Call [`Replica::poll_output`] after each group of inputs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use surgepage_format::{Position, RecordFormat};
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::log::{DiskTrust, ReplicaStatus};
+use surgepage_protocol::control::progress::ReportProgress;
+use surgepage_protocol::{ReplicaId, ServiceError};
+
+use crate::consensus::Consensus;
+use crate::entry::Entry;
+use crate::service::{LeaderService, SavedHistory};
+use crate::storage::{ReadError, RecoveredLog, StorageWrite};
+use crate::{EntryRead, Limits, LocalLog, Message, Reply, Request, RequestToken};
+
+/// How often [`Replica::handle_tick`] should be called.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A replica that has not been at the end of the log for this long sends its subscribers away. It
+/// outlasts an election, during which no other replica would be better.
+const MAX_STALENESS: Duration = Duration::from_millis(900);
+
+/// What a replica asks its shell to do.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// Messages to send, each with its receiver.
+    pub messages: Vec<(ReplicaId, Message)>,
+    /// Writes to perform in order, and to confirm with [`Replica::handle_writes_completed`].
+    pub writes: Vec<StorageWrite>,
+    /// Reads to perform, and to answer with [`Replica::handle_entries_read`].
+    pub reads: Vec<EntryRead>,
+    /// Replies to requests.
+    pub replies: Vec<(RequestToken, Reply)>,
+}
+
+/// One log replica.
+pub struct Replica {
+    config: Arc<ClusterConfig>,
+    format: Arc<dyn RecordFormat>,
+    limits: Limits,
+    consensus: Consensus,
+    /// Present exactly while `consensus` is the leader.
+    service: Option<LeaderService>,
+    saved_history: SavedHistory,
+    archived: Position,
+    /// The time during which this replica slowed writers in its earlier terms.
+    earlier_pushback_time: Duration,
+    replies: Vec<(RequestToken, Reply)>,
+}
+
+impl Replica {
+    /// Creates the replica `id`. `seed` must differ from that of every earlier start.
+    pub fn new(
+        config: Arc<ClusterConfig>,
+        id: ReplicaId,
+        format: Arc<dyn RecordFormat>,
+        limits: Limits,
+        recovered: RecoveredLog,
+        seed: u64,
+    ) -> Self {
+        Self {
+            consensus: Consensus::new(&config, id, limits, recovered, seed),
+            archived: config.start_position,
+            config,
+            format,
+            limits,
+            service: None,
+            saved_history: SavedHistory::default(),
+            earlier_pushback_time: Duration::ZERO,
+            replies: Vec::new(),
+        }
+    }
+
+    /// Sets the time of the inputs that follow.
+    pub fn advance_time(&mut self, now: Duration) {
+        self.consensus.advance_time(now);
+    }
+
+    /// Runs the timers.
+    pub fn handle_tick(&mut self) {
+        self.consensus.handle_tick();
+        self.update_service();
+        let (now, commit) = (self.consensus.get_time(), self.get_log().get_commit());
+        self.saved_history.add_sample(now, commit.position, self.config.history);
+        let Some(service) = &mut self.service else { return };
+        service.handle_tick(&self.saved_history, &mut self.consensus);
+        let is_disk_stalled = self.get_log().get_unsynced_bytes() >= 3 * self.limits.window_bytes;
+        if self.consensus.is_stopping || !self.consensus.has_space || is_disk_stalled {
+            self.consensus.start_transfer(commit.index);
+        }
+    }
+
+    /// Takes a message from another replica.
+    pub fn handle_message(&mut self, message: Message) {
+        self.consensus.handle_message(message);
+        self.consensus.update_commit();
+        self.update_service();
+    }
+
+    /// Takes the news that a connection from `peer` has closed.
+    pub fn handle_disconnect(&mut self, peer: ReplicaId) {
+        self.consensus.handle_disconnect(peer);
+    }
+
+    /// Takes a request. Its reply appears in [`Output::replies`] with `token`.
+    pub fn handle_request(&mut self, token: RequestToken, request: Request) {
+        let leader = self.consensus.get_leader();
+        let reply = match &mut self.service {
+            Some(service) if leader == Some(self.consensus.id) => {
+                service.handle_request(token, request, &mut self.consensus)
+            }
+            _ => Some(Err(ServiceError::NotLeader { leader })),
+        };
+        self.replies.extend(reply.map(|reply| (token, reply)));
+    }
+
+    /// Confirms that the next `write_count` of [`Output::writes`] are durable.
+    pub fn handle_writes_completed(&mut self, write_count: usize) {
+        self.consensus.log.complete_writes(write_count);
+        self.consensus.update_commit();
+    }
+
+    /// Takes the result of one of [`Output::reads`].
+    pub fn handle_entries_read(&mut self, read: EntryRead, result: Result<Vec<Entry>, ReadError>) {
+        self.consensus.handle_entries_read(read, result);
+    }
+
+    /// Appends everything that is due to `output`.
+    pub fn poll_output(&mut self, output: &mut Output) {
+        output.replies.append(&mut self.replies);
+        if let Some(service) = &mut self.service {
+            service.poll_replies(&mut self.consensus, &mut output.replies);
+        }
+        self.consensus.poll_output(output);
+    }
+
+    /// Returns when [`Self::poll_output`] has more to do without any input, if before the next tick.
+    pub fn get_next_poll_time(&self) -> Option<Duration> {
+        self.service.as_ref()?.get_next_poll_time(self.consensus.get_time())
+    }
+
+    /// Sets the result of [`crate::storage::LogStorage::reserve_space`].
+    pub fn set_has_space(&mut self, has_space: bool) {
+        self.consensus.has_space = has_space;
+    }
+
+    /// Sets the position up to which the archive holds the log.
+    pub fn set_archived(&mut self, archived: Position) {
+        self.archived = archived;
+    }
+
+    /// Prepares for the process to exit: a leader hands over, and no replica campaigns.
+    pub fn begin_shutdown(&mut self) {
+        self.consensus.is_stopping = true;
+        self.handle_tick();
+    }
+
+    /// Declares this replica's disk current without proof, which can lose saved records.
+    pub fn force_trust(&mut self) -> Result<(), ServiceError> {
+        if let Some(leader) = self.consensus.get_leader() {
+            return Err(ServiceError::invalid(format!("log replica {leader} is the leader")));
+        }
+        self.consensus.force_trust();
+        Ok(())
+    }
+
+    /// Returns the log in memory and the committed state.
+    pub fn get_log(&self) -> &LocalLog {
+        &self.consensus.log
+    }
+
+    /// Returns whether this replica is the leader.
+    pub fn is_leader(&self) -> bool {
+        self.consensus.is_leader()
+    }
+
+    /// Returns an error until the replica has proof that its disk is current.
+    pub fn check_proven(&self) -> Result<(), ServiceError> {
+        if self.consensus.get_vote().trust == DiskTrust::Proven {
+            return Ok(());
+        }
+        Err(ServiceError::unavailable(format!("log replica {} is recovering", self.consensus.id)))
+    }
+
+    /// Returns the committed shard map as JSON.
+    pub fn get_shard_map_json(&self) -> Result<Bytes, ServiceError> {
+        self.check_proven()?;
+        let state = self.get_log().get_state();
+        if state.get_shard_map().version == 0 {
+            return Err(ServiceError::unavailable("no shard map is known to be committed yet"));
+        }
+        Ok(state.get_shard_map_json())
+    }
+
+    /// Returns whether the replica has recently been at the end of the saved log.
+    pub fn is_current(&self) -> bool {
+        self.consensus.get_staleness() < MAX_STALENESS
+    }
+
+    /// Returns the argument for [`crate::storage::LogStorage::trim_segments`].
+    pub fn get_trim_position(&self) -> Position {
+        match (&self.config.archive, self.consensus.has_space) {
+            (None, _) => self.consensus.trim_position,
+            (Some(_), true) => self.consensus.trim_position.min(self.archived),
+            (Some(_), false) => self.archived,
+        }
+    }
+
+    /// Returns each worker's latest report with its age, if this replica is the leader.
+    pub fn list_reports(&self) -> Option<Vec<(Duration, ReportProgress)>> {
+        let (now, reports) = (self.consensus.get_time(), &self.service.as_ref()?.reports);
+        Some(reports.latest.values().map(|(time, report)| (now - *time, report.clone())).collect())
+    }
+
+    /// Returns the status, without the fields about the disk and the process.
+    pub fn get_status(&self) -> ReplicaStatus {
+        let (vote, log) = (self.consensus.get_vote(), self.get_log());
+        let (pushback, pushback_time) =
+            self.service.as_ref().map(LeaderService::get_pushback).unwrap_or_default();
+        ReplicaStatus {
+            id: self.consensus.id,
+            leader: self.consensus.get_leader(),
+            is_recovering: vote.trust != DiskTrust::Proven,
+            disk_trust: vote.trust,
+            is_current: self.is_current(),
+            term: vote.term,
+            last_term: log.get_end().term,
+            last_index: log.get_end().index,
+            log_end: log.get_end().position,
+            saved: log.get_commit().position,
+            horizon: log.get_state().horizon,
+            pushback,
+            pushback_seconds: (self.earlier_pushback_time + pushback_time).as_secs_f64(),
+            is_disk_full: !self.consensus.has_space,
+            ..ReplicaStatus::default()
+        }
+    }
+
+    fn update_service(&mut self) {
+        let leader_term = self.is_leader().then(|| self.consensus.get_vote().term);
+        if let Some(service) = self.service.take_if(|service| Some(service.term) != leader_term) {
+            self.earlier_pushback_time += service.get_pushback().1;
+            service.abandon_requests(&self.consensus, &mut self.replies);
+        }
+        if leader_term.is_some() && self.service.is_none() {
+            let (config, format) = (self.config.clone(), self.format.clone());
+            self.service = Some(LeaderService::new(config, format, self.limits, &self.consensus));
+        }
+    }
+}

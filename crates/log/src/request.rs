@@ -1,0 +1,48 @@
+//! The requests that only the leader answers, and their replies.
+
+use serde::Serialize;
+use surgepage_format::Position;
+use surgepage_protocol::control::log::{
+    AcquireLease, CloseWriter, OpenWriter, OpenedWriter, ReleaseLease,
+};
+use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
+use surgepage_protocol::message::{Append, Appended};
+use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::{LeaseId, ServiceError};
+
+/// The caller's name for a request. Every request gets exactly one reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestToken(pub u64);
+
+/// A request to the leader.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the protocol documents each request")]
+pub enum Request {
+    Append(Append),
+    OpenWriter(OpenWriter),
+    CloseWriter(CloseWriter),
+    GetSavedPosition,
+    AcquireLease(AcquireLease),
+    ReleaseLease(ReleaseLease),
+    GetMinimumLeaseTag,
+    ReportProgress(ReportProgress),
+    /// Replaces the shard map, if the new version is exactly one more than the current one.
+    ReplaceShardMap(ShardMap),
+}
+
+/// The result of a successful [`Request`]. It serializes as the protocol's response.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(untagged)]
+#[allow(missing_docs, reason = "the protocol documents each response")]
+pub enum Response {
+    Appended(Appended),
+    OpenedWriter(OpenedWriter),
+    SavedPosition(Position),
+    Lease(LeaseId),
+    LeaseTag(Option<u64>),
+    Progress(ProgressReply),
+    Done,
+}
+
+/// The outcome of a [`Request`].
+pub type Reply = Result<Response, ServiceError>;

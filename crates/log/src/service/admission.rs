@@ -1,0 +1,172 @@
+//! The path of an append: deduplication, then pushback, then validation, then the log.
+//!
+//! A writer's appends stay in order through both queues, and each is checked again when it is
+//! admitted, so only a writer's next sequence number ever enters the log.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use surgepage_controller::pushback::{Admission, WriteLimiter};
+use surgepage_format::{PageId, Position, RecordFormat, RecordSink, Truncation};
+use surgepage_protocol::message::{Append, Appended};
+use surgepage_protocol::{ServiceError, WriterId};
+
+use super::proposer::Proposer;
+use crate::consensus::Consensus;
+use crate::entry::Batch;
+use crate::{Reply, RequestToken, Response};
+
+/// The bound on appends that wait for replication to catch up.
+const MAX_BACKLOG_BYTES: usize = 256 << 20;
+
+/// The memory that a waiting append can hold besides its batch, in its connection's read buffer.
+const APPEND_OVERHEAD_BYTES: usize = 4096;
+
+const BACKLOG_RETRY_MICROS: u64 = 20_000;
+
+/// Positions stay below this, so that no arithmetic on them overflows.
+const MAX_LOG_END: Position = Position(u64::MAX - (1 << 32));
+
+pub(super) struct AppendAdmission {
+    format: Arc<dyn RecordFormat>,
+    window_bytes: usize,
+    pub limiter: WriteLimiter<(RequestToken, Append)>,
+    /// The appends that are queued in `limiter`.
+    delayed_appends: BTreeSet<(WriterId, RequestToken)>,
+    /// The appends that wait for room in the replication window.
+    backlog: VecDeque<(RequestToken, Append)>,
+    backlog_bytes: usize,
+    /// Refusals that depend on no uncommitted state.
+    pub refusals: Vec<(RequestToken, Reply)>,
+}
+
+impl AppendAdmission {
+    pub fn new(
+        format: Arc<dyn RecordFormat>,
+        window_bytes: usize,
+        limiter: WriteLimiter<(RequestToken, Append)>,
+    ) -> Self {
+        Self {
+            format,
+            window_bytes,
+            limiter,
+            delayed_appends: BTreeSet::new(),
+            backlog: VecDeque::new(),
+            backlog_bytes: 0,
+            refusals: Vec::new(),
+        }
+    }
+
+    pub fn enqueue_append(&mut self, token: RequestToken, append: Append) {
+        if self.backlog_bytes >= MAX_BACKLOG_BYTES {
+            let reason = format!("{} bytes of appends await replication", self.backlog_bytes);
+            let error = ServiceError::Pushback { retry_after_micros: BACKLOG_RETRY_MICROS, reason };
+            return self.refusals.push((token, Err(error)));
+        }
+        self.backlog_bytes += append.batch.len() + APPEND_OVERHEAD_BYTES;
+        self.backlog.push_back((token, append));
+    }
+
+    /// Proposes waiting appends while replication has room and pushback allows them.
+    pub fn admit_appends(&mut self, proposer: &mut Proposer, consensus: &mut Consensus) {
+        while !(self.backlog.is_empty() && self.delayed_appends.is_empty())
+            && self.has_room(proposer, consensus)
+        {
+            match self.limiter.poll_admission(consensus.get_time(), proposer.get_log_end()) {
+                Some(Admission::Admitted((token, append))) => {
+                    self.delayed_appends.remove(&(append.writer, token));
+                    self.decide_append(token, &append, proposer);
+                }
+                Some(Admission::Refused((token, append), error)) => {
+                    self.delayed_appends.remove(&(append.writer, token));
+                    self.refusals.push((token, Err(error)));
+                }
+                None => {
+                    let Some((token, append)) = self.backlog.pop_front() else { return };
+                    self.backlog_bytes -= append.batch.len() + APPEND_OVERHEAD_BYTES;
+                    self.limit_append(token, append, proposer, consensus);
+                }
+            }
+            proposer.seal_full_entry(consensus);
+        }
+    }
+
+    /// Removes the token of every waiting append.
+    pub fn take_waiting_tokens(self) -> impl Iterator<Item = RequestToken> {
+        let delayed_tokens = self.delayed_appends.into_iter().map(|(_, token)| token);
+        delayed_tokens.chain(self.backlog.into_iter().map(|(token, _)| token))
+    }
+
+    fn has_room(&self, proposer: &Proposer, consensus: &Consensus) -> bool {
+        let unsaved_bytes = proposer.get_log_end().bytes_since(consensus.log.get_commit().position);
+        unsaved_bytes < self.window_bytes as u64
+            && consensus.log.get_unsynced_bytes() < 4 * self.window_bytes
+            && consensus.has_trusted_quorum()
+    }
+
+    fn limit_append(
+        &mut self,
+        token: RequestToken,
+        append: Append,
+        proposer: &mut Proposer,
+        consensus: &Consensus,
+    ) {
+        let (now, writer) = (consensus.get_time(), append.writer);
+        let byte_count = append.batch.len() as u64;
+        let is_delayed = match proposer.state.check_sequence(writer, append.sequence) {
+            Ok(None) => !self.limiter.try_admit(now, proposer.get_log_end(), byte_count),
+            Err(ServiceError::OutOfSequence { .. }) => {
+                let writer_range = (writer, RequestToken(0))..=(writer, RequestToken(u64::MAX));
+                self.delayed_appends.range(writer_range).next().is_some()
+            }
+            Ok(Some(_)) | Err(_) => false,
+        };
+        if is_delayed {
+            self.delayed_appends.insert((writer, token));
+            self.limiter.enqueue_append(now, writer, byte_count, (token, append));
+        } else {
+            self.decide_append(token, &append, proposer);
+        }
+    }
+
+    fn decide_append(&mut self, token: RequestToken, append: &Append, proposer: &mut Proposer) {
+        match self.propose_append(append, proposer) {
+            Err(error @ ServiceError::OutOfSequence { .. }) => {
+                self.refusals.push((token, Err(error)))
+            }
+            result => proposer.reply_after_commit(token, result.map(Response::Appended)),
+        }
+    }
+
+    fn propose_append(
+        &self,
+        append: &Append,
+        proposer: &mut Proposer,
+    ) -> Result<Appended, ServiceError> {
+        let &Append { writer, sequence, expected_start, .. } = append;
+        if let Some(original_result) = proposer.state.check_sequence(writer, sequence)? {
+            return Ok(original_result);
+        }
+        let start = proposer.get_log_end();
+        if let Some(expected_start) = expected_start.filter(|expected| *expected != start) {
+            return Err(ServiceError::PositionMismatch { expected_start, log_end: start });
+        }
+        let batch = Batch { writer, sequence, start, records: &append.batch };
+        if batch.get_end() > MAX_LOG_END {
+            return Err(ServiceError::invalid(format!("the log cannot end past {MAX_LOG_END}")));
+        }
+        self.format
+            .split_batch(start, batch.records, &mut DiscardingSink)
+            .map_err(ServiceError::invalid)?;
+        proposer.propose_batch(&batch);
+        Ok(Appended { start, end: batch.get_end() })
+    }
+}
+
+struct DiscardingSink;
+
+impl RecordSink for DiscardingSink {
+    fn push_record(&mut self, _page_id: PageId, _position: Position, _payload_parts: &[&[u8]]) {}
+
+    fn push_truncation(&mut self, _position: Position, _truncation: Truncation) {}
+}

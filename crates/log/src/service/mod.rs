@@ -1,0 +1,234 @@
+//! What a leader does for clients and page servers during one term.
+
+mod admission;
+mod proposer;
+mod reports;
+mod retention;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use surgepage_controller::pushback::WriteLimiter;
+use surgepage_format::RecordFormat;
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::log::OpenedWriter;
+use surgepage_protocol::control::progress::{
+    PushbackStatus, ReportProgress, Resource, ResourceLimit,
+};
+use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::{ServiceError, WorkerId, WriterId};
+
+use self::admission::AppendAdmission;
+use self::proposer::Proposer;
+use self::reports::WorkerReports;
+use self::retention::LeaseDeadlines;
+pub(crate) use self::retention::SavedHistory;
+use crate::consensus::Consensus;
+use crate::entry::ControlCommand;
+use crate::{Limits, Reply, Request, RequestToken, Response};
+
+/// How often the horizon and the trim position advance.
+const RETENTION_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The bound on replies that await a commit.
+const MAX_WAITING_REPLIES: usize = 1 << 18;
+
+pub(crate) struct LeaderService {
+    pub term: u64,
+    config: Arc<ClusterConfig>,
+    proposer: Proposer,
+    admission: AppendAdmission,
+    lease_deadlines: LeaseDeadlines,
+    pub reports: WorkerReports,
+    /// The version of the shard map that `reports` and the limiter follow.
+    shard_map_version: u64,
+    next_retention_time: Duration,
+    /// The workers that have more log than this leader. Appending would reuse their positions.
+    diverged_workers: BTreeMap<WorkerId, ServiceError>,
+}
+
+impl LeaderService {
+    pub fn new(
+        config: Arc<ClusterConfig>,
+        format: Arc<dyn RecordFormat>,
+        limits: Limits,
+        consensus: &Consensus,
+    ) -> Self {
+        let (now, mut proposer) = (consensus.get_time(), Proposer::new(consensus));
+        if proposer.state.get_shard_map().version == 0 {
+            let initial_map = ShardMap::build_initial(&config).into();
+            proposer.propose_control(ControlCommand::SetShardMap(initial_map));
+        }
+        let map = consensus.log.get_state().get_shard_map();
+        let limiter =
+            WriteLimiter::new(now, proposer.get_log_end(), config.max_apply_lag.as_u64(), map);
+        Self {
+            term: consensus.get_vote().term,
+            config,
+            proposer,
+            admission: AppendAdmission::new(format, limits.window_bytes, limiter),
+            lease_deadlines: LeaseDeadlines::default(),
+            reports: WorkerReports::new(now, map),
+            shard_map_version: map.version,
+            next_retention_time: now,
+            diverged_workers: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_pushback(&self) -> (Option<PushbackStatus>, Duration) {
+        (self.admission.limiter.get_status(), self.admission.limiter.get_pushback_time())
+    }
+
+    pub fn get_next_poll_time(&self, now: Duration) -> Option<Duration> {
+        let admission_time = self.admission.limiter.get_next_poll_time(now);
+        [admission_time, self.proposer.get_seal_time()].into_iter().flatten().min()
+    }
+
+    /// Returns the reply if it is immediate.
+    pub fn handle_request(
+        &mut self,
+        token: RequestToken,
+        request: Request,
+        consensus: &mut Consensus,
+    ) -> Option<Reply> {
+        if self.proposer.get_waiting_count() >= MAX_WAITING_REPLIES {
+            let reason = format!("{MAX_WAITING_REPLIES} requests await a commit");
+            return Some(Err(ServiceError::Unavailable { reason }));
+        }
+        let reply = match request {
+            Request::Append(append) => {
+                if let Some(error) = self.diverged_workers.values().next() {
+                    return Some(Err(error.clone()));
+                }
+                self.admission.enqueue_append(token, append);
+                return None;
+            }
+            Request::ReportProgress(report) => return Some(self.handle_report(report, consensus)),
+            Request::GetSavedPosition => Ok(Response::SavedPosition(self.proposer.get_log_end())),
+            Request::OpenWriter(request) => self.open_writer(request.is_exclusive),
+            Request::CloseWriter(request) => {
+                self.propose_command(ControlCommand::CloseWriter(request.writer))
+            }
+            Request::AcquireLease(request) => (self.lease_deadlines)
+                .acquire_lease(request, &self.config, &mut self.proposer)
+                .map(Response::Lease),
+            Request::ReleaseLease(request) => {
+                self.propose_command(ControlCommand::ReleaseLease(request.lease))
+            }
+            Request::GetMinimumLeaseTag => Ok(Response::LeaseTag(
+                self.proposer.state.leases.values().filter_map(|lease| lease.tag).min(),
+            )),
+            Request::ReplaceShardMap(map) => self.replace_shard_map(map),
+        };
+        self.proposer.reply_after_commit(token, reply);
+        self.proposer.seal_full_entry(consensus);
+        None
+    }
+
+    pub fn handle_tick(&mut self, history: &SavedHistory, consensus: &mut Consensus) {
+        let (now, log_end) = (consensus.get_time(), self.proposer.get_log_end());
+        let space_limit = ResourceLimit {
+            resource: Resource::LogSpace,
+            position_limit: log_end,
+            window_bytes: 1,
+        };
+        let limiter = &mut self.admission.limiter;
+        limiter.set_log_space_limit((!consensus.has_quorum_with_space()).then_some(space_limit));
+        limiter.handle_tick(now, log_end);
+        if now >= self.next_retention_time && self.is_active(consensus) {
+            self.next_retention_time = now + RETENTION_INTERVAL;
+            self.lease_deadlines.advance_horizon(now, history, &self.config, &mut self.proposer);
+            consensus.trim_position =
+                self.reports.compute_trim_position(now, self.config.archive.is_some());
+        }
+    }
+
+    /// Admits appends, seals the open entry if it is due, and collects the replies that are ready.
+    pub fn poll_replies(
+        &mut self,
+        consensus: &mut Consensus,
+        replies: &mut Vec<(RequestToken, Reply)>,
+    ) {
+        let map = consensus.log.get_state().get_shard_map();
+        if map.version != self.shard_map_version {
+            self.shard_map_version = map.version;
+            self.reports.set_shard_map(map);
+            let (now, log_end) = (consensus.get_time(), self.proposer.get_log_end());
+            self.admission.limiter.set_shard_map(now, log_end, map);
+        }
+        if self.is_active(consensus) {
+            self.admission.admit_appends(&mut self.proposer, consensus);
+        }
+        self.proposer.seal_due_entry(consensus);
+        replies.extend(self.proposer.take_replies(consensus.log.get_commit().index));
+        replies.append(&mut self.admission.refusals);
+    }
+
+    /// Answers every request that is still waiting when the term ends.
+    pub fn abandon_requests(
+        mut self,
+        consensus: &Consensus,
+        replies: &mut Vec<(RequestToken, Reply)>,
+    ) {
+        let unknown_outcome = ServiceError::unavailable("the leader changed before the commit");
+        let proposed_replies = self.proposer.take_replies(u64::MAX);
+        replies.extend(proposed_replies.map(|(token, _)| (token, Err(unknown_outcome.clone()))));
+        replies.append(&mut self.admission.refusals);
+        let not_leader = ServiceError::NotLeader { leader: consensus.get_leader() };
+        let waiting_tokens = self.admission.take_waiting_tokens();
+        replies.extend(waiting_tokens.map(|token| (token, Err(not_leader.clone()))));
+    }
+
+    /// Returns whether the leader has committed an entry of its term, and is not handing over.
+    fn is_active(&self, consensus: &Consensus) -> bool {
+        consensus.log.get_commit().term == self.term && consensus.get_leader() == Some(consensus.id)
+    }
+
+    fn propose_command(&mut self, command: ControlCommand) -> Reply {
+        self.proposer.propose_control(command);
+        Ok(Response::Done)
+    }
+
+    fn open_writer(&mut self, is_exclusive: bool) -> Reply {
+        let state = &self.proposer.state;
+        if let Some(writer) = state.find_open_exclusive_writer().filter(|_| !is_exclusive) {
+            let reason = format!("exclusive session {writer} is open");
+            return Err(ServiceError::Fenced { reason });
+        }
+        let writer = WriterId(state.last_writer.0 + 1);
+        self.proposer.propose_control(ControlCommand::OpenWriter { writer, is_exclusive });
+        Ok(Response::OpenedWriter(OpenedWriter { writer, log_end: self.proposer.get_log_end() }))
+    }
+
+    fn replace_shard_map(&mut self, map: ShardMap) -> Reply {
+        let current_map = self.proposer.state.get_shard_map();
+        if (map.version, map.shards.len()) != (current_map.version + 1, current_map.shards.len()) {
+            return Err(ServiceError::invalid(format!(
+                "shard map version {} with {} shards cannot follow version {} with {}",
+                map.version,
+                map.shards.len(),
+                current_map.version,
+                current_map.shards.len()
+            )));
+        }
+        self.propose_command(ControlCommand::SetShardMap(map.into()))
+    }
+
+    fn handle_report(&mut self, report: ReportProgress, consensus: &Consensus) -> Reply {
+        let (now, log_end) = (consensus.get_time(), self.proposer.get_log_end());
+        if report.received > log_end {
+            let error = ServiceError::unavailable(format!(
+                "{} has received position {}, but the log of this leader ends at {log_end}",
+                report.worker, report.received
+            ));
+            self.diverged_workers.insert(report.worker, error.clone());
+            return Err(error);
+        }
+        self.diverged_workers.remove(&report.worker);
+        let saved = consensus.log.get_commit().position.max(report.received);
+        let reply = self.admission.limiter.handle_report(now, saved, &report);
+        self.reports.latest.insert(report.worker, (now, report));
+        Ok(Response::Progress(reply))
+    }
+}

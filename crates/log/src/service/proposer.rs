@@ -1,0 +1,97 @@
+//! The leader's end of the log: the entry that it is filling, and the replies that await a commit.
+//!
+//! Requests are checked against the state after every proposed command. That state may be lost, or
+//! a newer leader may have changed it, so no reply that depends on it leaves before it commits.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use surgepage_format::Position;
+
+use crate::consensus::Consensus;
+use crate::entry::{Batch, ControlCommand, EntryBuilder};
+use crate::state::LogState;
+use crate::{Reply, RequestToken};
+
+/// An entry of this size is sealed at once.
+const FULL_ENTRY_BYTES: usize = 512 << 10;
+
+/// While an entry is in flight, the next one collects commands for up to this long.
+const GROUP_INTERVAL: Duration = Duration::from_millis(1);
+
+pub(super) struct Proposer {
+    /// The state after every proposed command.
+    pub state: LogState,
+    builder: EntryBuilder,
+    last_seal_time: Duration,
+    /// Each reply with the index that must commit first, in index order.
+    waiting_replies: VecDeque<(u64, RequestToken, Reply)>,
+}
+
+impl Proposer {
+    /// Creates the proposer of a new leader, with the empty entry that commits earlier terms.
+    pub fn new(consensus: &Consensus) -> Self {
+        let mut builder = EntryBuilder::new(consensus.get_vote().term, consensus.log.get_end());
+        builder.open_entry(0);
+        let state = consensus.log.compute_end_state();
+        Self { state, builder, last_seal_time: Duration::ZERO, waiting_replies: VecDeque::new() }
+    }
+
+    pub fn get_log_end(&self) -> Position {
+        self.builder.end.position
+    }
+
+    pub fn get_waiting_count(&self) -> usize {
+        self.waiting_replies.len()
+    }
+
+    /// Returns the latest time at which the open entry is sealed.
+    pub fn get_seal_time(&self) -> Option<Duration> {
+        (self.builder.get_byte_count() > 0).then(|| self.last_seal_time + GROUP_INTERVAL)
+    }
+
+    pub fn propose_batch(&mut self, batch: &Batch<'_>) {
+        self.builder.push_batch(batch);
+        self.state.apply_batch(batch);
+    }
+
+    pub fn propose_control(&mut self, command: ControlCommand) {
+        self.builder.push_control(&command);
+        self.state.apply_control(command);
+    }
+
+    /// Sends `reply` once an entry that is sealed after this call has committed.
+    pub fn reply_after_commit(&mut self, token: RequestToken, reply: Reply) {
+        self.builder.open_entry(0);
+        self.waiting_replies.push_back((self.builder.end.index, token, reply));
+    }
+
+    pub fn seal_full_entry(&mut self, consensus: &mut Consensus) {
+        if self.builder.get_byte_count() >= FULL_ENTRY_BYTES {
+            self.seal_entry(consensus);
+        }
+    }
+
+    /// Group commit: seals the open entry if the log is idle, or if the entry has waited enough.
+    pub fn seal_due_entry(&mut self, consensus: &mut Consensus) {
+        let is_due = consensus.log.get_commit() == consensus.log.get_end()
+            || consensus.get_time() - self.last_seal_time >= GROUP_INTERVAL;
+        if self.builder.get_byte_count() > 0 && is_due || consensus.needs_proof_entry() {
+            self.seal_entry(consensus);
+        }
+    }
+
+    fn seal_entry(&mut self, consensus: &mut Consensus) {
+        self.last_seal_time = consensus.get_time();
+        consensus.log.append_entry(self.builder.seal_entry());
+    }
+
+    /// Removes the replies whose entries are at or before `commit_index`.
+    pub fn take_replies(
+        &mut self,
+        commit_index: u64,
+    ) -> impl Iterator<Item = (RequestToken, Reply)> {
+        let count = self.waiting_replies.partition_point(|(index, ..)| *index <= commit_index);
+        self.waiting_replies.drain(..count).map(|(_, token, reply)| (token, reply))
+    }
+}

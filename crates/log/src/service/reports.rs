@@ -1,0 +1,58 @@
+//! The workers' latest reports, and how much log they still need.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_protocol::WorkerId;
+use surgepage_protocol::control::progress::ReportProgress;
+use surgepage_protocol::shard::ShardMap;
+
+use crate::planted_bug::PlantedBug;
+
+/// With an archive, the replicas stop keeping log for a worker that is silent for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) struct WorkerReports {
+    start_time: Duration,
+    /// The workers that serve a shard.
+    serving_workers: BTreeSet<WorkerId>,
+    /// Whether every shard has two serving copies, and none that is being built.
+    is_redundant: bool,
+    /// Each worker's latest report, with its arrival time.
+    pub latest: BTreeMap<WorkerId, (Duration, ReportProgress)>,
+}
+
+impl WorkerReports {
+    pub fn new(now: Duration, map: &ShardMap) -> Self {
+        let (serving_workers, latest) = Default::default();
+        let mut reports = Self { start_time: now, serving_workers, is_redundant: false, latest };
+        reports.set_shard_map(map);
+        reports
+    }
+
+    pub fn set_shard_map(&mut self, map: &ShardMap) {
+        self.serving_workers =
+            map.shards.iter().flat_map(|copies| &copies.serving).copied().collect();
+        self.is_redundant =
+            map.shards.iter().all(|copies| copies.serving.len() >= 2 && copies.loading.is_empty());
+        self.latest.retain(|worker, _| map.find_server(worker.server).is_some());
+    }
+
+    /// Returns the position up to which no worker needs the replicas' log.
+    ///
+    /// Without an archive, every shard must have two copies that hold it durably. With one, this
+    /// only spares restarting workers a download, and each replica also waits for the archive.
+    pub fn compute_trim_position(&self, now: Duration, has_archive: bool) -> Position {
+        if !has_archive && !self.is_redundant {
+            return Position(0);
+        }
+        let positions = self.serving_workers.iter().filter_map(|worker| {
+            let report = self.latest.get(worker).map(|(time, report)| (*time, report.checkpointed));
+            let (time, checkpointed) = report.unwrap_or((self.start_time, Position(0)));
+            (!has_archive || now - time < SILENCE_TIMEOUT).then_some(checkpointed)
+        });
+        if PlantedBug::TrimEarly.is_active() { positions.max() } else { positions.min() }
+            .unwrap_or(Position::MAX)
+    }
+}

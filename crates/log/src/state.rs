@@ -1,0 +1,205 @@
+//! The replicated state: writer sessions, leases, the horizon and the shard map.
+//!
+//! It is a deterministic function of the entries. The leader checks every command before it enters
+//! the log, so applying one cannot fail. A snapshot of the state starts each segment, which keeps
+//! the deduplication table across trimming.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT};
+use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::{LeaseId, ServiceError, WriterId};
+
+use crate::entry::{Batch, Command, ControlCommand, Entry};
+use crate::planted_bug::PlantedBug;
+
+/// How many sessions the table holds. Opening another expires the least recently used one.
+pub const MAX_SESSIONS: usize = 4096;
+
+/// A shard map with its JSON encoding, which snapshots reuse.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(into = "Bytes", try_from = "Bytes")]
+pub(crate) struct EncodedShardMap {
+    map: Arc<ShardMap>,
+    json: Bytes,
+}
+
+impl From<ShardMap> for EncodedShardMap {
+    fn from(map: ShardMap) -> Self {
+        let json = serde_json::to_vec(&map).expect("a shard map serializes to JSON").into();
+        Self { map: Arc::new(map), json }
+    }
+}
+
+impl From<EncodedShardMap> for Bytes {
+    fn from(map: EncodedShardMap) -> Self {
+        map.json
+    }
+}
+
+impl TryFrom<Bytes> for EncodedShardMap {
+    type Error = serde_json::Error;
+
+    fn try_from(json: Bytes) -> Result<Self, Self::Error> {
+        Ok(Self { map: Arc::new(serde_json::from_slice(&json)?), json })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Session {
+    last_sequence: u64,
+    /// The results of the sequence numbers up to `last_sequence`, to answer retries.
+    recent_results: VecDeque<Appended>,
+    /// The value of [`LogState::session_use_count`] at the session's last use.
+    last_use: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lease {
+    pub position: Position,
+    pub duration: Duration,
+    pub tag: Option<u64>,
+}
+
+/// The state after a prefix of the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogState {
+    /// The index of the prefix's last entry.
+    pub(crate) index: u64,
+    /// No reader or lease needs an older position. It never passes a lease.
+    pub horizon: Position,
+    shard_map: EncodedShardMap,
+    sessions: BTreeMap<WriterId, Session>,
+    session_use_count: u64,
+    pub(crate) last_writer: WriterId,
+    /// The newest exclusive session, open or not. Every session with a smaller id is fenced.
+    exclusive_writer: WriterId,
+    pub(crate) leases: BTreeMap<LeaseId, Lease>,
+    pub(crate) last_lease: LeaseId,
+}
+
+impl LogState {
+    /// Creates the state of the empty log. Its shard map has version 0 and no shards.
+    pub fn new(start_position: Position) -> Self {
+        Self {
+            index: 0,
+            horizon: start_position,
+            shard_map: ShardMap::default().into(),
+            sessions: BTreeMap::new(),
+            session_use_count: 0,
+            last_writer: WriterId(0),
+            exclusive_writer: WriterId(0),
+            leases: BTreeMap::new(),
+            last_lease: LeaseId(0),
+        }
+    }
+
+    /// Returns the shard map.
+    pub fn get_shard_map(&self) -> &Arc<ShardMap> {
+        &self.shard_map.map
+    }
+
+    pub(crate) fn get_shard_map_json(&self) -> Bytes {
+        self.shard_map.json.clone()
+    }
+
+    pub(crate) fn find_open_exclusive_writer(&self) -> Option<WriterId> {
+        self.sessions.contains_key(&self.exclusive_writer).then_some(self.exclusive_writer)
+    }
+
+    /// Returns the original result of a duplicate, or `None` if `sequence` is the next one.
+    pub(crate) fn check_sequence(
+        &self,
+        writer: WriterId,
+        sequence: u64,
+    ) -> Result<Option<Appended>, ServiceError> {
+        let session = self.sessions.get(&writer).ok_or_else(|| ServiceError::Fenced {
+            reason: format!("session {writer} is closed or has expired"),
+        })?;
+        if let Some(age) = session.last_sequence.checked_sub(sequence) {
+            if PlantedBug::SkipDeduplication.is_active() {
+                return Ok(None);
+            }
+            let result = session.recent_results.iter().rev().nth(age as usize);
+            return result.copied().map(Some).ok_or_else(|| {
+                ServiceError::invalid(format!(
+                    "sequence {sequence} is not among the last {MAX_APPENDS_IN_FLIGHT} of writer \
+                     {writer}, whose next is {}",
+                    session.last_sequence + 1
+                ))
+            });
+        }
+        if writer < self.exclusive_writer {
+            let reason = format!("exclusive session {} replaced {writer}", self.exclusive_writer);
+            return Err(ServiceError::Fenced { reason });
+        }
+        let expected_sequence = session.last_sequence + 1;
+        if sequence != expected_sequence && !PlantedBug::AcceptSequenceGap.is_active() {
+            return Err(ServiceError::OutOfSequence { expected_sequence });
+        }
+        Ok(None)
+    }
+
+    /// Applies `entry`, unless the state came from a snapshot that already includes it.
+    pub(crate) fn apply_entry(&mut self, entry: &Entry) {
+        if entry.end.index <= self.index {
+            return;
+        }
+        assert_eq!(entry.end.index, self.index + 1, "entries must be applied in order");
+        self.index = entry.end.index;
+        for command in entry.iterate_commands() {
+            match command {
+                Command::Batch(batch) => self.apply_batch(&batch),
+                Command::Control(command) => self.apply_control(command),
+            }
+        }
+    }
+
+    pub(crate) fn apply_batch(&mut self, batch: &Batch<'_>) {
+        self.session_use_count += 1;
+        let session = self.sessions.entry(batch.writer).or_default();
+        session.last_sequence = batch.sequence;
+        session.last_use = self.session_use_count;
+        if session.recent_results.len() >= MAX_APPENDS_IN_FLIGHT {
+            session.recent_results.pop_front();
+        }
+        session.recent_results.push_back(Appended { start: batch.start, end: batch.get_end() });
+    }
+
+    pub(crate) fn apply_control(&mut self, command: ControlCommand) {
+        match command {
+            ControlCommand::OpenWriter { writer, is_exclusive } => {
+                self.open_session(writer, is_exclusive)
+            }
+            ControlCommand::CloseWriter(writer) => drop(self.sessions.remove(&writer)),
+            ControlCommand::SetLease(id, lease) => {
+                self.last_lease = self.last_lease.max(id);
+                self.leases.insert(id, lease);
+            }
+            ControlCommand::ReleaseLease(lease) => _ = self.leases.remove(&lease),
+            ControlCommand::AdvanceHorizon(position) => self.horizon = self.horizon.max(position),
+            ControlCommand::SetShardMap(map) => self.shard_map = map,
+        }
+    }
+
+    fn open_session(&mut self, writer: WriterId, is_exclusive: bool) {
+        if self.sessions.len() >= MAX_SESSIONS
+            && let Some((&oldest_writer, _)) =
+                self.sessions.iter().min_by_key(|(_, session)| session.last_use)
+        {
+            self.sessions.remove(&oldest_writer);
+        }
+        self.session_use_count += 1;
+        let session = Session { last_use: self.session_use_count, ..Session::default() };
+        self.sessions.insert(writer, session);
+        self.last_writer = writer;
+        if is_exclusive {
+            self.exclusive_writer = writer;
+        }
+    }
+}

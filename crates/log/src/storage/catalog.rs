@@ -1,0 +1,101 @@
+//! Which file holds which part of the log, and which files are free.
+
+use std::collections::VecDeque;
+
+use super::format::SegmentHeader;
+use super::{LogFile, ReadStart};
+use crate::entry::LogPoint;
+
+/// The offset of the entry that follows `previous`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct EntryLocation {
+    pub previous: LogPoint,
+    pub offset: usize,
+}
+
+pub(super) struct Segment {
+    pub file: LogFile,
+    pub header: SegmentHeader,
+    /// A sparse index in offset order, which readers build. It starts with the first entry.
+    pub locations: Vec<EntryLocation>,
+}
+
+impl Segment {
+    pub fn new(file: LogFile, header: SegmentHeader) -> Self {
+        let first =
+            EntryLocation { previous: header.previous, offset: header.get_entries_offset() };
+        Self { file, header, locations: vec![first] }
+    }
+}
+
+/// Where a reader scans for an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ReadCursor {
+    pub file: LogFile,
+    pub sequence: u64,
+    pub checksum_mask: u32,
+    pub location: EntryLocation,
+    /// The segment's last index that no later segment supersedes.
+    pub last_index: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Catalog {
+    /// The end of the empty log.
+    pub origin: LogPoint,
+    /// The durable segments, with consecutive sequence numbers.
+    pub segments: VecDeque<Segment>,
+    /// Files that are no longer in the log, but still have a valid header, oldest first.
+    pub retired_files: VecDeque<LogFile>,
+    pub spare_files: Vec<LogFile>,
+    pub next_file_number: u32,
+}
+
+impl Catalog {
+    pub fn get_log_start(&self) -> LogPoint {
+        let starts = self.segments.iter().rev().map(|segment| segment.header.previous);
+        starts.min_by_key(|start| start.index).unwrap_or(self.origin)
+    }
+
+    pub fn get_newest_header(&self) -> Option<SegmentHeader> {
+        self.segments.back().map(|segment| segment.header)
+    }
+
+    pub fn push_segment(&mut self, segment: Segment) {
+        if segment.header.is_base {
+            self.retire_segments(self.segments.len());
+        }
+        self.segments.push_back(segment);
+    }
+
+    pub fn retire_segments(&mut self, segment_count: usize) {
+        self.retired_files.extend(self.segments.drain(..segment_count).map(|segment| segment.file));
+    }
+
+    pub fn find_segment(&mut self, sequence: u64) -> Option<&mut Segment> {
+        let index = sequence.checked_sub(self.segments.front()?.header.sequence)?;
+        self.segments.get_mut(index as usize)
+    }
+
+    /// Returns the last known location at or before `start`, or `None` if `start` is trimmed.
+    pub fn find_cursor(&self, start: ReadStart) -> Option<ReadCursor> {
+        let mut last_index = u64::MAX;
+        for Segment { file, header, locations } in self.segments.iter().rev() {
+            if header.previous.index < last_index && !start.is_before(header.previous) {
+                let count = locations.partition_point(|next| !start.is_before(next.previous));
+                let location =
+                    *locations[..count].iter().rfind(|l| l.previous.index < last_index)?;
+                let (sequence, checksum_mask) = (header.sequence, header.get_checksum_mask());
+                return Some(ReadCursor {
+                    file: *file,
+                    sequence,
+                    checksum_mask,
+                    location,
+                    last_index,
+                });
+            }
+            last_index = last_index.min(header.previous.index);
+        }
+        None
+    }
+}

@@ -1,0 +1,140 @@
+//! The layout of the vote file, the high-water mark and the start of a segment.
+//!
+//! Each is a metadata record: a `u32` CRC-32C of the rest, an 8-byte magic, a `u32` version and the
+//! postcard fields, padded with zeros to 512 bytes. A file begins with two copies of its record,
+//! one block each. A segment continues with a state snapshot and then consecutive entries.
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use surgepage_format::compute_checksum;
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::log::DiskTrust;
+
+use super::{BLOCK_BYTES, LogDisk, LogFile, StorageError};
+use crate::entry::LogPoint;
+
+/// The version of every stored format of the log.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// The size of the two copies of a file's metadata record.
+pub(super) const FILE_HEADER_BYTES: usize = 2 * BLOCK_BYTES;
+
+const RECORD_BYTES: usize = 512;
+
+pub(super) trait MetadataRecord: Serialize + DeserializeOwned {
+    const MAGIC: &[u8; 8];
+
+    fn encode_record(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(RECORD_BYTES);
+        bytes.put_u32_le(0);
+        bytes.put_slice(Self::MAGIC);
+        bytes.put_u32_le(FORMAT_VERSION);
+        postcard::to_io(self, &mut bytes).expect("a metadata record serializes");
+        bytes.resize(RECORD_BYTES, 0);
+        let checksum = compute_checksum(&bytes[4..]);
+        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+        bytes
+    }
+
+    /// Returns `None` if `bytes` do not begin with an intact record of this type.
+    fn decode_record(bytes: &[u8]) -> Result<Option<Self>, StorageError> {
+        let Some(mut record) = bytes.get(..RECORD_BYTES) else { return Ok(None) };
+        let is_intact = record.get_u32_le() == compute_checksum(record);
+        let Some(mut fields) = record.strip_prefix(Self::MAGIC).filter(|_| is_intact) else {
+            return Ok(None);
+        };
+        match fields.get_u32_le() {
+            FORMAT_VERSION => Ok(postcard::from_bytes(fields).ok()),
+            version => Err(StorageError::UnknownVersion(version)),
+        }
+    }
+
+    fn encode_file_header(&self) -> Vec<u8> {
+        let mut block = self.encode_record();
+        block.resize(BLOCK_BYTES, 0);
+        block.repeat(2)
+    }
+
+    fn read_file_header(disk: &dyn LogDisk, file: LogFile) -> Result<Option<Self>, StorageError> {
+        let blocks = disk.read_bytes(file, 0, FILE_HEADER_BYTES)?;
+        blocks
+            .chunks(BLOCK_BYTES)
+            .find_map(|copy| Self::decode_record(copy).transpose())
+            .transpose()
+    }
+}
+
+/// The contents of the vote file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteRecord {
+    /// The newest term that the replica has seen.
+    pub term: u64,
+    /// The candidate that it voted for in that term.
+    pub voted_for: Option<ReplicaId>,
+    /// What it knows about its disk. Only [`DiskTrust::Stale`] is believed without the mark.
+    pub trust: DiskTrust,
+}
+
+impl MetadataRecord for VoteRecord {
+    const MAGIC: &[u8; 8] = b"SPLGVOTE";
+}
+
+/// What the data directory held when the replica last replied to anybody.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct HighWaterMark {
+    pub vote: VoteRecord,
+    /// The salt of the newest segment, or 0 if there is none.
+    pub segment_salt: u64,
+    pub last_index: u64,
+}
+
+impl MetadataRecord for HighWaterMark {
+    const MAGIC: &[u8; 8] = b"SPLGMARK";
+}
+
+/// What a new segment starts with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SegmentStart {
+    pub(crate) previous: LogPoint,
+    pub(crate) commit: LogPoint,
+    pub(crate) is_base: bool,
+    pub(crate) snapshot: Bytes,
+}
+
+impl SegmentStart {
+    pub(crate) fn get_byte_count(&self) -> usize {
+        FILE_HEADER_BYTES + self.snapshot.len()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SegmentHeader {
+    /// Orders the segments.
+    pub sequence: u64,
+    /// Random. It masks the entries' checksums, so a recycled file's old contents are not valid.
+    pub salt: u64,
+    pub previous_salt: u64,
+    /// Whether the log starts here, because a snapshot replaced everything before.
+    pub is_base: bool,
+    /// The boundary before the first entry. Later entries in earlier segments are superseded.
+    pub previous: LogPoint,
+    /// A committed boundary, at or before both `previous` and the snapshot. Recovery starts here.
+    pub commit: LogPoint,
+    pub snapshot_bytes: u32,
+    pub snapshot_checksum: u32,
+}
+
+impl MetadataRecord for SegmentHeader {
+    const MAGIC: &[u8; 8] = b"SPLGSEGM";
+}
+
+impl SegmentHeader {
+    pub fn get_entries_offset(&self) -> usize {
+        FILE_HEADER_BYTES + self.snapshot_bytes as usize
+    }
+
+    pub fn get_checksum_mask(&self) -> u32 {
+        self.salt as u32
+    }
+}

@@ -1,0 +1,142 @@
+//! Reading entries from the segments. Every entry is checked, so damage is never returned as data.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+use surgepage_protocol::ServiceError;
+
+use super::LogStorage;
+use super::catalog::{EntryLocation, ReadCursor};
+use crate::entry::{ENTRY_HEADER_BYTES, Entry, LogPoint};
+
+/// How many reads cover a segment. The sparse index has one location for each.
+const READS_PER_SEGMENT: usize = 32;
+
+/// Selects the first entry of a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadStart {
+    /// The entry after this index.
+    AfterIndex(u64),
+    /// The first entry that ends after this position.
+    AfterPosition(Position),
+}
+
+impl ReadStart {
+    /// Returns whether the read includes the entry that ends at `point`.
+    pub fn is_before(self, point: LogPoint) -> bool {
+        match self {
+            Self::AfterIndex(index) => index < point.index,
+            Self::AfterPosition(position) => position < point.position,
+        }
+    }
+}
+
+/// An entry that cannot be read from this replica's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DamagedEntry(pub(super) ReadCursor);
+
+impl DamagedEntry {
+    /// Returns the entry's index.
+    pub fn get_index(&self) -> u64 {
+        self.0.location.previous.index + 1
+    }
+}
+
+/// A failed read of the segments.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// The entry is no longer on this replica.
+    #[error("the log is trimmed up to position {}", log_start.position)]
+    Trimmed {
+        /// The boundary before the first entry on disk.
+        log_start: LogPoint,
+    },
+    /// The entry fails its checksum.
+    #[error("log entry {} at offset {} of {:?} is damaged", .0.get_index(), .0.0.location.offset, .0.0.file)]
+    Damaged(DamagedEntry),
+    /// The disk failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl From<ReadError> for ServiceError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Damaged(_) => Self::Corrupt { reason: error.to_string() },
+            ReadError::Trimmed { .. } | ReadError::Io(_) => Self::unavailable(error),
+        }
+    }
+}
+
+impl LogStorage {
+    /// Reads consecutive entries from `start`, about 1/32 of a segment, and none past the durable
+    /// index `last_index`. The result is empty only if there is no such entry.
+    pub fn read_entries(&self, start: ReadStart, last_index: u64) -> Result<Vec<Entry>, ReadError> {
+        let mut cursor = self.find_cursor(start)?;
+        let mut entries = Vec::new();
+        while entries.is_empty()
+            && cursor.location.previous.index < cursor.last_index.min(last_index)
+        {
+            let result = self.scan_range(&mut cursor, last_index, &mut entries);
+            entries.retain(|entry| start.is_before(entry.end));
+            if let (Err(error), true) = (result, entries.is_empty()) {
+                // The file may have been trimmed and recycled during the read.
+                self.find_cursor(ReadStart::AfterIndex(cursor.location.previous.index))?;
+                return Err(error);
+            }
+        }
+        Ok(entries)
+    }
+
+    fn find_cursor(&self, start: ReadStart) -> Result<ReadCursor, ReadError> {
+        let catalog = self.lock_catalog();
+        let cursor = catalog.find_cursor(start);
+        cursor.ok_or_else(|| ReadError::Trimmed { log_start: catalog.get_log_start() })
+    }
+
+    /// Reads the entries that begin between `cursor` and the next offset of the sparse index.
+    fn scan_range(
+        &self,
+        cursor: &mut ReadCursor,
+        last_index: u64,
+        entries: &mut Vec<Entry>,
+    ) -> Result<(), ReadError> {
+        let start_offset = cursor.location.offset;
+        let end_offset =
+            (start_offset + 1).next_multiple_of(self.segment_bytes / READS_PER_SEGMENT);
+        let byte_count = end_offset - start_offset + ENTRY_HEADER_BYTES;
+        let mut bytes = self.disk.read_bytes(cursor.file, start_offset, byte_count)?;
+        while cursor.location.offset < end_offset {
+            if cursor.location.previous.index >= cursor.last_index.min(last_index) {
+                return Ok(());
+            }
+            let entry = self.decode_next_entry(cursor, &mut bytes)?;
+            let offset = cursor.location.offset + entry.get_byte_count();
+            cursor.location = EntryLocation { previous: entry.end, offset };
+            entries.push(entry);
+        }
+        if let Some(segment) = self.lock_catalog().find_segment(cursor.sequence)
+            && segment.locations.last().is_some_and(|last| last.offset < cursor.location.offset)
+        {
+            segment.locations.push(cursor.location);
+        }
+        Ok(())
+    }
+
+    /// Decodes the entry at `cursor`, of which `bytes` holds at least the header.
+    fn decode_next_entry(
+        &self,
+        cursor: &ReadCursor,
+        bytes: &mut Bytes,
+    ) -> Result<Entry, ReadError> {
+        if let Some(length) = Entry::peek_length(bytes).filter(|length| *length > bytes.len()) {
+            *bytes = self.disk.read_bytes(cursor.file, cursor.location.offset, length)?;
+        }
+        let entry = Entry::decode(bytes, cursor.checksum_mask).ok();
+        entry
+            .filter(|entry| entry.follows_point(cursor.location.previous))
+            .ok_or(ReadError::Damaged(DamagedEntry(*cursor)))
+    }
+}
