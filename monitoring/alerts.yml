@@ -1,0 +1,65 @@
+# Prometheus alert rules. They expect one scrape job for each cluster, named surgepage or
+# surgepage-SUFFIX.
+groups:
+  - name: surgepage
+    rules:
+      - alert: SurgepageNodeDown
+        expr: up{job=~"surgepage(-.+)?"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: SurgepageNodeNotReady
+        expr: surgepage_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is still recovering. Its /readyz gives the reason."
+      - alert: SurgepageNoLogLeader
+        expr: count by (job) (up{job=~"surgepage(-.+)?"}) unless max by (job) (surgepage_log_leader) == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: The log service has no leader, so nothing can be written.
+      - alert: SurgepageFrequentElections
+        expr: max by (job) (changes(surgepage_log_term[10m])) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: "The log term changed {{ $value }} times in 10 minutes."
+      - alert: SurgepagePushback
+        expr: sum by (job) (rate(surgepage_pushback_seconds_total[1m])) > 0.1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Writers are being slowed. `surgepage top` names the server and the resource.
+      - alert: SurgepageApplyLagHigh
+        # Replay holds the lag at half of the bound while it keeps up.
+        expr: max by (job, instance) (surgepage_apply_lag_bytes / surgepage_max_apply_lag_bytes) > 0.7
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of the lag bound."
+      - alert: SurgepageReadLatencyHigh
+        expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(surgepage_read_duration_seconds_bucket[1m]))) > 0.004
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Read p99 inside {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: SurgepageReadsShed
+        expr: sum by (job, instance) (rate(surgepage_reads_shed_total[1m])) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded and refuses reads."
+      - alert: SurgepageMemoryHigh
+        expr: max by (job, instance) (surgepage_pinned_memory_ratio) > 0.7
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The index of {{ $labels.instance }} is near memory_limit."
+      - alert: SurgepageDiskAlmostFull
+        expr: max by (job, instance) (surgepage_disk_usage_ratio) > 0.85
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
