@@ -70,7 +70,7 @@ fn json_lines_with_a_truncation_are_checked() {
     page[0] = 0xff;
     let read = r#"{"type":"read","client":1,"file":"1","block":2,"#;
     let lines = [
-        r#"{"type":"settings","log_start":0,"read_back_position":49}"#.to_owned(),
+        r#"{"type":"settings","log_start":0,"has_read_back":true}"#.to_owned(),
         format!(
             r#"{{"type":"append","client":0,"start":0,"end":26,"batch":"1a00{file}02000000020000ff"}}"#
         ),

@@ -59,7 +59,7 @@ impl ModelRun {
         history.read_back_parts.push(Part::WHOLE);
         history.settings = Settings {
             log_start: Some(0),
-            read_back_position: None,
+            has_read_back: true,
             history_micros: Some(10 * SECOND),
             position_wait_timeout_micros: Some(SECOND),
         };

@@ -27,6 +27,9 @@ pub const MAX_RECORD_BYTES: u16 = MIN_RECORD_BYTES + MAX_VALUE_BYTES as u16;
 /// The size of a page image record.
 pub const IMAGE_RECORD_BYTES: u16 = (RECORD_PREFIX_BYTES + PAGE_SIZE) as u16;
 
+/// The bytes of a slotted page that entries can fill.
+const PAGE_CAPACITY: u64 = (PAGE_SIZE - SLOT_BYTES) as u64;
+
 /// The distribution of the records of one workload phase. `docs/workloads.md` defines the keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecordMix {
@@ -207,6 +210,13 @@ impl Generator {
         self.phases[phase_index].ranking.get_block(self.config.page_count - 1 - hot_index)
     }
 
+    /// Returns the size of the file in pages, once no writer is past `max_fill_offset`.
+    pub fn get_block_count(&self, max_fill_offset: u64) -> u32 {
+        let new_pages =
+            max_fill_offset.div_ceil(PAGE_CAPACITY) * u64::from(self.config.writer_count);
+        (u64::from(self.config.page_count) + new_pages).try_into().unwrap_or(u32::MAX)
+    }
+
     /// Appends the records of `batch` to `output`. Returns the writer's next `fill_offset`.
     pub fn encode_batch(&self, batch: BatchSeed, output: &mut Vec<u8>) -> u64 {
         let mut prefix = [0; RECORD_PREFIX_BYTES];
@@ -277,11 +287,10 @@ impl Generator {
     /// pages interleave after the preloaded ones.
     #[inline]
     fn allocate_entry(&self, writer_index: u32, fill_offset: &mut u64, record: RecordSeed) -> u32 {
-        const CAPACITY: u64 = (PAGE_SIZE - SLOT_BYTES) as u64;
         let entry_bytes =
-            (u64::from(record.length - MIN_RECORD_BYTES) + SLOT_BYTES as u64).min(CAPACITY);
-        let page_index = fill_offset.wrapping_add(entry_bytes - 1) / CAPACITY;
-        *fill_offset = (*fill_offset).max(page_index * CAPACITY).wrapping_add(entry_bytes);
+            (u64::from(record.length - MIN_RECORD_BYTES) + SLOT_BYTES as u64).min(PAGE_CAPACITY);
+        let page_index = fill_offset.wrapping_add(entry_bytes - 1) / PAGE_CAPACITY;
+        *fill_offset = (*fill_offset).max(page_index * PAGE_CAPACITY).wrapping_add(entry_bytes);
         let first_block = self.config.page_count.wrapping_add(writer_index);
         first_block.wrapping_add((page_index as u32).wrapping_mul(self.config.writer_count))
     }

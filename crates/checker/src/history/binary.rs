@@ -24,7 +24,7 @@ pub struct Header {
     pub generator: GeneratorConfig,
     /// Facts about the run.
     pub settings: Settings,
-    /// The pages to which [`Settings::read_back_position`] applies.
+    /// The pages to which [`Settings::has_read_back`] applies.
     pub read_back_part: Part,
 }
 

@@ -63,8 +63,9 @@ impl FromStr for Part {
 pub struct Settings {
     /// States that the history holds every append after this position, so a gap is a violation.
     pub log_start: Option<u64>,
-    /// States that every written page was read at this position, so an unread one is a violation.
-    pub read_back_position: Option<u64>,
+    /// States that every written page was read at the end, so an unread one is a violation.
+    #[serde(default)]
+    pub has_read_back: bool,
     /// The cluster's `history`.
     pub history_micros: Option<u64>,
     /// The cluster's `position_wait_timeout`.
@@ -135,7 +136,7 @@ pub enum Outcome {
 pub struct History {
     /// Facts about the run.
     pub settings: Settings,
-    /// The parts of the pages to which [`Settings::read_back_position`] applies.
+    /// The parts of the pages to which [`Settings::has_read_back`] applies.
     pub read_back_parts: Vec<Part>,
     /// Makes the records of [`Batch::Generated`].
     pub generator: Option<Generator>,
@@ -201,7 +202,6 @@ impl History {
         let current = &mut self.settings;
         for (current_value, value) in [
             (&mut current.log_start, settings.log_start),
-            (&mut current.read_back_position, settings.read_back_position),
             (&mut current.history_micros, settings.history_micros),
             (&mut current.position_wait_timeout_micros, settings.position_wait_timeout_micros),
         ] {
@@ -209,7 +209,7 @@ impl History {
                 return Err(format!("{settings:?} contradicts the settings of an earlier file"));
             }
         }
-        self.read_back_parts.extend(settings.read_back_position.map(|_| read_back_part));
+        self.read_back_parts.extend(settings.has_read_back.then_some(read_back_part));
         Ok(())
     }
 }

@@ -1,8 +1,10 @@
 //! The subcommands. Each module has an `Arguments` struct, whose documentation is the command's
 //! help and whose `after_help` is an example, and a `run` function.
 
+mod bench;
 mod check;
 mod check_config;
+mod demo;
 mod log_server;
 mod overrides;
 mod probe;
@@ -15,6 +17,8 @@ pub enum Command {
     Top(top::Arguments),
     Override(overrides::Arguments),
     Check(check::Arguments),
+    Bench(bench::Arguments),
+    Demo(demo::Arguments),
     CheckConfig(check_config::Arguments),
     LogServer(log_server::Arguments),
     Probe(probe::Arguments),
@@ -27,6 +31,8 @@ impl Command {
             Self::Top(arguments) => top::run(arguments),
             Self::Override(arguments) => overrides::run(arguments),
             Self::Check(arguments) => check::run(arguments),
+            Self::Bench(arguments) => bench::run(arguments),
+            Self::Demo(arguments) => demo::run(arguments),
             Self::CheckConfig(arguments) => check_config::run(arguments),
             Self::LogServer(arguments) => log_server::run(arguments),
             Self::Probe(arguments) => probe::run(arguments),

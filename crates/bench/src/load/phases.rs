@@ -1,0 +1,140 @@
+//! Issues the requests of every phase at their scheduled times, whatever the replies do.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::try_join_all;
+use surgepage_checker::generator::Random;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::{JoinSet, spawn_local};
+use tokio::time::{sleep, timeout};
+
+use super::LoadThread;
+use super::arrivals::{Batching, RateCurve};
+use super::read_mix::ReadMix;
+use super::session::{Arrival, Measurement, OfferedAppend, Session};
+use super::timer::PreciseTimer;
+use crate::BenchError;
+use crate::error::{IoContext, Result};
+use crate::statistics::LoadStatistics;
+
+/// How many overdue requests are issued before replies get their turn.
+const MAX_REQUESTS_PER_TURN: usize = 32;
+
+/// How long after the last phase, and after the last fault, an append may stay unresolved.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Opens the connections and the writers of this thread's clients.
+pub(crate) async fn connect_clients(thread: &Rc<LoadThread>) -> Result<()> {
+    let indexes = thread.select_share(0..thread.run.workload.clients);
+    let sessions = try_join_all(indexes.map(|index| Session::open(&thread.run, index))).await?;
+    thread.sessions.replace(sessions.into_iter().map(Rc::new).collect());
+    Ok(())
+}
+
+/// Runs all phases from `start`, and waits for every outcome. Returns the statistics and the
+/// largest fill offset of any writer.
+pub(crate) async fn run_phases(
+    thread: &Rc<LoadThread>,
+    start: Instant,
+    longest_fault: Duration,
+) -> Result<(LoadStatistics, u64)> {
+    let run = &thread.run;
+    let statistics = LoadStatistics::new(&run.workload).into();
+    let mut scheduler = Scheduler {
+        measurement: Rc::new(Measurement { thread: thread.clone(), start, statistics }),
+        sessions: thread.sessions.take(),
+        append_queues: Vec::new(),
+        timer: PreciseTimer::new(thread.has_own_cpu).name_operation("create a timer")?,
+        random: Random::from_keys(&[
+            run.workload.seed,
+            u64::MAX,
+            run.machine.index.into(),
+            thread.thread.index.into(),
+        ]),
+    };
+    let (mut writers, mut position_followers) = (JoinSet::new(), JoinSet::new());
+    for session in &scheduler.sessions {
+        position_followers.spawn_local(session.clone().follow_saved_position());
+        if session.is_writer() {
+            let (queue, offers) = unbounded_channel();
+            scheduler.append_queues.push(queue);
+            writers
+                .spawn_local(session.clone().write_offers(scheduler.measurement.clone(), offers));
+        }
+    }
+    for phase_index in 0..run.workload.phases.len() {
+        scheduler.run_phase(phase_index).await.name_operation("wait for a timer")?;
+    }
+    scheduler.append_queues.clear();
+    let resolution_timeout = RESOLUTION_TIMEOUT + longest_fault;
+    let fill_offsets = timeout(resolution_timeout, writers.join_all()).await.map_err(|_| {
+        BenchError::Cluster(format!("an append has no outcome after {resolution_timeout:?}"))
+    })?;
+    let fill_offsets = fill_offsets.into_iter().collect::<Result<Vec<u64>>>()?;
+    // Each read in flight holds a reference, until its own timeout at most.
+    while Rc::strong_count(&scheduler.measurement) > 1 {
+        sleep(Duration::from_millis(5)).await;
+    }
+    Ok((scheduler.measurement.statistics.take(), fill_offsets.into_iter().max().unwrap_or(0)))
+}
+
+/// Draws one Poisson process for all of a thread's clients, and gives each arrival to a random
+/// one. That equals an independent process for each client.
+struct Scheduler {
+    measurement: Rc<Measurement>,
+    sessions: Vec<Rc<Session>>,
+    /// One for each writer. It holds one second of offers at most, since older ones are dropped.
+    append_queues: Vec<UnboundedSender<OfferedAppend>>,
+    timer: PreciseTimer,
+    random: Random,
+}
+
+impl Scheduler {
+    async fn run_phase(&mut self, phase_index: usize) -> std::io::Result<()> {
+        let Self { measurement, sessions, append_queues, timer, random } = self;
+        let run = &measurement.thread.run;
+        let workload = &run.workload;
+        let phase_start = measurement.start + workload.get_phase_start(phase_index);
+        let create_arrival = |seconds: f64| Arrival {
+            scheduled_at: phase_start + Duration::from_secs_f64(seconds),
+            phase_index,
+            phase_second: seconds as usize,
+        };
+        let read_mix = ReadMix::new(workload, &run.generator, phase_index);
+        let batching = Batching::new(workload, phase_index);
+        let read_share = sessions.len() as f64 / f64::from(workload.clients);
+        let write_share =
+            append_queues.len() as f64 / f64::from(workload.get_writer_count().max(1));
+        let read_rate = RateCurve::for_reads(workload, phase_index).multiply(read_share);
+        let append_rate = batching.append_rate.multiply(write_share);
+        let mut scan_blocks = vec![None; sessions.len()];
+        let mut next_read = read_rate.draw_next_arrival(0.0, random);
+        let mut next_append = append_rate.draw_next_arrival(0.0, random);
+        while next_read.min(next_append).is_finite() {
+            timer.wait_until(create_arrival(next_read.min(next_append)).scheduled_at).await?;
+            let elapsed_seconds = phase_start.elapsed().as_secs_f64();
+            for _ in 0..MAX_REQUESTS_PER_TURN {
+                if next_read <= next_append.min(elapsed_seconds) {
+                    let index = random.draw_below(sessions.len() as u32) as usize;
+                    let choice = read_mix.draw_read(&mut scan_blocks[index], random);
+                    let (session, arrival) = (sessions[index].clone(), create_arrival(next_read));
+                    spawn_local(session.read_page(measurement.clone(), arrival, choice));
+                    next_read = read_rate.draw_next_arrival(next_read, random);
+                } else if next_append <= elapsed_seconds {
+                    let index = random.draw_below(append_queues.len() as u32) as usize;
+                    // A writer that has ended returns its error to `run_phases`.
+                    let _ = append_queues[index].send(OfferedAppend {
+                        arrival: create_arrival(next_append),
+                        seed: random.draw_u64(),
+                        record_count: batching.draw_record_count(random),
+                    });
+                    next_append = append_rate.draw_next_arrival(next_append, random);
+                } else {
+                    break;
+                }
+            }
+        }
+        timer.wait_until(phase_start + workload.phases[phase_index].duration).await
+    }
+}

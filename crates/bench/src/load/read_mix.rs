@@ -1,0 +1,93 @@
+//! Which page each read asks for, and at which age.
+
+use std::time::Duration;
+
+use surgepage_checker::generator::{Generator, Permutation, Random, Zipf};
+
+use crate::workload::{Phase, Workload};
+
+/// The mean length of a sequential scan.
+const MEAN_SCAN_PAGES: u32 = 1024;
+
+/// Half of the future reads are up to this much log ahead, and usually get their page.
+const NEAR_FUTURE_SECONDS: f64 = 0.2;
+
+/// The others are so far ahead that they must be refused.
+const FAR_FUTURE_BYTES: u64 = 1 << 50;
+
+/// A read's position, relative to what its client knows.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum ReadAge {
+    /// The newest saved position that the client knew this long ago.
+    Past(Duration),
+    /// This many bytes past the newest one.
+    Future(u64),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ReadChoice {
+    pub block: u32,
+    pub is_hot_page: bool,
+    pub age: ReadAge,
+}
+
+/// The distribution of one phase's reads.
+pub(super) struct ReadMix<'a> {
+    generator: &'a Generator,
+    phase: &'a Phase,
+    phase_index: usize,
+    zipf: Zipf,
+    independent_ranking: Permutation,
+}
+
+impl<'a> ReadMix<'a> {
+    pub fn new(workload: &'a Workload, generator: &'a Generator, phase_index: usize) -> Self {
+        let (phase, page_count) = (&workload.phases[phase_index], workload.pages as u32);
+        let ranking_random = Random::from_keys(&[workload.seed, phase.hot_set_seed, 1]);
+        Self {
+            generator,
+            phase,
+            phase_index,
+            zipf: Zipf::new(page_count, phase.read_skew),
+            independent_ranking: Permutation::new(page_count, ranking_random),
+        }
+    }
+
+    /// Draws a read of the client whose scan has reached `scan_block`.
+    pub fn draw_read(&self, scan_block: &mut Option<u32>, random: &mut Random) -> ReadChoice {
+        let (phase, page_count) = (self.phase, self.generator.get_config().page_count);
+        let kind = random.draw_fraction();
+        let is_hot_page = kind < phase.hot_page_read_fraction;
+        let block = if is_hot_page {
+            self.generator.draw_hot_block(self.phase_index, random)
+        } else if kind < phase.hot_page_read_fraction + phase.scan_fraction {
+            *scan_block.insert(match *scan_block {
+                Some(block) if random.draw_below(MEAN_SCAN_PAGES) > 0 => (block + 1) % page_count,
+                _ => random.draw_below(page_count),
+            })
+        } else if random.draw_fraction() < phase.hot_set_overlap {
+            self.generator
+                .get_write_ranking(self.phase_index)
+                .get_block(self.zipf.draw_rank(random))
+        } else {
+            self.independent_ranking.get_block(self.zipf.draw_rank(random))
+        };
+        ReadChoice { block, is_hot_page, age: self.draw_age(random) }
+    }
+
+    fn draw_age(&self, random: &mut Random) -> ReadAge {
+        let phase = self.phase;
+        if random.draw_fraction() < phase.future_read_fraction {
+            let near_bytes = random.draw_fraction() * NEAR_FUTURE_SECONDS * phase.log_rate;
+            let is_near = random.draw_below(2) == 0;
+            return ReadAge::Future(if is_near { near_bytes as u64 + 1 } else { FAR_FUTURE_BYTES });
+        }
+        let total_weight: f64 = phase.read_lag.iter().map(|entry| entry.weight).sum();
+        let mut remaining_weight = random.draw_fraction() * total_weight;
+        let entry = phase.read_lag.iter().find(|entry| {
+            remaining_weight -= entry.weight;
+            remaining_weight < 0.0
+        });
+        ReadAge::Past(entry.map_or(Duration::ZERO, |entry| entry.lag))
+    }
+}

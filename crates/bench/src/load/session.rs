@@ -1,0 +1,238 @@
+//! One client of the workload, with its own connections and its own knowledge of positions.
+//!
+//! Every latency and every timeout counts from the request's scheduled time.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use surgepage_checker::generator::BatchSeed;
+use surgepage_client::{
+    Bytes, Client, ClientError, PendingAppend, ReadOptions, ServiceError, Writer,
+};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{sleep, timeout_at};
+
+use super::positions::KnownPositions;
+use super::read_mix::{ReadAge, ReadChoice};
+use super::{LoadThread, ReadRequest, RunContext};
+use crate::error::Result;
+use crate::report::READ_P99_LIMIT_MS;
+use crate::statistics::{LoadStatistics, PhaseStatistics, Window};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A read fails after this long.
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// An append that could not be sent within this time is dropped.
+const SEND_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A client that got no acknowledgement for this long asks for the saved position.
+const POSITION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POSITION_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// When a request is due.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    pub scheduled_at: Instant,
+    pub phase_index: usize,
+    pub phase_second: usize,
+}
+
+impl Arrival {
+    fn get_window(self, phase: &mut PhaseStatistics) -> &mut Window {
+        let last_index = phase.windows.len() - 1;
+        &mut phase.windows[self.phase_second.min(last_index)]
+    }
+}
+
+pub(super) struct OfferedAppend {
+    pub arrival: Arrival,
+    pub seed: u64,
+    pub record_count: u16,
+}
+
+struct SentAppend {
+    offer: OfferedAppend,
+    batch: BatchSeed,
+    sent_at: Instant,
+    outcome: PendingAppend,
+}
+
+/// Where one thread's requests leave their results.
+pub(super) struct Measurement {
+    pub thread: Rc<LoadThread>,
+    /// The start of the first phase.
+    pub start: Instant,
+    pub statistics: RefCell<LoadStatistics>,
+}
+
+pub(super) struct Session {
+    index: u32,
+    client: Client,
+    writer: Option<Writer>,
+    positions: RefCell<KnownPositions>,
+}
+
+impl Session {
+    pub async fn open(run: &RunContext, index: u32) -> Result<Self> {
+        let client = run.create_client()?.with_timeout(CONNECT_TIMEOUT);
+        client.connect_to_workers().await?;
+        let is_writer = index < run.workload.get_writer_count();
+        let writer = if is_writer { Some(client.open_writer().await?) } else { None };
+        let positions =
+            KnownPositions::new(client.get_saved_position().await?, run.workload.get_max_lag());
+        Ok(Self { index, client, writer, positions: positions.into() })
+    }
+
+    pub fn is_writer(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    /// Keeps the known position current while the client does not write. It never returns.
+    pub async fn follow_saved_position(self: Rc<Self>) {
+        let client = self.client.with_timeout(POSITION_POLL_TIMEOUT);
+        // The offset keeps the clients from polling in the same millisecond.
+        sleep(POSITION_POLL_INTERVAL * (self.index * 37 % 100) / 100).await;
+        loop {
+            sleep(POSITION_POLL_INTERVAL).await;
+            let is_stale = self.positions.borrow().confirmed_at.elapsed() >= POSITION_POLL_INTERVAL;
+            if is_stale && let Ok(position) = client.get_saved_position().await {
+                self.positions.borrow_mut().add_position(Instant::now(), position);
+            }
+        }
+    }
+
+    pub async fn read_page(
+        self: Rc<Self>,
+        measurement: Rc<Measurement>,
+        arrival: Arrival,
+        ReadChoice { block, is_hot_page, age }: ReadChoice,
+    ) {
+        let (thread, now) = (&measurement.thread, Instant::now());
+        let send_delay = now - arrival.scheduled_at;
+        let (position, is_future) = match age {
+            ReadAge::Past(age) => (self.positions.borrow().get_at_age(now, age), false),
+            ReadAge::Future(byte_count) => {
+                (self.positions.borrow().get_newest() + byte_count, true)
+            }
+        };
+        let options = ReadOptions {
+            timeout: READ_TIMEOUT.checked_sub(send_delay),
+            position_wait_timeout: is_future.then_some(READ_TIMEOUT / 2),
+        };
+        let page_id = thread.run.get_page_id(block);
+        let result = match options.timeout {
+            Some(_) => self.client.get_page_with_options(page_id, position, options).await,
+            None => Err(ClientError::Timeout { timeout: READ_TIMEOUT }),
+        };
+        let elapsed_time = arrival.scheduled_at.elapsed();
+        let request =
+            ReadRequest { client: self.index, block, position, sent_at: is_future.then_some(now) };
+        thread
+            .record_read(request, result.as_ref().map(|page| page.as_deref().unwrap_or_default()));
+
+        let error = result.err().filter(|error| {
+            !is_future
+                || !matches!(error, ClientError::Service(ServiceError::NotYetReceived { .. }))
+        });
+        let latency = error.is_none().then_some(elapsed_time);
+        let mut statistics = measurement.statistics.borrow_mut();
+        if let Some(error) = error {
+            thread.counters.failed_reads.fetch_add(1, Relaxed);
+            statistics.record_error(&error.to_string(), 1);
+        }
+        let phase = &mut statistics.phases[arrival.phase_index];
+        phase.send_delays.record(Some(send_delay));
+        if is_future {
+            return phase.future_reads.record(latency);
+        }
+        arrival.get_window(phase).reads.record(latency);
+        if is_hot_page {
+            phase.hot_page_reads.record(latency);
+        }
+        if elapsed_time.as_secs_f64() * 1000.0 >= READ_P99_LIMIT_MS {
+            thread.counters.slow_reads.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Sends `offers` until the queue closes, and waits for every outcome. Returns the fill offset.
+    pub async fn write_offers(
+        self: Rc<Self>,
+        measurement: Rc<Measurement>,
+        offers: UnboundedReceiver<OfferedAppend>,
+    ) -> Result<u64> {
+        // The writer's window bounds this queue.
+        let (sent_queue, sent_appends) = unbounded_channel();
+        let (fill_offset, ()) = tokio::try_join!(
+            self.send_offers(&measurement, offers, sent_queue),
+            self.collect_outcomes(&measurement, sent_appends)
+        )?;
+        Ok(fill_offset)
+    }
+
+    async fn send_offers(
+        &self,
+        measurement: &Measurement,
+        mut offers: UnboundedReceiver<OfferedAppend>,
+        sent_queue: UnboundedSender<SentAppend>,
+    ) -> Result<u64> {
+        let writer = self.writer.as_ref().expect("only writers get offers");
+        let (mut fill_offset, mut bytes) = (0, Vec::new());
+        while let Some(offer) = offers.recv().await {
+            let arrival = offer.arrival;
+            let batch = BatchSeed::Phase {
+                phase_index: arrival.phase_index as u32,
+                writer_index: self.index,
+                fill_offset,
+                seed: offer.seed,
+                record_count: offer.record_count,
+            };
+            bytes.clear();
+            let next_fill_offset = measurement.thread.run.generator.encode_batch(batch, &mut bytes);
+            let (sent_at, deadline) = (Instant::now(), arrival.scheduled_at + SEND_TIMEOUT);
+            let submission = if sent_at < deadline {
+                let submission = writer.submit(Bytes::copy_from_slice(&bytes), None);
+                timeout_at(deadline.into(), submission).await.ok()
+            } else {
+                None
+            };
+            let mut statistics = measurement.statistics.borrow_mut();
+            statistics.get_interval(arrival.scheduled_at - measurement.start).offered_bytes +=
+                bytes.len() as u64;
+            let phase = &mut statistics.phases[arrival.phase_index];
+            phase.offered_bytes += bytes.len() as u64;
+            match submission.transpose()? {
+                Some(outcome) => {
+                    fill_offset = next_fill_offset;
+                    // If the receiver has failed, its error ends this future too.
+                    let _ = sent_queue.send(SentAppend { offer, batch, sent_at, outcome });
+                }
+                None => arrival.get_window(phase).commits.record(None),
+            }
+        }
+        Ok(fill_offset)
+    }
+
+    async fn collect_outcomes(
+        &self,
+        measurement: &Measurement,
+        mut sent_appends: UnboundedReceiver<SentAppend>,
+    ) -> Result<()> {
+        while let Some(SentAppend { offer, batch, sent_at, outcome }) = sent_appends.recv().await {
+            let saved = outcome.await?;
+            let (now, byte_count) = (Instant::now(), saved.end.bytes_since(saved.start));
+            self.positions.borrow_mut().add_position(now, saved.end);
+            measurement.thread.record_append(self.index, sent_at, batch, saved);
+            let mut statistics = measurement.statistics.borrow_mut();
+            statistics.get_interval(now - measurement.start).saved_bytes += byte_count;
+            let phase = &mut statistics.phases[offer.arrival.phase_index];
+            phase.saved_bytes_by_writer[self.index as usize] += byte_count;
+            phase.saved_record_count += u64::from(offer.record_count);
+            offer.arrival.get_window(phase).commits.record(Some(now - offer.arrival.scheduled_at));
+        }
+        Ok(())
+    }
+}
