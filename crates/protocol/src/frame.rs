@@ -46,6 +46,8 @@ pub enum FrameKind {
     Records = 8,
     /// A message between log replicas.
     Replication = 9,
+    /// A [`crate::message::GetPages`] for stored images at background priority, to make a copy.
+    CopyPages = 10,
 }
 
 impl TryFrom<u16> for FrameKind {
@@ -62,6 +64,7 @@ impl TryFrom<u16> for FrameKind {
             7 => Self::Page,
             8 => Self::Records,
             9 => Self::Replication,
+            10 => Self::CopyPages,
             _ => return Err(DecodeError(format!("frame kind {code} is unknown"))),
         })
     }

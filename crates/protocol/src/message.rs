@@ -19,6 +19,9 @@ pub const MAX_APPENDS_IN_FLIGHT: usize = 64;
 /// The largest page count of one [`GetPages`].
 pub const MAX_PAGES_PER_REQUEST: usize = 256;
 
+/// The body of the page frame that answers [`FrameKind::CopyPages`] for a page whose redo failed.
+pub const REDO_FAILURE_BODY: &[u8] = &[1];
+
 /// Asks the log leader to save a batch atomically.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Append {
@@ -104,7 +107,12 @@ pub struct GetPages<'a> {
 impl<'a> GetPages<'a> {
     /// Appends the message's frame to `output`.
     pub fn encode(&self, output: &mut BytesMut, request_id: u64) {
-        encode_frame(output, FrameKind::GetPages, request_id, WHOLE_REQUEST, |body| {
+        self.encode_as(FrameKind::GetPages, output, request_id);
+    }
+
+    /// Like [`Self::encode`], where `kind` may also be [`FrameKind::CopyPages`].
+    pub fn encode_as(&self, kind: FrameKind, output: &mut BytesMut, request_id: u64) {
+        encode_frame(output, kind, request_id, WHOLE_REQUEST, |body| {
             body.put_u64_le(self.position.0);
             body.put_u32_le(self.wait_timeout.as_micros().try_into().unwrap_or(u32::MAX));
             body.put_slice(self.page_ids.as_flattened());

@@ -25,6 +25,7 @@ mod images;
 mod ingest;
 mod io;
 mod journal;
+mod listing;
 mod maintenance;
 mod manifest;
 mod memory;

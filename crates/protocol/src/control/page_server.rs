@@ -1,12 +1,13 @@
 //! Control requests to a page server.
 
 use serde::{Deserialize, Serialize};
-use surgepage_format::{FileId, Position};
+use surgepage_format::{FileId, PageId, Position};
 
 use super::define_method;
 use super::node::ProcessUsage;
 use super::statistics::{ReadStatistics, ReplayStatistics};
 use crate::ServerId;
+use crate::shard::{STRIPE_PAGES, ShardId};
 
 /// Asks a worker for 1 + the highest block of a file that it holds at a position, or 0.
 /// The file's size is the maximum over workers that together hold every shard.
@@ -21,6 +22,47 @@ pub struct GetFileSize {
     pub shard_map_version: u64,
 }
 define_method!(GetFileSize, "get_file_size", Reader, u64);
+
+/// Asks a worker for the next part of a list that has every page of a shard at a position. The
+/// list may also have pages that do not exist there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListPages {
+    /// The shard.
+    pub shard: ShardId,
+    /// The position, for which the worker waits as for a page read.
+    pub position: Position,
+    /// 0, or the `next_cursor` of the same worker's previous part.
+    pub cursor: u32,
+}
+define_method!(ListPages, "list_pages", Reader, PageList);
+
+/// One part of the list of a shard's pages, in no particular order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageList {
+    /// The pages, by stripe.
+    pub stripes: Vec<StripePages>,
+    /// The cursor of the next part, if there is one.
+    pub next_cursor: Option<u32>,
+}
+
+/// Some pages of one stripe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripePages {
+    /// The stripe's first page.
+    pub first_page: PageId,
+    /// Bit N is set if the list has the page N blocks after `first_page`.
+    pub page_mask: u32,
+}
+
+impl PageList {
+    /// Returns the ids of the pages.
+    pub fn iter_pages(&self) -> impl Iterator<Item = PageId> {
+        self.stripes.iter().flat_map(|&StripePages { first_page, page_mask }| {
+            let offsets = (0..STRIPE_PAGES).filter(move |offset| page_mask >> offset & 1 == 1);
+            offsets.map(move |offset| PageId { block: first_page.block | offset, ..first_page })
+        })
+    }
+}
 
 /// Asks any worker for the state of its whole server.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -73,6 +115,30 @@ pub struct WorkerStatus {
     pub disk_read_bytes: u64,
     /// The bytes that it has written to disk.
     pub disk_written_bytes: u64,
+    /// Its disk reads.
+    pub disk_read_count: u64,
+    /// Its disk writes.
+    pub disk_write_count: u64,
+    /// Whether its writes wait for disk space.
+    pub is_disk_full: bool,
+    /// The time that it has spent working, without sleeping and polling.
+    pub busy_seconds: f64,
+    /// The per-page records that it has indexed.
+    pub records_indexed: u64,
+    /// The requests that it has refused as a whole.
+    pub requests_refused: u64,
+    /// The memory of its page index.
+    pub index_bytes: u64,
+    /// The pages in its cache.
+    pub cached_page_count: u64,
+    /// How often stored data failed its checksum.
+    pub checksum_failures: u64,
+    /// How often a record failed in redo.
+    pub redo_failures: u64,
+    /// The pages that the scrub has verified.
+    pub pages_scrubbed: u64,
+    /// The damaged pages that it has replaced from another copy.
+    pub pages_repaired: u64,
     /// Its page reads.
     pub reads: ReadStatistics,
     /// Its replay.

@@ -5,8 +5,10 @@ mod bench;
 mod check;
 mod check_config;
 mod demo;
+mod inspect;
 mod log_server;
 mod overrides;
+mod page_server;
 mod probe;
 mod top;
 
@@ -21,6 +23,8 @@ pub enum Command {
     Demo(demo::Arguments),
     CheckConfig(check_config::Arguments),
     LogServer(log_server::Arguments),
+    PageServer(page_server::Arguments),
+    Inspect(inspect::Arguments),
     Probe(probe::Arguments),
 }
 
@@ -35,6 +39,8 @@ impl Command {
             Self::Demo(arguments) => demo::run(arguments),
             Self::CheckConfig(arguments) => check_config::run(arguments),
             Self::LogServer(arguments) => log_server::run(arguments),
+            Self::PageServer(arguments) => page_server::run(arguments),
+            Self::Inspect(arguments) => inspect::run(arguments),
             Self::Probe(arguments) => probe::run(arguments),
         }
     }

@@ -1,0 +1,22 @@
+//! What a page server knows about the rest of the cluster. The main thread keeps it current.
+
+mod log_replicas;
+mod shard_map;
+
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
+
+pub(crate) use log_replicas::{ReplicaHealth, watch_log_replicas};
+pub(crate) use shard_map::follow_shard_map;
+use surgepage_protocol::shard::ShardMap;
+use tokio::sync::{Notify, watch};
+
+#[derive(Default)]
+pub(crate) struct ClusterView {
+    /// The map that the workers follow. It has version 0 until the first one arrives.
+    pub shard_map: watch::Sender<Arc<ShardMap>>,
+    /// The highest version that a records frame has named since the last check, or 0.
+    announced_map_version: AtomicU64,
+    map_is_stale: Notify,
+    pub replica_health: Mutex<ReplicaHealth>,
+}

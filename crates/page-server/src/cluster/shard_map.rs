@@ -1,0 +1,76 @@
+//! Fetches each new shard map and gives every worker its part.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use surgepage_client::Client;
+use surgepage_protocol::shard::ShardMap;
+use tokio::time::{sleep, timeout};
+
+use super::ClusterView;
+use crate::layout::ServerMetadata;
+use crate::server::Server;
+use crate::worker::AssignedShards;
+
+/// How often a server that gets no records frames asks for the map.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+impl ClusterView {
+    /// Takes the map `version` that a records frame names.
+    pub fn announce_map_version(&self, version: u64, is_newer: bool) {
+        // The load keeps the cache line shared between the workers.
+        if self.announced_map_version.load(Relaxed) < version {
+            self.announced_map_version.fetch_max(version, Relaxed);
+            if is_newer {
+                self.map_is_stale.notify_one();
+            }
+        }
+    }
+}
+
+pub(crate) async fn follow_shard_map(
+    server: Arc<Server>,
+    client: Client,
+    mut metadata: ServerMetadata,
+) {
+    let cluster = &server.cluster;
+    let mut retry_delay = MIN_RETRY_DELAY;
+    loop {
+        let version = cluster.shard_map.borrow().version;
+        let announced_version = cluster.announced_map_version.swap(0, Relaxed);
+        if !(1..=version).contains(&announced_version) {
+            match client.get_shard_map().await {
+                Ok(map) if map.version > version && map.version >= metadata.shard_map_version => {
+                    install_map(&server, map, &mut metadata).await
+                }
+                Ok(_) => {}
+                Err(error) => tracing::warn!(%error, "cannot fetch the shard map"),
+            }
+        }
+        if cluster.shard_map.borrow().version < announced_version.max(1) {
+            sleep(retry_delay).await;
+            retry_delay = (retry_delay * 2).min(POLL_INTERVAL);
+        } else {
+            retry_delay = MIN_RETRY_DELAY;
+            let _ = timeout(POLL_INTERVAL, cluster.map_is_stale.notified()).await;
+        }
+    }
+}
+
+async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetadata) {
+    if map.version > metadata.shard_map_version {
+        let new_metadata = ServerMetadata { shard_map_version: map.version, ..metadata.clone() };
+        if let Err(error) = new_metadata.save(&server.directory) {
+            return tracing::warn!(%error, "cannot store the shard map's version");
+        }
+        *metadata = new_metadata;
+    }
+    for worker in &server.workers {
+        let shards = AssignedShards::new(&map, worker.id);
+        worker.call(|worker| worker.assignment.set_shards(shards)).await;
+    }
+    tracing::info!(version = map.version, "following a new shard map");
+    server.cluster.shard_map.send_replace(Arc::new(map));
+}

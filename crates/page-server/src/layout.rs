@@ -1,0 +1,134 @@
+//! The contents of a page server's data directory: `server.json` and one store for each worker.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use surgepage_disk::{DataDirectory, DiskFile, Identity, Operation, sync_directory};
+use surgepage_format::RecordFormat;
+use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
+use surgepage_store::{OpenError, Store, StoreConfig, StoreFile};
+
+use crate::ServerError;
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+const METADATA_FILE: &str = "server.json";
+
+/// The contents of `server.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ServerMetadata {
+    pub record_format: String,
+    pub shard_count: u32,
+    pub worker_count: u16,
+    /// The newest shard map that the server has followed. An older one, from a log replica that
+    /// is behind, would make it drop shards that it has since been given.
+    pub shard_map_version: u64,
+}
+
+impl ServerMetadata {
+    pub fn load(directory: &DataDirectory) -> io::Result<Self> {
+        let path = directory.get_path().join(METADATA_FILE);
+        fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
+        })
+    }
+
+    pub fn save(&self, directory: &DataDirectory) -> io::Result<()> {
+        directory.replace_file(METADATA_FILE, &serde_json::to_vec_pretty(self)?)
+    }
+}
+
+/// Opens or creates the data directory of `server`, and checks the settings that cannot change.
+pub(crate) fn open_data_directory(
+    config: &ClusterConfig,
+    server: &PageServerConfig,
+) -> Result<(DataDirectory, ServerMetadata), ServerError> {
+    let node = format!("page-server:{}", server.id);
+    let identity = Identity { format_version: FORMAT_VERSION, cluster_id: config.cluster_id, node };
+    let directory = DataDirectory::open(&server.data_directory, &identity)?;
+    let expected = ServerMetadata {
+        record_format: config.record_format.clone(),
+        shard_count: config.shard_count,
+        worker_count: server.worker_count,
+        shard_map_version: 0,
+    };
+    if !fs::exists(directory.get_path().join(METADATA_FILE))? {
+        expected.save(&directory)?;
+    }
+    let stored = ServerMetadata::load(&directory)?;
+    for (key, stored, expected) in [
+        ("record_format", stored.record_format.clone(), expected.record_format),
+        ("shard_count", stored.shard_count.to_string(), expected.shard_count.to_string()),
+        ("worker_count", stored.worker_count.to_string(), expected.worker_count.to_string()),
+    ] {
+        if stored != expected {
+            return Err(ServerError::Config(format!(
+                "{key} is {expected}, but data directory {} was created with {stored}",
+                directory.get_path().display()
+            )));
+        }
+    }
+    Ok((directory, stored))
+}
+
+pub(crate) fn get_store_path(directory: &DataDirectory, worker_index: u16) -> PathBuf {
+    directory.get_path().join(format!("worker-{worker_index}"))
+}
+
+/// The open files of one store.
+pub(crate) struct StoreFiles(Vec<DiskFile>);
+
+impl StoreFiles {
+    pub fn open(path: &Path, open_file: fn(&Path) -> io::Result<DiskFile>) -> io::Result<Self> {
+        let files = StoreFile::ALL.iter().map(|file| open_file(&path.join(file.get_name())));
+        Ok(Self(files.collect::<io::Result<_>>()?))
+    }
+
+    pub fn get_file(&self, file: StoreFile) -> &DiskFile {
+        &self.0[file as usize]
+    }
+
+    /// Recovers the store's last commit. It blocks.
+    pub fn read_store(
+        &self,
+        config: StoreConfig,
+        format: Arc<dyn RecordFormat>,
+    ) -> Result<Store, OpenError> {
+        Store::open(config, format, |file, offset, buffer| {
+            self.get_file(file).run_operation(Operation::Read, offset, buffer)
+        })
+    }
+}
+
+/// Opens or creates the store at `path` for writing. A corrupt one is renamed and replaced by an
+/// empty one, which the shard loader then fills.
+pub(crate) fn open_store(
+    path: &Path,
+    config: StoreConfig,
+    format: &Arc<dyn RecordFormat>,
+) -> Result<(Store, StoreFiles), OpenError> {
+    let open_or_create = || {
+        fs::create_dir_all(path)?;
+        sync_directory(&path.join(".."))?;
+        let files = StoreFiles::open(path, DiskFile::open)?;
+        files.get_file(StoreFile::Manifest).run_operation(Operation::Sync, 0, &mut [])?;
+        Ok((files.read_store(config, format.clone())?, files))
+    };
+    match open_or_create() {
+        Err(OpenError::Corrupt(reason)) => {
+            let corrupt_path = path.with_extension("corrupt");
+            tracing::error!(
+                reason,
+                moved_to = %corrupt_path.display(),
+                "the store is corrupt and will be rebuilt; delete its old files afterwards"
+            );
+            if fs::exists(&corrupt_path)? {
+                fs::remove_dir_all(&corrupt_path)?;
+            }
+            fs::rename(path, corrupt_path)?;
+            open_or_create()
+        }
+        result => result,
+    }
+}

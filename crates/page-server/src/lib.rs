@@ -1,0 +1,20 @@
+//! The page server process: sockets, disks and scheduling around [`surgepage_store`].
+//!
+//! Each worker is a thread that owns a store, a log subscription and its clients' connections, so
+//! the read path takes no shared lock. The main thread does what is rare or slow: it accepts
+//! connections, watches the cluster, and copies pages from other servers. It reaches a worker only
+//! through a `WorkerHandle`.
+
+mod cluster;
+mod error;
+mod inspect;
+mod layout;
+mod memory;
+mod reads;
+mod server;
+mod transfer;
+mod worker;
+
+pub use error::ServerError;
+pub use inspect::{ServerInspection, WorkerInspection, inspect_server};
+pub use server::run;

@@ -1,0 +1,145 @@
+//! Each connection's queue of requests, its share of the reply memory, and the order of turns.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use slotmap::SlotMap;
+use surgepage_format::PAGE_SIZE;
+use surgepage_transport::FrameSender;
+use tokio::sync::Notify;
+
+use super::PageRequest;
+
+/// The range of the pages that one client may have started or unsent.
+const MIN_WINDOW_PAGES: usize = 2;
+const MAX_WINDOW_PAGES: usize = 120;
+
+/// A client may queue this many windows of pages before its socket is no longer read.
+const QUEUED_WINDOWS: usize = 16;
+
+slotmap::new_key_type! {
+    /// Identifies a connection. It is not reused.
+    pub(crate) struct ClientId;
+}
+
+pub(super) struct ClientState {
+    pub sender: FrameSender,
+    output_is_full: Rc<Notify>,
+    /// The requests whose positions are received.
+    pub requests: VecDeque<PageRequest>,
+    /// The pages that wait for their position, that are in `requests`, and that the store has.
+    pub waiting_page_count: usize,
+    pub queued_page_count: usize,
+    pub started_page_count: usize,
+    /// Whether it is in `turns` or has the turn.
+    is_scheduled: bool,
+}
+
+pub(super) struct ClientTable {
+    clients: SlotMap<ClientId, ClientState>,
+    turns: VecDeque<ClientId>,
+    reply_bytes: usize,
+    window_pages: usize,
+}
+
+impl ClientTable {
+    pub fn new(reply_bytes: usize) -> Self {
+        let (clients, turns) = Default::default();
+        Self { clients, turns, reply_bytes, window_pages: MAX_WINDOW_PAGES }
+    }
+
+    pub fn add_client(&mut self, sender: FrameSender, output_is_full: Rc<Notify>) -> ClientId {
+        let client = self.clients.insert(ClientState {
+            sender,
+            output_is_full,
+            requests: VecDeque::new(),
+            waiting_page_count: 0,
+            queued_page_count: 0,
+            started_page_count: 0,
+            is_scheduled: false,
+        });
+        self.update_window();
+        client
+    }
+
+    pub fn remove_client(&mut self, client: ClientId) {
+        self.clients.remove(client);
+        self.update_window();
+    }
+
+    fn update_window(&mut self) {
+        let fair_page_count = self.reply_bytes / PAGE_SIZE / self.clients.len().max(1);
+        self.window_pages = fair_page_count.clamp(MIN_WINDOW_PAGES, MAX_WINDOW_PAGES);
+    }
+
+    pub fn get_client(&self, client: ClientId) -> Option<&ClientState> {
+        self.clients.get(client)
+    }
+
+    pub fn get_client_mut(&mut self, client: ClientId) -> Option<&mut ClientState> {
+        self.clients.get_mut(client)
+    }
+
+    /// The limit leaves room for the frame headers of a full window.
+    pub fn get_max_reply_bytes(&self) -> usize {
+        (self.window_pages + 1) * PAGE_SIZE
+    }
+
+    pub fn can_accept_request(&self, client: ClientId) -> bool {
+        let state = &self.clients[client];
+        state.queued_page_count < self.window_pages * QUEUED_WINDOWS
+            && state.sender.get_queued_bytes() <= self.get_max_reply_bytes()
+    }
+
+    pub fn has_short_queue(&self, client: ClientId) -> bool {
+        self.clients[client].queued_page_count <= self.window_pages * QUEUED_WINDOWS / 2
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.clients.values().all(|state| {
+            state.waiting_page_count + state.queued_page_count + state.started_page_count == 0
+                && state.sender.get_queued_bytes() == 0
+        })
+    }
+
+    pub fn push_request(&mut self, client: ClientId, request: PageRequest) {
+        let state = &mut self.clients[client];
+        state.queued_page_count += request.page_ids.len();
+        state.requests.push_back(request);
+        self.schedule_client(client);
+    }
+
+    /// Gives the client a turn, if it has requests.
+    pub fn schedule_client(&mut self, client: ClientId) {
+        if let Some(state) = self.clients.get_mut(client)
+            && !state.is_scheduled
+            && !state.requests.is_empty()
+        {
+            state.is_scheduled = true;
+            self.turns.push_back(client);
+        }
+    }
+
+    /// Returns the next client, and how many pages it may start.
+    pub fn start_turn(&mut self) -> Option<(ClientId, usize)> {
+        loop {
+            let client = self.turns.pop_front()?;
+            if let Some(state) = self.clients.get(client) {
+                let used_count =
+                    state.started_page_count + state.sender.get_queued_bytes() / PAGE_SIZE;
+                return Some((client, self.window_pages.saturating_sub(used_count)));
+            }
+        }
+    }
+
+    /// A client that had no room gets its next turn after a reply, or when its output drains.
+    pub fn finish_turn(&mut self, client: ClientId, had_room: bool) {
+        let state = &mut self.clients[client];
+        state.is_scheduled = false;
+        if had_room {
+            self.schedule_client(client);
+        } else if state.sender.get_queued_bytes() > 0 {
+            state.output_is_full.notify_one();
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! The page requests of one worker, from their arrival to their replies.
+//!
+//! A request waits for its position, then in its client's queue. Clients take turns, so a deep
+//! pipeline delays only its owner, and a read that waits for a position or the disk blocks no
+//! other read. Every accepted page gets exactly one reply, unless its connection closes.
+
+mod clients;
+mod replies;
+mod waiting;
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use smallvec::SmallVec;
+use surgepage_controller::replay::ReadWaitCounts;
+use surgepage_format::{PageId, Position, RecordFormat};
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
+use surgepage_protocol::message::GetPages;
+use surgepage_store::{ReadKind, ReadRequest, Store};
+use surgepage_transport::FrameSender;
+use tokio::sync::Notify;
+
+pub(crate) use self::clients::ClientId;
+use self::clients::ClientTable;
+pub(crate) use self::replies::convert_read_error;
+use self::replies::{PageRead, ReadTimes};
+use self::waiting::WaitingRequests;
+use crate::worker::AssignedShards;
+
+/// A client whose oldest ready request has waited this long gets its new requests refused.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+
+/// How many pages of one client are started before the next client's turn.
+const PAGES_PER_TURN: usize = 16;
+
+/// A request whose pages have not all been started.
+pub(crate) struct PageRequest {
+    request_id: u64,
+    position: Position,
+    page_ids: SmallVec<[PageId; 1]>,
+    started_count: u16,
+    kind: ReadKind,
+    arrival_time: Instant,
+    /// When the position was received.
+    ready_time: Instant,
+}
+
+impl PageRequest {
+    pub fn new(request_id: u64, message: &GetPages, kind: ReadKind, now: Instant) -> Self {
+        Self {
+            request_id,
+            position: message.position,
+            page_ids: message.page_ids.iter().map(PageId::from_bytes).collect(),
+            started_count: 0,
+            kind,
+            arrival_time: now,
+            ready_time: now,
+        }
+    }
+}
+
+/// Totals since the worker started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadCounters {
+    pub pages_served: u64,
+    pub requests_refused: u64,
+    pub waits: ReadWaitCounts,
+}
+
+pub(crate) struct ReadQueue {
+    format: Arc<dyn RecordFormat>,
+    clients: ClientTable,
+    waiting: WaitingRequests,
+    /// The clients' reads that the store has yet to answer, by token.
+    started_reads: slab::Slab<PageRead>,
+    scrub_read_count: usize,
+    counters: ReadCounters,
+}
+
+impl ReadQueue {
+    pub fn new(format: Arc<dyn RecordFormat>, reply_bytes: usize) -> Self {
+        Self {
+            format,
+            clients: ClientTable::new(reply_bytes),
+            waiting: WaitingRequests::default(),
+            started_reads: slab::Slab::new(),
+            scrub_read_count: 0,
+            counters: ReadCounters::default(),
+        }
+    }
+
+    /// Registers a connection. After `output_is_full` is notified, the connection must call
+    /// [`Self::schedule_client`] once `sender` has drained.
+    pub fn add_client(&mut self, sender: FrameSender, output_is_full: Rc<Notify>) -> ClientId {
+        self.clients.add_client(sender, output_is_full)
+    }
+
+    pub fn remove_client(&mut self, client: ClientId) {
+        self.clients.remove_client(client);
+    }
+
+    pub fn schedule_client(&mut self, client: ClientId) {
+        self.clients.schedule_client(client);
+    }
+
+    /// Returns whether the client's requests and replies are within their limits.
+    pub fn can_accept_request(&self, client: ClientId) -> bool {
+        self.clients.can_accept_request(client)
+    }
+
+    /// Returns whether the client's queue is at most half full.
+    pub fn has_short_queue(&self, client: ClientId) -> bool {
+        self.clients.has_short_queue(client)
+    }
+
+    /// Returns how many bytes of replies each client may have unsent.
+    pub fn get_max_reply_bytes(&self) -> usize {
+        self.clients.get_max_reply_bytes()
+    }
+
+    pub fn get_counters(&self) -> ReadCounters {
+        self.counters
+    }
+
+    /// Returns whether every accepted request has been answered and sent.
+    pub fn is_drained(&self) -> bool {
+        self.clients.is_drained()
+    }
+
+    /// Returns when the next wait for a position times out.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.waiting.get_next_deadline()
+    }
+
+    /// Queues a request whose position is received.
+    pub fn push_ready_request(
+        &mut self,
+        client: ClientId,
+        request: PageRequest,
+    ) -> Result<(), ServiceError> {
+        let oldest_request =
+            self.clients.get_client(client).and_then(|state| state.requests.front());
+        if request.kind == ReadKind::Client
+            && oldest_request
+                .is_some_and(|oldest| request.ready_time - oldest.ready_time > MAX_QUEUE_DELAY)
+        {
+            return Err(ServiceError::unavailable(format!(
+                "the worker is overloaded: queued reads have waited over {MAX_QUEUE_DELAY:?}"
+            )));
+        }
+        self.clients.push_request(client, request);
+        Ok(())
+    }
+
+    /// Holds a request until its position is received or `deadline` passes.
+    pub fn push_waiting_request(
+        &mut self,
+        client: ClientId,
+        request: PageRequest,
+        received: Position,
+        deadline: Instant,
+    ) -> Result<(), ServiceError> {
+        let state = self.clients.get_client_mut(client).expect("the connection is open");
+        if deadline <= request.arrival_time || !self.waiting.has_room(state.waiting_page_count) {
+            return Err(ServiceError::NotYetReceived { requested: request.position, received });
+        }
+        state.waiting_page_count += request.page_ids.len();
+        self.waiting.insert_request(client, request, deadline);
+        Ok(())
+    }
+
+    /// Queues the waiting requests up to `received`, and refuses those that have timed out.
+    pub fn release_waiting_requests(&mut self, received: Position, now: Instant) {
+        while let Some((client, mut request)) = self.waiting.pop_due_request(received, now) {
+            let Some(state) = self.clients.get_client_mut(client) else { continue };
+            state.waiting_page_count -= request.page_ids.len();
+            if request.position <= received {
+                request.ready_time = now;
+                self.clients.push_request(client, request);
+            } else {
+                let error = ServiceError::NotYetReceived { requested: request.position, received };
+                self.refuse_request(client, request.request_id, &error);
+            }
+        }
+    }
+
+    #[cold]
+    pub fn refuse_request(&mut self, client: ClientId, request_id: u64, error: &ServiceError) {
+        self.counters.requests_refused += 1;
+        if let Some(state) = self.clients.get_client(client) {
+            state.sender.send(|output| encode_error(output, request_id, WHOLE_REQUEST, error));
+        }
+    }
+
+    /// Starts and continues reads until `deadline`. Returns whether there were any.
+    pub fn serve_requests(
+        &mut self,
+        store: &mut Store,
+        shards: &AssignedShards,
+        deadline: Instant,
+    ) -> bool {
+        let mut has_served = false;
+        loop {
+            let now = Instant::now();
+            if has_served && now >= deadline {
+                return true;
+            }
+            // Started reads go first, but a long chain does not hold up new ones.
+            let mut has_continued = false;
+            for _ in 0..PAGES_PER_TURN {
+                let mut has_finished = false;
+                has_continued |= store.run_read_step(|reply| {
+                    has_finished = true;
+                    self.send_reply(reply, shards, now)
+                });
+                if !has_finished {
+                    break;
+                }
+            }
+            if !self.serve_next_client(store, shards, now) && !has_continued {
+                return has_served;
+            }
+            has_served = true;
+        }
+    }
+
+    fn serve_next_client(
+        &mut self,
+        store: &mut Store,
+        shards: &AssignedShards,
+        now: Instant,
+    ) -> bool {
+        let Some((client, max_page_count)) = self.clients.start_turn() else { return false };
+        for _ in 0..max_page_count.min(PAGES_PER_TURN) {
+            let state = self.clients.get_client_mut(client).expect("the client has the turn");
+            let Some(request) = state.requests.front_mut() else { break };
+            let PageRequest { request_id, position, kind, started_count: item_index, .. } =
+                *request;
+            let page_id = request.page_ids[usize::from(item_index)];
+            let times =
+                ReadTimes { arrival: request.arrival_time, ready: request.ready_time, start: now };
+            request.started_count += 1;
+            if usize::from(request.started_count) == request.page_ids.len() {
+                state.requests.pop_front();
+            }
+            state.queued_page_count -= 1;
+            state.started_page_count += 1;
+            let token =
+                self.started_reads.insert(PageRead { client, request_id, item_index, times })
+                    as u64;
+            store.start_read(ReadRequest { token, page_id, position, kind }, |reply| {
+                self.send_reply(reply, shards, now)
+            });
+        }
+        self.clients.finish_turn(client, max_page_count > 0);
+        true
+    }
+
+    pub fn get_scrub_read_count(&self) -> usize {
+        self.scrub_read_count
+    }
+
+    /// Starts a read whose only purpose is to verify the page's stored data.
+    pub fn start_scrub_read(&mut self, store: &mut Store, page_id: PageId) {
+        let position = store.get_positions().received;
+        self.scrub_read_count += 1;
+        let request = ReadRequest { token: 0, page_id, position, kind: ReadKind::Scrub };
+        store.start_read(request, |_| self.scrub_read_count -= 1);
+    }
+}

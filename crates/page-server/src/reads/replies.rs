@@ -1,0 +1,121 @@
+//! Turns the store's answers into frames, and counts the reads that waited.
+
+use std::time::Instant;
+
+use bytes::BufMut;
+use surgepage_controller::replay::{ReadWaitCounts, SLOW_READ_THRESHOLD};
+use surgepage_format::Position;
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::frame::{FrameKind, encode_error, encode_frame};
+use surgepage_protocol::message::REDO_FAILURE_BODY;
+use surgepage_store::{ReadError, ReadKind, ReadReply, ReadRequest, WaitCause};
+
+use super::{ClientId, ReadQueue};
+use crate::worker::AssignedShards;
+
+/// Where the reply to a started read goes.
+pub(super) struct PageRead {
+    pub client: ClientId,
+    pub request_id: u64,
+    pub item_index: u16,
+    pub times: ReadTimes,
+}
+
+pub(super) struct ReadTimes {
+    pub arrival: Instant,
+    /// When the position was received.
+    pub ready: Instant,
+    /// When the store got the read.
+    pub start: Instant,
+}
+
+impl ReadTimes {
+    /// Counts a slow read under the cause of its longest wait.
+    fn count_wait(&self, end: Instant, cause: Option<WaitCause>, counts: &mut ReadWaitCounts) {
+        if end - self.arrival <= SLOW_READ_THRESHOLD {
+            return;
+        }
+        let store_count =
+            if cause == Some(WaitCause::Disk) { &mut counts.disk } else { &mut counts.chain };
+        let waits = [
+            (self.ready - self.arrival, &mut counts.position),
+            (self.start - self.ready, &mut counts.cpu),
+            (end - self.start, store_count),
+        ];
+        if let Some((_, count)) = waits.into_iter().max_by_key(|(duration, _)| *duration) {
+            *count += 1;
+        }
+    }
+}
+
+impl ReadQueue {
+    pub(super) fn send_reply(&mut self, reply: ReadReply, shards: &AssignedShards, now: Instant) {
+        let ReadRequest { token, page_id, kind, .. } = reply.request;
+        if kind == ReadKind::Scrub {
+            self.scrub_read_count -= 1;
+            return;
+        }
+        let PageRead { client, request_id, item_index, times } =
+            self.started_reads.remove(token as usize);
+        if kind == ReadKind::Client && reply.result.is_ok() {
+            self.counters.pages_served += 1;
+            times.count_wait(now, reply.wait_cause, &mut self.counters.waits);
+        }
+        let Some(state) = self.clients.get_client_mut(client) else { return };
+        state.started_page_count -= 1;
+        state.sender.send(|output| match reply.result {
+            Ok(page) => encode_frame(output, FrameKind::Page, request_id, item_index, |body| {
+                let Some(page) = page else { return };
+                body.put_slice(page);
+                if kind == ReadKind::Client {
+                    let copy = body.last_chunk_mut().expect("the body ends with the page");
+                    self.format.finish_page(page_id, copy);
+                }
+            }),
+            Err(ReadError::RedoFailed) if kind == ReadKind::Background => {
+                encode_frame(output, FrameKind::Page, request_id, item_index, |body| {
+                    body.put_slice(REDO_FAILURE_BODY)
+                })
+            }
+            Err(error) => {
+                let error = convert_page_error(error, &reply.request, shards);
+                encode_error(output, request_id, item_index, &error)
+            }
+        });
+        self.clients.schedule_client(client);
+    }
+}
+
+#[cold]
+fn convert_page_error(
+    error: ReadError,
+    request: &ReadRequest,
+    shards: &AssignedShards,
+) -> ServiceError {
+    match error {
+        ReadError::ShardAbsent if shards.excludes_page(request.page_id) => {
+            ServiceError::WrongServer { shard_map_version: shards.map_version }
+        }
+        ReadError::Damaged | ReadError::RedoFailed => {
+            ServiceError::Corrupt { reason: format!("page {}: {error}", request.page_id) }
+        }
+        error => convert_read_error(error, request.position),
+    }
+}
+
+pub(crate) fn convert_read_error(error: ReadError, requested: Position) -> ServiceError {
+    match error {
+        ReadError::NotYetReceived { received } => {
+            ServiceError::NotYetReceived { requested, received }
+        }
+        ReadError::TooOld { oldest_readable } => {
+            ServiceError::TooOld { requested, oldest_readable }
+        }
+        ReadError::ShardAbsent | ReadError::ShardLoading => {
+            ServiceError::unavailable("the worker has not loaded the shard")
+        }
+        ReadError::Damaged | ReadError::RedoFailed => {
+            ServiceError::Corrupt { reason: error.to_string() }
+        }
+    }
+}

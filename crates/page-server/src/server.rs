@@ -1,0 +1,130 @@
+//! The main thread: it starts the workers, hands them connections, and stops them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use surgepage_client::Client;
+use surgepage_disk::{DataDirectory, Engine};
+use surgepage_format::RecordFormat;
+use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
+use surgepage_protocol::{NodeId, ServerId, WorkerId};
+use surgepage_transport::{Connector, Endpoint, Listener};
+use tokio::runtime::{Builder, LocalOptions};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+
+use crate::cluster::{self, ClusterView};
+use crate::layout::{ServerMetadata, open_data_directory};
+use crate::memory::MemoryBudget;
+use crate::worker::{Worker, WorkerHandle, spawn_worker};
+use crate::{ServerError, transfer};
+
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What all threads of a page server share.
+pub(crate) struct Server {
+    pub config: ClusterConfig,
+    /// This server's table in `config`.
+    pub own_config: PageServerConfig,
+    pub format: Arc<dyn RecordFormat>,
+    pub directory: DataDirectory,
+    pub engine: Engine,
+    pub memory: MemoryBudget,
+    pub connector: Connector,
+    pub cluster: ClusterView,
+    pub workers: Vec<WorkerHandle>,
+}
+
+/// Runs the page server `id` until SIGTERM, SIGINT or a fatal error. It blocks.
+pub fn run(
+    config: ClusterConfig,
+    id: ServerId,
+    format: Arc<dyn RecordFormat>,
+) -> Result<(), ServerError> {
+    let own_config = (config.page_servers.iter().find(|server| server.id == id).cloned())
+        .ok_or_else(|| ServerError::Config(format!("no [[page_server]] table has id {id}")))?;
+    let (cpu_count, worker_count) = (own_config.cpus.len(), own_config.worker_count);
+    if cpu_count != 0 && cpu_count != usize::from(worker_count) {
+        return Err(ServerError::Config(format!(
+            "cpus of page server {id} has {cpu_count} entries, but worker_count is {worker_count}"
+        )));
+    }
+    let memory = MemoryBudget::compute(&own_config)?;
+    let (directory, metadata) = open_data_directory(&config, &own_config)?;
+    let (workers, mailboxes): (_, Vec<_>) =
+        (0..worker_count).map(|index| WorkerHandle::new(WorkerId { server: id, index })).unzip();
+    let server = Arc::new(Server {
+        engine: Engine::choose_for_directory(directory.get_path())?,
+        connector: Connector::new(&config)?,
+        cluster: ClusterView::default(),
+        config,
+        own_config,
+        format,
+        directory,
+        memory,
+        workers,
+    });
+    let (failure_sender, mut failures) = mpsc::channel(1);
+    for mailbox in mailboxes {
+        spawn_worker(server.clone(), mailbox, failure_sender.clone())?;
+    }
+    Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?.block_on(
+        async {
+            tokio::select! {
+                result = serve_until_signal(server, metadata) => result,
+                Some(error) = failures.recv() => Err(error),
+            }
+        },
+    )
+}
+
+async fn serve_until_signal(
+    server: Arc<Server>,
+    metadata: ServerMetadata,
+) -> Result<(), ServerError> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    // The port opens after the stores do. Until then, clients are refused without any delay.
+    join_all(server.workers.iter().map(|worker| worker.call(|_| ()))).await;
+    let address = &server.own_config.address;
+    let listener = Listener::bind(&server.config, NodeId::PageServer(server.own_config.id)).await?;
+    tracing::info!(id = %server.own_config.id, address, engine = ?server.engine, "page server is listening");
+
+    let client = Client::new(&server.config)?;
+    spawn_local(accept_connections(server.clone(), listener));
+    spawn_local(cluster::watch_log_replicas(server.clone(), client.clone()));
+    spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));
+    for worker in &server.workers {
+        spawn_local(transfer::load_assigned_shards(server.clone(), client.clone(), worker.clone()));
+        spawn_local(transfer::repair_damaged_pages(server.clone(), worker.clone()));
+    }
+
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("page server is stopping");
+    if timeout(SHUTDOWN_TIMEOUT, join_all(server.workers.iter().map(stop_worker))).await.is_err() {
+        tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the final commit did not finish");
+    }
+    Ok(())
+}
+
+/// Refuses new reads, so that clients use the other copy, answers the others, and commits.
+async fn stop_worker(worker: &WorkerHandle) {
+    worker.call(Worker::start_shutdown).await;
+    worker.commit_store().await;
+    worker.wait_until(|worker| worker.reads.is_drained()).await;
+}
+
+async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
+    loop {
+        let incoming = listener.accept().await;
+        if let Endpoint::Worker(id) = incoming.endpoint {
+            server.workers[usize::from(id.index)].send_connection(incoming).await;
+        }
+    }
+}

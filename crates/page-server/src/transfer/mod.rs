@@ -1,0 +1,32 @@
+//! Brings pages from elsewhere into a worker's store: whole shards, and single damaged pages.
+//!
+//! These tasks run on the main thread, so the workers spend time only on installing pages.
+
+mod base;
+mod loader;
+mod peer;
+mod repair;
+mod target;
+
+use std::time::Duration;
+
+pub(crate) use loader::load_assigned_shards;
+pub(crate) use repair::repair_damaged_pages;
+use surgepage_client::ClientError;
+use surgepage_store::InstallError;
+use surgepage_transport::TransportError;
+
+/// A failed attempt to copy pages. It is retried.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum TransferError {
+    #[error(transparent)]
+    Peer(#[from] TransportError),
+    #[error("the peer did not answer within {0:?}")]
+    Timeout(Duration),
+    #[error(transparent)]
+    Log(#[from] ClientError),
+    #[error(transparent)]
+    Install(#[from] InstallError),
+    #[error("no other copy answers, and the log no longer starts at start_position")]
+    NoSource,
+}

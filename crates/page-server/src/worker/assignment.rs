@@ -1,0 +1,82 @@
+//! Which shards a worker should hold, and which of them it holds durably.
+
+use std::collections::BTreeSet;
+
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::WorkerId;
+use surgepage_protocol::shard::{ShardId, ShardMap};
+use surgepage_store::{ShardState, Store};
+
+/// One worker's part of a shard map.
+#[derive(Default)]
+pub(crate) struct AssignedShards {
+    pub map_version: u64,
+    shard_count: u32,
+    /// The shards that it serves, loads or is about to lose.
+    pub held: BTreeSet<ShardId>,
+    /// Those to which clients route reads.
+    pub serving: BTreeSet<ShardId>,
+}
+
+impl AssignedShards {
+    pub fn new(map: &ShardMap, worker: WorkerId) -> Self {
+        let held = map.list_shards(worker).0;
+        let is_serving = |shard: &ShardId| map.shards[shard.0 as usize].serving.contains(&worker);
+        let serving = held.iter().copied().filter(is_serving).collect();
+        Self { map_version: map.version, shard_count: map.shards.len() as u32, held, serving }
+    }
+
+    /// Returns whether a map is known, and gives the page to other workers.
+    pub fn excludes_page(&self, page_id: PageId) -> bool {
+        self.map_version > 0 && !self.held.contains(&ShardId::for_page(page_id, self.shard_count))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Assignment {
+    pub shards: AssignedShards,
+    /// The ready shards that survive a crash. The leader may drop another copy of only these.
+    durable_shards: BTreeSet<ShardId>,
+    /// The position from which all of `durable_shards` are complete.
+    pub complete_from: Position,
+    /// How many of `shards.held` are not durable.
+    pub loading_count: u32,
+    /// Whether a map is known, and all of `shards.serving` are durable.
+    pub has_serving_shards: bool,
+}
+
+impl Assignment {
+    pub fn get_ready_count(&self) -> u32 {
+        self.durable_shards.len() as u32
+    }
+
+    pub fn set_shards(&mut self, shards: AssignedShards) {
+        self.shards = shards;
+        self.update_counts();
+    }
+
+    /// Counts the ready shards of `store` as durable. All of them must have been committed.
+    pub fn record_durable_shards(&mut self, store: &Store) {
+        self.complete_from = Position(0);
+        self.durable_shards = store.list_shards().0;
+        self.durable_shards.retain(|shard| {
+            let ShardState::Ready { complete_from } = store.get_shard_state(*shard) else {
+                return false;
+            };
+            self.complete_from = self.complete_from.max(complete_from);
+            true
+        });
+        self.update_counts();
+    }
+
+    /// Forgets `shard`, which the store has dropped and which is not in `shards.held`.
+    pub fn remove_durable_shard(&mut self, shard: ShardId) {
+        self.durable_shards.remove(&shard);
+    }
+
+    fn update_counts(&mut self) {
+        self.loading_count = self.shards.held.difference(&self.durable_shards).count() as u32;
+        self.has_serving_shards =
+            self.shards.map_version > 0 && self.shards.serving.is_subset(&self.durable_shards);
+    }
+}

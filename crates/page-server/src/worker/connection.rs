@@ -1,0 +1,143 @@
+//! The task that reads one client's requests.
+//!
+//! It stops reading while the client's requests or replies are at their limit, so a slow client
+//! costs a bounded amount of memory and delays only itself.
+
+use std::rc::Rc;
+use std::time::Instant;
+
+use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error};
+use surgepage_protocol::message::GetPages;
+use surgepage_protocol::{DecodeError, ServiceError};
+use surgepage_store::ReadKind;
+use surgepage_transport::{
+    Connection, FrameReader, FrameSender, IncomingConnection, TransportError,
+};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+
+use super::control::answer_control_request;
+use super::{Worker, WorkerCell};
+use crate::reads::{ClientId, PageRequest};
+
+/// No valid request is larger.
+const MAX_REQUEST_BYTES: usize = 64 << 10;
+
+const MAX_CONTROL_REQUESTS_IN_FLIGHT: usize = 256;
+
+pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: IncomingConnection) {
+    let Connection { mut reader, sender, .. } = match incoming.finish_handshake().await {
+        Ok(connection) => connection,
+        Err(error) => return tracing::debug!(%error, "a handshake failed"),
+    };
+    reader.set_max_body_bytes(MAX_REQUEST_BYTES);
+    let output_is_full = Rc::new(Notify::new());
+    let client =
+        cell.update_state(|worker| worker.reads.add_client(sender.clone(), output_is_full.clone()));
+    let resume_after_drain = async {
+        loop {
+            output_is_full.notified().await;
+            sender.wait_until_below(0).await;
+            cell.update_state(|worker| worker.reads.schedule_client(client));
+        }
+    };
+    let error = tokio::select! {
+        biased;
+        Err(error) = read_requests(&cell, client, &mut reader, &sender) => error,
+        never = resume_after_drain => never,
+    };
+    cell.update_state(|worker| worker.reads.remove_client(client));
+    if let TransportError::Decode(error) = error {
+        tracing::debug!(%error, "closing a connection after an invalid frame");
+        sender.send(|output| encode_error(output, 0, WHOLE_REQUEST, &error.into()));
+    }
+}
+
+/// Returns only when the connection fails or closes.
+async fn read_requests(
+    cell: &Rc<WorkerCell>,
+    client: ClientId,
+    reader: &mut FrameReader,
+    sender: &FrameSender,
+) -> Result<(), TransportError> {
+    let mut control_tasks = JoinSet::new();
+    loop {
+        let mut next_frame = Some(reader.read_frame().await?);
+        let now = Instant::now();
+        let can_accept_more = cell.update_state(|worker| {
+            while let Some(frame) = next_frame {
+                let request_id = frame.request_id;
+                let result = match frame.kind {
+                    FrameKind::GetPages => {
+                        worker.accept_read(client, &frame, ReadKind::Client, now)
+                    }
+                    FrameKind::CopyPages => {
+                        worker.accept_read(client, &frame, ReadKind::Background, now)
+                    }
+                    FrameKind::Control => {
+                        spawn_control_task(&mut control_tasks, cell, sender, frame)
+                    }
+                    kind => {
+                        Err(ServiceError::invalid(format!("a page server takes no {kind:?} frame")))
+                    }
+                };
+                if let Err(error) = result {
+                    worker.reads.refuse_request(client, request_id, &error);
+                }
+                if !worker.reads.can_accept_request(client) {
+                    return Ok(false);
+                }
+                next_frame = reader.take_buffered_frame()?;
+            }
+            Ok::<_, DecodeError>(true)
+        })?;
+        if !can_accept_more {
+            cell.wait_until(|worker| worker.reads.has_short_queue(client)).await;
+            sender
+                .wait_until_below(cell.read_state(|worker| worker.reads.get_max_reply_bytes()))
+                .await;
+        }
+    }
+}
+
+/// Control requests may wait, so each has a task of its own.
+fn spawn_control_task(
+    tasks: &mut JoinSet<()>,
+    cell: &Rc<WorkerCell>,
+    sender: &FrameSender,
+    frame: Frame,
+) -> Result<(), ServiceError> {
+    while tasks.try_join_next().is_some() {}
+    if tasks.len() >= MAX_CONTROL_REQUESTS_IN_FLIGHT {
+        return Err(ServiceError::unavailable(format!(
+            "the connection has {MAX_CONTROL_REQUESTS_IN_FLIGHT} control requests in flight"
+        )));
+    }
+    let call = frame.parse_json()?;
+    tasks.spawn_local(answer_control_request(cell.clone(), sender.clone(), frame.request_id, call));
+    Ok(())
+}
+
+impl Worker {
+    fn accept_read(
+        &mut self,
+        client: ClientId,
+        frame: &Frame,
+        kind: ReadKind,
+        now: Instant,
+    ) -> Result<(), ServiceError> {
+        let message = GetPages::decode(&frame.body)?;
+        self.check_readiness(now)?;
+        let shed_fraction = self.replay.get_plan().shed_read_fraction;
+        if shed_fraction > 0.0 && fastrand::f64() < shed_fraction {
+            return Err(ServiceError::unavailable("the worker sheds reads to bound its apply lag"));
+        }
+        let request = PageRequest::new(frame.request_id, &message, kind, now);
+        let received = self.store.get_positions().received;
+        if message.position <= received {
+            return self.reads.push_ready_request(client, request);
+        }
+        let deadline = now + message.wait_timeout.min(self.server.config.position_wait_timeout);
+        self.reads.push_waiting_request(client, request, received, deadline)
+    }
+}

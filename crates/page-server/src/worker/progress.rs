@@ -1,0 +1,89 @@
+//! What a worker says about itself: progress reports to the log leader, and its status.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use surgepage_client::Client;
+use surgepage_format::Position;
+use surgepage_protocol::control::page_server::WorkerStatus;
+use surgepage_protocol::control::progress::ReportProgress;
+
+use super::{Worker, WorkerCell};
+
+/// A report is retried only this long, because a fresh one is worth more.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(5);
+
+pub(super) async fn report_progress(cell: Rc<WorkerCell>, client: Client) {
+    let client = client.with_timeout(REPORT_TIMEOUT);
+    loop {
+        let result = client.call_leader(&cell.update_state(Worker::build_report)).await;
+        let interval_micros = cell.update_state(|worker| {
+            match result {
+                Ok(reply) => worker.log.progress = reply,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot report progress to the log leader");
+                    worker.log.progress.is_in_sync = false;
+                }
+            }
+            worker.log.saved = worker.log.saved.max(worker.log.progress.saved);
+            worker.log.progress.report_interval_micros
+        });
+        tokio::time::sleep(Duration::from_micros(interval_micros).max(MIN_REPORT_INTERVAL)).await;
+    }
+}
+
+impl Worker {
+    fn build_report(&mut self) -> ReportProgress {
+        let positions = self.store.get_positions();
+        ReportProgress {
+            worker: self.id,
+            is_serving: self.is_serving(),
+            received: positions.received,
+            checkpointed: positions.checkpointed,
+            applied: positions.applied,
+            limits: self.compute_limits(),
+            shard_map_version: self.assignment.shards.map_version,
+            loading_shard_count: self.assignment.loading_count,
+            oldest_readable: self.get_oldest_readable(),
+        }
+    }
+
+    fn get_oldest_readable(&self) -> Position {
+        self.store.get_positions().horizon.max(self.assignment.complete_from)
+    }
+
+    pub fn get_status(&mut self) -> WorkerStatus {
+        let (positions, usage) = (self.store.get_positions(), self.store.get_usage());
+        let (counters, disk) = (self.store.get_counters(), self.io.disk.get_statistics());
+        WorkerStatus {
+            is_serving: self.is_serving(),
+            is_in_sync: self.log.progress.is_in_sync,
+            ready_shard_count: self.assignment.get_ready_count(),
+            loading_shard_count: self.assignment.loading_count,
+            received: positions.received,
+            checkpointed: positions.checkpointed,
+            applied: positions.applied,
+            oldest_readable: self.get_oldest_readable(),
+            stored_page_count: usage.stored_page_count,
+            replay_budget: self.replay.get_plan().cpu_share,
+            pages_served: self.reads.get_counters().pages_served,
+            images_written: counters.images_written,
+            disk_read_bytes: disk.read_bytes,
+            disk_written_bytes: disk.written_bytes,
+            disk_read_count: disk.read_count,
+            disk_write_count: disk.write_count,
+            is_disk_full: self.io.is_disk_full(),
+            busy_seconds: self.replay.get_busy_time().as_secs_f64(),
+            records_indexed: counters.records_indexed,
+            requests_refused: self.reads.get_counters().requests_refused,
+            index_bytes: usage.index_bytes,
+            cached_page_count: usage.cached_page_count,
+            checksum_failures: counters.checksum_failures,
+            redo_failures: counters.redo_failures,
+            pages_scrubbed: self.scrubber.scrubbed_count,
+            pages_repaired: self.scrubber.repaired_count,
+            ..WorkerStatus::default()
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Connects the replay controller to the store: measurements in, quanta of replay out.
+
+use std::time::{Duration, Instant};
+
+use surgepage_controller::replay::{
+    PolicyError, ReplayController, ReplayPlan, ReplaySettings, WorkerSample, parse_policy,
+};
+use surgepage_disk::Engine;
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::progress::ResourceLimit;
+use surgepage_store::Store;
+
+use super::Worker;
+
+const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Spare image slots make writes sequential. In memory or on a nearly full disk they cost more
+/// than they gain.
+const AMPLE_SPARE_SLOT_FRACTION: f64 = 0.5;
+const SCARCE_SPARE_SLOT_FRACTION: f64 = 0.02;
+const SCARCE_FREE_SPACE_FRACTION: f64 = 0.1;
+
+pub(super) struct ReplayDriver {
+    controller: ReplayController,
+    /// The zero of the controller's clock.
+    start: Instant,
+    /// Its times and counts are current. [`Worker::take_sample`] fills in the rest.
+    sample: WorkerSample,
+    next_disk_space_check: Instant,
+}
+
+impl ReplayDriver {
+    pub fn new(config: &ClusterConfig, now: Instant) -> Result<Self, PolicyError> {
+        let settings = ReplaySettings {
+            max_apply_lag_bytes: config.max_apply_lag.as_u64(),
+            max_record_age: config.max_record_age,
+        };
+        Ok(Self {
+            controller: ReplayController::new(parse_policy(&config.policy)?, settings),
+            start: now,
+            sample: WorkerSample::default(),
+            next_disk_space_check: now,
+        })
+    }
+
+    pub fn get_plan(&self) -> &ReplayPlan {
+        self.controller.get_plan()
+    }
+
+    pub fn get_busy_time(&self) -> Duration {
+        self.sample.busy_time
+    }
+
+    pub fn add_busy_time(&mut self, duration: Duration) {
+        self.sample.busy_time += duration;
+    }
+
+    /// Returns when the budget next allows oldest-first replay, if it does not now.
+    pub fn get_budget_deadline(&self, now: Instant) -> Option<Instant> {
+        let wait_time = self.controller.get_wait_time(now - self.start);
+        (!wait_time.is_zero()).then(|| now + wait_time.min(Duration::from_secs(1)))
+    }
+}
+
+/// Repeats `run_step` until it has no work or `deadline` passes. Returns the end time, if it had any.
+fn run_steps(deadline: Instant, mut run_step: impl FnMut() -> bool) -> Option<Instant> {
+    let mut end = None;
+    while end.is_none_or(|end| end < deadline) && run_step() {
+        end = Some(Instant::now());
+    }
+    end
+}
+
+fn count_disk_operations(store: &Store) -> u64 {
+    let counters = store.get_counters();
+    counters.images_read + counters.images_written + counters.journal_reads
+}
+
+impl Worker {
+    /// Runs maintenance, urgent replay and oldest-first replay until `deadline`. Each gets at
+    /// least one step, so none can starve another. Returns whether there was work.
+    pub(super) fn run_background_quantum(&mut self, start: Instant, deadline: Instant) -> bool {
+        let maintenance_end =
+            run_steps(start + (deadline - start) / 2, || self.store.run_maintenance_step());
+        let urgent_start = maintenance_end.unwrap_or(start);
+        let urgent_end = run_steps(deadline, || self.store.run_urgent_step());
+        let oldest_start = urgent_end.unwrap_or(urgent_start);
+        self.replay.sample.urgent_replay_time += oldest_start - urgent_start;
+        self.run_oldest_quantum(oldest_start, deadline) || maintenance_end.or(urgent_end).is_some()
+    }
+
+    /// Runs oldest-first replay until `deadline`, if it has budget. Returns whether there was work.
+    pub(super) fn run_oldest_quantum(&mut self, start: Instant, deadline: Instant) -> bool {
+        let Self { replay, store, .. } = self;
+        if replay.get_budget_deadline(start).is_some() {
+            return false;
+        }
+        let (max_position, earlier_count) =
+            (replay.get_plan().replay_up_to, count_disk_operations(store));
+        let Some(end) = run_steps(deadline, || store.run_oldest_step(max_position)) else {
+            return false;
+        };
+        let operation_count = count_disk_operations(store) - earlier_count;
+        replay.sample.oldest_replay_time += end - start;
+        replay.sample.oldest_replay_disk_operations += operation_count;
+        replay.controller.charge_quantum(end - replay.start, end - start, operation_count);
+        true
+    }
+
+    pub(super) fn update_plan(&mut self, now: Instant) {
+        if now >= self.replay.next_disk_space_check {
+            self.replay.next_disk_space_check = now + DISK_SPACE_INTERVAL;
+            self.measure_disk_space();
+        }
+        let sample = self.take_sample();
+        self.replay.controller.set_overrides(self.log.progress.overrides);
+        let plan = self.replay.controller.update_plan(now - self.replay.start, &sample);
+        self.store.set_chain_limit(plan.chain_limit);
+    }
+
+    pub(super) fn compute_limits(&mut self) -> Vec<ResourceLimit> {
+        let sample = self.take_sample();
+        self.replay.controller.compute_limits(&sample)
+    }
+
+    /// Returns whether the lag bound and memory allow another records frame.
+    pub(super) fn has_room_to_ingest(&self) -> bool {
+        let positions = self.store.get_positions();
+        let is_memory_full =
+            self.replay.sample.memory_usage >= 1.0 && positions.applied < positions.received;
+        // At the end of the log, a frame only carries the horizon, which frees memory.
+        positions.received >= self.log.saved
+            || (positions.received < self.replay.controller.get_fetch_limit(positions.applied)
+                && !is_memory_full)
+    }
+
+    fn take_sample(&mut self) -> WorkerSample {
+        let (positions, counters) = (self.store.get_positions(), self.reads.get_counters());
+        let pinned_bytes = self.store.get_usage().pinned_memory_bytes;
+        self.replay.sample = WorkerSample {
+            saved: self.log.saved,
+            next_append_bytes: self.log.progress.next_append_bytes,
+            received: positions.received,
+            replayed: self.store.get_replayed_position(),
+            applied: positions.applied,
+            read_count: counters.pages_served,
+            read_waits: counters.waits,
+            memory_usage: pinned_bytes as f64 / self.server.memory.store_bytes as f64,
+            urgent_backlog: Duration::from_nanos(
+                self.store.list_long_chains().iter().map(|chain| chain.cost_nanos).sum(),
+            ),
+            ..self.replay.sample
+        };
+        self.replay.sample
+    }
+
+    fn measure_disk_space(&mut self) {
+        let Ok(space) = self.server.directory.get_disk_space() else { return };
+        let total_bytes = space.total_bytes.max(1) as f64;
+        let free_fraction = space.free_bytes as f64 / total_bytes;
+        let is_scarce =
+            self.server.engine == Engine::Inline || free_fraction < SCARCE_FREE_SPACE_FRACTION;
+        self.store.set_spare_slot_fraction(if is_scarce {
+            SCARCE_SPARE_SLOT_FRACTION
+        } else {
+            AMPLE_SPARE_SLOT_FRACTION
+        });
+        // The workers share the disk equally.
+        let reusable_bytes =
+            self.store.get_usage().reusable_disk_bytes * self.server.workers.len() as u64;
+        let usage = 1.0 - free_fraction - reusable_bytes as f64 / total_bytes;
+        self.replay.sample.disk_usage = if self.io.is_disk_full() { 1.0 } else { usage.max(0.0) };
+    }
+}

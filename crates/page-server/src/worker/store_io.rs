@@ -1,0 +1,119 @@
+//! Carries a store's requests to the disk, and decides which disk errors are fatal.
+//!
+//! A failed read counts as damage, which is repaired. A write to a full disk is retried until
+//! there is room. Any other failed write, and any failed sync, stops the server.
+
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
+
+use surgepage_disk::{Completion, Disk, Engine, Operation, Priority, Request};
+use surgepage_store::{AlignedBuffer, IoKind, IoPriority, IoTag, Store};
+use surgepage_transport::fault::get_disk_delay;
+
+use crate::ServerError;
+use crate::layout::StoreFiles;
+
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(crate) struct TaggedBuffer {
+    tag: IoTag,
+    bytes: AlignedBuffer,
+}
+
+impl AsMut<[u8]> for TaggedBuffer {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+}
+
+pub(crate) struct StoreIo {
+    pub disk: Disk<TaggedBuffer>,
+    files: StoreFiles,
+    /// The writes that found the disk full. The store bounds its unfinished writes.
+    refused_writes: Vec<Request<TaggedBuffer>>,
+    last_refusal: Option<Instant>,
+}
+
+impl StoreIo {
+    pub fn new(engine: Engine, files: StoreFiles) -> io::Result<Self> {
+        let disk = Disk::new(engine, get_disk_delay)?;
+        Ok(Self { disk, files, refused_writes: Vec::new(), last_refusal: None })
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.last_refusal.is_some()
+    }
+
+    /// Submits the store's new requests.
+    pub fn submit_requests(&mut self, store: &mut Store) {
+        while let Some(request) = store.poll_io() {
+            self.disk.push_request(Request {
+                file: self.files.get_file(request.file).clone(),
+                operation: match request.kind {
+                    IoKind::Read => Operation::Read,
+                    IoKind::Write => Operation::Write,
+                    IoKind::Sync => Operation::Sync,
+                },
+                offset: request.offset,
+                buffer: TaggedBuffer { tag: request.tag, bytes: request.buffer },
+                priority: match request.priority {
+                    IoPriority::Foreground => Priority::Foreground,
+                    IoPriority::Background => Priority::Background,
+                },
+            });
+        }
+        self.disk.submit_requests();
+    }
+
+    /// Gives the store its finished requests. Returns whether there were any.
+    pub fn deliver_completions(&mut self, store: &mut Store) -> Result<bool, ServerError> {
+        let mut has_delivered = false;
+        while let Some(Completion { request, result }) = self.disk.take_completion() {
+            has_delivered = true;
+            match result {
+                Ok(()) => store.complete_io(request.buffer.tag, request.buffer.bytes, true),
+                Err(error) => self.handle_failure(store, request, error)?,
+            }
+        }
+        Ok(has_delivered)
+    }
+
+    #[cold]
+    fn handle_failure(
+        &mut self,
+        store: &mut Store,
+        request: Request<TaggedBuffer>,
+        error: io::Error,
+    ) -> Result<(), ServerError> {
+        let path = request.file.get_path().to_owned();
+        match (request.operation, error.kind()) {
+            (Operation::Read, _) => {
+                tracing::warn!(path = %path.display(), request.offset, %error, "a disk read failed");
+                store.complete_io(request.buffer.tag, request.buffer.bytes, false);
+            }
+            (Operation::Write, ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                if self.refused_writes.is_empty()
+                    && self.last_refusal.replace(Instant::now()).is_none()
+                {
+                    tracing::error!(path = %path.display(), %error, "writes wait until the disk has room");
+                }
+                self.refused_writes.push(request);
+            }
+            (Operation::Write, _) => {
+                return Err(ServerError::Disk { operation: "write", path, error });
+            }
+            _ => return Err(ServerError::Disk { operation: "sync", path, error }),
+        }
+        Ok(())
+    }
+
+    pub fn retry_refused_writes(&mut self, now: Instant) {
+        let Some(elapsed) = self.last_refusal.map(|time| now - time) else { return };
+        if self.refused_writes.is_empty() && elapsed > 2 * WRITE_RETRY_INTERVAL {
+            tracing::info!("the disk has room again");
+            self.last_refusal = None;
+        } else if elapsed > WRITE_RETRY_INTERVAL {
+            self.refused_writes.drain(..).for_each(|request| self.disk.push_request(request));
+        }
+    }
+}
