@@ -6,6 +6,7 @@ use surgepage_protocol::control::log::{
     GetSavedPosition, GetShardMap, OpenWriter, ReleaseLease, SetReplicaAddress, Subscribe,
 };
 use surgepage_protocol::control::node::InjectFault;
+use surgepage_protocol::control::overrides::ChangeOverrides;
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
@@ -181,6 +182,7 @@ fn parse_leader_request(call: &ControlCall) -> Result<Option<Request>, ServiceEr
         OpenWriter::METHOD => Request::OpenWriter(call.parse_params()?),
         CloseWriter::METHOD => Request::CloseWriter(call.parse_params()?),
         AcquireLease::METHOD => Request::AcquireLease(call.parse_params()?),
+        ChangeOverrides::METHOD => Request::ChangeOverrides(call.parse_params()?),
         ReleaseLease::METHOD => Request::ReleaseLease(call.parse_params()?),
         GetMinimumLeaseTag::METHOD => Request::GetMinimumLeaseTag,
         _ => return Ok(None),

@@ -15,6 +15,7 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, compute_checksum};
+use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::{DecodeError, LeaseId, WriterId};
 
 use crate::state::{EncodedShardMap, Lease};
@@ -51,6 +52,7 @@ pub(crate) enum ControlCommand {
     ReleaseLease(LeaseId),
     AdvanceHorizon(Position),
     SetShardMap(EncodedShardMap),
+    SetOverrides(Vec<TimedOverride>),
 }
 
 /// One writer's batch in an entry.

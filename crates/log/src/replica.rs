@@ -235,6 +235,11 @@ impl Replica {
             saved: log.get_commit().position,
             horizon: log.get_state().horizon,
             pushback,
+            overrides: self
+                .service
+                .iter()
+                .flat_map(|service| service.list_overrides(self.consensus.get_time()))
+                .collect(),
             pushback_seconds: (self.earlier_pushback_time + pushback_time).as_secs_f64(),
             is_disk_full: !self.consensus.has_space,
             ..ReplicaStatus::default()

@@ -5,6 +5,7 @@ use surgepage_format::Position;
 use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, OpenWriter, OpenedWriter, ReleaseLease,
 };
+use surgepage_protocol::control::overrides::ChangeOverrides;
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
 use surgepage_protocol::message::{Append, Appended};
 use surgepage_protocol::shard::ShardMap;
@@ -24,6 +25,7 @@ pub enum Request {
     GetSavedPosition,
     AcquireLease(AcquireLease),
     ReleaseLease(ReleaseLease),
+    ChangeOverrides(ChangeOverrides),
     GetMinimumLeaseTag,
     ReportProgress(ReportProgress),
     /// Replaces the shard map, if the new version is exactly one more than the current one.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+use surgepage_protocol::control::overrides::{ActiveOverrides, TimedOverride};
 use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ServiceError, WriterId};
@@ -81,6 +82,7 @@ pub struct LogState {
     exclusive_writer: WriterId,
     pub(crate) leases: BTreeMap<LeaseId, Lease>,
     pub(crate) last_lease: LeaseId,
+    pub(crate) overrides: Vec<TimedOverride>,
 }
 
 impl LogState {
@@ -96,7 +98,13 @@ impl LogState {
             exclusive_writer: WriterId(0),
             leases: BTreeMap::new(),
             last_lease: LeaseId(0),
+            overrides: Vec::new(),
         }
+    }
+
+    /// Returns the live controls in force.
+    pub fn get_overrides(&self) -> ActiveOverrides {
+        self.overrides.iter().map(|entry| entry.setting).collect()
     }
 
     /// Returns the shard map.
@@ -183,6 +191,7 @@ impl LogState {
             }
             ControlCommand::ReleaseLease(lease) => _ = self.leases.remove(&lease),
             ControlCommand::AdvanceHorizon(position) => self.horizon = self.horizon.max(position),
+            ControlCommand::SetOverrides(overrides) => self.overrides = overrides,
             ControlCommand::SetShardMap(map) => self.shard_map = map,
         }
     }

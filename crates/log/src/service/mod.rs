@@ -1,6 +1,7 @@
 //! What a leader does for clients and page servers during one term.
 
 mod admission;
+mod overrides;
 mod proposer;
 mod reports;
 mod retention;
@@ -13,6 +14,7 @@ use surgepage_controller::pushback::WriteLimiter;
 use surgepage_format::RecordFormat;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::OpenedWriter;
+use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::control::progress::{
     PushbackStatus, ReportProgress, Resource, ResourceLimit,
 };
@@ -20,6 +22,7 @@ use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ServiceError, WorkerId, WriterId};
 
 use self::admission::AppendAdmission;
+use self::overrides::OverrideTimer;
 use self::proposer::Proposer;
 use self::reports::WorkerReports;
 use self::retention::LeaseDeadlines;
@@ -40,6 +43,7 @@ pub(crate) struct LeaderService {
     proposer: Proposer,
     admission: AppendAdmission,
     lease_deadlines: LeaseDeadlines,
+    override_timer: OverrideTimer,
     pub reports: WorkerReports,
     /// The version of the shard map that `reports` and the limiter follow.
     shard_map_version: u64,
@@ -69,6 +73,7 @@ impl LeaderService {
             proposer,
             admission: AppendAdmission::new(format, limits.window_bytes, limiter),
             lease_deadlines: LeaseDeadlines::default(),
+            override_timer: OverrideTimer::new(now),
             reports: WorkerReports::new(now, map),
             shard_map_version: map.version,
             next_retention_time: now,
@@ -78,6 +83,10 @@ impl LeaderService {
 
     pub fn get_pushback(&self) -> (Option<PushbackStatus>, Duration) {
         (self.admission.limiter.get_status(), self.admission.limiter.get_pushback_time())
+    }
+
+    pub fn list_overrides(&self, now: Duration) -> Vec<TimedOverride> {
+        self.override_timer.list_overrides(now, &self.proposer)
     }
 
     pub fn get_next_poll_time(&self, now: Duration) -> Option<Duration> {
@@ -119,6 +128,9 @@ impl LeaderService {
             Request::GetMinimumLeaseTag => Ok(Response::LeaseTag(
                 self.proposer.state.leases.values().filter_map(|lease| lease.tag).min(),
             )),
+            Request::ChangeOverrides(change) => (self.override_timer)
+                .change_overrides(consensus.get_time(), change, &mut self.proposer)
+                .map(|()| Response::Done),
             Request::ReplaceShardMap(map) => self.replace_shard_map(map),
         };
         self.proposer.reply_after_commit(token, reply);
@@ -138,6 +150,7 @@ impl LeaderService {
         limiter.handle_tick(now, log_end);
         if now >= self.next_retention_time && self.is_active(consensus) {
             self.next_retention_time = now + RETENTION_INTERVAL;
+            self.override_timer.refresh_overrides(now, &mut self.proposer);
             self.lease_deadlines.advance_horizon(now, history, &self.config, &mut self.proposer);
             consensus.trim_position =
                 self.reports.compute_trim_position(now, self.config.archive.is_some());
@@ -227,7 +240,8 @@ impl LeaderService {
         }
         self.diverged_workers.remove(&report.worker);
         let saved = consensus.log.get_commit().position.max(report.received);
-        let reply = self.admission.limiter.handle_report(now, saved, &report);
+        let mut reply = self.admission.limiter.handle_report(now, saved, &report);
+        reply.overrides = consensus.log.get_state().get_overrides();
         self.reports.latest.insert(report.worker, (now, report));
         Ok(Response::Progress(reply))
     }

@@ -41,9 +41,10 @@ impl NodeSnapshot {
             Self::LogReplica(status) if status.is_recovering => {
                 Err("the replica has no proof yet that its disk is current".to_owned())
             }
-            Self::LogReplica(status) => {
-                status.leader.map(drop).ok_or_else(|| "the replica knows no leader".to_owned())
+            Self::LogReplica(status) if !status.is_current => {
+                Err("the replica has no leader or is catching up".to_owned())
             }
+            Self::LogReplica(_) => Ok(()),
             Self::PageServer(status) => {
                 let index = status.workers.iter().position(|worker| !worker.is_serving);
                 index.map_or(Ok(()), |index| Err(format!("worker {index} is catching up")))

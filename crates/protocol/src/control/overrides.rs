@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::define_method;
 
-/// One setting.
+/// One setting. The log stores a variant by its index, so new variants go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Override {

@@ -1,6 +1,6 @@
 //! `surgepage log-server`.
 
-use surgepage_protocol::ReplicaId;
+use surgepage_protocol::{NodeId, ReplicaId};
 
 use crate::arguments::ClusterArguments;
 use crate::record_format::create_record_format;
@@ -19,5 +19,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.cluster.load_config()?;
     let format = create_record_format(&config)?;
-    Ok(surgepage_log_server::run(config, ReplicaId(arguments.id), format)?)
+    let id = ReplicaId(arguments.id);
+    surgepage_monitoring::spawn_endpoint(&config, NodeId::LogReplica(id))?;
+    Ok(surgepage_log_server::run(config, id, format)?)
 }
