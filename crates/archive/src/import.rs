@@ -109,7 +109,7 @@ async fn start_import(
         let contents = archive.identity.import_source.as_deref();
         return Err(ArchiveError::Invalid(format!(
             "cannot load {description}: the archive at {} already holds {}; only a cluster that \
-             has never started can be loaded through its archive",
+             has never started can be loaded through its archive; `import --online` loads a running one",
             archive.config.url,
             contents.unwrap_or("a started cluster"),
         )));

@@ -6,6 +6,7 @@
 //! ends more than [`MAX_UPLOAD_SPAN_BYTES`] past it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use futures_util::TryStreamExt;
@@ -171,6 +172,16 @@ impl Archive {
             known_end = last.end;
         }
         Ok(known_end)
+    }
+
+    /// Waits, without a timeout, until the archived log reaches `position`.
+    pub async fn wait_until_archived(&self, position: Position) -> Result<(), ArchiveError> {
+        let mut archived = self.find_log_end().await?;
+        while archived < position {
+            tokio::time::sleep(Duration::from_millis(250)).await;
+            archived = self.refresh_log_end(archived).await?;
+        }
+        Ok(())
     }
 
     /// Returns consecutive batches from one segment. The first is the first that ends after `after`.

@@ -1,6 +1,7 @@
 //! Incoming connections from clients, page servers and other replicas.
 
 use surgepage_log::{Message, Replica, Request};
+use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetMinimumLeaseTag, GetReplicaStatus,
     GetSavedPosition, GetShardMap, OpenWriter, ReleaseLease, SetReplicaAddress, Subscribe,
@@ -16,7 +17,7 @@ use surgepage_transport::{Connection, FrameSender, Listener, TransportError, fau
 
 use crate::driver::Responder;
 use crate::subscription::{SubscriptionGuard, Subscriptions};
-use crate::{peer, repair};
+use crate::{peer, placement, repair};
 
 /// Requests are not read while this much of the connection's output is unsent.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
@@ -125,6 +126,10 @@ impl Session {
             }
             GetReplicaStatus::METHOD => {
                 self.answer_call(request_id, call, |GetReplicaStatus {}| Ok(handle.get_status()))
+            }
+            ChangeServers::METHOD => {
+                placement::change_servers(handle, call.parse_params()?).await?;
+                self.sender.send(|output| ChangeServers::encode_reply(output, request_id, &Ok(())));
             }
             InjectFault::METHOD => self.answer_call(request_id, call, |request| {
                 fault::inject_fault(handle.get_config(), request)

@@ -10,12 +10,14 @@ use surgepage_log::entry::Entry;
 use surgepage_log::storage::{LogStorage, ReadError, ReadStart, StorageWrite};
 use surgepage_log::{EntryRead, Replica, Reply, Request};
 use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::archive::PlacementStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::Connector;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use crate::FileDisk;
+use crate::archive::ArchiveLink;
 use crate::driver::{Driver, Responder};
 use crate::repair::repair_entry;
 
@@ -46,6 +48,8 @@ pub(crate) struct LogNode {
     pub maintenance_lock: Mutex<()>,
     read_permits: Semaphore,
     pub gauges: Gauges,
+    pub archive: ArchiveLink,
+    pub placement_status: watch::Sender<Option<PlacementStatus>>,
 }
 
 /// The status fields that background tasks maintain.
@@ -86,6 +90,8 @@ impl LogHandle {
             maintenance_lock: Mutex::new(()),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             gauges: Gauges::default(),
+            archive: ArchiveLink::new(),
+            placement_status: watch::Sender::default(),
         })))
     }
 
@@ -115,6 +121,8 @@ impl LogHandle {
             subscriber_count: gauges.subscriber_count.load(Relaxed),
             damage_count: gauges.damage_count.load(Relaxed),
             repair_count: gauges.repair_count.load(Relaxed),
+            archive: self.0.config.archive.as_ref().map(|_| self.0.archive.status.borrow().clone()),
+            placement: self.0.placement_status.borrow().clone(),
             process: surgepage_disk::get_process_usage(),
             ..self.inspect_replica(Replica::get_status)
         }

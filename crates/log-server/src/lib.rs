@@ -3,12 +3,14 @@
 //! The replica sits behind one mutex. Whichever thread has an input steps it and queues its
 //! output, so no input waits for a thread switch. One thread writes and syncs the segments.
 
+mod archive;
 mod connection;
 mod disk;
 mod driver;
 mod handle;
 mod maintenance;
 mod peer;
+mod placement;
 mod repair;
 mod subscription;
 mod writer;
@@ -96,6 +98,7 @@ async fn serve_replica(
     peer::spawn_peer_links(&handle);
     tokio::spawn(driver::run_timers(handle.clone()));
     tokio::spawn(repair::run_scrub(handle.clone()));
+    spawn_background_thread(handle.clone())?;
     let subscriptions = subscription::Subscriptions::spawn(handle.clone());
     tokio::spawn(connection::accept_connections(listener, subscriptions));
 
@@ -108,5 +111,22 @@ async fn serve_replica(
     // After the timeout, the other replicas elect a leader by themselves.
     let _ = tokio::time::timeout(HANDOVER_TIMEOUT, driver::hand_over_leadership(&handle)).await;
     tracing::info!(%id, "log replica stopped");
+    Ok(())
+}
+
+/// Starts archiving and placement, whose steps are too long for the network threads.
+fn spawn_background_thread(handle: LogHandle) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let run_tasks = async move {
+        let run_archive = async {
+            if let Some(config) = &handle.get_config().archive {
+                archive::run_archive(&handle, config).await;
+            }
+        };
+        tokio::join!(run_archive, placement::run_placement(&handle))
+    };
+    std::thread::Builder::new()
+        .name("log-archive".into())
+        .spawn(move || runtime.block_on(run_tasks))?;
     Ok(())
 }

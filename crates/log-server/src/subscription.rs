@@ -213,10 +213,18 @@ impl Subscriptions {
             .set_progress(self.handle.inspect_replica(|replica| replica.get_log().get_progress()));
         let position = fanout.get_position();
         match self.handle.read_entries(ReadStart::AfterPosition(position)).await {
-            Err(ReadError::Trimmed { log_start }) => Err(ServiceError::TooOld {
-                requested: position,
-                oldest_readable: log_start.position,
-            }),
+            Err(ReadError::Trimmed { log_start }) if self.handle.get_config().no_archive => {
+                Err(ServiceError::TooOld {
+                    requested: position,
+                    oldest_readable: log_start.position,
+                })
+            }
+            Err(ReadError::Trimmed { log_start }) => {
+                let push_batch = |batch: surgepage_archive::Batch| {
+                    fanout.push_batch(batch.start, &batch.bytes).map_err(convert_split_error)
+                };
+                self.handle.0.archive.read_batches(position, log_start.position, push_batch).await
+            }
             entries => push_entries(fanout, &entries?),
         }
     }

@@ -7,6 +7,7 @@ mod commands;
 mod exit_status;
 mod logging;
 mod record_format;
+mod transfer;
 
 use std::process::ExitCode;
 

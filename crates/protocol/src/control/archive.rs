@@ -1,5 +1,8 @@
 //! Changes to the set of page servers, and the status of placement and of the archive.
 
+use std::fmt;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
@@ -50,4 +53,43 @@ pub struct ArchiveStatus {
     pub error: Option<String>,
     /// The time until unarchived log fills the replica's disk, if that log is growing.
     pub seconds_until_log_full: Option<f64>,
+}
+
+impl fmt::Display for PlacementStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let counts = [
+            (self.unavailable_shard_count, "unavailable"),
+            (self.single_copy_shard_count, "with a single copy"),
+            (self.moving_shard_count, "moving"),
+        ];
+        let counts = counts.into_iter().filter(|(count, _)| *count > 0);
+        let mut parts: Vec<_> = counts.map(|(count, state)| format!("{count} {state}")).collect();
+        if parts.is_empty() {
+            return formatter.write_str("all available");
+        }
+        let times = [
+            (self.seconds_to_rereplication, "re-replication starts in"),
+            (self.seconds_to_redundancy, "redundant in about"),
+        ];
+        parts.extend(
+            times.iter().filter_map(|&(seconds, event)| {
+                Some(format!("{event} {}", format_seconds(seconds?)))
+            }),
+        );
+        formatter.write_str(&parts.join(", "))
+    }
+}
+
+impl fmt::Display for ArchiveStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "up to position {}", self.archived)?;
+        if let Some(seconds) = self.seconds_until_log_full {
+            write!(formatter, ", log disk full in about {}", format_seconds(seconds))?;
+        }
+        self.error.as_ref().map_or(Ok(()), |error| write!(formatter, ", failing: {error}"))
+    }
+}
+
+fn format_seconds(seconds: f64) -> impl fmt::Display {
+    humantime_serde::re::humantime::format_duration(Duration::from_secs(seconds.ceil() as u64))
 }

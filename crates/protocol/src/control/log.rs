@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
+use super::archive::{ArchiveStatus, PlacementStatus};
 use super::define_method;
 use super::node::ProcessUsage;
 use super::overrides::TimedOverride;
@@ -178,6 +179,10 @@ pub struct ReplicaStatus {
     pub damage_count: u64,
     /// How much of that damage it repaired.
     pub repair_count: u64,
+    /// The state of the archive, if the cluster has one.
+    pub archive: Option<ArchiveStatus>,
+    /// The redundancy of the shards, if it is the leader.
+    pub placement: Option<PlacementStatus>,
     /// The process's resource use.
     pub process: ProcessUsage,
 }

@@ -2,7 +2,8 @@
 //!
 //! A shard has at most one move at a time, in three map versions: the new copy loads; it replaces
 //! the old copy in `serving`; the old copy is dropped. `serving` never shrinks, and only a copy
-//! that covers the horizon enters it. The map holds all state, so a new leader continues a move.
+//! that covers the horizon replaces a live one. The map holds all state, so a new leader continues
+//! a move.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +18,9 @@ pub struct PlannerInput {
     pub silent_servers: BTreeSet<ServerId>,
     /// The silent servers that have exceeded `rereplication_timeout`. Their copies are replaced.
     pub failed_servers: BTreeSet<ServerId>,
-    /// The workers that can answer for all their shards of the current map, back to the horizon.
+    /// The workers that can answer for all their shards of the current map.
+    pub loaded_workers: BTreeSet<WorkerId>,
+    /// The loaded workers that can do so back to the horizon.
     pub ready_workers: BTreeSet<WorkerId>,
     /// Whether clients have had time to learn which copies left `serving`.
     pub may_drop_copies: bool,
@@ -77,12 +80,19 @@ impl Planner<'_> {
             self.loads.adjust_count(source, 1);
             copies.loading.clear();
             copies.leaving.clear();
-        } else if self.input.ready_workers.contains(&target) {
+        } else if self.can_replace(source, target) {
             for worker in copies.serving.iter_mut().filter(|worker| **worker == source) {
                 *worker = target;
             }
             copies.loading.clear();
         }
+    }
+
+    /// A failed copy answers for no old position, so its replacement need not wait to cover them.
+    fn can_replace(&self, source: WorkerId, target: WorkerId) -> bool {
+        self.input.ready_workers.contains(&target)
+            || (self.input.failed_servers.contains(&source.server)
+                && self.input.loaded_workers.contains(&target))
     }
 
     /// A move stops being useful when its target fails or drains, or its failed source returns.

@@ -5,11 +5,15 @@ mod bench;
 mod check;
 mod check_config;
 mod demo;
+mod export;
+mod import;
 mod inspect;
 mod log_server;
 mod overrides;
 mod page_server;
 mod probe;
+mod restore;
+mod servers;
 mod top;
 
 /// A subcommand with its arguments, in the order of `--help`.
@@ -18,6 +22,10 @@ mod top;
 pub enum Command {
     Top(top::Arguments),
     Override(overrides::Arguments),
+    Servers(servers::Arguments),
+    Import(import::Arguments),
+    Export(export::Arguments),
+    Restore(restore::Arguments),
     Check(check::Arguments),
     Bench(bench::Arguments),
     Demo(demo::Arguments),
@@ -34,6 +42,10 @@ impl Command {
         match self {
             Self::Top(arguments) => top::run(arguments),
             Self::Override(arguments) => overrides::run(arguments),
+            Self::Servers(arguments) => servers::run(arguments),
+            Self::Import(arguments) => import::run(arguments),
+            Self::Export(arguments) => export::run(arguments),
+            Self::Restore(arguments) => restore::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Demo(arguments) => demo::run(arguments),

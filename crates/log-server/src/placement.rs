@@ -1,0 +1,207 @@
+//! The leader's placement driver: it turns workers' reports into the planner's input, proposes the
+//! planner's maps, and measures redundancy. Its timers restart with each term.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use surgepage_log::{Replica, Request};
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::archive::{ChangeServers, PlacementStatus};
+use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::control::overrides::Override;
+use surgepage_protocol::control::progress::ReportProgress;
+use surgepage_protocol::placement::{PlannerInput, plan_next_map};
+use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::{DecodeError, ServerId, ServiceError, WorkerId};
+
+use crate::LogHandle;
+
+const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A worker is silent once its latest report is this old.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a replaced copy keeps answering clients that have an older map.
+const DROP_DELAY: Duration = Duration::from_secs(3);
+
+/// Applies an operator's change on the leader.
+pub(crate) async fn change_servers(
+    handle: &LogHandle,
+    change: ChangeServers,
+) -> Result<(), ServiceError> {
+    // This confirms the leadership, so the map below is current.
+    handle.submit_request(Request::GetSavedPosition).await?;
+    if let Some(map) =
+        load_shard_map(handle)?.change_servers(&change, handle.get_config().copies)?
+    {
+        // A conflict with the planner's next version is retryable.
+        handle
+            .submit_request(Request::ReplaceShardMap(map))
+            .await
+            .map_err(ServiceError::unavailable)?;
+        tracing::info!(?change, "changed the page servers");
+    }
+    Ok(())
+}
+
+/// Parses the map outside the replica's lock.
+fn load_shard_map(handle: &LogHandle) -> Result<ShardMap, ServiceError> {
+    let json = handle.inspect_replica(Replica::get_shard_map_json)?;
+    Ok(serde_json::from_slice(&json).map_err(DecodeError::from)?)
+}
+
+/// Drives placement whenever this replica leads. It never returns.
+pub(crate) async fn run_placement(handle: &LogHandle) {
+    let mut driver: Option<PlacementDriver> = None;
+    loop {
+        tokio::time::sleep(PLANNING_INTERVAL).await;
+        let (status, reports, map_version) = handle.inspect_replica(|replica| {
+            let map_version = replica.get_log().get_state().get_shard_map().version;
+            (replica.get_status(), replica.list_reports(), map_version)
+        });
+        driver.take_if(|driver| driver.term != status.term);
+        let Some(reports) = reports else {
+            handle.0.placement_status.send_replace(None);
+            continue;
+        };
+        let driver = driver.get_or_insert_with(|| PlacementDriver::new(status.term));
+        if driver.map.version != map_version {
+            let Ok(map) = load_shard_map(handle) else { continue };
+            (driver.map, driver.map_time, driver.planned_input) = (map, Instant::now(), None);
+        }
+        driver.reports = reports.into_iter().map(|entry| (entry.1.worker, entry)).collect();
+        let input = driver.build_planner_input(handle.get_config(), &status);
+        handle.0.placement_status.send_replace(Some(driver.compute_status(handle.get_config())));
+        if driver.planned_input.as_ref() == Some(&input) {
+            continue;
+        }
+        let Some(map) = plan_next_map(&driver.map, &input) else {
+            driver.planned_input = Some(input);
+            continue;
+        };
+        let (version, loading_count) = (map.version, count_loading_copies(&map));
+        if handle.submit_request(Request::ReplaceShardMap(map)).await.is_ok() {
+            let failed_servers = input.failed_servers;
+            tracing::info!(version, loading_count, ?failed_servers, "changed the shard map");
+        }
+    }
+}
+
+fn count_loading_copies(map: &ShardMap) -> usize {
+    map.shards.iter().map(|copies| copies.loading.len()).sum()
+}
+
+struct PlacementDriver {
+    term: u64,
+    term_start: Instant,
+    map: ShardMap,
+    map_time: Instant,
+    /// Each worker's latest report, with its age.
+    reports: BTreeMap<WorkerId, (Duration, ReportProgress)>,
+    /// The input for which the planner has nothing to change in `map`.
+    planned_input: Option<PlannerInput>,
+    /// When the number of copies to load was last at its largest, and that number.
+    load_peak: (Instant, u32),
+}
+
+impl PlacementDriver {
+    fn new(term: u64) -> Self {
+        let now = Instant::now();
+        let (map, reports, planned_input) = Default::default();
+        Self {
+            term,
+            term_start: now,
+            map,
+            map_time: now,
+            reports,
+            planned_input,
+            load_peak: (now, 0),
+        }
+    }
+
+    fn list_recent_reports(&self) -> impl Iterator<Item = &ReportProgress> {
+        self.reports.values().filter(|(age, _)| *age < SILENCE_TIMEOUT).map(|(_, report)| report)
+    }
+
+    /// Returns the servers that have a silent worker, with the longest silence of each.
+    fn list_silent_servers(&self) -> impl Iterator<Item = (ServerId, Duration)> {
+        self.map.servers.iter().filter_map(|server| {
+            let ages = (0..server.worker_count).map(|index| {
+                let report = self.reports.get(&WorkerId { server: server.id, index });
+                report.map_or(self.term_start.elapsed(), |(age, _)| *age)
+            });
+            ages.max().filter(|age| *age >= SILENCE_TIMEOUT).map(|age| (server.id, age))
+        })
+    }
+
+    fn build_planner_input(&self, config: &ClusterConfig, status: &ReplicaStatus) -> PlannerInput {
+        let mut failed_servers: BTreeSet<_> = (self.list_silent_servers())
+            .filter_map(|(id, age)| (age >= config.rereplication_timeout).then_some(id))
+            .collect();
+        // A minority of the servers has no room for all the data. It is also the usual state
+        // during a cold start or a network fault. An operator can still drain the others.
+        if 2 * failed_servers.len() > self.map.servers.len() {
+            failed_servers
+                .retain(|id| self.map.find_server(*id).is_some_and(|entry| entry.is_draining));
+        }
+        let loaded_reports = self
+            .list_recent_reports()
+            .filter(|report| {
+                report.is_serving
+                    && report.shard_map_version == self.map.version
+                    && report.loading_shard_count == 0
+            })
+            .collect::<Vec<_>>();
+        let ready_reports =
+            loaded_reports.iter().filter(|report| report.oldest_readable <= status.horizon);
+        let is_paused =
+            status.overrides.iter().any(|entry| entry.setting == Override::PauseRebalancing);
+        PlannerInput {
+            silent_servers: self.list_silent_servers().map(|(id, _)| id).collect(),
+            failed_servers,
+            loaded_workers: loaded_reports.iter().map(|report| report.worker).collect(),
+            ready_workers: ready_reports.map(|report| report.worker).collect(),
+            may_drop_copies: self.map_time.elapsed() >= DROP_DELAY,
+            may_rebalance: !is_paused && self.term_start.elapsed() >= SILENCE_TIMEOUT,
+            has_archive: config.archive.is_some(),
+        }
+    }
+
+    fn compute_status(&mut self, config: &ClusterConfig) -> PlacementStatus {
+        let serving_reports = self.list_recent_reports().filter(|report| report.is_serving);
+        let serving_workers: BTreeSet<_> = serving_reports.map(|report| report.worker).collect();
+        let remaining_times = (self.list_silent_servers())
+            .filter_map(|(_, age)| config.rereplication_timeout.checked_sub(age));
+        let mut status = PlacementStatus {
+            shard_map_version: self.map.version,
+            silent_servers: self.list_silent_servers().map(|(id, _)| id).collect(),
+            seconds_to_rereplication: remaining_times.min().map(|time| time.as_secs_f64()),
+            ..PlacementStatus::default()
+        };
+        let mut is_degraded = false;
+        for copies in &self.map.shards {
+            let live_count =
+                copies.serving.iter().filter(|copy| serving_workers.contains(copy)).count();
+            is_degraded |= live_count < copies.serving.len();
+            status.unavailable_shard_count += u32::from(live_count == 0);
+            status.single_copy_shard_count +=
+                u32::from(live_count == 1 && copies.serving.len() > 1);
+            status.moving_shard_count += u32::from(!copies.leaving.is_empty());
+        }
+        status.seconds_to_redundancy = self.estimate_load_seconds().filter(|_| is_degraded);
+        status
+    }
+
+    /// Extrapolates the rate at which shards have been loaded.
+    fn estimate_load_seconds(&mut self) -> Option<f64> {
+        let remaining_count =
+            self.list_recent_reports().map(|report| report.loading_shard_count).sum();
+        if remaining_count >= self.load_peak.1 || remaining_count == 0 {
+            self.load_peak = (Instant::now(), remaining_count);
+            return None;
+        }
+        let (peak_time, peak_count) = self.load_peak;
+        let remaining_ratio = f64::from(remaining_count) / f64::from(peak_count - remaining_count);
+        Some(peak_time.elapsed().as_secs_f64() * remaining_ratio)
+    }
+}

@@ -1,0 +1,89 @@
+//! `surgepage restore`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::Context;
+use surgepage_archive::restore_cluster;
+use surgepage_format::Position;
+use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use surgepage_protocol::config::ClusterConfig;
+
+use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::transfer::{build_reconstruct_options, format_summary, open_archive_at};
+
+/// Create a new cluster from the pages of an archived position
+///
+/// It only reads the source's archive. The new cluster's log continues from the position. Run the
+/// same command again to resume an interrupted restore.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  \
+    surgepage restore --cluster cluster.toml --position 8200000 --dir restored\n  \
+    surgepage dev up --dir restored")]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The position to restore
+    #[arg(long)]
+    position: Position,
+    /// The configuration of a cluster that has never started; its start_position is rewritten
+    #[arg(long, value_name = "FILE", required_unless_present = "dir", conflicts_with = "dir")]
+    target: Option<PathBuf>,
+    /// Create a local cluster in this directory instead, for `dev up`
+    #[arg(id = "dir", long, value_name = "DIR")]
+    local_directory: Option<PathBuf>,
+    /// Holds the log since the last snapshots during the restore [default: the target's directory]
+    #[arg(long = "scratch-dir", value_name = "DIR")]
+    scratch_directory: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[tokio::main]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { cluster, position, target, local_directory, scratch_directory, output } =
+        arguments;
+    let (source_config, start_time) = (cluster.load_config()?, Instant::now());
+    let archive = open_archive_at(&source_config, Some(position)).await?;
+    archive.check_archived(position).await?;
+    let target_path = match local_directory {
+        Some(directory) => prepare_local_cluster(&directory, &source_config)?,
+        None => std::path::absolute(target.expect("clap requires --target without --dir"))?,
+    };
+    let target_config =
+        ClusterConfig { start_position: position, ..ClusterConfig::load(&target_path)? };
+    let scratch_directory = scratch_directory.unwrap_or_else(|| target_path.with_file_name(""));
+    let options = build_reconstruct_options(&source_config, &scratch_directory)?;
+    let summary = restore_cluster(&archive, &target_config, options).await?;
+    write_start_position(&target_path, position).with_context(|| {
+        format!("cannot set start_position = {position} in {}", target_path.display())
+    })?;
+    output.print(&summary, |summary| {
+        let text = format_summary("restored", summary, start_time);
+        format!("{text}\nstart the new cluster's nodes from {}", target_path.display())
+    })
+}
+
+/// Returns the configuration file of the local cluster in `directory`, creating it if needed.
+fn prepare_local_cluster(directory: &Path, source: &ClusterConfig) -> anyhow::Result<PathBuf> {
+    let binary = std::env::current_exe()?;
+    let cluster = if LocalCluster::exists(directory) {
+        LocalCluster::open(&binary, directory)?
+    } else {
+        LocalCluster::create(&binary, directory, &ClusterLayout::default(), |config| {
+            config.record_format.clone_from(&source.record_format);
+            config.shard_count = source.shard_count;
+        })?
+    };
+    Ok(cluster.get_config_path())
+}
+
+/// Changes one key, and keeps the file's comments and layout.
+fn write_start_position(path: &Path, position: Position) -> anyhow::Result<()> {
+    let mut document: toml_edit::DocumentMut = fs::read_to_string(path)?.parse()?;
+    document["start_position"] = toml_edit::value(i64::try_from(position.0)?);
+    let staged_path = path.with_added_extension("tmp");
+    fs::write(&staged_path, document.to_string())?;
+    Ok(fs::rename(staged_path, path)?)
+}

@@ -1,0 +1,142 @@
+//! `surgepage servers`.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use serde::Serialize;
+use surgepage_client::Client;
+use surgepage_protocol::ServerId;
+use surgepage_protocol::control::archive::ChangeServers;
+use surgepage_protocol::shard::{ServerEntry, ShardMap};
+
+use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::exit_status::UsageError;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// List, add, drain and remove page servers while the cluster runs
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  surgepage servers add 2 3 --cluster cluster.toml")]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Print the page servers of the shard map
+    #[command(after_help = "Example:\n  surgepage servers list --cluster cluster.toml")]
+    List(CommonArguments),
+    /// Start to move shards to page servers of the configuration file, or cancel their drain
+    #[command(after_help = "Example:\n  surgepage servers add 2 3 --cluster cluster.toml")]
+    Add(ChangeArguments),
+    /// Move every shard off page servers and wait; the move continues if this command ends
+    #[command(after_help = "Example:\n  surgepage servers drain 2 3 --cluster cluster.toml")]
+    Drain(ChangeArguments),
+    /// Remove drained page servers from the shard map
+    #[command(after_help = "Example:\n  surgepage servers remove 2 3 --cluster cluster.toml")]
+    Remove(ChangeArguments),
+}
+
+#[derive(clap::Args)]
+struct CommonArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(clap::Args)]
+struct ChangeArguments {
+    /// The ids of the page servers
+    #[arg(required = true, value_name = "ID", value_parser = |text: &str| text.parse().map(ServerId))]
+    ids: Vec<ServerId>,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(Serialize)]
+struct ServerRow<'a> {
+    #[serde(flatten)]
+    entry: &'a ServerEntry,
+    shard_count: usize,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
+    let (ids, common) = match &action {
+        Action::List(common) => (&[][..], common),
+        Action::Add(change) | Action::Drain(change) | Action::Remove(change) => {
+            (&change.ids[..], &change.common)
+        }
+    };
+    let config = common.cluster.load_config()?;
+    let build_change = |&id| match action {
+        Action::Drain(_) => Ok(ChangeServers::Drain(id)),
+        Action::Remove(_) => Ok(ChangeServers::Remove(id)),
+        _ => match config.page_servers.iter().find(|server| server.id == id) {
+            Some(server) => Ok(ChangeServers::Add(server.into())),
+            None => {
+                Err(UsageError(format!("the configuration has no [[page_server]] with id {id}")))
+            }
+        },
+    };
+    let changes = ids.iter().map(build_change).collect::<Result<Vec<_>, _>>()?;
+    let client = Client::new(&config)?;
+    // A refused change must not leave the earlier ones applied.
+    let mut map = client.get_shard_map().await?;
+    for change in &changes {
+        map = map.change_servers(change, config.copies)?.unwrap_or(map);
+    }
+    for change in &changes {
+        client.call_leader(change).await?;
+    }
+    let drained_ids = if matches!(action, Action::Drain(_)) { ids } else { &[] };
+    let map = wait_for_map(&client, map.version, drained_ids).await?;
+    let rows: Vec<_> = (map.servers.iter())
+        .map(|entry| ServerRow { entry, shard_count: map.count_shards(entry.id) })
+        .collect();
+    common.output.print(&rows, |rows| format_rows(rows))
+}
+
+/// Waits for a map of at least `min_version` in which `drained_ids` hold no shard.
+async fn wait_for_map(
+    client: &Client,
+    min_version: u64,
+    drained_ids: &[ServerId],
+) -> anyhow::Result<ShardMap> {
+    let mut printed_count = 0;
+    loop {
+        let map = client.get_shard_map().await?;
+        if map.version >= min_version {
+            let mut entries = drained_ids.iter().filter_map(|id| map.find_server(*id));
+            anyhow::ensure!(entries.all(|entry| entry.is_draining), "the drain was cancelled");
+            let remaining_count: usize = drained_ids.iter().map(|id| map.count_shards(*id)).sum();
+            if remaining_count == 0 {
+                return Ok(map);
+            } else if std::mem::replace(&mut printed_count, remaining_count) != remaining_count {
+                eprintln!("waiting for {remaining_count} shard copies to move");
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn format_rows(rows: &[ServerRow<'_>]) -> String {
+    let mut text =
+        format!("{:>4}  {:<24}{:<12}{:>7}{:>8}\n", "ID", "ADDRESS", "ZONE", "WORKERS", "SHARDS");
+    for ServerRow { entry, shard_count } in rows {
+        let ServerEntry { id, address, worker_count, .. } = entry;
+        let zone = entry.zone.as_deref().unwrap_or("-");
+        let state = match (entry.is_draining, shard_count) {
+            (false, _) => "",
+            (true, 0) => "  drained",
+            (true, _) => "  draining",
+        };
+        let _ = writeln!(
+            text,
+            "{id:>4}  {address:<23} {zone:<11} {worker_count:>7}{shard_count:>8}{state}"
+        );
+    }
+    text
+}
