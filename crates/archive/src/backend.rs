@@ -107,6 +107,8 @@ fn configure_s3(config: &ArchiveConfig) -> Result<AmazonS3Builder, ArchiveError>
     Ok(AmazonS3Builder::new()
         .with_endpoint(endpoint)
         .with_allow_http(endpoint.starts_with("http://"))
+        // TLS already protects the payload.
+        .with_unsigned_payload(endpoint.starts_with("https://"))
         .with_region(config.region.as_deref().unwrap_or("us-east-1"))
         .with_access_key_id(credentials.access_key_id)
         .with_secret_access_key(credentials.secret_access_key)

@@ -137,6 +137,8 @@ impl SnapshotWriter {
         self.manifest.shards.entry(shard).or_default();
         for block_pages in pages.chunks(MAX_BLOCK_PAGES) {
             let offset = self.pack.len();
+            // Growing would copy megabytes in one step.
+            self.pack.reserve_exact(2 * PACK_BYTES - offset);
             self.pack.put_bytes(0, envelope::HEADER_BYTES);
             encode_block(&mut self.pack, shard, position, block_pages);
             envelope::write_header(&mut self.pack[offset..], self.archive.cluster_id);

@@ -14,6 +14,9 @@ const MIN_WORKER_BYTES: u64 = 32 << 20;
 const MIN_NETWORK_BYTES: u64 = 12 << 20;
 const MAX_NETWORK_BYTES: u64 = 256 << 20;
 
+/// The buffer of a worker's snapshot.
+const SNAPSHOT_BYTES: u64 = 5 << 20;
+
 /// The memory of one worker.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MemoryBudget {
@@ -38,7 +41,7 @@ impl MemoryBudget {
         let network_bytes = (worker_bytes / 6).clamp(MIN_NETWORK_BYTES, MAX_NETWORK_BYTES);
         // A connection has two send buffers, and each may have spare capacity.
         Ok(Self {
-            store_bytes: worker_bytes - network_bytes,
+            store_bytes: worker_bytes - network_bytes - SNAPSHOT_BYTES,
             reply_bytes: network_bytes as usize / 3,
         })
     }

@@ -99,6 +99,7 @@ async fn serve_until_signal(
     spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));
     for worker in &server.workers {
         spawn_local(transfer::load_assigned_shards(server.clone(), client.clone(), worker.clone()));
+        spawn_local(transfer::write_due_snapshots(server.clone(), worker.clone()));
         spawn_local(transfer::repair_damaged_pages(server.clone(), worker.clone()));
     }
 

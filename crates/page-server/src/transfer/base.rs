@@ -1,19 +1,33 @@
-//! Loads shards without another copy.
+//! Loads shards that no other copy provides: from the archive, or empty at the start of the log.
 
+use std::sync::Arc;
+
+use surgepage_archive::{Archive, ReconstructOptions};
+use surgepage_format::PageId;
 use surgepage_protocol::control::log::ReplicaStatus;
-use surgepage_protocol::shard::ShardId;
+use surgepage_protocol::shard::{ShardId, ShardSet};
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
 
 use super::TransferError;
 use crate::server::Server;
 use crate::worker::WorkerHandle;
 
-/// Starts `shards` empty at the start of the log, which `log` describes. The caller ends the load.
+/// Loads `shards`. `log` is the leader's status. The caller ends the load.
 pub(super) async fn load_base_shards(
-    server: &Server,
+    server: &Arc<Server>,
     worker: &WorkerHandle,
     shards: &[ShardId],
     log: &ReplicaStatus,
 ) -> Result<(), TransferError> {
+    if server.config.archive.is_some() {
+        let (server, worker, shards, log) =
+            (server.clone(), worker.clone(), shards.to_vec(), log.clone());
+        return run_on_new_thread(async move || {
+            load_from_archive(&server, &worker, &shards, &log).await
+        })
+        .await;
+    }
     let log_start = server.config.start_position;
     if log.trimmed > log_start
         || worker.get_received_position().await > log_start
@@ -24,4 +38,53 @@ pub(super) async fn load_base_shards(
     }
     worker.finish_shards(shards).await;
     Ok(())
+}
+
+/// Runs a reconstruction away from the main thread, which accepts connections.
+pub(super) async fn run_on_new_thread(
+    run: impl AsyncFnOnce() -> Result<(), TransferError> + Send + 'static,
+) -> Result<(), TransferError> {
+    let (sender, result) = oneshot::channel();
+    std::thread::Builder::new().name("archive-load".into()).spawn(move || {
+        let runtime = Builder::new_current_thread().enable_all().build();
+        sender.send(runtime.map(|runtime| runtime.block_on(run())))
+    })?;
+    result.await.expect("the reconstruction does not panic")?
+}
+
+async fn load_from_archive(
+    server: &Server,
+    worker: &WorkerHandle,
+    shards: &[ShardId],
+    log: &ReplicaStatus,
+) -> Result<(), TransferError> {
+    let archive = Archive::open(&server.config).await?;
+    // An empty store starts at or before the horizon, so history and leases survive the rebuild.
+    let empty_store_position = log.horizon.min(archive.find_log_end().await?);
+    let position = worker.start_loading(shards, empty_store_position, true).await;
+    let shard_count = shards.len();
+    tracing::info!(worker = worker.id.index, shard_count, %position, "loading from the archive");
+    archive.wait_until_archived(position).await?;
+    let shard_set = ShardSet(shards.iter().copied().collect());
+    let reconstruction =
+        archive.reconstruct_pages(&shard_set, position, build_reconstruct_options(server)).await?;
+    for &shard in shards {
+        let mut next_page = Some(PageId::default());
+        while let Some(first_page) = next_page {
+            let pages;
+            (pages, next_page) = reconstruction.read_pages(shard, first_page).await?;
+            worker.install_pages(pages, position).await?;
+        }
+        worker.finish_shards(&[shard]).await;
+    }
+    Ok(())
+}
+
+pub(super) fn build_reconstruct_options(server: &Server) -> ReconstructOptions {
+    ReconstructOptions {
+        format: server.format.clone(),
+        scratch_directory: server.directory.get_path().to_owned(),
+        // A store that lacks shards has that much of its cache unused.
+        memory_limit_bytes: server.memory.store_bytes as usize / 8,
+    }
 }

@@ -38,6 +38,8 @@ struct Loader {
     client: Client,
     worker: WorkerHandle,
     batch_shard_count: usize,
+    /// Since when no peer has provided the missing shards.
+    peer_outage_start: Option<Instant>,
 }
 
 pub(crate) async fn load_assigned_shards(
@@ -46,8 +48,13 @@ pub(crate) async fn load_assigned_shards(
     worker: WorkerHandle,
 ) {
     let mut maps = server.cluster.shard_map.subscribe();
-    let mut loader =
-        Loader { server, client, worker: worker.clone(), batch_shard_count: CONNECTIONS_PER_BATCH };
+    let mut loader = Loader {
+        server,
+        client,
+        worker: worker.clone(),
+        peer_outage_start: None,
+        batch_shard_count: CONNECTIONS_PER_BATCH,
+    };
     // A load that a crash interrupted starts over.
     worker.end_loading().await;
     let mut retry_delay = MIN_RETRY_DELAY;
@@ -123,19 +130,32 @@ impl Loader {
                     tracing::info!(%peer, %error, "a peer cannot provide shards");
                     failed_peers.insert(peer);
                 } else {
+                    self.peer_outage_start = None;
                     self.copy_batch(map, peer, &shards, log.saved).await?;
                 }
             } else {
+                self.check_archive_delay().await?;
                 let result = load_base_shards(&self.server, &self.worker, &shards, &log).await;
                 self.worker.end_loading().await;
                 result?;
             }
             shards = self.list_missing_shards(map).await;
         }
+        self.peer_outage_start = None;
         if shard_count > 0 {
             tracing::info!(worker = own_id.index, shard_count, elapsed = ?start.elapsed(), "loaded shards");
         }
         Ok(())
+    }
+
+    /// A load from the archive holds back the applied position of the store's other shards for much
+    /// longer than a copy does. So a store that has shards first waits for its peers to return.
+    async fn check_archive_delay(&mut self) -> Result<(), TransferError> {
+        let outage_time = self.peer_outage_start.get_or_insert_with(Instant::now).elapsed();
+        let must_wait = self.server.config.archive.is_some()
+            && outage_time < self.server.config.rereplication_timeout
+            && self.worker.call(|worker| worker.assignment.get_ready_count() > 0).await;
+        if must_wait { Err(TransferError::NoPeer) } else { Ok(()) }
     }
 
     /// Checks that `peer` can answer for `shard` at `saved`, before the store is changed.

@@ -6,12 +6,15 @@ mod base;
 mod loader;
 mod peer;
 mod repair;
+mod snapshot;
 mod target;
 
 use std::time::Duration;
 
 pub(crate) use loader::load_assigned_shards;
 pub(crate) use repair::repair_damaged_pages;
+pub(crate) use snapshot::write_due_snapshots;
+use surgepage_archive::ArchiveError;
 use surgepage_client::ClientError;
 use surgepage_store::InstallError;
 use surgepage_transport::TransportError;
@@ -27,6 +30,12 @@ pub(crate) enum TransferError {
     Log(#[from] ClientError),
     #[error(transparent)]
     Install(#[from] InstallError),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error("cannot start a thread: {0}")]
+    Thread(#[from] std::io::Error),
+    #[error("no other copy answers; the archive is used after rereplication_timeout")]
+    NoPeer,
     #[error("no other copy answers, and the log no longer starts at start_position")]
     NoSource,
 }

@@ -134,6 +134,14 @@ impl Worker {
                 && !is_memory_full)
     }
 
+    /// Returns whether replay is keeping up, so that a snapshot may share the disk and the core.
+    pub fn can_run_snapshot(&self) -> bool {
+        let lag_bytes = self.log.saved.bytes_since(self.store.get_positions().applied);
+        lag_bytes < self.replay.controller.get_max_apply_lag_bytes() / 3 * 2
+            && self.can_install_pages()
+            && !self.log.progress.overrides.are_snapshots_paused
+    }
+
     fn take_sample(&mut self) -> WorkerSample {
         let (positions, counters) = (self.store.get_positions(), self.reads.get_counters());
         let pinned_bytes = self.store.get_usage().pinned_memory_bytes;

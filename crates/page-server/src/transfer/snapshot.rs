@@ -1,0 +1,153 @@
+//! Writes snapshots of a worker's shards to the archive, with background reads of that worker.
+//!
+//! A snapshot only shortens a rebuild, since the archived log holds every record. So it is due only
+//! once the log since the last one is as large as the database, and it yields to all other work.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use surgepage_archive::{Archive, SnapshotWriter};
+use surgepage_format::{PAGE_SIZE, Position};
+use surgepage_protocol::shard::{ShardId, ShardMap, ShardSet};
+use tokio::time::sleep;
+
+use super::TransferError;
+use super::peer::Peer;
+use crate::server::Server;
+use crate::worker::{Worker, WorkerHandle};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+const PACING_INTERVAL: Duration = Duration::from_millis(10);
+const PAGES_PER_REQUEST: usize = 32;
+
+/// The rate of a snapshot while the log is idle.
+const MIN_BYTES_PER_SECOND: f64 = 4e6;
+
+/// A shard's first copy takes its snapshots. Another copy does so after this many intervals.
+const STANDBY_INTERVAL_COUNT: u64 = 3;
+
+struct Snapshotter {
+    server: Arc<Server>,
+    worker: WorkerHandle,
+    min_distance_bytes: u64,
+    /// The start of each shard's newest known snapshot.
+    replay_starts: BTreeMap<ShardId, Position>,
+}
+
+pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandle) {
+    let Some(config) = &server.config.archive else { return };
+    let min_distance_bytes = config.min_snapshot_distance.as_u64().max(1);
+    let mut snapshotter =
+        Snapshotter { server, worker, min_distance_bytes, replay_starts: BTreeMap::new() };
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        if let Err(error) = snapshotter.run_pass().await {
+            tracing::warn!(worker = snapshotter.worker.id.index, %error, "a snapshot failed");
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+impl Snapshotter {
+    async fn run_pass(&mut self) -> Result<(), TransferError> {
+        let map = self.server.cluster.shard_map.borrow().clone();
+        let shards = self.list_due_shards(&map).await;
+        if shards.is_empty() {
+            return Ok(());
+        }
+        // An earlier process or another copy may have written newer snapshots.
+        let archive = Archive::open(&self.server.config).await?;
+        self.replay_starts
+            .extend(archive.find_replay_starts(&ShardSet(shards.into_iter().collect())).await?);
+        let mut shards = self.list_due_shards(&map).await.into_iter().peekable();
+        let first_copies =
+            map.shards.iter().filter(|copies| copies.serving.first() == Some(&self.worker.id));
+        let log_share = first_copies.count() as f64 / map.shards.len() as f64;
+        while shards.peek().is_some() {
+            let mut peer = Peer::connect(&self.server.connector, &map, self.worker.id).await?;
+            let start = self.worker.get_received_position().await;
+            let mut writer = SnapshotWriter::new(archive.clone(), start);
+            let mut written_shards = Vec::new();
+            while let Some(shard) = shards.next_if(|_| !writer.is_full()) {
+                self.write_shard(&mut peer, &mut writer, shard, log_share).await?;
+                written_shards.push(shard);
+            }
+            let end = self.worker.get_received_position().await;
+            // A visible snapshot never holds a record that the archived log lacks.
+            archive.wait_until_archived(end).await?;
+            writer.publish(end).await?;
+            let shard_count = written_shards.len();
+            tracing::info!(worker = self.worker.id.index, shard_count, %start, %end, "wrote a snapshot");
+            self.replay_starts.extend(written_shards.into_iter().map(|shard| (shard, start)));
+        }
+        Ok(())
+    }
+
+    /// Returns the shards that need a snapshot, the one with the oldest snapshot first.
+    async fn list_due_shards(&self, map: &ShardMap) -> Vec<ShardId> {
+        let status = self.worker.call(Worker::get_status).await;
+        if !status.is_serving {
+            return Vec::new();
+        }
+        let shard_bytes = status.stored_page_count * PAGE_SIZE as u64
+            / u64::from(status.ready_shard_count.max(1));
+        let interval_bytes = self.min_distance_bytes.max(shard_bytes * map.shards.len() as u64);
+        let mut due_shards = Vec::new();
+        for (shard, copies) in (0..).map(ShardId).zip(&map.shards) {
+            let interval_count = match copies.serving.iter().position(|id| *id == self.worker.id) {
+                None => continue,
+                Some(0) => 1,
+                Some(_) => STANDBY_INTERVAL_COUNT,
+            };
+            let replay_start =
+                *self.replay_starts.get(&shard).unwrap_or(&self.server.config.start_position);
+            if status.received.bytes_since(replay_start) / interval_bytes >= interval_count {
+                due_shards.push((replay_start, shard));
+            }
+        }
+        due_shards.sort();
+        due_shards.into_iter().map(|(_, shard)| shard).collect()
+    }
+
+    async fn write_shard(
+        &self,
+        peer: &mut Peer,
+        writer: &mut SnapshotWriter,
+        shard: ShardId,
+        log_share: f64,
+    ) -> Result<(), TransferError> {
+        let mut next_cursor = Some(0);
+        while let Some(cursor) = next_cursor {
+            let position = self.worker.get_received_position().await;
+            let list = peer.list_pages(shard, position, cursor).await?;
+            writer.write_pages(shard, position, &[]).await?;
+            for page_ids in list.iter_pages().collect::<Vec<_>>().chunks(PAGES_PER_REQUEST) {
+                self.wait_for_budget(page_ids.len() * PAGE_SIZE, log_share).await;
+                let position = self.worker.get_received_position().await;
+                writer
+                    .write_pages(shard, position, &peer.copy_pages(page_ids, position).await?)
+                    .await?;
+            }
+            next_cursor = list.next_cursor;
+        }
+        Ok(())
+    }
+
+    /// Paces the snapshot at `log_share` of the log's rate, so that all workers together write as
+    /// many snapshot bytes as there is log, and a pass ends when the next one is due.
+    async fn wait_for_budget(&self, byte_count: usize, log_share: f64) {
+        let (start_time, start) = (Instant::now(), self.worker.get_received_position().await);
+        let max_delay = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
+        while let Some(delay) = max_delay.checked_sub(start_time.elapsed())
+            && self.worker.get_received_position().await.bytes_since(start) as f64 * log_share
+                < byte_count as f64
+        {
+            sleep(delay.min(PACING_INTERVAL)).await;
+        }
+        while !self.worker.call(|worker| worker.can_run_snapshot()).await {
+            sleep(10 * PACING_INTERVAL).await;
+        }
+    }
+}
