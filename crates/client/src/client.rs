@@ -64,6 +64,11 @@ impl Client {
         Self { shared: self.shared.clone(), timeout: timeout.min(Self::MAX_TIMEOUT) }
     }
 
+    /// Returns how long a call retries.
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// Returns the configuration from which the client was created.
     pub fn get_config(&self) -> &ClusterConfig {
         &self.shared.config

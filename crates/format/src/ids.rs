@@ -117,6 +117,17 @@ impl PageId {
     }
 }
 
+impl FromStr for PageId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.split_once(':').map(|(file, block)| (file.parse(), block.parse())) {
+            Some((Ok(file), Ok(block))) => Ok(Self { file, block }),
+            _ => Err(format!("page {text:?} is not FILE:BLOCK, a 128-bit and a 32-bit number")),
+        }
+    }
+}
+
 impl fmt::Display for PageId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}:{}", self.file, self.block)

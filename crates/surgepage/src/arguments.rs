@@ -4,6 +4,8 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use serde::Serialize;
+use surgepage_client::Client;
+use surgepage_protocol::NodeId;
 use surgepage_protocol::config::{ClusterConfig, ConfigError};
 
 /// The `--cluster` option.
@@ -18,6 +20,44 @@ impl ClusterArguments {
     /// Reads and validates the configuration file.
     pub fn load_config(&self) -> Result<ClusterConfig, ConfigError> {
         ClusterConfig::load(&self.path)
+    }
+}
+
+/// The options of a command that sends requests to a cluster.
+#[derive(clap::Args)]
+pub struct ClientArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// How long each request is retried
+    #[arg(long, value_name = "DURATION", default_value_t = Client::DEFAULT_TIMEOUT.into())]
+    timeout: humantime::Duration,
+}
+
+impl ClientArguments {
+    /// Creates a client from the configuration file.
+    pub fn create_client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(&self.cluster.load_config()?)?.with_timeout(self.timeout.into()))
+    }
+}
+
+/// The options of a command that runs a node.
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The node's id in the configuration file
+    #[arg(long, value_name = "N")]
+    pub id: u32,
+}
+
+impl NodeArguments {
+    /// Reads the configuration file, and checks that it has `node`.
+    pub fn load_config(&self, node: NodeId) -> Result<ClusterConfig, ConfigError> {
+        let config = self.cluster.load_config()?;
+        config
+            .find_node(node)
+            .map_err(|reason| ConfigError { path: self.cluster.path.clone(), reason })?;
+        Ok(config)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::{fmt, io};
 
+use surgepage_local_cluster::LocalClusterError;
 use surgepage_protocol::config::ConfigError;
 
 /// An invalid argument or input file. As an error or as its context, it gives exit status 2.
@@ -25,7 +26,10 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if !is_output_closed {
         eprintln!("error: {error:#}");
     }
-    if error.is::<UsageError>() || error.is::<ConfigError>() {
+    if error.is::<UsageError>()
+        || error.is::<ConfigError>()
+        || matches!(error.downcast_ref(), Some(LocalClusterError::Config(_)))
+    {
         ExitCode::from(2)
     } else {
         ExitCode::FAILURE

@@ -7,11 +7,13 @@ mod commands;
 mod exit_status;
 mod logging;
 mod record_format;
+mod table;
 mod transfer;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// A page server that turns a database's log into exact pages, fast, while writes surge.
 #[derive(Parser)]
@@ -26,8 +28,16 @@ struct CommandLine {
 fn main() -> ExitCode {
     let command_line = CommandLine::parse();
     command_line.logging.install_subscriber();
+    raise_open_file_limit();
     match command_line.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_status::report_error(&error),
     }
+}
+
+/// The usual soft limit of 1,024 descriptors is below the connection count of a large cluster.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // On failure the process keeps its limit, and reports each connection that it cannot open.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

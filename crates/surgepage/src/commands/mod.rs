@@ -1,11 +1,14 @@
 //! The subcommands. Each module has an `Arguments` struct, whose documentation is the command's
 //! help and whose `after_help` is an example, and a `run` function.
 
+mod append;
 mod bench;
 mod check;
 mod check_config;
 mod demo;
+mod dev;
 mod export;
+mod get_page;
 mod import;
 mod inspect;
 mod log_server;
@@ -14,6 +17,7 @@ mod page_server;
 mod probe;
 mod restore;
 mod servers;
+mod status;
 mod top;
 
 /// A subcommand with its arguments, in the order of `--help`.
@@ -29,6 +33,10 @@ pub enum Command {
     Check(check::Arguments),
     Bench(bench::Arguments),
     Demo(demo::Arguments),
+    Dev(dev::Arguments),
+    Append(append::Arguments),
+    GetPage(get_page::Arguments),
+    Status(status::Arguments),
     CheckConfig(check_config::Arguments),
     LogServer(log_server::Arguments),
     PageServer(page_server::Arguments),
@@ -49,6 +57,10 @@ impl Command {
             Self::Check(arguments) => check::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Demo(arguments) => demo::run(arguments),
+            Self::Dev(arguments) => dev::run(arguments),
+            Self::Append(arguments) => append::run(arguments),
+            Self::GetPage(arguments) => get_page::run(arguments),
+            Self::Status(arguments) => status::run(arguments),
             Self::CheckConfig(arguments) => check_config::run(arguments),
             Self::LogServer(arguments) => log_server::run(arguments),
             Self::PageServer(arguments) => page_server::run(arguments),

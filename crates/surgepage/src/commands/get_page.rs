@@ -1,0 +1,81 @@
+//! `surgepage get-page`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::Context;
+use serde_json::json;
+use surgepage_format::{PageId, Position};
+
+use crate::arguments::{ClientArguments, OutputArguments};
+
+const BYTES_PER_LINE: usize = 16;
+
+/// Read a page exactly as of a log position
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  surgepage get-page --cluster dev/cluster.toml --page 1:0
+  surgepage get-page --cluster dev/cluster.toml --page 1:0 --position 30 --output page.bin")]
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The page's file id and block number
+    #[arg(long, value_name = "FILE:BLOCK")]
+    page: PageId,
+    /// The log position [default: the end of the saved log]
+    #[arg(long)]
+    position: Option<Position>,
+    /// Write the page's 8,192 bytes here instead of printing them; - is standard output
+    #[arg(long = "output", value_name = "FILE", conflicts_with = "json")]
+    output_path: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let client = arguments.client.create_client()?;
+    let position = match arguments.position {
+        Some(position) => position,
+        None => client.get_saved_position().await?,
+    };
+    // A position from the command line may never arrive, so its refusal is not retried.
+    let position_wait_timeout = arguments.position.map(|_| client.get_timeout() / 2);
+    let options = surgepage_client::ReadOptions { timeout: None, position_wait_timeout };
+    let page = client.get_page_with_options(arguments.page, position, options).await?;
+    let title = format!("page {} at position {position}", arguments.page);
+    if let Some(path) = &arguments.output_path {
+        let page = page.with_context(|| format!("{title} is unwritten"))?;
+        return match path.to_str() {
+            Some("-") => Ok(io::stdout().write_all(&page).and_then(|()| io::stdout().flush())?),
+            _ => std::fs::write(path, page)
+                .with_context(|| format!("cannot write {}", path.display())),
+        };
+    }
+    let hex = page.as_ref().map(hex::encode);
+    let value = json!({"page": arguments.page.to_string(), "position": position, "hex": hex});
+    arguments.output.print(&value, |_| match &page {
+        Some(page) => format!("{title}\n{}", format_hex_dump(page)),
+        None => format!("{title} is unwritten"),
+    })
+}
+
+/// Formats like `hexdump -C`, with `*` for a run of repeated lines.
+fn format_hex_dump(page: &[u8]) -> String {
+    let lines: Vec<(usize, &[u8])> =
+        (0..).step_by(BYTES_PER_LINE).zip(page.chunks(BYTES_PER_LINE)).collect();
+    let mut text = String::new();
+    for run in lines.chunk_by(|left, right| left.1 == right.1) {
+        let (offset, bytes) = run[0];
+        let digits: String = bytes.iter().map(|byte| format!(" {byte:02x}")).collect();
+        let characters: String = bytes
+            .iter()
+            .map(|&byte| if matches!(byte, b' '..=b'~') { byte.into() } else { '.' })
+            .collect();
+        text += &format!("{offset:04x} {digits}  |{characters}|\n");
+        if run.len() > 1 {
+            text += "*\n";
+        }
+    }
+    format!("{text}{:04x}", page.len())
+}

@@ -1,0 +1,108 @@
+//! `surgepage status`.
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use surgepage_client::{ClusterStatus, NodeStatus};
+use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::control::page_server::ServerStatus;
+use surgepage_protocol::{NodeId, ReplicaId, ServerId};
+
+use crate::arguments::{ClientArguments, OutputArguments};
+use crate::table::format_table;
+
+/// Show the state of every node. The exit status is 1 if the log has no leader
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  surgepage status --cluster dev/cluster.toml")]
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let status = arguments.client.create_client()?.get_cluster_status().await;
+    arguments.output.print(&status, format_status)?;
+    ensure!(status.find_leader().is_some(), "the log has no reachable leader");
+    Ok(())
+}
+
+fn format_status(cluster: &ClusterStatus) -> String {
+    let replicas = format_table(
+        &["LOG REPLICA", "ADDRESS", "TERM", "SAVED", "LOG SIZE", "STATE"],
+        cluster.log_replicas.iter().map(format_replica),
+    );
+    let servers = format_table(
+        &["PAGE SERVER", "ADDRESS", "SHARDS", "PAGES", "RECEIVED", "APPLY LAG", "MEMORY", "STATE"],
+        cluster.page_servers.iter().map(format_server),
+    );
+    [summarize_cluster(cluster).join("\n"), replicas, servers].join("\n\n")
+}
+
+fn summarize_cluster(cluster: &ClusterStatus) -> Vec<String> {
+    let Some(leader) = cluster.find_leader() else {
+        return vec!["writes: stopped, because the log has no leader".to_owned()];
+    };
+    let pushback = leader.pushback.as_ref().map_or("none".to_owned(), ToString::to_string);
+    vec![
+        format!("log: saved up to position {}, readable from {}", leader.saved, leader.horizon),
+        format!("pushback: {pushback}"),
+    ]
+}
+
+fn format_replica(replica: &NodeStatus<ReplicaId, ReplicaStatus>) -> Vec<String> {
+    format_row(NodeId::LogReplica(replica.id), replica, |status| {
+        let state = match status.leader {
+            _ if status.is_recovering => "recovering",
+            Some(leader) if leader == status.id => "leader",
+            Some(_) => "follower",
+            None => "electing",
+        };
+        let log_size = format_size(status.saved.bytes_since(status.trimmed));
+        [status.term.to_string(), status.saved.to_string(), log_size, state.to_owned()]
+    })
+}
+
+fn format_server(server: &NodeStatus<ServerId, ServerStatus>) -> Vec<String> {
+    format_row(NodeId::PageServer(server.id), server, |status| {
+        let workers = || status.workers.iter();
+        let loading_count: u32 = workers().map(|worker| worker.loading_shard_count).sum();
+        let state = match loading_count {
+            1.. => format!("loading {loading_count} shards"),
+            0 if !workers().all(|worker| worker.is_serving) => "recovering".to_owned(),
+            0 if !workers().all(|worker| worker.is_in_sync) => "serving, not in sync".to_owned(),
+            0 => "serving".to_owned(),
+        };
+        let apply_lag = workers().map(|worker| worker.received.bytes_since(worker.applied)).max();
+        let memory = [status.process.memory_bytes, status.memory_limit_bytes].map(format_size);
+        [
+            workers().map(|worker| worker.ready_shard_count).sum::<u32>().to_string(),
+            workers().map(|worker| worker.stored_page_count).sum::<u64>().to_string(),
+            workers().map(|worker| worker.received).min().unwrap_or_default().to_string(),
+            format_size(apply_lag.unwrap_or(0)),
+            memory.join(" of "),
+            state,
+        ]
+    })
+}
+
+/// Formats a node's row. A node without a status has its error in the last column.
+fn format_row<Id, Status, const COLUMN_COUNT: usize>(
+    id: NodeId,
+    node: &NodeStatus<Id, Status>,
+    format_cells: impl FnOnce(&Status) -> [String; COLUMN_COUNT],
+) -> Vec<String> {
+    let mut row = vec![id.to_string(), node.address.clone()];
+    if let Some(status) = &node.status {
+        row.extend(format_cells(status));
+    } else {
+        row.extend(std::iter::repeat_n("-".to_owned(), COLUMN_COUNT - 1));
+        row.push(format!("unreachable: {}", node.error.as_deref().unwrap_or_default()));
+    }
+    row
+}
+
+fn format_size(byte_count: u64) -> String {
+    ByteSize(byte_count).display().si().to_string()
+}

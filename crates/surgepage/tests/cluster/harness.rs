@@ -1,0 +1,162 @@
+//! Temporary clusters, and runs of the binary.
+
+use std::ops::{Deref, DerefMut};
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use surgepage_client::native::{Operation, encode_record};
+use surgepage_client::{Client, ClusterConfig, PageId};
+use surgepage_local_cluster::{ClusterLayout, LocalCluster, NodeId};
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_surgepage");
+
+/// The limit on any step, long enough for a busy machine with two cores.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A running cluster in a temporary directory. If its test fails, it prints the nodes' logs.
+pub struct TestCluster {
+    cluster: LocalCluster,
+    pub directory: TempDir,
+}
+
+impl TestCluster {
+    /// Starts three log replicas and two page servers, and waits until they are ready.
+    pub async fn start() -> Self {
+        Self::start_with(ClusterLayout::default(), |_| {}).await
+    }
+
+    pub async fn start_with(
+        layout: ClusterLayout,
+        edit_config: impl FnOnce(&mut ClusterConfig),
+    ) -> Self {
+        let cluster = Self::create(layout, edit_config);
+        cluster.start_and_wait().await;
+        cluster
+    }
+
+    /// Writes the configuration, with test features enabled, and starts nothing.
+    pub fn create(layout: ClusterLayout, edit_config: impl FnOnce(&mut ClusterConfig)) -> Self {
+        let directory = create_directory();
+        let cluster =
+            LocalCluster::create(Path::new(BINARY), directory.path(), &layout, |config| {
+                config.enable_test_features = true;
+                edit_config(config);
+            });
+        Self { cluster: cluster.unwrap(), directory }
+    }
+
+    /// Starts every node that is not running, and waits until all are ready.
+    pub async fn start_and_wait(&self) {
+        self.start_all().unwrap();
+        self.wait_until_ready(TIMEOUT).await.unwrap_or_else(|error| panic!("{error}"));
+    }
+
+    /// Creates a client whose calls may take [`TIMEOUT`].
+    pub fn connect(&self) -> Client {
+        self.create_client().unwrap().with_timeout(TIMEOUT)
+    }
+
+    pub async fn find_leader(&self) -> NodeId {
+        let client = self.connect();
+        wait_until("the log has a leader", async || {
+            client
+                .get_cluster_status()
+                .await
+                .find_leader()
+                .map(|leader| NodeId::LogReplica(leader.id))
+        })
+        .await
+    }
+
+    /// Runs the binary with `arguments` and this cluster's `--cluster` option.
+    pub fn run_command(&self, arguments: &[&str]) -> CommandOutput {
+        run_command(&[arguments, &["--cluster", self.get_config_path().to_str().unwrap()]].concat())
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for TestCluster {
+    fn deref_mut(&mut self) -> &mut LocalCluster {
+        &mut self.cluster
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in self.list_nodes() {
+                eprintln!("--- {node}\n{}", self.read_log_tail(node));
+            }
+        }
+    }
+}
+
+pub fn create_directory() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+/// Polls until `poll` returns a value. It panics with `condition` after [`TIMEOUT`].
+pub async fn wait_until<T>(condition: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
+    let start_time = Instant::now();
+    loop {
+        if let Some(value) = poll().await {
+            return value;
+        }
+        assert!(start_time.elapsed() < TIMEOUT, "timed out waiting until {condition}");
+        tokio::time::sleep(Duration::from_millis(25)).await;
+    }
+}
+
+/// Encodes a batch of one byte-range write.
+pub fn encode_write(page_id: PageId, offset: u16, data: &[u8]) -> Vec<u8> {
+    let mut batch = Vec::new();
+    encode_record(&mut batch, page_id, Operation::Write { offset, data }).unwrap();
+    batch
+}
+
+#[derive(Debug)]
+pub struct CommandOutput {
+    pub exit_code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+pub fn run_command(arguments: &[&str]) -> CommandOutput {
+    let output = Command::new(BINARY).args(arguments).output().unwrap();
+    CommandOutput {
+        exit_code: output.status.code(),
+        stdout: String::from_utf8_lossy(&output.stdout).into_owned(),
+        stderr: String::from_utf8_lossy(&output.stderr).into_owned(),
+    }
+}
+
+impl CommandOutput {
+    /// Asserts exit status 0 and returns the standard output.
+    #[track_caller]
+    pub fn expect_success(self) -> String {
+        assert_eq!(self.exit_code, Some(0), "{}{}", self.stdout, self.stderr);
+        self.stdout
+    }
+
+    #[track_caller]
+    pub fn expect_json(self) -> serde_json::Value {
+        serde_json::from_str(&self.expect_success()).unwrap()
+    }
+
+    #[track_caller]
+    pub fn expect_error(self, exit_code: i32, expected_text: &str) {
+        assert!(
+            self.exit_code == Some(exit_code) && self.stderr.contains(expected_text),
+            "expected exit status {exit_code} and {expected_text:?}, but got {self:?}"
+        );
+    }
+}
