@@ -30,8 +30,14 @@ pub(crate) struct Target {
 
 impl Target {
     pub async fn connect(&self) -> Result<Connection, ClientError> {
-        let result = self.connector.connect(&self.address, self.endpoint).await;
-        result.map_err(|error| self.convert_error(error))
+        self.connector.connect(&self.address, self.endpoint).await.map_err(|error| match error {
+            TransportError::Service(cause) if !cause.is_retryable() => ClientError::Handshake {
+                endpoint: self.endpoint,
+                address: self.address.clone(),
+                cause,
+            },
+            error => self.convert_error(error),
+        })
     }
 
     pub fn convert_error(&self, error: impl Into<TransportError>) -> ClientError {

@@ -15,6 +15,9 @@ pub enum ClientError {
     /// The connection could not be opened, broke, or carried invalid bytes. Retryable.
     #[error("the connection to {endpoint} at {address} failed: {reason}")]
     Connection { endpoint: Endpoint, address: String, reason: String },
+    /// The handshake was refused, because of a credential, cluster id or protocol version.
+    #[error("cannot connect to {endpoint} at {address}: {cause}")]
+    Handshake { endpoint: Endpoint, address: String, cause: ServiceError },
     /// No node replied. Retryable.
     #[error("no reply within the timeout of {timeout:?}")]
     Timeout { timeout: Duration },
@@ -32,7 +35,7 @@ impl ClientError {
         match self {
             Self::Service(error) => error.is_retryable(),
             Self::Connection { .. } | Self::Timeout { .. } => true,
-            Self::Aborted { .. } | Self::OutcomeUnknown { .. } => false,
+            Self::Handshake { .. } | Self::Aborted { .. } | Self::OutcomeUnknown { .. } => false,
         }
     }
 

@@ -1,5 +1,6 @@
 //! The client's view of the log replicas: finding the leader, and calls that follow it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -88,6 +89,7 @@ impl LogService {
         call_timeout: Duration,
     ) -> Result<Request::Response, ClientError> {
         let mut last_error = ClientError::Timeout { timeout: call_timeout };
+        let mut refusing_indexes = BTreeSet::new();
         let attempts = async {
             loop {
                 let index = self.get_leader_index();
@@ -98,6 +100,14 @@ impl LogService {
                 };
                 match result {
                     Err(error) if error.is_retryable() => last_error = error,
+                    // A minority of misconfigured replicas does not end the call.
+                    Err(error @ ClientError::Handshake { .. }) => {
+                        refusing_indexes.insert(index);
+                        if 2 * refusing_indexes.len() > self.replicas.len() {
+                            return Err(error);
+                        }
+                        last_error = error;
+                    }
                     result => return result,
                 }
                 self.redirect_after_error(index, &last_error).await;

@@ -1,16 +1,21 @@
 //! `cluster.toml`, the one file that describes a cluster to its nodes and clients.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::{Deserialize, Serialize, Serializer};
 use surgepage_format::Position;
 use uuid::Uuid;
 
 pub use crate::archive_config::ArchiveConfig;
-pub use crate::node_config::NodeConfig;
+use crate::node_config::validate_addresses;
+pub use crate::node_config::{NodeConfig, parse_host};
+pub use crate::tls_config::{TlsConfig, format_certificate_name};
 use crate::{ReplicaId, ServerId};
 
 /// A configuration file that cannot be used.
@@ -65,6 +70,14 @@ pub struct ClusterConfig {
     pub policy: String,
     /// Accepts the test-only record operation and fault injection.
     pub enable_test_features: bool,
+    /// How many connections of readers and writers a node takes.
+    pub max_connections: NonZeroUsize,
+    /// How many of them may come from one IP address.
+    pub max_connections_per_host: NonZeroUsize,
+    /// Allows addresses other than loopback without TLS, so without any authentication.
+    pub allow_plaintext: bool,
+    /// Makes every connection use mutual TLS.
+    pub tls: Option<TlsConfig>,
     /// Runs without an archive. Either this or `archive` is required.
     pub no_archive: bool,
     /// Where log segments and page snapshots go.
@@ -95,6 +108,10 @@ impl Default for ClusterConfig {
             rereplication_timeout: Duration::from_secs(20),
             policy: "feedback".to_owned(),
             enable_test_features: false,
+            max_connections: const { NonZeroUsize::new(32_768).unwrap() },
+            max_connections_per_host: const { NonZeroUsize::new(8192).unwrap() },
+            allow_plaintext: false,
+            tls: None,
             no_archive: false,
             archive: None,
             log_replicas: Vec::new(),
@@ -157,7 +174,9 @@ impl ClusterConfig {
     /// Reads and validates the file at `path`, and resolves its relative paths.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let to_error = |reason: String| ConfigError { path: path.to_owned(), reason };
-        let text = std::fs::read_to_string(path).map_err(|error| to_error(error.to_string()))?;
+        let text = std::fs::File::open(path)
+            .and_then(read_text)
+            .map_err(|error| to_error(error.to_string()))?;
         let mut config: Self =
             toml::from_str(&text).map_err(|error| to_error(error.to_string()))?;
         config.validate().map_err(to_error)?;
@@ -180,6 +199,11 @@ impl ClusterConfig {
             .map_err(|error| to_error(error.to_string()))
     }
 
+    /// Makes this process's connections use the credential `name`, if the cluster has TLS.
+    pub fn select_credential(&mut self, name: &str) {
+        self.tls.iter_mut().for_each(|tls| tls.credential = name.to_owned());
+    }
+
     /// Calls `edit` on each path that may be relative to the configuration file.
     fn edit_paths(&mut self, edit: impl Fn(&mut PathBuf)) {
         self.log_replicas.iter_mut().for_each(|replica| edit(&mut replica.data_directory));
@@ -187,6 +211,7 @@ impl ClusterConfig {
         if let Some(ArchiveConfig { credentials_file: Some(file), .. }) = &mut self.archive {
             edit(file);
         }
+        self.tls.iter_mut().for_each(|tls| edit(&mut tls.directory));
     }
 
     /// Checks the rules that span keys. The error names the key and its value.
@@ -220,9 +245,18 @@ impl ClusterConfig {
         if let Some(server) = self.page_servers.iter().find(|server| server.worker_count == 0) {
             return Err(format!("worker_count of page server {} is 0", server.id));
         }
+        validate_addresses(self)?;
+        check_unique("address", self.list_nodes().map(|node| node.address))?;
         check_unique("log_replica id", self.log_replicas.iter().map(|replica| replica.id))?;
         check_unique("page_server id", self.page_servers.iter().map(|server| server.id))
     }
+}
+
+/// Reads UTF-8 text, or text in the encoding that its byte order mark names.
+pub fn read_text(input: impl io::Read) -> io::Result<String> {
+    io::read_to_string(
+        DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input),
+    )
 }
 
 fn check_unique<T: Ord + std::fmt::Display>(

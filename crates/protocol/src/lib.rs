@@ -3,6 +3,7 @@
 //! Every message is one checksummed [`frame`]. Appends, page reads and the record stream have
 //! binary bodies ([`message`], [`records`]). Infrequent requests are JSON ([`control`]).
 
+pub mod access;
 mod archive_config;
 pub mod config;
 pub mod control;
@@ -14,6 +15,7 @@ mod node_config;
 pub mod placement;
 pub mod records;
 pub mod shard;
+mod tls_config;
 
 pub use error::{DecodeError, ServiceError};
 pub use ids::{LeaseId, NodeId, ReplicaId, ServerId, WorkerId, WriterId};

@@ -14,12 +14,19 @@ pub struct ClusterArguments {
     /// The cluster's configuration file
     #[arg(id = "cluster", long, env = "SURGEPAGE_CLUSTER", value_name = "FILE")]
     pub path: PathBuf,
+    /// With TLS, use NAME.pem in the certificate directory instead of the configured credential
+    #[arg(long, env = "SURGEPAGE_CREDENTIAL", value_name = "NAME")]
+    credential: Option<String>,
 }
 
 impl ClusterArguments {
     /// Reads and validates the configuration file.
     pub fn load_config(&self) -> Result<ClusterConfig, ConfigError> {
-        ClusterConfig::load(&self.path)
+        let mut config = ClusterConfig::load(&self.path)?;
+        if let Some(name) = &self.credential {
+            config.select_credential(name);
+        }
+        Ok(config)
     }
 }
 
@@ -43,20 +50,22 @@ impl ClientArguments {
 /// The options of a command that runs a node.
 #[derive(clap::Args)]
 pub struct NodeArguments {
-    #[command(flatten)]
-    cluster: ClusterArguments,
+    /// The cluster's configuration file
+    #[arg(long, env = "SURGEPAGE_CLUSTER", value_name = "FILE")]
+    cluster: PathBuf,
     /// The node's id in the configuration file
     #[arg(long, value_name = "N")]
     pub id: u32,
 }
 
 impl NodeArguments {
-    /// Reads the configuration file, and checks that it has `node`.
+    /// Reads the configuration file, checks that it has `node`, and selects that node's credential.
     pub fn load_config(&self, node: NodeId) -> Result<ClusterConfig, ConfigError> {
-        let config = self.cluster.load_config()?;
+        let mut config = ClusterConfig::load(&self.cluster)?;
+        config.select_credential(&node.to_label());
         config
             .find_node(node)
-            .map_err(|reason| ConfigError { path: self.cluster.path.clone(), reason })?;
+            .map_err(|reason| ConfigError { path: self.cluster.clone(), reason })?;
         Ok(config)
     }
 }

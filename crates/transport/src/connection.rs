@@ -1,12 +1,14 @@
 //! An established connection and its errors.
 
 use std::io;
+use std::sync::Arc;
 
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::{DecodeError, ServiceError};
-use tokio::net::TcpStream;
 
+use crate::peers::PeerSlot;
+use crate::stream::Stream;
 use crate::{FrameReader, FrameSender};
 
 /// The failure of a connection or of a request on it.
@@ -32,13 +34,13 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(stream: TcpStream) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        let (read_half, write_half) = stream.into_split();
-        Ok(Self {
-            reader: FrameReader::new(Box::new(read_half)),
-            sender: FrameSender::spawn(write_half),
-        })
+    /// Creates a connection. `slot` is present on the accepting side.
+    pub(crate) fn new(stream: Stream, slot: Option<PeerSlot>) -> Self {
+        let (read_half, write_half) = stream.into_halves();
+        let slot = slot.map(Arc::new);
+        let sender = FrameSender::spawn(write_half, slot.clone());
+        let peer = slot.map(|slot| (slot, sender.queue.clone()));
+        Self { reader: FrameReader::new(read_half, peer), sender }
     }
 
     /// Sends `request` and waits for its reply. No other request may be in flight.

@@ -2,16 +2,25 @@
 //!
 //! A [`Connection`] is a [`FrameReader`] and a [`FrameSender`]. Sending never waits: frames queue
 //! in a buffer that a background task writes, so they batch without a timer.
+//!
+//! With TLS, a [`Listener`]'s connections deliver only the frames that the peer's role may send.
 
+mod acceptor;
 mod connection;
+mod connector;
 pub mod fault;
-mod handshake;
 mod listener;
+mod peers;
+mod preamble;
 mod reader;
 mod sender;
+mod stream;
+mod tls;
 
+pub use acceptor::IncomingConnection;
 pub use connection::{Connection, TransportError, parse_reply};
-pub use handshake::{Acceptor, Connector, Endpoint, IncomingConnection};
+pub use connector::Connector;
 pub use listener::Listener;
+pub use preamble::Endpoint;
 pub use reader::FrameReader;
 pub use sender::FrameSender;

@@ -1,12 +1,17 @@
 //! The receiving half of a connection.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::BytesMut;
 use surgepage_protocol::DecodeError;
-use surgepage_protocol::frame::{Frame, MAX_BODY_BYTES};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use surgepage_protocol::control::Role;
+use surgepage_protocol::frame::{Frame, MAX_BODY_BYTES, WHOLE_REQUEST, encode_error};
+use tokio::io::AsyncReadExt;
 
+use crate::peers::PeerSlot;
+use crate::sender::SendQueue;
+use crate::stream::ReadHalf;
 use crate::{TransportError, fault};
 
 const MIN_READ_BYTES: usize = 16 << 10;
@@ -14,7 +19,11 @@ const MAX_READ_BYTES: usize = 512 << 10;
 
 /// Reads frames from a connection.
 pub struct FrameReader {
-    stream: Box<dyn AsyncRead + Send + Sync + Unpin>,
+    stream: ReadHalf,
+    /// On the accepting side, the peer and the queue for refusals of its requests.
+    peer: Option<(Arc<PeerSlot>, Arc<SendQueue>)>,
+    /// Whether refusals may be queued. They leave before more requests are read.
+    has_refused: bool,
     buffer: BytesMut,
     /// The space for the next socket read. It follows the traffic, so idle connections stay small.
     read_bytes: usize,
@@ -22,18 +31,21 @@ pub struct FrameReader {
 }
 
 impl FrameReader {
-    pub(crate) fn new(stream: Box<dyn AsyncRead + Send + Sync + Unpin>) -> Self {
+    pub(crate) fn new(stream: ReadHalf, peer: Option<(Arc<PeerSlot>, Arc<SendQueue>)>) -> Self {
+        let role = peer.as_ref().and_then(|(slot, _)| slot.role);
         Self {
             stream,
+            peer,
+            has_refused: false,
             buffer: BytesMut::new(),
             read_bytes: MIN_READ_BYTES,
-            max_body_bytes: MAX_BODY_BYTES,
+            max_body_bytes: role.map_or(MAX_BODY_BYTES, Role::get_max_body_bytes),
         }
     }
 
     /// Lowers the limit on a frame's body from [`MAX_BODY_BYTES`].
     pub fn set_max_body_bytes(&mut self, max_body_bytes: usize) {
-        self.max_body_bytes = max_body_bytes;
+        self.max_body_bytes = max_body_bytes.min(self.max_body_bytes);
     }
 
     /// Waits for the next frame. It is cancel-safe. A closed connection is an `UnexpectedEof`.
@@ -42,6 +54,12 @@ impl FrameReader {
             fault::wait_until_connected().await;
             if let Some(frame) = self.take_buffered_frame()? {
                 return Ok(frame);
+            }
+            if self.has_refused
+                && let Some((_, queue)) = &self.peer
+            {
+                queue.wait_until_below(MAX_READ_BYTES).await;
+                self.has_refused = false;
             }
             self.buffer.reserve(self.read_bytes);
             let byte_count = self.stream.read_buf(&mut self.buffer).await?;
@@ -58,6 +76,19 @@ impl FrameReader {
 
     /// Returns the next frame if an earlier socket read already completed it.
     pub fn take_buffered_frame(&mut self) -> Result<Option<Frame>, DecodeError> {
-        Frame::decode(&mut self.buffer, self.max_body_bytes)
+        while let Some(frame) = Frame::decode(&mut self.buffer, self.max_body_bytes)? {
+            if let Some((slot, queue)) = &self.peer
+                && let Some(role) = slot.role
+                && let Err(error) = role.authorize_frame(&frame)
+            {
+                queue.push_frames(|output| {
+                    encode_error(output, frame.request_id, WHOLE_REQUEST, &error)
+                });
+                self.has_refused = true;
+            } else {
+                return Ok(Some(frame));
+            }
+        }
+        Ok(None)
     }
 }

@@ -9,6 +9,8 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot};
 
 use crate::fault;
+use crate::peers::PeerSlot;
+use crate::stream::WriteHalf;
 
 /// How long queued frames may take to leave after the last sender is dropped.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -19,12 +21,12 @@ const MAX_RETAINED_BYTES: usize = 1 << 20;
 /// Queues frames on a connection. The connection closes when the last clone is dropped.
 #[derive(Clone)]
 pub struct FrameSender {
-    queue: Arc<SendQueue>,
+    pub(crate) queue: Arc<SendQueue>,
     _close_guard: Arc<oneshot::Sender<()>>,
 }
 
 #[derive(Default)]
-struct SendQueue {
+pub(crate) struct SendQueue {
     state: Mutex<QueueState>,
     has_frames: Notify,
     has_drained: Notify,
@@ -39,7 +41,8 @@ struct QueueState {
 }
 
 impl FrameSender {
-    pub(crate) fn spawn(mut stream: impl AsyncWrite + Send + Unpin + 'static) -> Self {
+    /// Starts the task that writes to `stream`. It holds `slot` for as long as it can send.
+    pub(crate) fn spawn(mut stream: WriteHalf, slot: Option<Arc<PeerSlot>>) -> Self {
         let queue = Arc::new(SendQueue::default());
         let (close_guard, closed) = oneshot::channel();
         let sender = Self { queue: queue.clone(), _close_guard: Arc::new(close_guard) };
@@ -48,6 +51,7 @@ impl FrameSender {
             let _ = queue.write_until_closed(&mut stream, closed).await;
             *queue.lock_state() = QueueState { has_failed: true, ..QueueState::default() };
             queue.has_drained.notify_waiters();
+            drop(slot);
         });
         sender
     }
@@ -57,33 +61,17 @@ impl FrameSender {
     /// The queue has no limit: a producer applies its own with [`Self::wait_until_below`].
     #[inline]
     pub fn send(&self, encode: impl FnOnce(&mut BytesMut)) {
-        let mut state = self.queue.lock_state();
-        if state.has_failed {
-            return;
-        }
-        let was_empty = state.buffer.is_empty();
-        encode(&mut state.buffer);
-        drop(state);
-        if was_empty {
-            self.queue.has_frames.notify_one();
-        }
+        self.queue.push_frames(encode);
     }
 
     /// Returns the bytes that the socket has not accepted yet.
     pub fn get_queued_bytes(&self) -> usize {
-        let state = self.queue.lock_state();
-        state.buffer.len() + state.writing_bytes
+        self.queue.get_queued_bytes()
     }
 
     /// Waits until at most `max_queued_bytes` are queued, or the connection has failed.
     pub async fn wait_until_below(&self, max_queued_bytes: usize) {
-        loop {
-            let drained = self.queue.has_drained.notified();
-            if self.get_queued_bytes() <= max_queued_bytes {
-                return;
-            }
-            drained.await;
-        }
+        self.queue.wait_until_below(max_queued_bytes).await;
     }
 
     /// Returns whether a write has failed.
@@ -93,6 +81,35 @@ impl FrameSender {
 }
 
 impl SendQueue {
+    #[inline]
+    pub fn push_frames(&self, encode: impl FnOnce(&mut BytesMut)) {
+        let mut state = self.lock_state();
+        if state.has_failed {
+            return;
+        }
+        let was_empty = state.buffer.is_empty();
+        encode(&mut state.buffer);
+        drop(state);
+        if was_empty {
+            self.has_frames.notify_one();
+        }
+    }
+
+    fn get_queued_bytes(&self) -> usize {
+        let state = self.lock_state();
+        state.buffer.len() + state.writing_bytes
+    }
+
+    pub async fn wait_until_below(&self, max_queued_bytes: usize) {
+        loop {
+            let drained = self.has_drained.notified();
+            if self.get_queued_bytes() <= max_queued_bytes {
+                return;
+            }
+            drained.await;
+        }
+    }
+
     fn lock_state(&self) -> MutexGuard<'_, QueueState> {
         self.state.lock().expect("frame encoders do not panic")
     }

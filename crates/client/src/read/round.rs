@@ -223,7 +223,8 @@ impl<'a> Round<'a> {
                 self.read.client.shared.router.refresh_in_background(STALE_REFRESH_INTERVAL);
             }
             ClientError::Service(ServiceError::Unavailable { .. })
-            | ClientError::Connection { .. } => worker.set_suspect(true),
+            | ClientError::Connection { .. }
+            | ClientError::Handshake { .. } => worker.set_suspect(true),
             _ => {}
         }
         self.failure.merge_error(error);

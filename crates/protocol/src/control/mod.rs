@@ -14,29 +14,14 @@ use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use crate::access::Role;
 use crate::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame, write_json};
 use crate::{DecodeError, ServiceError};
-
-/// What a credential may do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    /// Reads pages and status, and holds leases.
-    Reader,
-    /// Also appends.
-    Writer,
-    /// A log replica or page server.
-    Node,
-    /// Changes the cluster.
-    Admin,
-}
 
 /// A control request's parameters, tied to its method name and response.
 pub trait ControlRequest: Serialize + DeserializeOwned {
     /// The method's name on the wire.
     const METHOD: &'static str;
-    /// The role that the request needs.
-    const ROLE: Role;
     /// The body of the reply.
     type Response: Serialize + DeserializeOwned;
 
@@ -81,14 +66,14 @@ impl ControlCall {
     }
 }
 
-/// Implements [`ControlRequest`] from a request type, method name, role and response type.
+/// Implements [`ControlRequest`] for a type, and registers the role that its method needs.
 macro_rules! define_method {
     ($request:ty, $method:literal, $role:ident, $response:ty) => {
         impl $crate::control::ControlRequest for $request {
             const METHOD: &'static str = $method;
-            const ROLE: $crate::control::Role = $crate::control::Role::$role;
             type Response = $response;
         }
+        inventory::submit!($crate::access::MethodAccess($method, $crate::access::Role::$role));
     };
 }
 use define_method;

@@ -5,10 +5,10 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Deserialize;
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_protocol::config::read_text;
 use surgepage_protocol::message::{MAX_BATCH_BYTES, check_batch_size};
 
 use crate::arguments::{ClientArguments, OutputArguments};
@@ -112,11 +112,7 @@ impl Arguments {
             batch = read_input(path, MAX_BATCH_BYTES)?;
         } else if let Some(path) = &self.records {
             let bytes = read_input(path, MAX_RECORDS_FILE_BYTES)?;
-            let decoder = DecodeReaderBytesBuilder::new()
-                .utf8_passthru(true)
-                .strip_bom(true)
-                .build(&bytes[..]);
-            let text = io::read_to_string(decoder).with_context(|| path.display().to_string())?;
+            let text = read_text(&bytes[..]).with_context(|| path.display().to_string())?;
             for (number, line) in
                 (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty())
             {

@@ -1,0 +1,65 @@
+//! The connecting side of the handshake.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::SockRef;
+use surgepage_protocol::config::ClusterConfig;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use uuid::Uuid;
+
+use crate::preamble::{HANDSHAKE_TIMEOUT, encode_preamble};
+use crate::stream::{Stream, buffer_socket, configure_socket};
+use crate::tls::{TlsContext, build_server_name, classify_handshake_error};
+use crate::{Connection, Endpoint, TransportError, parse_reply};
+
+/// A connection fails when sent bytes stay unacknowledged for this long. A new connection then
+/// finds a healed network sooner than TCP's exponential backoff would.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The limit on the TCP handshake, for the same reason.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Opens connections to the nodes of one cluster.
+#[derive(Clone)]
+pub struct Connector {
+    cluster_id: Uuid,
+    tls: Option<Arc<TlsContext>>,
+}
+
+impl Connector {
+    /// Creates a connector for the cluster of `config`, and loads its credential.
+    pub fn new(config: &ClusterConfig) -> io::Result<Self> {
+        Ok(Self { cluster_id: config.cluster_id, tls: TlsContext::load(config)? })
+    }
+
+    /// Connects to `endpoint`, which listens at `address`.
+    pub async fn connect(
+        &self,
+        address: &str,
+        endpoint: Endpoint,
+    ) -> Result<Connection, TransportError> {
+        // The box keeps the TLS state out of every caller's future.
+        let handshake = Box::pin(async {
+            let mut connection = Connection::new(self.open_stream(address, endpoint).await?, None);
+            connection.sender.send(|output| encode_preamble(output, self.cluster_id, endpoint));
+            let _version: u16 = parse_reply(&connection.reader.read_frame().await?)?;
+            Ok(connection)
+        });
+        let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?;
+        result.map_err(classify_handshake_error)
+    }
+
+    async fn open_stream(&self, address: &str, endpoint: Endpoint) -> io::Result<Stream> {
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        configure_socket(&socket)?;
+        SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+        let Some(tls) = &self.tls else { return Ok(Stream::Plain(socket)) };
+        let name = build_server_name(endpoint.get_node().to_label(), self.cluster_id);
+        let connector = TlsConnector::from(tls.get_settings().client_config.clone());
+        Ok(Stream::Tls(Box::new(connector.connect(name, buffer_socket(socket)).await?.into())))
+    }
+}

@@ -1,0 +1,86 @@
+//! A TCP socket with or without TLS.
+
+use std::io;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+/// Keepalive probes free the connections of a machine that lost power.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(30))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(3);
+
+/// rustls reads 4 KiB at a time. This buffer makes one system call of many such reads.
+const TLS_READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// How much ciphertext rustls prepares for one system call.
+const TLS_WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+pub(crate) type ReadHalf = Box<dyn AsyncRead + Send + Sync + Unpin>;
+pub(crate) type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
+
+pub(crate) enum Stream {
+    Plain(TcpStream),
+    Tls(Box<TlsStream<BufReader<TcpStream>>>),
+}
+
+pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
+}
+
+pub(crate) fn buffer_socket(socket: TcpStream) -> BufReader<TcpStream> {
+    BufReader::with_capacity(TLS_READ_BUFFER_BYTES, socket)
+}
+
+impl Stream {
+    fn get_socket(&mut self) -> &mut TcpStream {
+        match self {
+            Self::Plain(socket) => socket,
+            Self::Tls(stream) => stream.get_mut().0.get_mut(),
+        }
+    }
+
+    /// Returns a second descriptor of the socket.
+    pub fn duplicate_socket(&mut self) -> io::Result<std::net::TcpStream> {
+        Ok(SockRef::from(&*self.get_socket()).try_clone()?.into())
+    }
+
+    /// Moves the socket's readiness events to the current runtime.
+    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        *self.get_socket() = TcpStream::from_std(self.duplicate_socket()?)?;
+        Ok(())
+    }
+
+    pub async fn read_exact(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Self::Plain(socket) => socket.read_exact(buffer).await,
+            Self::Tls(stream) => stream.read_exact(buffer).await,
+        }
+    }
+
+    pub fn into_halves(self) -> (ReadHalf, WriteHalf) {
+        match self {
+            Self::Plain(socket) => {
+                let (read_half, write_half) = socket.into_split();
+                (Box::new(read_half), Box::new(write_half))
+            }
+            Self::Tls(mut stream) => {
+                match &mut *stream {
+                    TlsStream::Client(stream) => {
+                        stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES))
+                    }
+                    TlsStream::Server(stream) => {
+                        stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES))
+                    }
+                }
+                let (read_half, write_half) = tokio::io::split(stream);
+                (Box::new(read_half), Box::new(write_half))
+            }
+        }
+    }
+}
