@@ -5,6 +5,7 @@
 //! one `payload` for each page that it changes, and `redo` applies a payload to that page alone.
 
 mod bytes;
+pub mod capture;
 mod image;
 mod import;
 mod page;

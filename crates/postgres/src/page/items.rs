@@ -105,11 +105,15 @@ pub(crate) fn overwrite_item(page: &mut Page, item_number: u16, item: &[u8]) -> 
 
 /// Removes the item `item_number`, and renumbers the later items.
 pub(crate) fn delete_item(page: &mut Page, item_number: u16) -> Result {
-    resize_storage(page, item_number, 0)?;
     let bounds = Bounds::from_page(page)?;
     let pointer_offset = bounds.locate_line_pointer(item_number)?;
-    set_lower(page, bounds.lower - LINE_POINTER_BYTES);
-    page.move_range(pointer_offset + LINE_POINTER_BYTES, bounds.lower, pointer_offset)
+    let lower = bounds.lower - LINE_POINTER_BYTES;
+    let last_pointer = page.read_u32(lower)?;
+    resize_storage(page, item_number, 0)?;
+    page.move_range(pointer_offset + LINE_POINTER_BYTES, bounds.lower, pointer_offset)?;
+    set_lower(page, lower);
+    // The slot that joins the free gap keeps its old value, as in PostgreSQL.
+    page.write_u32(lower, last_pointer)
 }
 
 /// Removes the item `item_number`. No other item changes its number.

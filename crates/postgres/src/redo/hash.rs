@@ -52,7 +52,7 @@ const BITMAP_COUNT: usize = HEADER_BYTES + 44;
 const HASH_FUNCTION: usize = HEADER_BYTES + 48;
 const OVERFLOW_COUNTS: usize = HEADER_BYTES + 52;
 const BITMAP_BLOCKS: usize = OVERFLOW_COUNTS + 4 * MAX_SPLIT_POINTS;
-const META_END: usize = BITMAP_BLOCKS + 4 * MAX_BITMAPS;
+const META_END: usize = (BITMAP_BLOCKS + 4 * MAX_BITMAPS).next_multiple_of(8);
 const MAX_SPLIT_POINTS: usize = 98;
 const MAX_BITMAPS: usize = 1024;
 
@@ -67,7 +67,8 @@ pub(crate) fn is_only_locked(record_type: RecordType, block: &BlockReference) ->
 /// Returns whether a squeeze names this page as its target, but changes neither it nor its LSN.
 pub(super) fn is_unchanged_squeeze_target(delta: &Delta) -> Result<bool> {
     let main = delta.main_data;
-    Ok(delta.get_operation() == (SQUEEZE, 1) && main.read_u16(8)? == 0 && !main.read_bool(11)?)
+    let is_target = delta.get_operation() == (SQUEEZE, 1) && !delta.initializes_page;
+    Ok(is_target && main.read_u16(8)? == 0 && !main.read_bool(11)?)
 }
 
 #[inline(never)]

@@ -64,7 +64,7 @@ fn apply_delta(delta: &Delta, page: &mut Page) -> Result {
         }
         manager::BRIN => brin::apply_delta(delta, prepare_page(delta, page, brin::SPECIAL)?),
         manager::SEQUENCE => write_sequence(delta, prepare_page(delta, page, SEQUENCE_SPECIAL)?),
-        manager::GENERIC => write_generic_ranges(delta, page),
+        manager::GENERIC if !delta.initializes_page => write_generic_ranges(delta, page),
         manager => reject_field("payload layout", manager),
     }?;
     page::set_lsn(page, delta.lsn);

@@ -20,6 +20,7 @@ use crate::wal::{
 };
 
 const PARAMETER_CHANGE: RecordType = RecordType { manager: manager::XLOG, opcode: 6 };
+const HINT_IMAGE: RecordType = RecordType { manager: manager::XLOG, opcode: 10 };
 const WAL_LEVEL_OFFSET: usize = 20;
 
 /// Why a record is refused.
@@ -151,7 +152,9 @@ fn split_blocks(record: &Record, output: &mut Output) -> Result<(), InvalidField
             continue;
         }
         let is_visibility_map = is_heap && block.file.fork == Fork::VisibilityMap;
-        if is_visibility_map || hash::is_only_locked(record.record_type, block) {
+        // With `full_page_writes = off`, a hint record names its page but has no image.
+        let is_empty_hint = record.record_type == HINT_IMAGE;
+        if is_visibility_map || is_empty_hint || hash::is_only_locked(record.record_type, block) {
             continue;
         }
         let header = Delta::encode_header(record, block, block_numbers.len() as u8);

@@ -17,6 +17,7 @@ pub(crate) use record_type::manager;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
+use crate::bytes::Fields;
 pub use crate::bytes::InvalidField;
 pub use crate::image::PageImage;
 
@@ -57,6 +58,24 @@ pub struct WalIdentity {
     pub timeline: u32,
     /// The value of `wal_segment_size`.
     pub segment_bytes: u32,
+}
+
+impl WalIdentity {
+    /// Reads the first page header of a whole WAL `segment`.
+    pub fn from_segment(segment: &[u8]) -> Option<Self> {
+        let identity = Self {
+            system_id: u64::from_le_bytes(segment.read_array(24).ok()?),
+            timeline: segment.read_u32(4).ok()?,
+            segment_bytes: segment.read_u32(32).ok()?,
+        };
+        (identity.segment_bytes as usize == segment.len()).then_some(identity)
+    }
+
+    /// Returns the file name of the segment that holds `position`.
+    pub fn format_segment_name(&self, position: Position) -> String {
+        let segment_index = position.0 as u32 / self.segment_bytes;
+        format!("{:08X}{:08X}{segment_index:08X}", self.timeline, position.0 >> 32)
+    }
 }
 
 /// WAL that cannot be accepted.

@@ -1,0 +1,225 @@
+//! Tests of batch cutting and refusals on constructed WAL. They need no PostgreSQL.
+
+use surgepage_format::{PAGE_SIZE, Position, RecordError, RecordFormat, compute_checksum};
+use surgepage_postgres::capture::PageSet;
+use surgepage_postgres::{
+    Fork, PostgresFormat, RelationFile, WalCutter, WalError, WalIdentity, encode_import_record,
+};
+
+use crate::bad_input::CheckingSink;
+
+const IDENTITY: WalIdentity = WalIdentity { system_id: 77, timeline: 3, segment_bytes: 1 << 20 };
+const START: Position = Position(1 << 20);
+const TABLE: RelationFile =
+    RelationFile { tablespace: 1663, database: 5, relation: 16_384, fork: Fork::Main };
+const HEAP: u8 = 10;
+const LOGICAL_MESSAGE: u8 = 21;
+
+/// Writes WAL from [`START`].
+pub struct WalBuilder {
+    bytes: Vec<u8>,
+    last_record_start: u64,
+}
+
+impl WalBuilder {
+    pub fn new() -> Self {
+        Self { bytes: Vec::new(), last_record_start: 0 }
+    }
+
+    fn push_page_header(&mut self, flags: u64, remaining_bytes: usize) {
+        let is_long = self.bytes.len().is_multiple_of(IDENTITY.segment_bytes as usize);
+        let flags = flags | if is_long { 2 } else { 0 };
+        let words = [
+            0xd118 | flags << 16 | u64::from(IDENTITY.timeline) << 32,
+            START.0 + self.bytes.len() as u64,
+            remaining_bytes as u64,
+            IDENTITY.system_id,
+            u64::from(IDENTITY.segment_bytes) | 8192 << 32,
+        ];
+        let word_count = if is_long { 5 } else { 3 };
+        self.bytes.extend(words[..word_count].iter().flat_map(|word| word.to_le_bytes()));
+    }
+
+    pub fn push_record(&mut self, manager: u8, info: u8, body: &[u8]) {
+        if self.bytes.len().is_multiple_of(8192) {
+            self.push_page_header(0, 0);
+        }
+        let mut header = encode_words(&[24 + body.len() as u32, 900]);
+        header.extend(self.last_record_start.to_le_bytes());
+        header.extend([info, manager, 0, 0]);
+        header.extend(compute_checksum(&[body, &header].concat()).to_le_bytes());
+        self.last_record_start = START.0 + self.bytes.len() as u64;
+        let record = [&header, body].concat();
+        let mut remainder = &record[..];
+        while let Some(fragment) = remainder.split_off(..8192 - self.bytes.len() % 8192) {
+            self.bytes.extend(fragment);
+            if !remainder.is_empty() {
+                self.push_page_header(1, remainder.len());
+            }
+        }
+        self.bytes.extend(remainder);
+        self.bytes.resize(self.bytes.len().next_multiple_of(8), 0);
+    }
+
+    fn push_main_data(&mut self, manager: u8, info: u8, main_data: &[u8]) {
+        let length = (main_data.len() as u32).to_le_bytes();
+        self.push_record(manager, info, &[&[254][..], &length, main_data].concat());
+    }
+
+    /// Pushes a record whose only reference is `block` of [`TABLE`].
+    fn push_page_record(&mut self, manager: u8, info: u8, block: u32, main_data: &[u8]) {
+        let reference = encode_words(&[0, TABLE.tablespace, TABLE.database, TABLE.relation, block]);
+        let body = [&reference[..], &[255, main_data.len() as u8], main_data].concat();
+        self.push_record(manager, info, &body);
+    }
+
+    pub fn split_batch(&self) -> Result<CheckingSink, RecordError> {
+        let mut sink = CheckingSink::default();
+        PostgresFormat.split_batch(START, &self.bytes, &mut sink).map(|()| sink)
+    }
+
+    fn get_refusal(&self) -> String {
+        self.split_batch().err().expect("the batch was accepted").reason
+    }
+}
+
+fn encode_words(words: &[u32]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_le_bytes()).collect()
+}
+
+fn build_messages(lengths: impl IntoIterator<Item = usize>) -> WalBuilder {
+    let mut builder = WalBuilder::new();
+    for length in lengths {
+        builder.push_main_data(LOGICAL_MESSAGE, 0, &vec![0xab; length]);
+    }
+    builder
+}
+
+#[test]
+fn cuts_valid_batches_from_any_chunks_and_resumes_after_each() {
+    for seed in 0..40 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut builder = build_messages((0..300).map(|index| random.usize(1..2 << (index % 15))));
+        builder.push_record(0, 0x40, &[]);
+        builder.bytes.resize(builder.bytes.len().next_multiple_of(1 << 20), 0);
+        builder.push_main_data(LOGICAL_MESSAGE, 0, b"after the switch");
+        let mut cutter = WalCutter::new(IDENTITY, START);
+        let (mut offset, mut end) = (0, 0);
+        while offset < builder.bytes.len() {
+            end = builder.bytes.len().min(end + random.usize(..6000));
+            let (start, available) = (cutter.get_position(), &builder.bytes[offset..end]);
+            let length = cutter.cut_batch(available, random.usize(..20_000)).unwrap();
+            let mut sink = CheckingSink::default();
+            PostgresFormat.split_batch(start, &available[..length], &mut sink).unwrap();
+            offset += length;
+            if random.bool() {
+                cutter = WalCutter::new(IDENTITY, START + offset as u64);
+            }
+        }
+        assert_eq!(cutter.get_position(), START + builder.bytes.len() as u64);
+    }
+}
+
+#[test]
+fn stops_at_the_unwritten_tail_of_a_page() {
+    let mut wal = build_messages([100, 200]).bytes;
+    let written_length = wal.len();
+    wal.resize(8192, 0);
+    let mut cutter = WalCutter::new(IDENTITY, START);
+    assert_eq!(cutter.cut_batch(&wal, usize::MAX), Ok(written_length));
+    let result = cutter.cut_batch(&wal[written_length..], usize::MAX);
+    assert!(matches!(result, Err(WalError::Corrupt { .. })));
+}
+
+#[test]
+fn skips_a_record_that_a_crash_cut_short() {
+    let mut builder = build_messages([100]);
+    let last_record_start = builder.last_record_start;
+    builder.push_main_data(LOGICAL_MESSAGE, 0, &[1; 30_000]);
+    builder.bytes.truncate(2 * 8192);
+    builder.last_record_start = last_record_start;
+    builder.push_page_header(8, 0);
+    builder.push_page_record(HEAP, 0x50, 4, &[1, 0]);
+    let length = WalCutter::new(IDENTITY, START).cut_batch(&builder.bytes, usize::MAX);
+    assert_eq!(length, Ok(builder.bytes.len()));
+    assert_eq!(builder.split_batch().unwrap().records[0].0, TABLE.get_page_id(4));
+}
+
+#[test]
+fn refuses_every_changed_record_byte_and_partial_record() {
+    let wal = build_messages([99]).bytes;
+    for index in 40..wal.len() {
+        let mut builder = WalBuilder { bytes: wal.clone(), last_record_start: 0 };
+        builder.bytes[index] ^= 0x10;
+        assert!(builder.split_batch().is_err(), "byte {index}");
+        builder.bytes.truncate(index);
+        assert!(builder.get_refusal().contains("ends inside a record"));
+    }
+}
+
+#[test]
+fn refuses_another_system_timeline_or_version() {
+    let mut builder = build_messages([10]);
+    let get_error = |identity| {
+        WalCutter::new(identity, START).cut_batch(&builder.bytes, 0).unwrap_err().to_string()
+    };
+    let error = get_error(WalIdentity { system_id: 78, ..IDENTITY });
+    assert!(error.contains("has system id 77, but this log has system id 78"), "{error}");
+    assert!(get_error(WalIdentity { timeline: 4, ..IDENTITY }).contains("has timeline 3"));
+    builder.bytes[0] = 0x16;
+    assert!(builder.get_refusal().contains("PostgreSQL 17"));
+}
+
+#[test]
+fn names_operations_that_cannot_be_replayed() {
+    for (manager, info, expected) in [
+        (140, 0, "custom resource manager 140"),
+        (4, 0, "FILE_COPY"),
+        (0, 0x60, "wal_level = minimal"),
+    ] {
+        let mut builder = WalBuilder::new();
+        builder.push_main_data(manager, info, &[0; 28]);
+        assert!(builder.get_refusal().contains(expected), "{}", builder.get_refusal());
+    }
+    let mut builder = WalBuilder::new();
+    builder.push_page_record(11, 0xf0, 1, &[0]);
+    assert!(builder.get_refusal().contains("Btree/0xf0"));
+}
+
+#[test]
+fn failed_redo_names_the_record_and_page() {
+    let mut builder = WalBuilder::new();
+    builder.push_page_record(HEAP, 0x50, 4, &[1, 0]);
+    let error = PageSet::default().apply_batch(START, &builder.bytes).unwrap_err().to_string();
+    let expected =
+        "redo of Heap/HEAP_CONFIRM at 0/100058 failed on block 4 of relation 1663/5/16384";
+    assert!(error.starts_with(expected), "{error}");
+}
+
+#[test]
+fn clears_visibility_bits_without_a_block_reference() {
+    // Before 18.6, a delete had only a flag for this.
+    let mut builder = WalBuilder::new();
+    builder.push_page_record(HEAP, 0x10, 5, &[9, 0, 0, 0, 1, 0, 0, 1]);
+    let (page_id, position, payload) = builder.split_batch().unwrap().records.remove(1);
+    assert_eq!(page_id, TABLE.with_fork(Fork::VisibilityMap).get_page_id(0));
+    let mut page = [0xff; PAGE_SIZE];
+    PostgresFormat.apply_record(page_id, position, &payload, &mut page).unwrap();
+    let mut expected = [0xff; PAGE_SIZE];
+    expected[25] = 0b1111_0011;
+    assert_eq!(page, expected);
+}
+
+#[test]
+fn import_records_keep_pages_unchanged() {
+    let mut incompressible_page = [0; PAGE_SIZE];
+    fastrand::Rng::with_seed(1).fill(&mut incompressible_page);
+    let pages = [incompressible_page, [7; PAGE_SIZE]];
+    let mut batch = Vec::new();
+    for (block, page) in (0..).zip(&pages) {
+        encode_import_record(&mut batch, TABLE.get_page_id(block), page);
+    }
+    let mut database = PageSet::default();
+    database.apply_batch(START, &batch).unwrap();
+    assert!(database.pages.values().map(|page| **page).eq(pages));
+}
