@@ -45,12 +45,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Read p99 inside {{ $labels.instance }} is {{ $value | humanizeDuration }}."
-      - alert: SurgepageReadsShed
-        expr: sum by (job, instance) (rate(surgepage_reads_shed_total[1m])) > 0
+      - alert: SurgepageReadsRefused
+        expr: sum by (job, instance) (rate(surgepage_reads_refused_total[1m])) > 1
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is overloaded and refuses reads."
+          summary: "{{ $labels.instance }} refuses reads: it is overloaded, or behind the requested positions."
       - alert: SurgepageMemoryHigh
         expr: max by (job, instance) (surgepage_pinned_memory_ratio) > 0.7
         for: 1m

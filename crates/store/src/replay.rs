@@ -166,6 +166,7 @@ impl Store {
         self.catalog.pages.activate_page(ordinal).is_urgent = true;
         if !std::mem::replace(&mut self.get_replay_task(task_id).is_urgent, true) {
             self.replay.urgent_tasks.push_back(task_id);
+            self.record_urgent_replay(ordinal);
         }
         task_id
     }

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use surgepage_format::Position;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::catalog::{ActivePage, ChainLength, Ordinal, PageTable};
@@ -28,6 +28,8 @@ pub(crate) struct ReplayQueue {
     pub urgent_tasks: VecDeque<TaskId>,
     pub spill_tasks: VecDeque<TaskId>,
     pub oldest_tasks: VecDeque<TaskId>,
+    /// The page and the record count of recently started urgent tasks.
+    pub urgent_history: Vec<(PageId, u64)>,
 }
 
 impl ReplayQueue {
@@ -41,6 +43,7 @@ impl ReplayQueue {
             urgent_tasks: VecDeque::new(),
             spill_tasks: VecDeque::new(),
             oldest_tasks: VecDeque::new(),
+            urgent_history: Vec::new(),
         };
         for ordinal in 0..table.get_stripe_count() * STRIPE_PAGES {
             if let Some(page) =

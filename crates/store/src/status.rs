@@ -3,9 +3,13 @@
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 
 use crate::Store;
+use crate::catalog::Ordinal;
 
 /// How many waiting urgent pages [`Store::list_long_chains`] examines.
 const MAX_LISTED_PAGES: usize = 64;
+
+/// How many urgent replays wait for [`Store::take_urgent_replays`].
+const MAX_URGENT_HISTORY: usize = 256;
 
 /// The positions of a store, which hold for each of its ready shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,6 +121,20 @@ impl Store {
                 + u64::from(space.file_segment_count) * segment_bytes,
             reusable_disk_bytes: slots.get_free_count() * PAGE_SIZE as u64
                 + space.free_indexes.len() as u64 * segment_bytes,
+        }
+    }
+
+    /// Removes the page and the record count of each recent urgent replay.
+    pub fn take_urgent_replays(&mut self) -> impl Iterator<Item = (PageId, u64)> {
+        self.replay.urgent_history.drain(..)
+    }
+
+    pub(crate) fn record_urgent_replay(&mut self, ordinal: Ordinal) {
+        let (table, history) = (&self.catalog.pages, &mut self.replay.urgent_history);
+        if let Some(page) = table.get_active(ordinal)
+            && history.len() < MAX_URGENT_HISTORY
+        {
+            history.push((table.get_page_id(ordinal), page.pending.length.record_count));
         }
     }
 

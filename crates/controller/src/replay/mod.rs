@@ -16,7 +16,7 @@ use surgepage_protocol::control::overrides::ActiveOverrides;
 use surgepage_protocol::control::progress::ResourceLimit;
 
 use self::limits::LimitEstimator;
-pub use self::policy::{PolicyError, ReplayPolicy, parse_policy};
+pub use self::policy::{CHAIN_LIMIT, PolicyError, ReplayPolicy, parse_policy};
 pub use self::sample::{ReadWaitCounts, SLOW_READ_THRESHOLD, WorkerSample};
 use crate::token_bucket::TokenBucket;
 
@@ -48,8 +48,6 @@ pub struct ReplayPlan {
     pub disk_operations_per_second: f64,
     /// Whether oldest-first replay runs before reads that are ready, as long as it has budget.
     pub is_ahead_of_reads: bool,
-    /// The fraction of new reads to refuse, because they leave replay no time to keep writers going.
-    pub shed_read_fraction: f64,
 }
 
 /// One worker's policy, with the token buckets that enforce its budget.

@@ -55,8 +55,6 @@ pub(super) struct SampleDelta {
     pub seconds: f64,
     pub received_bytes: f64,
     pub replayed_bytes: f64,
-    /// The busy time other than replay.
-    pub foreground_seconds: f64,
     pub oldest_replay_seconds: f64,
     pub replay_disk_operations: f64,
     pub read_count: f64,
@@ -81,9 +79,6 @@ impl SampleHistory {
             seconds: now.saturating_sub(time).as_secs_f64(),
             received_bytes: subtract_counts(|sample| sample.received.0) as f64,
             replayed_bytes: subtract_counts(|sample| sample.replayed.0) as f64,
-            foreground_seconds: subtract_times(|sample| sample.busy_time)
-                - subtract_times(|sample| sample.urgent_replay_time)
-                - oldest_replay_seconds,
             oldest_replay_seconds,
             replay_disk_operations: subtract_counts(|sample| sample.oldest_replay_disk_operations)
                 as f64,

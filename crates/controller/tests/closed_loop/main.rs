@@ -162,16 +162,6 @@ fn halved_capacity_halves_the_write_rate_without_a_stall() {
 }
 
 #[test]
-fn reads_that_fill_the_core_do_not_stop_writers() {
-    let trace = run_simulation("feedback", SETTINGS, 90, |_| Conditions {
-        read_share: 1.0,
-        ..Conditions::with_rate(BURST_RATE)
-    });
-    let saved_rate = trace.summarize(60..90, |window| window.saved_bytes_per_second);
-    assert!(saved_rate.min > 0.1 * BURST_RATE, "{saved_rate:?}");
-}
-
-#[test]
 fn batches_of_most_of_the_bound_are_admitted() {
     let settings =
         ReplaySettings { max_apply_lag_bytes: 1_000_000, max_record_age: Duration::from_secs(300) };

@@ -66,7 +66,7 @@ impl Worker {
     pub fn run_tick(&mut self, now: Duration, conditions: &Conditions) {
         let plan = *self.controller.get_plan();
         self.busy_until = self.busy_until.max(now);
-        self.read_backlog += TICK.mul_f64(conditions.read_share * (1.0 - plan.shed_read_fraction));
+        self.read_backlog += TICK.mul_f64(conditions.read_share);
         if plan.is_ahead_of_reads {
             self.replay_pages(now + TICK, conditions.cost_factor);
         }

@@ -134,7 +134,7 @@ impl ServerActivity {
                 worker.replay.urgent_seconds + worker.replay.oldest_seconds
             })
             .fold(0.0, f64::max),
-            busy_fraction: list_rates(|worker| worker.replay.busy_seconds).fold(0.0, f64::max),
+            busy_fraction: list_rates(|worker| worker.busy_seconds).fold(0.0, f64::max),
             memory_fraction: later.process.memory_bytes as f64
                 / later.memory_limit_bytes.max(1) as f64,
             disk_fraction: find_max(|worker| worker.replay.disk_usage),

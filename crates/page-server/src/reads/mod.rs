@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
-use surgepage_controller::replay::ReadWaitCounts;
 use surgepage_format::{PageId, Position, RecordFormat};
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::statistics::ReadStatistics;
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
 use surgepage_protocol::message::GetPages;
 use surgepage_store::{ReadKind, ReadRequest, Store};
@@ -66,7 +66,7 @@ impl PageRequest {
 pub(crate) struct ReadCounters {
     pub pages_served: u64,
     pub requests_refused: u64,
-    pub waits: ReadWaitCounts,
+    pub statistics: ReadStatistics,
 }
 
 pub(crate) struct ReadQueue {

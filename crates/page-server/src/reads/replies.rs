@@ -59,7 +59,8 @@ impl ReadQueue {
             self.started_reads.remove(token as usize);
         if kind == ReadKind::Client && reply.result.is_ok() {
             self.counters.pages_served += 1;
-            times.count_wait(now, reply.wait_cause, &mut self.counters.waits);
+            self.counters.statistics.latency.record_latency(now - times.arrival, 1);
+            times.count_wait(now, reply.wait_cause, &mut self.counters.statistics.waits);
         }
         let Some(state) = self.clients.get_client_mut(client) else { return };
         state.started_page_count -= 1;

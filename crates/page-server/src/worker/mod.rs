@@ -5,6 +5,7 @@ mod commits;
 mod connection;
 mod control;
 mod handle;
+mod hot_pages;
 mod progress;
 mod readiness;
 mod replay;

@@ -82,8 +82,9 @@ impl Worker {
             checksum_failures: counters.checksum_failures,
             redo_failures: counters.redo_failures,
             pages_scrubbed: self.scrubber.scrubbed_count,
+            reads: self.reads.get_counters().statistics,
+            replay: self.replay.get_statistics(),
             pages_repaired: self.scrubber.repaired_count,
-            ..WorkerStatus::default()
         }
     }
 }

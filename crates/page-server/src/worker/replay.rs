@@ -8,9 +8,11 @@ use surgepage_controller::replay::{
 use surgepage_disk::Engine;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::progress::ResourceLimit;
+use surgepage_protocol::control::statistics::ReplayStatistics;
 use surgepage_store::Store;
 
 use super::Worker;
+use super::hot_pages::HotPageTracker;
 
 const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -27,6 +29,7 @@ pub(super) struct ReplayDriver {
     /// Its times and counts are current. [`Worker::take_sample`] fills in the rest.
     sample: WorkerSample,
     next_disk_space_check: Instant,
+    hot_page_tracker: HotPageTracker,
 }
 
 impl ReplayDriver {
@@ -40,11 +43,24 @@ impl ReplayDriver {
             start: now,
             sample: WorkerSample::default(),
             next_disk_space_check: now,
+            hot_page_tracker: HotPageTracker::new(now),
         })
     }
 
     pub fn get_plan(&self) -> &ReplayPlan {
         self.controller.get_plan()
+    }
+
+    pub fn get_statistics(&self) -> ReplayStatistics {
+        ReplayStatistics {
+            saved: self.sample.saved,
+            max_apply_lag_bytes: self.controller.get_max_apply_lag_bytes(),
+            urgent_seconds: self.sample.urgent_replay_time.as_secs_f64(),
+            oldest_seconds: self.sample.oldest_replay_time.as_secs_f64(),
+            memory_usage: self.sample.memory_usage,
+            disk_usage: self.sample.disk_usage,
+            hot_pages: self.hot_page_tracker.hot_pages.clone(),
+        }
     }
 
     pub fn get_busy_time(&self) -> Duration {
@@ -116,6 +132,7 @@ impl Worker {
         self.replay.controller.set_overrides(self.log.progress.overrides);
         let plan = self.replay.controller.update_plan(now - self.replay.start, &sample);
         self.store.set_chain_limit(plan.chain_limit);
+        self.replay.hot_page_tracker.add_replays(now, self.store.take_urgent_replays());
     }
 
     pub(super) fn compute_limits(&mut self) -> Vec<ResourceLimit> {
@@ -152,7 +169,7 @@ impl Worker {
             replayed: self.store.get_replayed_position(),
             applied: positions.applied,
             read_count: counters.pages_served,
-            read_waits: counters.waits,
+            read_waits: counters.statistics.waits,
             memory_usage: pinned_bytes as f64 / self.server.memory.store_bytes as f64,
             urgent_backlog: Duration::from_nanos(
                 self.store.list_long_chains().iter().map(|chain| chain.cost_nanos).sum(),

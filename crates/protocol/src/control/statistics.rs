@@ -73,8 +73,6 @@ pub struct ReadStatistics {
     pub latency: LatencyHistogram,
     /// The slow reads.
     pub waits: ReadWaitCounts,
-    /// The reads that were refused because the worker was overloaded.
-    pub shed_count: u64,
 }
 
 /// A worker's replay. Times are totals since its process started.
@@ -85,8 +83,6 @@ pub struct ReplayStatistics {
     pub saved: Position,
     /// The lag bound in force.
     pub max_apply_lag_bytes: u64,
-    /// The time spent on any work.
-    pub busy_seconds: f64,
     /// The time spent on chains above the limit.
     pub urgent_seconds: f64,
     /// The time spent on oldest-first replay.

@@ -1,6 +1,6 @@
 //! `surgepage page-server`.
 
-use surgepage_protocol::ServerId;
+use surgepage_protocol::{NodeId, ServerId};
 
 use crate::arguments::ClusterArguments;
 use crate::record_format::create_record_format;
@@ -20,5 +20,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let id = ServerId(arguments.id);
     let config = arguments.cluster.load_config()?;
     let format = create_record_format(&config)?;
+    surgepage_monitoring::spawn_endpoint(&config, NodeId::PageServer(id))?;
     Ok(surgepage_page_server::run(config, id, format)?)
 }

@@ -12,7 +12,7 @@ use self::feedback::FeedbackPolicy;
 use super::{ReplayPlan, ReplaySettings, WorkerSample};
 
 /// The replay time that a chain may cost a reader.
-const CHAIN_LIMIT: Duration = Duration::from_micros(250);
+pub const CHAIN_LIMIT: Duration = Duration::from_micros(250);
 
 /// A deterministic function from a worker's measurements to its replay plan.
 pub trait ReplayPolicy: Send {
@@ -59,6 +59,5 @@ impl ReplayPlan {
         cpu_share: 1.0,
         disk_operations_per_second: f64::INFINITY,
         is_ahead_of_reads: false,
-        shed_read_fraction: 0.0,
     };
 }

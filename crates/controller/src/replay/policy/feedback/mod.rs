@@ -63,14 +63,13 @@ impl ReplayPolicy for FeedbackPolicy {
         let lag_bytes = sample.get_requested_log_end().bytes_since(sample.replayed) as f64
             + self.undurable_bytes.get_ratio().unwrap_or(0.0);
         let backlog = (lag_bytes / settings.max_apply_lag_bytes as f64).max(sample.memory_usage);
-        self.read_guard.add_sample(&delta, backlog);
+        self.read_guard.add_sample(&delta);
 
         let gain = compute_gain(backlog, self.read_guard.get_pace_factor());
         let age_pace = self.age_limit.compute_pace(now, sample, settings.max_record_age);
-        let shed_read_fraction = self.read_guard.get_shed_fraction();
         if gain.is_infinite() {
             self.cursor = sample.replayed;
-            return ReplayPlan { shed_read_fraction, ..ReplayPlan::UNLIMITED };
+            return ReplayPlan::UNLIMITED;
         }
         let pace = (gain * self.ingest_rate.get_ratio().unwrap_or(0.0)).max(age_pace);
         self.advance_cursor(sample, pace, delta.seconds);
@@ -82,7 +81,6 @@ impl ReplayPolicy for FeedbackPolicy {
             cpu_share: compute_budget(&self.cpu_seconds_per_byte).clamp(MIN_CPU_SHARE, 1.0),
             disk_operations_per_second: compute_budget(&self.disk_operations_per_byte)
                 .max(MIN_DISK_OPERATIONS_PER_SECOND),
-            shed_read_fraction,
             ..ReplayPlan::UNLIMITED
         }
     }
