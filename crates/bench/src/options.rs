@@ -105,7 +105,8 @@ impl Options {
     }
 }
 
-fn parse_factor(text: &str) -> Result<f64, String> {
+/// Parses the value of a scale option.
+pub fn parse_factor(text: &str) -> Result<f64, String> {
     let factor = text.parse().ok().filter(|factor| *factor > 0.0 && *factor <= 1e6);
     factor.ok_or_else(|| "expected a number above 0 and at most 1000000".to_owned())
 }

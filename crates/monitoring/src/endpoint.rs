@@ -1,7 +1,7 @@
 //! A node's HTTP endpoint: `/metrics`, `/healthz` and `/readyz`.
 //!
 //! Each request asks the node for its status through the node's own port, so a node that cannot
-//! answer clients fails its health check.
+//! answer clients fails its health check. Off loopback, the endpoint uses the cluster's mutual TLS.
 
 use std::convert::Infallible;
 use std::io;
@@ -17,6 +17,8 @@ use surgepage_client::{Client, ClientError, ClusterConfig};
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::{NodeId, WorkerId};
+use surgepage_transport::HttpsAcceptor;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
@@ -61,19 +63,31 @@ pub fn spawn_endpoint(config: &ClusterConfig, node: NodeId) -> io::Result<()> {
     let listener = runtime.block_on(TcpListener::bind(address)).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot listen on metrics_address {address}: {error}"))
     })?;
+    let is_loopback = listener.local_addr()?.ip().is_loopback();
+    let acceptor = HttpsAcceptor::load(config)?.filter(|_| !is_loopback);
+    if !is_loopback && acceptor.is_none() && !config.allow_plaintext {
+        return Err(io::Error::other(format!(
+            "metrics_address {address} is not loopback, so it needs [tls] or allow_plaintext = true"
+        )));
+    }
     let client = runtime.block_on(async { Client::new(config) })?.with_timeout(STATUS_TIMEOUT);
     std::thread::Builder::new()
         .name("monitoring".to_owned())
-        .spawn(move || runtime.block_on(accept_connections(listener, client, node)))?;
+        .spawn(move || runtime.block_on(accept_connections(listener, acceptor, client, node)))?;
     Ok(())
 }
 
-async fn accept_connections(listener: TcpListener, client: Client, node: NodeId) {
+async fn accept_connections(
+    listener: TcpListener,
+    acceptor: Option<HttpsAcceptor>,
+    client: Client,
+    node: NodeId,
+) {
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(permit) = permits.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, _)) => {
-                let connection = serve_connection(stream, client.clone(), node);
+                let connection = serve_connection(stream, acceptor.clone(), client.clone(), node);
                 tokio::spawn(async move {
                     let result = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
                     tracing::debug!(?result, "a monitoring connection ended");
@@ -88,8 +102,23 @@ async fn accept_connections(listener: TcpListener, client: Client, node: NodeId)
     }
 }
 
-async fn serve_connection(stream: TcpStream, client: Client, node: NodeId) -> io::Result<()> {
-    let client = &client;
+async fn serve_connection(
+    stream: TcpStream,
+    acceptor: Option<HttpsAcceptor>,
+    client: Client,
+    node: NodeId,
+) -> io::Result<()> {
+    match acceptor {
+        Some(acceptor) => serve_http(acceptor.accept_stream(stream).await?, &client, node).await,
+        None => serve_http(stream, &client, node).await,
+    }
+}
+
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    client: &Client,
+    node: NodeId,
+) -> io::Result<()> {
     let service = service_fn(|request: Request<_>| async move {
         Ok::<_, Infallible>(handle_request(request.uri().path(), client, node).await)
     });

@@ -128,10 +128,6 @@ impl Worker {
     ) -> Result<(), ServiceError> {
         let message = GetPages::decode(&frame.body)?;
         self.check_readiness(now)?;
-        let shed_fraction = self.replay.get_plan().shed_read_fraction;
-        if shed_fraction > 0.0 && fastrand::f64() < shed_fraction {
-            return Err(ServiceError::unavailable("the worker sheds reads to bound its apply lag"));
-        }
         let request = PageRequest::new(frame.request_id, &message, kind, now);
         let received = self.store.get_positions().received;
         if message.position <= received {

@@ -14,6 +14,7 @@ mod inspect;
 mod log_server;
 mod overrides;
 mod page_server;
+mod plan;
 mod probe;
 mod restore;
 mod servers;
@@ -41,6 +42,7 @@ pub enum Command {
     LogServer(log_server::Arguments),
     PageServer(page_server::Arguments),
     Inspect(inspect::Arguments),
+    Plan(plan::Arguments),
     Probe(probe::Arguments),
 }
 
@@ -65,6 +67,7 @@ impl Command {
             Self::LogServer(arguments) => log_server::run(arguments),
             Self::PageServer(arguments) => page_server::run(arguments),
             Self::Inspect(arguments) => inspect::run(arguments),
+            Self::Plan(arguments) => plan::run(arguments),
             Self::Probe(arguments) => probe::run(arguments),
         }
     }

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use surgepage_client::Client;
 use surgepage_protocol::control::overrides::{ChangeOverrides, Override, TimedOverride};
 
-use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::arguments::{ClientArguments, OutputArguments};
 use crate::exit_status::UsageError;
 
 /// Change a setting of the running cluster for a limited time, and list the changes in force
@@ -18,7 +17,7 @@ use crate::exit_status::UsageError;
   surgepage override --cluster cluster.toml clear")]
 pub struct Arguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
+    cluster: ClientArguments,
     #[command(subcommand)]
     action: Option<Action>,
     /// How long the change lasts; 0s ends it
@@ -54,7 +53,7 @@ enum Action {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = Client::new(&arguments.cluster.load_config()?)?;
+    let client = arguments.cluster.create_client()?;
     if let Some(action) = arguments.action {
         client.call_leader(&build_request(action, arguments.duration)?).await?;
     }

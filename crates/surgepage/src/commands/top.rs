@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, Instant};
 
-use surgepage_client::Client;
 use surgepage_monitoring::top::ClusterActivity;
 
-use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::arguments::{ClientArguments, OutputArguments};
 
 /// Rates span this many intervals, because the applied position advances in steps.
 const RATE_INTERVAL_COUNT: usize = 3;
@@ -19,7 +18,7 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
 #[command(after_help = "Example:\n  surgepage top --cluster cluster.toml")]
 pub struct Arguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
+    cluster: ClientArguments,
     /// The time between updates
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     interval: Duration,
@@ -32,7 +31,7 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = Client::new(&arguments.cluster.load_config()?)?;
+    let client = arguments.cluster.create_client()?;
     let is_terminal = io::stdout().is_terminal();
     let mut statuses = VecDeque::from([(Instant::now(), client.get_cluster_status().await)]);
     for _ in 0..arguments.count.unwrap_or(if is_terminal { u64::MAX } else { 1 }) {

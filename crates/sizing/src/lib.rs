@@ -1,0 +1,176 @@
+//! Predicts the machines that a workload needs, from a model of the workload and a probe of one
+//! machine. Each resource is sized for the phase that needs the most of it.
+
+mod cost;
+mod demand;
+mod popularity;
+mod text;
+
+use std::time::Duration;
+
+use serde::Serialize;
+use surgepage_bench::Workload;
+use surgepage_probe::MachineLimits;
+
+use crate::cost::{estimate_cores, estimate_disks};
+use crate::demand::{Demand, PAGE_BYTES};
+
+const MEMORY_FRACTION_OF_DATA: f64 = 0.1;
+const MEMORY_BYTES_PER_CORE: f64 = (128 << 20) as f64;
+
+/// The image file keeps a third of its slots free, so that writes are sequential.
+const DISK_BYTES_PER_DATA_BYTE: f64 = 1.5;
+
+const LOG_REPLICA_COUNT: u32 = 3;
+
+/// The log's size on disk over its record bytes, with framing and the space that replicas reserve.
+const LOG_DISK_FACTOR: f64 = 1.25;
+
+/// The shape of the cluster to size.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct SizingOptions {
+    /// The failure domains. With more than one, the cluster holds the load with one of them down.
+    pub zone_count: u32,
+    /// The copies of each shard.
+    pub copies: u32,
+    /// The most workers that a page server can have.
+    pub max_cores_per_server: u32,
+    /// The cluster's `max_record_age`.
+    #[serde(skip)]
+    pub max_record_age: Duration,
+    /// The cluster's `history`.
+    #[serde(skip)]
+    pub history: Duration,
+}
+
+/// The machines that hold a workload.
+#[derive(Clone, Debug, Serialize)]
+pub struct Plan {
+    /// The input.
+    pub options: SizingOptions,
+    /// The page server cores that the load needs when every server is up.
+    pub required_cores: f64,
+    /// The same, in disks like the probed one.
+    pub required_disks: f64,
+    /// The page servers, each with one such disk.
+    pub page_server_count: u32,
+    /// What each page server needs.
+    pub page_server: NodeRequirements,
+    /// The log replicas.
+    pub log_replica_count: u32,
+    /// What each log replica needs, with the archive out for the whole workload.
+    pub log_replica: NodeRequirements,
+}
+
+/// The resources of one node.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[allow(missing_docs, reason = "the names state the units")]
+pub struct NodeRequirements {
+    pub cores: u32,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    pub random_reads_per_second: u64,
+    pub written_bytes_per_second: u64,
+    pub network_bytes_per_second: u64,
+}
+
+/// Sizes a cluster of machines like `machine` for `workload`.
+pub fn compute_plan(workload: &Workload, machine: &MachineLimits, options: SizingOptions) -> Plan {
+    let find_peak = |select: &dyn Fn(&Demand) -> f64| find_peak(workload, &options, 1.0, select);
+    let required_cores = find_peak(&|demand| estimate_cores(demand, machine));
+    let required_disks = find_peak(&|demand| estimate_disks(demand, machine, options.copies));
+    let copies = f64::from(options.copies);
+
+    // The surviving servers take all reads and, after re-replication, all copies.
+    let surviving_zones = f64::from((options.zone_count - 1).max(1));
+    let required_servers =
+        (required_cores / f64::from(options.max_cores_per_server)).max(required_disks).max(copies);
+    let servers_per_zone = (required_servers / surviving_zones).ceil();
+    let divide = |total: f64| (total / (servers_per_zone * surviving_zones)).ceil();
+
+    let data_bytes = copies * estimate_final_data_bytes(workload);
+    let written_bytes = find_peak(&|demand| demand.get_written_bytes(options.copies));
+    let retained_bytes = written_bytes * options.history.as_secs_f64()
+        + copies * workload.max_apply_lag.as_u64() as f64;
+    let network_bytes =
+        find_peak(&|demand| (demand.page_reads * PAGE_BYTES).max(demand.log_bytes * copies));
+    let cores = divide(required_cores).max(1.0);
+    let memory_bytes = divide(data_bytes * MEMORY_FRACTION_OF_DATA) + cores * MEMORY_BYTES_PER_CORE;
+    Plan {
+        options,
+        required_cores,
+        required_disks,
+        page_server_count: (servers_per_zone * f64::from(options.zone_count)) as u32,
+        page_server: NodeRequirements {
+            cores: cores as u32,
+            memory_bytes: memory_bytes as u64,
+            disk_bytes: divide((data_bytes + retained_bytes) * DISK_BYTES_PER_DATA_BYTE) as u64,
+            random_reads_per_second: divide(find_peak(&Demand::get_disk_reads)) as u64,
+            written_bytes_per_second: divide(written_bytes) as u64,
+            network_bytes_per_second: divide(network_bytes) as u64,
+        },
+        log_replica_count: LOG_REPLICA_COUNT,
+        log_replica: size_log_replica(workload, copies),
+    }
+}
+
+/// Returns the largest factor on the rates of `workload` that one machine holds with `core_count`
+/// page server cores, when all nodes share its disk as in `surgepage bench`.
+pub fn predict_load_factor(
+    workload: &Workload,
+    machine: &MachineLimits,
+    options: SizingOptions,
+    core_count: u32,
+) -> f64 {
+    let compute_utilization = |demand: &Demand| {
+        let log_copies = options.copies + LOG_REPLICA_COUNT;
+        (estimate_cores(demand, machine) / f64::from(core_count))
+            .max(estimate_disks(demand, machine, log_copies))
+    };
+    let (mut low, mut high) = (1e-9_f64, 1e9_f64);
+    while high / low > 1.001 {
+        let load_factor = (low * high).sqrt();
+        let holds = find_peak(workload, &options, load_factor, &compute_utilization) <= 1.0;
+        *(if holds { &mut low } else { &mut high }) = load_factor;
+    }
+    low
+}
+
+fn find_peak(
+    workload: &Workload,
+    options: &SizingOptions,
+    load_factor: f64,
+    select: &dyn Fn(&Demand) -> f64,
+) -> f64 {
+    let demands =
+        workload.phases.iter().map(|phase| Demand::estimate(workload, phase, options, load_factor));
+    demands.map(|demand| select(&demand)).fold(0.0, f64::max)
+}
+
+fn estimate_final_data_bytes(workload: &Workload) -> f64 {
+    let appended_bytes = workload
+        .phases
+        .iter()
+        .map(|phase| phase.log_rate * phase.append_fraction * phase.duration.as_secs_f64());
+    workload.pages as f64 * PAGE_BYTES + appended_bytes.sum::<f64>()
+}
+
+fn size_log_replica(workload: &Workload, copies: f64) -> NodeRequirements {
+    const LOG_BYTES_PER_CORE_SECOND: f64 = 150e6;
+    const MEMORY_BYTES: u64 = 2_000_000_000;
+    let phases = workload.phases.iter();
+    let total_bytes: f64 =
+        phases.clone().map(|phase| phase.log_rate * phase.duration.as_secs_f64()).sum();
+    let peak_rates =
+        phases.map(|phase| phase.log_rate / phase.pulse.map_or(1.0, |pulse| pulse.duty));
+    let peak_rate = peak_rates.fold(0.0, f64::max);
+    NodeRequirements {
+        cores: 1 + (peak_rate / LOG_BYTES_PER_CORE_SECOND).ceil() as u32,
+        memory_bytes: MEMORY_BYTES,
+        disk_bytes: (total_bytes * LOG_DISK_FACTOR) as u64,
+        random_reads_per_second: 0,
+        written_bytes_per_second: peak_rate as u64,
+        // With a replica down, one follower feeds every copy, and it may also feed the archive.
+        network_bytes_per_second: (peak_rate * (copies + 1.0)) as u64,
+    }
+}
