@@ -1,5 +1,6 @@
 //! Incoming connections from clients, page servers and other replicas.
 
+use surgepage_log::storage::ReadError;
 use surgepage_log::{Message, Replica, Request};
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::{
@@ -121,8 +122,20 @@ impl Session {
             }
             FetchEntry::METHOD => {
                 let FetchEntry { index } = call.parse_params()?;
-                let entry = repair::fetch_local_entry(handle, index).await?;
-                self.send_frame(FrameKind::Replication, request_id, |body| entry.encode(body));
+                match repair::fetch_local_entry(handle, index).await {
+                    Ok(Some(entry)) => {
+                        self.send_frame(FrameKind::Replication, request_id, |body| {
+                            entry.encode(body)
+                        })
+                    }
+                    Err(ReadError::Trimmed { log_start }) => {
+                        self.answer_call(request_id, call, |_: FetchEntry| Ok(log_start))
+                    }
+                    Ok(None) => {
+                        Err(ServiceError::unavailable(format!("entry {index} is unknown")))?
+                    }
+                    Err(error) => Err(error)?,
+                }
             }
             GetReplicaStatus::METHOD => {
                 self.answer_call(request_id, call, |GetReplicaStatus {}| Ok(handle.get_status()))

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{DamagedEntry, ReadError, ReadStart};
+use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::FetchEntry;
 use surgepage_protocol::frame::FrameKind;
-use surgepage_protocol::{ReplicaId, ServiceError};
-use surgepage_transport::TransportError;
+use surgepage_transport::{TransportError, parse_reply};
 use tokio::time::{sleep, timeout};
 
 use crate::LogHandle;
@@ -25,7 +25,7 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(600);
 
 const SCRUB_START_DELAY: Duration = Duration::from_secs(1);
 
-/// Returns whether the entry was repaired.
+/// Returns whether the entry was repaired, or turned out to be trimmed elsewhere.
 pub(crate) async fn repair_entry(handle: &LogHandle, damage: DamagedEntry) -> bool {
     let index = damage.get_index();
     handle.0.gauges.damage_count.fetch_add(1, Relaxed);
@@ -53,8 +53,12 @@ async fn copy_entry(
     connection.sender.send(|output| FetchEntry { index: damage.get_index() }.encode(output, 0));
     let reply = timeout(FETCH_TIMEOUT, connection.reader.read_frame()).await;
     let mut frame = reply.map_err(std::io::Error::from)??;
-    if frame.kind == FrameKind::Error {
-        return Err(frame.parse_json::<ServiceError>()?.into());
+    if frame.kind != FrameKind::Replication {
+        let peer_start = parse_reply(&frame)?;
+        let log_start =
+            handle.inspect_replica(|replica| replica.get_log().clamp_to_segments(peer_start));
+        handle.0.storage.advance_log_start(log_start);
+        return Ok(());
     }
     let entry = Entry::decode(&mut frame.body, 0)?;
     let write_entry = handle.run_blocking(move |node| {
@@ -68,15 +72,14 @@ async fn copy_entry(
 pub(crate) async fn fetch_local_entry(
     handle: &LogHandle,
     index: u64,
-) -> Result<Entry, ServiceError> {
+) -> Result<Option<Entry>, ReadError> {
     let start = ReadStart::AfterIndex(index.saturating_sub(1));
     let entries = match handle.inspect_replica(|replica| replica.get_log().read_committed(start, 1))
     {
         Some(entries) => entries,
         None => handle.run_blocking(move |node| node.storage.read_entries(start, index)).await?,
     };
-    let entry = entries.into_iter().find(|entry| entry.end.index == index);
-    entry.ok_or_else(|| ServiceError::unavailable(format!("entry {index} is not committed here")))
+    Ok(entries.into_iter().find(|entry| entry.end.index == index))
 }
 
 /// Reads every header, and every committed entry that is not being written, again and again.

@@ -15,6 +15,7 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, compute_checksum};
+pub use surgepage_protocol::control::log::LogPoint;
 use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::{DecodeError, LeaseId, WriterId};
 
@@ -31,17 +32,6 @@ const CONTROL_WRITER: WriterId = WriterId(0);
 
 /// The size of the allocations that consecutive entries share.
 const ARENA_BYTES: usize = 2 << 20;
-
-/// The boundary after an entry. The empty log ends at term 0 and index 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogPoint {
-    /// The term of the leader that created the entry.
-    pub term: u64,
-    /// The entry's index, from 1.
-    pub index: u64,
-    /// The end of the log's records.
-    pub position: Position,
-}
 
 /// A change to the replicated state that holds no records. New variants go at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +87,11 @@ impl Entry {
     pub(crate) fn peek_length(bytes: &[u8]) -> Option<usize> {
         let length = bytes.get(4..8)?.get_u32_le() as usize;
         (ENTRY_HEADER_BYTES..=MAX_ENTRY_BYTES).contains(&length).then_some(length)
+    }
+
+    /// Returns the index that the entry at the start of `bytes` states.
+    pub(crate) fn peek_index(bytes: &[u8]) -> Option<u64> {
+        Some(bytes.get(16..24)?.get_u64_le())
     }
 
     /// Removes the first entry from `input`. Its stored checksum is XORed with `checksum_mask`.

@@ -15,7 +15,7 @@ use crate::storage::{ReadStart, RecoveredLog, SegmentStart, StorageWrite, VoteRe
 struct PendingWrite {
     last_index: u64,
     byte_count: usize,
-    is_vote: bool,
+    vote: Option<VoteRecord>,
 }
 
 /// The part of a replica's log that is in memory.
@@ -35,6 +35,7 @@ pub struct LocalLog {
     pending_writes: VecDeque<PendingWrite>,
     unsynced_bytes: usize,
     unsynced_vote_count: usize,
+    durable_vote: VoteRecord,
 }
 
 impl LocalLog {
@@ -53,6 +54,7 @@ impl LocalLog {
             pending_writes: VecDeque::new(),
             unsynced_bytes: 0,
             unsynced_vote_count: 0,
+            durable_vote: recovered.vote,
         }
     }
 
@@ -80,6 +82,11 @@ impl LocalLog {
     /// Returns the boundary before the entries in memory.
     pub fn get_cache_start(&self) -> LogPoint {
         self.cache_start
+    }
+
+    /// Returns the earlier of the committed boundary `point` and [`Self::get_cache_start`].
+    pub fn clamp_to_segments(&self, point: LogPoint) -> LogPoint {
+        std::cmp::min_by_key(point, self.cache_start, |point| point.index)
     }
 
     /// Returns the last index that may be read from the segments.
@@ -118,6 +125,10 @@ impl LocalLog {
 
     pub(crate) fn get_unsynced_bytes(&self) -> usize {
         self.unsynced_bytes
+    }
+
+    pub(crate) fn get_durable_vote(&self) -> VoteRecord {
+        self.durable_vote
     }
 
     pub(crate) fn is_vote_durable(&self) -> bool {
@@ -195,9 +206,10 @@ impl LocalLog {
     }
 
     fn submit_write(&mut self, write: StorageWrite, byte_count: usize) {
-        let (last_index, is_vote) = (self.get_end().index, matches!(write, StorageWrite::Vote(_)));
+        let vote = if let StorageWrite::Vote(vote) = write { Some(vote) } else { None };
+        let last_index = self.get_end().index;
         self.unsynced_bytes += byte_count;
-        self.pending_writes.push_back(PendingWrite { last_index, byte_count, is_vote });
+        self.pending_writes.push_back(PendingWrite { last_index, byte_count, vote });
         self.unsubmitted_writes.push(write);
     }
 
@@ -209,7 +221,8 @@ impl LocalLog {
         for write in self.pending_writes.drain(..write_count) {
             self.durable_index = write.last_index;
             self.unsynced_bytes -= write.byte_count;
-            self.unsynced_vote_count -= usize::from(write.is_vote);
+            self.unsynced_vote_count -= usize::from(write.vote.is_some());
+            self.durable_vote = write.vote.unwrap_or(self.durable_vote);
         }
         self.evict_entries();
     }

@@ -98,7 +98,7 @@ impl Replica {
     /// Takes a message from another replica.
     pub fn handle_message(&mut self, message: Message) {
         self.consensus.handle_message(message);
-        self.consensus.update_commit();
+        self.consensus.check_quorums();
         self.update_service();
     }
 
@@ -122,7 +122,8 @@ impl Replica {
     /// Confirms that the next `write_count` of [`Output::writes`] are durable.
     pub fn handle_writes_completed(&mut self, write_count: usize) {
         self.consensus.log.complete_writes(write_count);
-        self.consensus.update_commit();
+        self.consensus.check_quorums();
+        self.update_service();
     }
 
     /// Takes the result of one of [`Output::reads`].
@@ -181,7 +182,7 @@ impl Replica {
 
     /// Returns an error until the replica has proof that its disk is current.
     pub fn check_proven(&self) -> Result<(), ServiceError> {
-        if self.consensus.get_vote().trust == DiskTrust::Proven {
+        if self.get_log().get_durable_vote().trust == DiskTrust::Proven {
             return Ok(());
         }
         Err(ServiceError::unavailable(format!("log replica {} is recovering", self.consensus.id)))
@@ -219,7 +220,7 @@ impl Replica {
 
     /// Returns the status, without the fields about the disk and the process.
     pub fn get_status(&self) -> ReplicaStatus {
-        let (vote, log) = (self.consensus.get_vote(), self.get_log());
+        let (vote, log) = (self.get_log().get_durable_vote(), self.get_log());
         let (pushback, pushback_time) =
             self.service.as_ref().map(LeaderService::get_pushback).unwrap_or_default();
         ReplicaStatus {

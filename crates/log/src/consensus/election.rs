@@ -45,8 +45,7 @@ impl Consensus {
             }
         } else {
             self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
-            let term = self.vote.term + 1;
-            self.save_vote(VoteRecord { term, voted_for: Some(self.id), ..self.vote });
+            self.cast_vote(self.vote.term + 1, self.id, self.log.get_end());
         }
         // A repeated pre-vote keeps its id, so replies that are slower than the retries still count.
         let election_id = match &self.role {
@@ -87,9 +86,20 @@ impl Consensus {
         if self.vote.voted_for.is_some() {
             return false;
         }
-        self.save_vote(VoteRecord { voted_for: Some(candidate), ..self.vote });
+        self.cast_vote(self.vote.term, candidate, candidate_end);
         self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
         true
+    }
+
+    fn cast_vote(&mut self, term: u64, candidate: ReplicaId, candidate_end: LogPoint) {
+        // The voters of a new cluster's first leader have lost nothing, although their disks are empty.
+        let trust = match self.vote.trust {
+            DiskTrust::Stale if candidate_end.position == self.start_position => {
+                DiskTrust::Unproven
+            }
+            trust => trust,
+        };
+        self.save_vote(VoteRecord { term, voted_for: Some(candidate), trust });
     }
 
     pub(super) fn handle_vote_reply(
@@ -111,11 +121,15 @@ impl Consensus {
             return;
         }
         election.voters.insert(voter, trust);
-        let is_pre_vote = election.is_pre_vote;
-        let supporters: Vec<_> = election.voters.values().copied().collect();
-        if !self.has_quorum(supporters) {
+        self.count_votes();
+    }
+
+    /// Moves on if a quorum has voted, and the candidate's own vote is durable.
+    pub(super) fn count_votes(&mut self) {
+        let Role::Candidate(election) = &self.role else { return };
+        if !self.log.is_vote_durable() || !self.has_quorum(election.voters.values().copied()) {
             return;
         }
-        if is_pre_vote { self.start_election(false) } else { self.become_leader() }
+        if election.is_pre_vote { self.start_election(false) } else { self.become_leader() }
     }
 }

@@ -7,7 +7,7 @@ use surgepage_protocol::control::log::DiskTrust;
 
 use super::message::{Body, Replicate};
 use super::peer::{EntryRead, Notification, Peer};
-use super::{Consensus, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role, quorum};
+use super::{Consensus, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
 use crate::entry::Entry;
 use crate::storage::{ReadError, ReadStart};
 
@@ -77,14 +77,6 @@ impl Consensus {
         let Role::Leader(leader) = &self.role else { return false };
         let last_index = self.log.get_end().index;
         leader.peers.iter().filter_map(Peer::get_proof).any(|(_, index)| index > last_index)
-    }
-
-    /// Returns whether records may be appended. The first record ends the exception for the empty
-    /// disks of a new cluster, so it waits until enough of them are proven.
-    pub fn has_trusted_quorum(&self) -> bool {
-        let Role::Leader(leader) = &self.role else { return false };
-        let supporters = leader.iterate_holders(0, None).chain([self.vote.trust]);
-        self.log.is_vote_durable() && quorum::has_quorum(supporters, leader.peers.len() + 1, false)
     }
 
     /// Returns whether the leader, and enough followers for a majority, have room for records.

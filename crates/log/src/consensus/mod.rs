@@ -184,8 +184,9 @@ impl Consensus {
         self.become_leaderless();
     }
 
-    /// Advances the commit index after messages or completed writes.
-    pub fn update_commit(&mut self) {
+    /// Counts votes and advances the commit index, after messages or completed writes.
+    pub fn check_quorums(&mut self) {
+        self.count_votes();
         self.update_leader_commit();
         self.update_follower_commit();
     }

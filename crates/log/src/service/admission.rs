@@ -101,7 +101,6 @@ impl AppendAdmission {
         let unsaved_bytes = proposer.get_log_end().bytes_since(consensus.log.get_commit().position);
         unsaved_bytes < self.window_bytes as u64
             && consensus.log.get_unsynced_bytes() < 4 * self.window_bytes
-            && consensus.has_trusted_quorum()
     }
 
     fn limit_append(

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::format::SegmentHeader;
+use super::format::{SegmentHeader, SegmentRecord};
 use super::{LogFile, ReadStart};
 use crate::entry::LogPoint;
 
@@ -16,15 +16,16 @@ pub(super) struct EntryLocation {
 pub(super) struct Segment {
     pub file: LogFile,
     pub header: SegmentHeader,
+    pub predecessor: Option<(LogFile, SegmentHeader)>,
     /// A sparse index in offset order, which readers build. It starts with the first entry.
     pub locations: Vec<EntryLocation>,
 }
 
 impl Segment {
-    pub fn new(file: LogFile, header: SegmentHeader) -> Self {
+    pub fn new(file: LogFile, SegmentRecord { header, predecessor }: SegmentRecord) -> Self {
         let first =
             EntryLocation { previous: header.previous, offset: header.get_entries_offset() };
-        Self { file, header, locations: vec![first] }
+        Self { file, header, predecessor, locations: vec![first] }
     }
 }
 
@@ -41,7 +42,7 @@ pub(super) struct ReadCursor {
 
 #[derive(Default)]
 pub(super) struct Catalog {
-    /// The end of the empty log.
+    /// Nothing before this boundary is read: the end of the empty log, or of unrepairable damage.
     pub origin: LogPoint,
     /// The durable segments, with consecutive sequence numbers.
     pub segments: VecDeque<Segment>,
@@ -54,7 +55,10 @@ pub(super) struct Catalog {
 impl Catalog {
     pub fn get_log_start(&self) -> LogPoint {
         let starts = self.segments.iter().rev().map(|segment| segment.header.previous);
-        starts.min_by_key(|start| start.index).unwrap_or(self.origin)
+        starts
+            .min_by_key(|start| start.index)
+            .filter(|start| start.index > self.origin.index)
+            .unwrap_or(self.origin)
     }
 
     pub fn get_newest_header(&self) -> Option<SegmentHeader> {
@@ -79,8 +83,11 @@ impl Catalog {
 
     /// Returns the last known location at or before `start`, or `None` if `start` is trimmed.
     pub fn find_cursor(&self, start: ReadStart) -> Option<ReadCursor> {
+        if start.is_before(self.origin) {
+            return None;
+        }
         let mut last_index = u64::MAX;
-        for Segment { file, header, locations } in self.segments.iter().rev() {
+        for Segment { file, header, locations, .. } in self.segments.iter().rev() {
             if header.previous.index < last_index && !start.is_before(header.previous) {
                 let count = locations.partition_point(|next| !start.is_before(next.previous));
                 let location =

@@ -3,12 +3,13 @@
 use std::io;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 /// The unit of every write. A power loss keeps or loses each 512-byte sector as a whole.
 pub const BLOCK_BYTES: usize = 4096;
 
 /// A file in a replica's data directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LogFile {
     /// The term and the vote.
     Vote,

@@ -125,7 +125,15 @@ pub(super) struct SegmentHeader {
     pub snapshot_checksum: u32,
 }
 
-impl MetadataRecord for SegmentHeader {
+/// The record at the start of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SegmentRecord {
+    pub header: SegmentHeader,
+    /// The previous segment's file and header, in case both of its own copies are damaged.
+    pub predecessor: Option<(LogFile, SegmentHeader)>,
+}
+
+impl MetadataRecord for SegmentRecord {
     const MAGIC: &[u8; 8] = b"SPLGSEGM";
 }
 

@@ -4,9 +4,10 @@ use std::io;
 
 use surgepage_format::Position;
 
-use super::format::{FILE_HEADER_BYTES, MetadataRecord};
+use super::catalog::Segment;
+use super::format::{FILE_HEADER_BYTES, MetadataRecord, SegmentRecord};
 use super::{BLOCK_BYTES, DamagedEntry, LogFile, LogStorage};
-use crate::entry::Entry;
+use crate::entry::{Entry, LogPoint};
 
 /// The spare files that records may not use up: they take entries in flight and control entries.
 const RESERVED_FILE_COUNT: usize = 2;
@@ -73,12 +74,23 @@ impl LogStorage {
         Ok(())
     }
 
+    /// Treats the log up to `log_start` as trimmed. It is for damage that cannot be repaired because
+    /// another replica has trimmed that far, so that nobody needs it.
+    pub fn advance_log_start(&self, log_start: LogPoint) {
+        let origin = &mut self.lock_catalog().origin;
+        *origin = std::cmp::max_by_key(*origin, log_start, |point| point.index);
+    }
+
     /// Rewrites the header of the segment that is `age` segments before the newest, if a copy of
     /// it is damaged. Returns whether it was, or `None` if there is no such segment.
     pub fn repair_header(&self, age: usize) -> io::Result<Option<bool>> {
         let catalog = self.lock_catalog();
-        let Some(segment) = catalog.segments.iter().nth_back(age) else { return Ok(None) };
-        let (file, expected_bytes) = (segment.file, segment.header.encode_file_header());
+        let Some(&Segment { file, header, predecessor, .. }) =
+            catalog.segments.iter().nth_back(age)
+        else {
+            return Ok(None);
+        };
+        let expected_bytes = SegmentRecord { header, predecessor }.encode_file_header();
         drop(catalog);
         let is_damaged = self.disk.read_bytes(file, 0, FILE_HEADER_BYTES)? != expected_bytes;
         if is_damaged {

@@ -74,7 +74,13 @@ impl LogStorage {
     /// Reads consecutive entries from `start`, about 1/32 of a segment, and none past the durable
     /// index `last_index`. The result is empty only if there is no such entry.
     pub fn read_entries(&self, start: ReadStart, last_index: u64) -> Result<Vec<Entry>, ReadError> {
-        let mut cursor = self.find_cursor(start)?;
+        let mut cursor = match self.find_cursor(start) {
+            // There is no segment yet.
+            Err(ReadError::Trimmed { log_start }) if !start.is_before(log_start) => {
+                return Ok(Vec::new());
+            }
+            cursor => cursor?,
+        };
         let mut entries = Vec::new();
         while entries.is_empty()
             && cursor.location.previous.index < cursor.last_index.min(last_index)
@@ -83,8 +89,8 @@ impl LogStorage {
             entries.retain(|entry| start.is_before(entry.end));
             if let (Err(error), true) = (result, entries.is_empty()) {
                 // The file may have been trimmed and recycled during the read.
-                self.find_cursor(ReadStart::AfterIndex(cursor.location.previous.index))?;
-                return Err(error);
+                self.find_cursor(start)?;
+                cursor.location = self.skip_damage(&cursor, start)?.ok_or(error)?;
             }
         }
         Ok(entries)
@@ -123,6 +129,35 @@ impl LogStorage {
             segment.locations.push(cursor.location);
         }
         Ok(())
+    }
+
+    /// Finds the next intact entry after the damage at `cursor`, if the read from `start` needs
+    /// nothing before it. The other replicas may have trimmed the damaged entry already.
+    fn skip_damage(
+        &self,
+        cursor: &ReadCursor,
+        start: ReadStart,
+    ) -> io::Result<Option<EntryLocation>> {
+        let EntryLocation { previous, offset } = cursor.location;
+        if start == ReadStart::AfterIndex(previous.index) {
+            return Ok(None);
+        }
+        let bytes =
+            self.disk.read_bytes(cursor.file, offset, self.segment_bytes.saturating_sub(offset))?;
+        let location = (0..bytes.len()).find_map(|distance| {
+            let skipped_count =
+                Entry::peek_index(&bytes[distance..])?.checked_sub(previous.index + 1)?;
+            if !(1..=(distance / ENTRY_HEADER_BYTES) as u64).contains(&skipped_count) {
+                return None;
+            }
+            let entry = Entry::decode(&mut bytes.slice(distance..), cursor.checksum_mask).ok()?;
+            let previous =
+                LogPoint { index: entry.end.index - 1, position: entry.start, ..previous };
+            Some(EntryLocation { previous, offset: offset + distance })
+        });
+        Ok(location.filter(|next| {
+            !start.is_before(next.previous) && next.previous.index < cursor.last_index
+        }))
     }
 
     /// Decodes the entry at `cursor`, of which `bytes` holds at least the header.

@@ -3,14 +3,15 @@
 //! Recovery reads every segment header, the newest snapshot and the entries after it. A torn tail
 //! and a damaged tail look the same here: the high-water mark tells them apart.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::control::log::DiskTrust;
 
 use super::catalog::{Catalog, Segment};
-use super::format::{FILE_HEADER_BYTES, HighWaterMark, MetadataRecord, SegmentHeader};
+use super::format::{
+    FILE_HEADER_BYTES, HighWaterMark, MetadataRecord, SegmentHeader, SegmentRecord,
+};
 use super::{
     LogDisk, LogFile, LogStorage, ReadError, ReadStart, SegmentWriter, StorageError, StorageWrite,
     VoteRecord,
@@ -95,19 +96,18 @@ fn read_catalog(
     origin: LogPoint,
 ) -> Result<(Catalog, Option<LogState>), StorageError> {
     let mut catalog = Catalog { origin, ..Catalog::default() };
-    let mut segments = BTreeMap::new();
+    let mut segments = Vec::new();
     for number in disk.list_segment_files()? {
         let file = LogFile::Segment(number);
         catalog.next_file_number = catalog.next_file_number.max(number.saturating_add(1));
-        match SegmentHeader::read_file_header(disk, file)? {
-            Some(header) => {
-                _ = segments.insert((header.sequence, file), Segment::new(file, header))
-            }
+        match SegmentRecord::read_file_header(disk, file)? {
+            Some(record) => segments.push(Segment::new(file, record)),
             None => catalog.spare_files.push(file),
         }
     }
+    segments.sort_by_key(|segment| (segment.header.sequence, segment.file));
     let mut state = None;
-    for segment in segments.into_values().rev() {
+    while let Some(segment) = segments.pop() {
         let is_in_chain = match catalog.segments.front() {
             Some(next) => !next.header.is_base && next.header.previous_salt == segment.header.salt,
             None => {
@@ -115,11 +115,19 @@ fn read_catalog(
                 state.is_some()
             }
         };
-        if is_in_chain {
-            catalog.segments.push_front(segment);
-        } else {
+        if !is_in_chain {
             catalog.retired_files.push_front(segment.file);
+            continue;
         }
+        // A header that is neither valid nor erased is damaged, so its segment is not trimmed.
+        if let Some((file, header)) = segment.predecessor
+            && catalog.spare_files.contains(&file)
+            && disk.read_bytes(file, 0, FILE_HEADER_BYTES)?.iter().any(|byte| *byte != 0)
+        {
+            catalog.spare_files.retain(|spare_file| *spare_file != file);
+            segments.push(Segment::new(file, SegmentRecord { header, predecessor: None }));
+        }
+        catalog.segments.push_front(segment);
     }
     Ok((catalog, state))
 }

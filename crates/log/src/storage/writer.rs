@@ -6,7 +6,7 @@ use std::sync::Arc;
 use surgepage_format::{compute_checksum, mix_bits};
 
 use super::catalog::Segment;
-use super::format::{HighWaterMark, MetadataRecord, SegmentHeader};
+use super::format::{HighWaterMark, MetadataRecord, SegmentHeader, SegmentRecord};
 use super::{BLOCK_BYTES, LogFile, LogStorage, SegmentStart, VoteRecord};
 use crate::entry::Entry;
 use crate::planted_bug::PlantedBug;
@@ -73,10 +73,11 @@ impl SegmentWriter {
     }
 
     fn start_segment(&mut self, file: LogFile, start: &SegmentStart) -> io::Result<()> {
-        let newest_header = self.storage.lock_catalog().get_newest_header();
+        let predecessor =
+            self.storage.lock_catalog().segments.back().map(|newest| (newest.file, newest.header));
         self.random_state = mix_bits(self.random_state.wrapping_add(1));
         let header = SegmentHeader {
-            sequence: newest_header.map_or(1, |header| header.sequence + 1),
+            sequence: predecessor.map_or(1, |(_, header)| header.sequence + 1),
             salt: self.random_state | 1,
             previous_salt: self.mark.segment_salt,
             is_base: start.is_base,
@@ -85,11 +86,12 @@ impl SegmentWriter {
             snapshot_bytes: start.snapshot.len() as u32,
             snapshot_checksum: compute_checksum(&start.snapshot),
         };
+        let record = SegmentRecord { header, predecessor };
         (self.file, self.tail_offset) = (Some(file), 0);
         self.tail_bytes.clear();
-        self.append_durably([&header.encode_file_header()[..], &start.snapshot])?;
+        self.append_durably([&record.encode_file_header()[..], &start.snapshot])?;
         (self.mark.segment_salt, self.mark.last_index) = (header.salt, start.previous.index);
-        self.storage.lock_catalog().push_segment(Segment::new(file, header));
+        self.storage.lock_catalog().push_segment(Segment::new(file, record));
         Ok(())
     }
 

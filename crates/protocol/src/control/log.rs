@@ -92,13 +92,25 @@ pub struct ReleaseLease {
 }
 define_method!(ReleaseLease, "release_lease", Reader, ());
 
-/// Asks any replica for a committed entry. The reply is a replication frame with its bytes.
+/// The boundary after an entry. The empty log ends at term 0 and index 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPoint {
+    /// The term of the leader that created the entry.
+    pub term: u64,
+    /// The entry's index, from 1.
+    pub index: u64,
+    /// The end of the log's records.
+    pub position: Position,
+}
+
+/// Asks any replica for a committed entry. The reply is a replication frame with its bytes or, if
+/// the entry is trimmed, the start of the replica's log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FetchEntry {
     /// The entry's Raft index.
     pub index: u64,
 }
-define_method!(FetchEntry, "fetch_entry", Node, ());
+define_method!(FetchEntry, "fetch_entry", Node, LogPoint);
 
 /// Tells a running replica the new address of another replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
