@@ -1,0 +1,34 @@
+//! Runs a range of simulator seeds.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use surgepage_simulator::{run_seed, run_seeds};
+
+#[derive(Parser)]
+struct Options {
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// How many seeds to run
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+    /// Prints the faults, restarts and elections of the first seed
+    #[arg(long)]
+    trace: bool,
+}
+
+fn main() -> ExitCode {
+    let Options { first_seed, seeds, trace } = Options::parse();
+    let result =
+        if trace { run_seed(first_seed, true) } else { run_seeds(first_seed..first_seed + seeds) };
+    match result {
+        Ok(summary) => {
+            summary.counters.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+            ExitCode::SUCCESS
+        }
+        Err(violation) => {
+            eprintln!("{violation}");
+            ExitCode::FAILURE
+        }
+    }
+}

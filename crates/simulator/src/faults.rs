@@ -1,0 +1,160 @@
+//! Draws and injects the faults of log replicas and of the network.
+//!
+//! Any number of replicas may crash, lose power or be cut off at once. At most one at a time has
+//! lost synced data, which is what the log service promises to survive.
+
+use std::time::Duration;
+
+use crate::log::disk::Files;
+use crate::log::replica::ReplicaMachine;
+use crate::world::{Address, World};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    PowerLoss,
+    ClusterPowerLoss,
+    DiskError,
+    Pause,
+    SlowDisk,
+    FullDisk,
+    Partition,
+    OneWayPartition,
+    Heal,
+    Wipe,
+    Rollback,
+    BitRot,
+}
+
+/// Each fault with its counter's name and its weight.
+const FAULTS: [(Fault, &str, usize); 13] = [
+    (Fault::Crash, "fault: crash", 4),
+    (Fault::PowerLoss, "fault: power loss", 2),
+    (Fault::ClusterPowerLoss, "fault: power loss of all replicas", 1),
+    (Fault::DiskError, "fault: disk error", 4),
+    (Fault::Pause, "fault: pause", 2),
+    (Fault::SlowDisk, "fault: slow disk", 2),
+    (Fault::FullDisk, "fault: full disk", 2),
+    (Fault::Partition, "fault: partition", 3),
+    (Fault::OneWayPartition, "fault: one-way partition", 3),
+    (Fault::Heal, "heal", 8),
+    (Fault::Wipe, "fault: wipe", 2),
+    (Fault::Rollback, "fault: rollback", 4),
+    (Fault::BitRot, "fault: bit rot", 6),
+];
+
+pub struct FaultInjector {
+    /// The indexes into [`FAULTS`] that this run draws from. Each run omits some kinds.
+    choices: Vec<usize>,
+    max_downtime_micros: u64,
+    /// The one replica whose disk rots. A run with one has no wipe or rollback.
+    rotting_replica: Option<usize>,
+    /// The replica that was last wiped or rolled back, until it has recovered.
+    stale_replica: Option<usize>,
+    backups: Vec<(usize, Files)>,
+}
+
+impl FaultInjector {
+    pub fn new(world: &mut World) -> Self {
+        let mut choices = Vec::new();
+        for (index, (fault, _, weight)) in FAULTS.into_iter().enumerate() {
+            if matches!(fault, Fault::Heal) || world.draw_bool(0.6) {
+                choices.extend(std::iter::repeat_n(index, weight));
+            }
+        }
+        Self {
+            choices,
+            max_downtime_micros: [5_000, 300_000, 2_000_000][world.random.usize(..3)],
+            rotting_replica: world.draw_bool(0.25).then(|| world.draw_replica()),
+            stale_replica: None,
+            backups: Vec::new(),
+        }
+    }
+
+    pub fn inject_fault(&mut self, replicas: &mut [ReplicaMachine], world: &mut World) {
+        let get_replica =
+            |index: usize| replicas[index].process.as_ref().map(|process| &process.replica);
+        let leader =
+            (0..replicas.len()).find(|index| get_replica(*index).is_some_and(|r| r.is_leader()));
+        self.stale_replica
+            .take_if(|index| get_replica(*index).is_some_and(|r| r.check_proven().is_ok()));
+        let backup_index = world.draw_replica();
+        self.backups.push((backup_index, replicas[backup_index].disk.lock_state().files.clone()));
+
+        let index = leader.filter(|_| world.draw_bool(0.3)).unwrap_or_else(|| world.draw_replica());
+        let (fault, name, _) = FAULTS[self.choices[world.random.usize(..self.choices.len())]];
+        let is_tolerated = match fault {
+            Fault::Wipe | Fault::Rollback | Fault::BitRot if replicas.len() == 1 => false,
+            Fault::Wipe | Fault::Rollback => {
+                self.rotting_replica.is_none() && *self.stale_replica.get_or_insert(index) == index
+            }
+            Fault::BitRot => self.rotting_replica.is_some(),
+            _ => true,
+        };
+        if is_tolerated {
+            world.write_trace(format_args!("{name}, replica {index}"));
+            world.count_occurrence(name);
+            self.apply_fault(fault, index, replicas, world);
+        }
+    }
+
+    fn apply_fault(
+        &self,
+        fault: Fault,
+        index: usize,
+        replicas: &mut [ReplicaMachine],
+        world: &mut World,
+    ) {
+        let (machine, address) = (&mut replicas[index], Address::Replica(index));
+        match fault {
+            Fault::Crash => machine.crash_process(self.max_downtime_micros, world),
+            Fault::PowerLoss => {
+                machine.disk.lock_state().lose_power(&mut world.random);
+                machine.crash_process(self.max_downtime_micros, world);
+            }
+            Fault::ClusterPowerLoss => (0..replicas.len())
+                .for_each(|index| self.apply_fault(Fault::PowerLoss, index, replicas, world)),
+            Fault::DiskError => {
+                machine.disk.lock_state().operations_until_failure = Some(world.random.u32(..30))
+            }
+            Fault::Pause => {
+                machine.paused_until = world.now + Duration::from_millis(world.random.u64(..2000))
+            }
+            Fault::SlowDisk => machine.max_write_micros = world.random.u64(10_000..600_000),
+            Fault::FullDisk => machine.disk.lock_state().is_full = true,
+            Fault::Partition => {
+                for other in (0..replicas.len()).map(Address::Replica) {
+                    world.network.blocked_links.extend([(address, other), (other, address)]);
+                }
+            }
+            Fault::OneWayPartition => {
+                let receiver = Address::Replica(world.draw_replica());
+                world.network.blocked_links.insert((address, receiver));
+            }
+            Fault::Heal => heal_faults(replicas, world),
+            Fault::Wipe | Fault::Rollback => {
+                let backups: Vec<_> =
+                    self.backups.iter().filter(|(owner, _)| *owner == index).collect();
+                let backup =
+                    world.random.choice(backups).filter(|_| matches!(fault, Fault::Rollback));
+                machine.disk.lock_state().files =
+                    backup.map(|(_, files)| files.clone()).unwrap_or_default();
+                let restart = if world.random.bool() { Fault::Crash } else { Fault::PowerLoss };
+                self.apply_fault(restart, index, replicas, world);
+            }
+            Fault::BitRot => {
+                let mut disk = replicas[self.rotting_replica.unwrap_or(index)].disk.lock_state();
+                (0..4).for_each(|_| disk.flip_bit(&mut world.random));
+            }
+        }
+    }
+}
+
+/// Ends partitions, and makes disks fast and gives them room.
+pub fn heal_faults(replicas: &mut [ReplicaMachine], world: &mut World) {
+    world.network.blocked_links.clear();
+    for machine in replicas {
+        machine.max_write_micros = ReplicaMachine::NORMAL_WRITE_MICROS;
+        machine.disk.lock_state().is_full = false;
+    }
+}

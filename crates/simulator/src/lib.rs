@@ -1,0 +1,61 @@
+//! Runs the shipped cores as one cluster, with faulty disks, networks and clocks.
+//!
+//! A run is a pure function of its seed. It injects faults under load, heals everything, and then
+//! requires progress. Checks are assertions, like the cores' own, so a violation is a panic.
+
+mod cluster;
+mod faults;
+mod log;
+mod subscriber;
+mod world;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+/// What one or more runs did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// A digest of the time of every event. Two runs of one seed have the same.
+    pub trace_digest: u64,
+    /// How often each fault and each rare path occurred.
+    pub counters: BTreeMap<&'static str, u64>,
+}
+
+/// A broken promise or invariant.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "seed {seed}: {message}\nreplay it with: cargo run -p surgepage-simulator --example simulate \
+     -- --first-seed {seed} --seeds 1 --trace"
+)]
+pub struct Violation {
+    /// The run's seed.
+    pub seed: u64,
+    /// The failed assertion.
+    pub message: String,
+}
+
+/// Runs one seed on the current thread. With `is_traced`, it prints every event.
+pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, Violation> {
+    std::panic::catch_unwind(|| cluster::Cluster::new(seed, is_traced).run_to_end()).map_err(
+        |panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let message =
+                text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().to_owned();
+            Violation { seed, message }
+        },
+    )
+}
+
+/// Runs `seeds` in parallel, and adds up their summaries.
+pub fn run_seeds(seeds: Range<u64>) -> Result<Summary, Violation> {
+    let summaries = seeds.into_par_iter().map(|seed| run_seed(seed, false));
+    summaries.try_reduce(Summary::default, |mut total, summary| {
+        total.trace_digest ^= summary.trace_digest;
+        for (name, count) in summary.counters {
+            *total.counters.entry(name).or_default() += count;
+        }
+        Ok(total)
+    })
+}

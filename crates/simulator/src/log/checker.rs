@@ -1,0 +1,91 @@
+//! The one true log, assembled from what the replicas commit, and the checks against it.
+
+use std::collections::BTreeMap;
+
+use surgepage_format::Position;
+use surgepage_log::entry::{Batch, Entry, LogPoint};
+use surgepage_log::storage::StorageWrite;
+use surgepage_log::{Output, Replica};
+use surgepage_protocol::{ReplicaId, WriterId};
+
+use crate::world::World;
+
+#[derive(Default)]
+pub struct LogChecker {
+    /// Every entry that any replica has considered committed, from index 1.
+    committed_entries: Vec<Entry>,
+    /// Every entry that any leader has created, by term and index, with its predecessor's term.
+    created_entries: BTreeMap<(u64, u64), (Entry, u64)>,
+    last_terms: BTreeMap<ReplicaId, u64>,
+    leaders: BTreeMap<u64, ReplicaId>,
+    last_sequences: BTreeMap<WriterId, u64>,
+    /// The largest horizon and trim position that any replica has had.
+    pub horizon: Position,
+    pub trim_position: Position,
+}
+
+impl LogChecker {
+    /// Returns the end of the saved log.
+    pub fn get_commit(&self) -> LogPoint {
+        self.committed_entries.last().map(|entry| entry.end).unwrap_or_default()
+    }
+
+    /// Iterates over the saved batches that end after `position`.
+    pub fn iterate_batches_after(&self, position: Position) -> impl Iterator<Item = Batch<'_>> {
+        let index = self.committed_entries.partition_point(|entry| entry.end.position <= position);
+        let batches = self.committed_entries[index..].iter().flat_map(Entry::iterate_batches);
+        batches.skip_while(move |batch| batch.get_end() <= position)
+    }
+
+    pub fn check_entry(&self, entry: &Entry) {
+        let index = entry.end.index;
+        assert!(*entry == self.committed_entries[index as usize - 1], "P1: entry {index} changed");
+    }
+
+    /// Checks a replica after one step, which produced `output`.
+    pub fn observe_replica(&mut self, replica: &Replica, output: &Output, world: &mut World) {
+        let status = replica.get_status();
+        let mut previous_term = self.last_terms.insert(status.id, status.last_term).unwrap_or(0);
+        if replica.is_leader() {
+            let leader = self.leaders.entry(status.term).or_insert_with(|| {
+                world.write_trace(format_args!("replica {} leads term {}", status.id, status.term));
+                world.count_occurrence("election");
+                status.id
+            });
+            assert_eq!(*leader, status.id, "term {} has two leaders", status.term);
+            for write in &output.writes {
+                let StorageWrite::Entry(entry) = write else { continue };
+                let key = (entry.end.term, entry.end.index);
+                let duplicate = self.created_entries.insert(key, (entry.clone(), previous_term));
+                assert!(duplicate.is_none(), "two entries have the term and index {key:?}");
+                previous_term = entry.end.term;
+            }
+        }
+        self.observe_commit(replica.get_log().get_commit());
+        self.horizon = self.horizon.max(status.horizon);
+        self.trim_position = self.trim_position.max(replica.get_trim_position());
+    }
+
+    fn observe_commit(&mut self, commit: LogPoint) {
+        let (mut new_entries, mut term, mut index) = (Vec::new(), commit.term, commit.index);
+        while index > self.get_commit().index {
+            let (entry, previous_term) = &self.created_entries[&(term, index)];
+            new_entries.push(entry.clone());
+            (term, index) = (*previous_term, index - 1);
+        }
+        if let Some(entry) = self.committed_entries.get((index as usize).wrapping_sub(1)) {
+            assert_eq!(entry.end.term, term, "P1: committed entry {index} was replaced");
+        }
+        for entry in new_entries.into_iter().rev() {
+            for Batch { writer, sequence, .. } in entry.iterate_batches() {
+                let last_sequence = self.last_sequences.insert(writer, sequence).unwrap_or(0);
+                assert_eq!(
+                    sequence,
+                    last_sequence + 1,
+                    "P2: writer {writer} is saved out of order"
+                );
+            }
+            self.committed_entries.push(entry);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! A reader that asks for the saved position and takes leases, and checks what it is promised.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_log::{Reply, Request, RequestToken, Response};
+use surgepage_protocol::control::log::AcquireLease;
+
+use super::checker::LogChecker;
+use super::follow_redirect;
+use crate::world::{Address, Event, World};
+
+const LEASE_DURATION: Duration = Duration::from_millis(1400);
+
+/// How long a lease lasts at least, on the fastest replica's clock.
+const GUARANTEED_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct LeaseHolder {
+    leader: usize,
+    /// The time of each request in flight, and the saved position at that time.
+    requests: BTreeMap<RequestToken, (Duration, Position)>,
+    /// The end time and the position of each lease.
+    leases: Vec<(Duration, Position)>,
+}
+
+impl LeaseHolder {
+    pub fn new(world: &mut World) -> Self {
+        world.schedule_event(Duration::ZERO, Event::Tick(Address::LeaseHolder));
+        Self::default()
+    }
+
+    pub fn handle_tick(&mut self, world: &mut World, log: &LogChecker) {
+        world.schedule_within(0..200_000, Event::Tick(Address::LeaseHolder));
+        self.leases.retain(|(end_time, _)| world.now < *end_time);
+        for (_, position) in &self.leases {
+            assert!(
+                log.horizon <= *position,
+                "horizon {} passed a lease at {position}",
+                log.horizon
+            );
+        }
+        let position = log.get_commit().position;
+        let request = if world.draw_bool(0.05) {
+            Request::AcquireLease(AcquireLease {
+                lease: None,
+                position,
+                duration: LEASE_DURATION,
+                tag: None,
+            })
+        } else {
+            Request::GetSavedPosition
+        };
+        // Asking any replica now and then reaches deposed leaders.
+        let replica = if world.draw_bool(0.3) { world.draw_replica() } else { self.leader };
+        let token = world.send_request(Address::LeaseHolder, replica, request);
+        self.requests.insert(token, (world.now, position));
+    }
+
+    pub fn handle_reply(&mut self, token: RequestToken, reply: Reply, world: &mut World) {
+        let Some((send_time, position)) = self.requests.remove(&token) else { return };
+        follow_redirect(&mut self.leader, &reply, world);
+        match reply {
+            Ok(Response::SavedPosition(saved)) => {
+                assert!(saved >= position, "the saved position {saved} is older than {position}")
+            }
+            Ok(_) => {
+                world.count_occurrence("lease");
+                self.leases.push((send_time + GUARANTEED_DURATION, position));
+            }
+            Err(_) => {}
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The seeds that run in CI, and the proof that the simulator detects bugs.
+
+use surgepage_simulator::{run_seed, run_seeds};
+
+#[test]
+fn seeds_keep_every_promise_and_reach_the_rare_paths() {
+    let summary = run_seeds(0..300).unwrap_or_else(|violation| panic!("{violation}"));
+    for name in [
+        "catch-up from disk",
+        "exit on a disk error",
+        "fault: rollback",
+        "fault: wipe",
+        "fenced append",
+        "lease",
+        "pushback",
+        "repaired entry",
+        "snapshot sent",
+    ] {
+        assert!(summary.counters.contains_key(name), "no seed reached {name:?}");
+    }
+}
+
+#[test]
+fn seed_replays_identically() {
+    assert_eq!(run_seed(7, false), run_seed(7, false));
+    assert_ne!(run_seed(7, false), run_seed(8, false));
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn planted_log_bugs_are_detected() {
+    use rayon::prelude::*;
+    use surgepage_log::planted_bug::{PlantedBug, set_planted_bug};
+
+    for bug in [
+        PlantedBug::AcknowledgeBeforeSync,
+        PlantedBug::ServeUncommittedLog,
+        PlantedBug::TrimEarly,
+        PlantedBug::TrustStaleDisk,
+        PlantedBug::SkipDeduplication,
+        PlantedBug::AcceptSequenceGap,
+        PlantedBug::VoteForShorterLog,
+    ] {
+        // These seeds pass without a planted bug, as the test above shows.
+        let violation = (0..300).into_par_iter().find_map_any(|seed| {
+            set_planted_bug(Some(bug));
+            let result = run_seed(seed, false);
+            set_planted_bug(None);
+            result.err()
+        });
+        let violation = violation.unwrap_or_else(|| panic!("no seed detects {bug:?}"));
+        println!("{bug:?}: seed {}: {:.100}", violation.seed, violation.message);
+    }
+}
