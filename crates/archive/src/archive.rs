@@ -14,7 +14,7 @@ use uuid::Uuid;
 use crate::backend::Backend;
 use crate::{ArchiveError, envelope};
 
-const IDENTITY_PATH: &str = "identity";
+pub(crate) const IDENTITY_PATH: &str = "identity";
 const IMPORT_COMPLETE_PATH: &str = "import-complete";
 const OBJECT_DIRECTORY: &str = "objects";
 
@@ -40,7 +40,7 @@ pub struct Archive {
 impl Archive {
     /// Opens the existing archive of `config`. Its import, if it has one, must be complete.
     pub async fn open(config: &ClusterConfig) -> Result<Self, ArchiveError> {
-        let archive = Self::connect(config)?.load_identity().await?;
+        let archive = Self::connect(config, false)?.load_identity().await?;
         if let Some(source) = &archive.identity.import_source
             && !archive.is_import_complete().await?
         {
@@ -62,7 +62,7 @@ impl Archive {
         config: &ClusterConfig,
         import_source: Option<String>,
     ) -> Result<Self, ArchiveError> {
-        let archive = Self::connect(config)?;
+        let archive = Self::connect(config, true)?;
         let path = IDENTITY_PATH.into();
         // Reading first keeps the owner on a store that ignores conditional writes.
         if archive.find_body(&path).await?.is_none() {
@@ -72,7 +72,7 @@ impl Archive {
         archive.load_identity().await
     }
 
-    fn connect(cluster: &ClusterConfig) -> Result<Self, ArchiveError> {
+    fn connect(cluster: &ClusterConfig, may_create: bool) -> Result<Self, ArchiveError> {
         let config = cluster.archive.clone().ok_or_else(|| {
             ArchiveError::Invalid("the cluster configuration has no [archive] table".to_owned())
         })?;
@@ -82,7 +82,7 @@ impl Archive {
             shard_count: cluster.shard_count,
             import_source: None,
         };
-        let backend = Backend::open(&config)?;
+        let backend = Backend::open(&config, may_create)?;
         Ok(Self { backend, config, cluster_id: cluster.cluster_id, identity })
     }
 

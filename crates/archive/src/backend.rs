@@ -17,6 +17,7 @@ use serde::Deserialize;
 use surgepage_protocol::config::ArchiveConfig;
 
 use crate::ArchiveError;
+use crate::archive::IDENTITY_PATH;
 use crate::direct_write::write_direct;
 
 /// Holds the objects of a directory archive while they are written.
@@ -41,12 +42,16 @@ pub struct Backend {
 }
 
 impl Backend {
-    /// Opens the store without a request. A directory is created if it is missing.
-    pub fn open(config: &ArchiveConfig) -> Result<Self, ArchiveError> {
+    /// Opens the store without a request. With `may_create`, a missing directory is created.
+    pub fn open(config: &ArchiveConfig, may_create: bool) -> Result<Self, ArchiveError> {
         match config.url.split_once("://") {
             Some(("file", directory)) if directory.starts_with('/') => {
                 let directory = PathBuf::from(directory);
-                fs::create_dir_all(&directory).map_err(ArchiveError::for_file(&directory))?;
+                if may_create {
+                    fs::create_dir_all(&directory).map_err(ArchiveError::for_file(&directory))?;
+                } else if !directory.exists() {
+                    return Err(ArchiveError::NotCreated { url: config.url.clone() });
+                }
                 let store = LocalFileSystem::new_with_prefix(&directory)?;
                 let store = Arc::new(store.with_automatic_cleanup(true));
                 Ok(Self { store, directory: Some(directory) })
@@ -121,8 +126,9 @@ fn write_file(
     bytes: &[u8],
     mode: &PutMode,
 ) -> io::Result<()> {
-    // A missing root is an unmounted file system: it must not be created again.
-    fs::metadata(root)?;
+    if *destination != root.join(IDENTITY_PATH) && !fs::exists(root.join(IDENTITY_PATH))? {
+        return Err(io::Error::other("the archive has disappeared; is its file system mounted?"));
+    }
     let staging_directory = root.join(STAGING_DIRECTORY);
     fs::create_dir_all(&staging_directory)?;
     let staged = tempfile::NamedTempFile::new_in(staging_directory)?;

@@ -90,12 +90,13 @@ async fn upload_until_error(
 /// Opens the archive, checks that it holds this replica's log, and returns the end of its log.
 async fn open_archive(handle: &LogHandle) -> Result<(Archive, Position), UploadError> {
     let (config, link) = (handle.get_config(), &handle.0.archive);
-    // A new archive would lack the trimmed log. The old one may only be unmounted.
-    let archive = if handle.get_status().trimmed > config.start_position {
-        Archive::open(config).await?
-    } else {
-        Archive::open_or_create(config).await?
-    };
+    // An archive that has existed is never created again: it may only be unmounted.
+    let archive =
+        if link.verified.get().is_some() || handle.get_status().trimmed > config.start_position {
+            Archive::open(config).await?
+        } else {
+            Archive::open_or_create(config).await?
+        };
     let archived = archive.find_log_end().await?;
     verify_last_batch(handle, &archive, archived).await?;
     link.verified.get_or_init(|| (archive.clone(), Handle::current()));

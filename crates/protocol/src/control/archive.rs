@@ -55,6 +55,18 @@ pub struct ArchiveStatus {
     pub seconds_until_log_full: Option<f64>,
 }
 
+impl ArchiveStatus {
+    /// Combines the views of two replicas: the newest position, any error, and the least time.
+    pub fn merge(self, other: Self) -> Self {
+        let seconds = self.seconds_until_log_full.into_iter().chain(other.seconds_until_log_full);
+        Self {
+            archived: self.archived.max(other.archived),
+            error: self.error.or(other.error),
+            seconds_until_log_full: seconds.reduce(f64::min),
+        }
+    }
+}
+
 impl fmt::Display for PlacementStatus {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let counts = [

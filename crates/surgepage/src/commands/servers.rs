@@ -1,6 +1,5 @@
 //! `surgepage servers`.
 
-use std::fmt::Write;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -9,8 +8,9 @@ use surgepage_protocol::ServerId;
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::shard::{ServerEntry, ShardMap};
 
-use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::arguments::{ClientArguments, OutputArguments};
 use crate::exit_status::UsageError;
+use crate::table::format_table;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -41,7 +41,7 @@ enum Action {
 #[derive(clap::Args)]
 struct CommonArguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
+    client: ClientArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -70,7 +70,8 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             (&change.ids[..], &change.common)
         }
     };
-    let config = common.cluster.load_config()?;
+    let client = common.client.create_client()?;
+    let config = client.get_config();
     let build_change = |&id| match action {
         Action::Drain(_) => Ok(ChangeServers::Drain(id)),
         Action::Remove(_) => Ok(ChangeServers::Remove(id)),
@@ -82,7 +83,6 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         },
     };
     let changes = ids.iter().map(build_change).collect::<Result<Vec<_>, _>>()?;
-    let client = Client::new(&config)?;
     // A refused change must not leave the earlier ones applied.
     let mut map = client.get_shard_map().await?;
     for change in &changes {
@@ -123,20 +123,23 @@ async fn wait_for_map(
 }
 
 fn format_rows(rows: &[ServerRow<'_>]) -> String {
-    let mut text =
-        format!("{:>4}  {:<24}{:<12}{:>7}{:>8}\n", "ID", "ADDRESS", "ZONE", "WORKERS", "SHARDS");
-    for ServerRow { entry, shard_count } in rows {
-        let ServerEntry { id, address, worker_count, .. } = entry;
-        let zone = entry.zone.as_deref().unwrap_or("-");
+    let format_row = |ServerRow { entry, shard_count }: &ServerRow<'_>| {
         let state = match (entry.is_draining, shard_count) {
-            (false, _) => "",
-            (true, 0) => "  drained",
-            (true, _) => "  draining",
+            (false, _) => "active",
+            (true, 0) => "drained",
+            (true, _) => "draining",
         };
-        let _ = writeln!(
-            text,
-            "{id:>4}  {address:<23} {zone:<11} {worker_count:>7}{shard_count:>8}{state}"
-        );
-    }
-    text
+        vec![
+            entry.id.to_string(),
+            entry.address.clone(),
+            entry.zone.as_deref().unwrap_or("-").to_owned(),
+            entry.worker_count.to_string(),
+            shard_count.to_string(),
+            state.to_owned(),
+        ]
+    };
+    format_table(
+        &["ID", "ADDRESS", "ZONE", "WORKERS", "SHARDS", "STATE"],
+        rows.iter().map(format_row),
+    )
 }

@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use bytesize::ByteSize;
 use surgepage_client::{ClusterStatus, NodeStatus};
+use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::page_server::ServerStatus;
 use surgepage_protocol::{NodeId, ReplicaId, ServerId};
@@ -45,10 +46,16 @@ fn summarize_cluster(cluster: &ClusterStatus) -> Vec<String> {
         return vec!["writes: stopped, because the log has no leader".to_owned()];
     };
     let pushback = leader.pushback.as_ref().map_or("none".to_owned(), ToString::to_string);
-    vec![
+    let mut lines = vec![
         format!("log: saved up to position {}, readable from {}", leader.saved, leader.horizon),
         format!("pushback: {pushback}"),
-    ]
+    ];
+    lines.extend(leader.placement.as_ref().map(|placement| format!("shards: {placement}")));
+    let replicas = cluster.log_replicas.iter().filter_map(|replica| replica.status.as_ref());
+    let archives = replicas.filter_map(|replica| replica.archive.clone());
+    lines
+        .extend(archives.reduce(ArchiveStatus::merge).map(|archive| format!("archive: {archive}")));
+    lines
 }
 
 fn format_replica(replica: &NodeStatus<ReplicaId, ReplicaStatus>) -> Vec<String> {

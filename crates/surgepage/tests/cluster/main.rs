@@ -2,5 +2,8 @@
 
 #![allow(dead_code, reason = "the first tests that use the harness are being added")]
 
+mod archive;
 mod harness;
 mod help;
+mod page_history;
+mod placement;

@@ -1,0 +1,203 @@
+//! Trimming behind the archive, rebuilding from it, outages, and import, export and restore.
+
+use std::fs;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use surgepage_archive::Archive;
+use surgepage_client::{Client, ClusterConfig, Position};
+use surgepage_local_cluster::{ClusterLayout, NodeId};
+use surgepage_protocol::ServerId;
+use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::control::progress::Resource;
+
+use crate::harness::{TIMEOUT, TestCluster, wait_until};
+use crate::page_history::PageHistory;
+
+const PAGE_SERVERS: [NodeId; 2] =
+    [NodeId::PageServer(ServerId(0)), NodeId::PageServer(ServerId(1))];
+
+fn shorten_intervals(config: &mut ClusterConfig) {
+    config.shard_count = 64;
+    config.history = Duration::from_secs(2);
+    let archive = config.archive.as_mut().unwrap();
+    archive.upload_interval = Duration::from_millis(100);
+    archive.min_snapshot_distance = ByteSize::mb(1);
+}
+
+async fn list_replicas(client: &Client) -> Vec<ReplicaStatus> {
+    client
+        .get_cluster_status()
+        .await
+        .log_replicas
+        .into_iter()
+        .filter_map(|node| node.status)
+        .collect()
+}
+
+async fn wait_for_replicas(
+    client: &Client,
+    condition: &str,
+    predicate: impl Fn(&ReplicaStatus) -> bool,
+) {
+    wait_until(condition, async || {
+        let replicas = list_replicas(client).await;
+        (!replicas.is_empty() && replicas.iter().all(&predicate)).then_some(())
+    })
+    .await
+}
+
+async fn wait_until_archived(client: &Client, position: Position) {
+    let is_archived =
+        |replica: &ReplicaStatus| replica.archive.as_ref().unwrap().archived >= position;
+    wait_for_replicas(client, "the log is archived", is_archived).await
+}
+
+#[tokio::test]
+async fn every_page_server_is_rebuilt_from_snapshots_and_log() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        shorten_intervals(config);
+        config.archive.as_mut().unwrap().retention = Duration::from_secs(1);
+    })
+    .await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    let writer = client.open_writer().await.unwrap();
+    history.append_records(&writer, 70 << 20).await;
+    wait_for_replicas(&client, "the log is trimmed", |replica| replica.trimmed > Position(0)).await;
+    let archive = Archive::open(cluster.get_config()).await.unwrap();
+    wait_until("only snapshots hold the oldest records", async || {
+        archive.check_archived(Position(0)).await.err()
+    })
+    .await;
+    let leased_position = history.end;
+    client.acquire_lease(leased_position, 10 * TIMEOUT).await.unwrap();
+    history.append_records(&writer, 1 << 20).await;
+
+    PAGE_SERVERS.iter().for_each(|node| cluster.wipe(*node).unwrap());
+    cluster.start_and_wait().await;
+    for node in PAGE_SERVERS {
+        cluster.kill(node);
+        history.assert_pages_match(&client, history.end).await;
+        history.assert_pages_match(&client, leased_position).await;
+        cluster.start_and_wait().await;
+    }
+}
+
+#[tokio::test]
+async fn outage_costs_log_space_and_then_pushback() {
+    let layout = ClusterLayout { log_replica_count: 1, page_server_count: 1, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        shorten_intervals(config);
+        config.max_log_size = Some(ByteSize::mib(192));
+    })
+    .await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    let writer = client.open_writer().await.unwrap();
+    history.append_records(&writer, 1 << 20).await;
+    let leased_position = history.end;
+    client.acquire_lease(leased_position, 10 * TIMEOUT).await.unwrap();
+    wait_until_archived(&client, history.end).await;
+    let [archive_path, moved_path] =
+        ["archive", "moved"].map(|name| cluster.directory.path().join(name));
+    fs::rename(&archive_path, &moved_path).unwrap();
+
+    let end_outage = async {
+        wait_for_replicas(&client, "status shows the time left", |replica| {
+            let archive = replica.archive.as_ref().unwrap();
+            archive.error.is_some() && archive.seconds_until_log_full.is_some()
+        })
+        .await;
+        wait_for_replicas(&client, "writers are pushed back", |replica| {
+            replica
+                .pushback
+                .as_ref()
+                .is_some_and(|pushback| pushback.resource == Resource::LogSpace)
+        })
+        .await;
+        let replica = &list_replicas(&client).await[0];
+        assert!(replica.trimmed <= leased_position && replica.saved > Position(64 << 20));
+        fs::rename(&moved_path, &archive_path).unwrap();
+    };
+    tokio::join!(history.append_records(&writer, 200 << 20), end_outage);
+    wait_until_archived(&client, history.end).await;
+    wait_for_replicas(&client, "the log is trimmed", |replica| replica.trimmed > leased_position)
+        .await;
+
+    // The rebuild starts at the lease, so its subscription is served from the archive.
+    cluster.wipe(PAGE_SERVERS[0]).unwrap();
+    cluster.start_and_wait().await;
+    history.assert_pages_match(&client, leased_position).await;
+    history.assert_pages_match(&client, history.end).await;
+}
+
+#[tokio::test]
+async fn another_replica_uploads_when_any_one_is_down() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), shorten_intervals).await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    let writer = client.open_writer().await.unwrap();
+    for node in cluster.list_nodes().into_iter().take(3) {
+        cluster.kill(node);
+        history.append_records(&writer, 100_000).await;
+        wait_until_archived(&client, history.end).await;
+        cluster.start_and_wait().await;
+    }
+}
+
+#[tokio::test]
+async fn new_log_never_continues_an_old_archive() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), shorten_intervals).await;
+    let client = cluster.connect();
+    let mut history = PageHistory::new();
+    history.append_records(&client.open_writer().await.unwrap(), 50_000).await;
+    wait_until_archived(&client, history.end).await;
+    cluster.list_nodes().into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    for replica in &cluster.get_config().log_replicas {
+        fs::remove_file(surgepage_log_server::get_mark_path(cluster.get_config(), replica.id))
+            .unwrap();
+    }
+
+    cluster.start_and_wait().await;
+    PageHistory::new().append_records(&client.open_writer().await.unwrap(), 80_000).await;
+    wait_for_replicas(&client, "every replica refuses the archive", |replica| {
+        let error = &replica.archive.as_ref().unwrap().error;
+        error.as_ref().is_some_and(|error| error.contains("that this cluster does not have"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn pages_survive_export_import_and_restore() {
+    let source = TestCluster::start_with(ClusterLayout::default(), shorten_intervals).await;
+    let writer = source.connect().open_writer().await.unwrap();
+    let mut history = PageHistory::new();
+    history.append_records(&writer, 4 << 20).await;
+    let (middle, middle_text) = (Position(2_500_000), "2500000");
+    let export_directory = source.directory.path().join("export");
+    let export_directory = export_directory.to_str().unwrap();
+    (source.run_command(&["export", "--output", export_directory, "--position", "9999999"]))
+        .expect_error(1, "past the end of the log");
+    let summary =
+        source.run_command(&["export", "--output", export_directory, "--json"]).expect_json();
+    assert_eq!(summary["position"], history.end.0);
+    source.run_command(&["import", export_directory]).expect_error(1, "--online");
+    source.kill_all();
+
+    let imported = TestCluster::create(ClusterLayout::default(), |_| {});
+    imported.run_command(&["import", export_directory]).expect_success();
+    imported.start_and_wait().await;
+    history.assert_copy_matches(&imported.connect(), Position(0), history.end).await;
+    drop(imported);
+
+    let restored = TestCluster::create(ClusterLayout::default(), shorten_intervals);
+    let target = restored.get_config_path();
+    let arguments = ["restore", "--position", middle_text, "--target", target.to_str().unwrap()];
+    source.run_command(&arguments).expect_success();
+    restored.start_and_wait().await;
+    let client = restored.connect();
+    assert_eq!(client.get_saved_position().await.unwrap(), middle);
+    history.assert_pages_match(&client, middle).await;
+
+    restored.run_command(&["import", export_directory, "--online"]).expect_success();
+    let saved = client.get_saved_position().await.unwrap();
+    history.assert_copy_matches(&client, saved, history.end).await;
+}
