@@ -4,6 +4,7 @@
 //! each phase's load open loop, reads every page back, and passes the clients' history to the
 //! checker. `docs/workloads.md` describes the files that it reads and writes.
 
+mod capture;
 mod cpus;
 mod demo;
 mod error;

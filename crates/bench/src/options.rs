@@ -30,6 +30,9 @@ pub struct Options {
     /// A fault schedule
     #[arg(long, value_name = "FILE")]
     pub faults: Option<PathBuf>,
+    /// Replays the PostgreSQL WAL that follows this base backup, in place of generated records
+    #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
+    pub capture: Option<PathBuf>,
     /// The threads that generate load. The default follows the rates and the free CPUs
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub client_threads: Option<u16>,

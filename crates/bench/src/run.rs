@@ -16,6 +16,7 @@ use surgepage_protocol::config::ClusterConfig;
 use tokio::signal::unix::{SignalKind, signal};
 use uuid::Uuid;
 
+use crate::capture::Capture;
 use crate::cpus::{list_allowed_cpus, pin_thread};
 use crate::error::{IoContext, Result};
 use crate::faults::{Fault, FaultInjector, load_schedule};
@@ -66,6 +67,7 @@ pub fn run_workload(binary: &Path, workload: Workload, options: &Options) -> Res
 struct Run<'a> {
     options: &'a Options,
     workload: Workload,
+    capture: Option<Arc<Capture>>,
     config: ClusterConfig,
     schedule: Vec<Fault>,
     allowed_cpus: Vec<usize>,
@@ -78,13 +80,21 @@ struct Run<'a> {
 
 impl<'a> Run<'a> {
     /// Validates all input before anything starts.
-    fn prepare(binary: &Path, workload: Workload, options: &'a Options) -> Result<Self> {
+    fn prepare(binary: &Path, mut workload: Workload, options: &'a Options) -> Result<Self> {
+        let capture = options.capture.as_ref().map(|path| Capture::load(path, &mut workload));
+        let capture = capture.transpose()?.map(Arc::new);
         let allowed_cpus = list_allowed_cpus().name_operation("read the CPU affinity mask")?;
         let cpus = CpuLayout::new(allowed_cpus.clone(), options, &workload);
         let (config, local_cluster) = match &options.cluster {
             Some(path) => (load_cluster_config(path, &workload)?, None),
             None => {
-                let cluster = TemporaryCluster::create(binary, &workload, options, &cpus)?;
+                let cluster = TemporaryCluster::create(
+                    binary,
+                    &workload,
+                    options,
+                    &cpus,
+                    capture.as_deref(),
+                )?;
                 (cluster.processes.get_config().clone(), Some(cluster))
             }
         };
@@ -100,6 +110,7 @@ impl<'a> Run<'a> {
         Ok(Self {
             options,
             workload,
+            capture,
             config,
             schedule,
             allowed_cpus,
@@ -206,6 +217,7 @@ impl<'a> Run<'a> {
             workload: self.workload.clone(),
             config: self.config.clone(),
             generator: Generator::new(header.generator.clone()).map_err(BenchError::Usage)?,
+            capture: self.capture.clone(),
             machine,
             epoch: Instant::now(),
         });
@@ -246,12 +258,14 @@ impl<'a> Run<'a> {
             }
         }
         let (cpus, start) = (self.allowed_cpus.clone(), Instant::now());
+        let capture = self.capture.clone();
         let check = tokio::task::spawn_blocking(move || {
             pin_thread(&cpus)?;
-            io::Result::Ok(check_history(
-                History::load(&paths).map_err(io::Error::other)?,
-                Part::WHOLE,
-            ))
+            let history = History::load(&paths).map_err(io::Error::other)?;
+            let Some(capture) = capture else { return Ok(check_history(history, Part::WHOLE)) };
+            // These files do not hold the WAL, so `surgepage check` could not use them.
+            paths.iter().try_for_each(fs::remove_file)?;
+            capture.check_history(history).map_err(io::Error::other)
         });
         let describe = || format!("{} s", start.elapsed().as_secs());
         let result =

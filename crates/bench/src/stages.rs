@@ -65,8 +65,7 @@ impl Stages<'_> {
         let (load, fill_offset, faults) =
             self.monitor.sample_during(start, self.offer_load(start)).await?;
         let fill_offset = peers.exchange(fill_offset).await?.into_iter().fold(0, u64::max);
-        let unreadable_copies =
-            self.read_back(self.run.generator.get_block_count(fill_offset)).await?;
+        let unreadable_copies = self.read_back(self.run.count_blocks(fill_offset)).await?;
         peers.exchange(()).await?;
         Ok(StageResults { start, load, faults, unreadable_copies })
     }

@@ -11,6 +11,7 @@ use surgepage_local_cluster::{ClusterLayout, LocalCluster, LocalClusterError, No
 use surgepage_protocol::config::ClusterConfig;
 use tempfile::TempDir;
 
+use crate::capture::Capture;
 use crate::error::{IoContext, Result};
 use crate::load::READ_TIMEOUT;
 use crate::workload::{Phase, scale_duration};
@@ -65,6 +66,7 @@ impl TemporaryCluster {
         workload: &Workload,
         options: &Options,
         cpus: &CpuLayout,
+        capture: Option<&Capture>,
     ) -> Result<Self> {
         parse_policy(&options.policy).map_err(|error| BenchError::Usage(error.to_string()))?;
         let parent = options.data_dir.as_ref().unwrap_or(&options.output);
@@ -82,6 +84,9 @@ impl TemporaryCluster {
         };
         let edit_config = |config: &mut ClusterConfig| {
             configure_cluster(config, workload, options);
+            if let Some(capture) = capture {
+                capture.configure_cluster(config);
+            }
             let server_cpus = cpus.page_servers.chunks(options.cores_per_server.into());
             config
                 .page_servers

@@ -10,7 +10,7 @@ pub mod generator;
 pub mod history;
 pub mod replay;
 
-pub use check::{Verdict, check_history};
+pub use check::{Verdict, check_answer_kinds, check_history};
 
 /// The size of every page in bytes.
 pub const PAGE_SIZE: usize = 8192;

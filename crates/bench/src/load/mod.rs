@@ -31,6 +31,7 @@ use tokio::task::{LocalSet, spawn_local};
 pub(crate) use arrivals::{Batching, RateCurve};
 pub(crate) use session::READ_TIMEOUT;
 
+use crate::capture::Capture;
 use crate::error::{IoContext, Result};
 use crate::recorder::{HistoryFile, Recorder};
 use crate::workload::Workload;
@@ -41,6 +42,8 @@ pub(crate) struct RunContext {
     pub workload: Workload,
     pub config: ClusterConfig,
     pub generator: Generator,
+    /// Replaces the generator's pages and records.
+    pub capture: Option<Arc<Capture>>,
     pub machine: Part,
     /// The zero of the history's times.
     pub epoch: Instant,
@@ -48,7 +51,18 @@ pub(crate) struct RunContext {
 
 impl RunContext {
     pub fn get_page_id(&self, block: u32) -> PageId {
-        PageId::new(self.generator.get_config().file, block)
+        match &self.capture {
+            Some(capture) => capture.numbering.get_page_id(block),
+            None => PageId::new(self.generator.get_config().file, block),
+        }
+    }
+
+    /// Returns how many blocks can hold a page once no writer is past `max_fill_offset`.
+    pub fn count_blocks(&self, max_fill_offset: u64) -> u32 {
+        match &self.capture {
+            Some(capture) => capture.numbering.count_blocks(),
+            None => self.generator.get_block_count(max_fill_offset),
+        }
     }
 
     fn create_client(&self) -> Result<Client> {

@@ -101,7 +101,7 @@ impl Scheduler {
             phase_index,
             phase_second: seconds as usize,
         };
-        let read_mix = ReadMix::new(workload, &run.generator, phase_index);
+        let read_mix = ReadMix::new(run, phase_index);
         let batching = Batching::new(workload, phase_index);
         let read_share = sessions.len() as f64 / f64::from(workload.clients);
         let write_share =

@@ -25,6 +25,11 @@ pub(crate) async fn preload_pages(thread: &Rc<LoadThread>) -> Result<()> {
     // In the history, the preloading writers come after the workload's clients.
     let client = run.workload.clients + thread.thread.index * run.machine.count + run.machine.index;
     let writer = run.create_client()?.with_timeout(COMMIT_TIMEOUT).open_writer().await?;
+    match &run.capture {
+        Some(capture) if thread.thread.index == 0 => return capture.preload_pages(writer).await,
+        Some(_) => return Ok(writer.close().await?),
+        None => {}
+    }
     let mut first_blocks = thread.select_share((0..page_count).step_by(batch_pages as usize));
     let mut in_flight = VecDeque::new();
     loop {

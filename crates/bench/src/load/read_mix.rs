@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use surgepage_checker::generator::{Generator, Permutation, Random, Zipf};
 
-use crate::workload::{Phase, Workload};
+use super::RunContext;
+use crate::capture::Capture;
+use crate::workload::Phase;
 
 /// The mean length of a sequential scan.
 const MEAN_SCAN_PAGES: u32 = 1024;
@@ -34,6 +36,7 @@ pub(super) struct ReadChoice {
 /// The distribution of one phase's reads.
 pub(super) struct ReadMix<'a> {
     generator: &'a Generator,
+    capture: Option<&'a Capture>,
     phase: &'a Phase,
     phase_index: usize,
     zipf: Zipf,
@@ -41,11 +44,13 @@ pub(super) struct ReadMix<'a> {
 }
 
 impl<'a> ReadMix<'a> {
-    pub fn new(workload: &'a Workload, generator: &'a Generator, phase_index: usize) -> Self {
+    pub fn new(run: &'a RunContext, phase_index: usize) -> Self {
+        let RunContext { workload, generator, .. } = run;
         let (phase, page_count) = (&workload.phases[phase_index], workload.pages as u32);
         let ranking_random = Random::from_keys(&[workload.seed, phase.hot_set_seed, 1]);
         Self {
             generator,
+            capture: run.capture.as_deref(),
             phase,
             phase_index,
             zipf: Zipf::new(page_count, phase.read_skew),
@@ -59,20 +64,30 @@ impl<'a> ReadMix<'a> {
         let kind = random.draw_fraction();
         let is_hot_page = kind < phase.hot_page_read_fraction;
         let block = if is_hot_page {
-            self.generator.draw_hot_block(self.phase_index, random)
+            match self.capture {
+                Some(_) => self.get_block_by_write_rank(random.draw_below(phase.hot_pages)),
+                None => self.generator.draw_hot_block(self.phase_index, random),
+            }
         } else if kind < phase.hot_page_read_fraction + phase.scan_fraction {
             *scan_block.insert(match *scan_block {
                 Some(block) if random.draw_below(MEAN_SCAN_PAGES) > 0 => (block + 1) % page_count,
                 _ => random.draw_below(page_count),
             })
         } else if random.draw_fraction() < phase.hot_set_overlap {
-            self.generator
-                .get_write_ranking(self.phase_index)
-                .get_block(self.zipf.draw_rank(random))
+            self.get_block_by_write_rank(self.zipf.draw_rank(random))
         } else {
             self.independent_ranking.get_block(self.zipf.draw_rank(random))
         };
+        let block =
+            self.capture.map_or(block, |capture| capture.numbering.get_preloaded_block(block));
         ReadChoice { block, is_hot_page, age: self.draw_age(random) }
+    }
+
+    fn get_block_by_write_rank(&self, rank: u32) -> u32 {
+        match self.capture {
+            Some(capture) => capture.numbering.get_ranked_page_index(rank),
+            None => self.generator.get_write_ranking(self.phase_index).get_block(rank),
+        }
     }
 
     fn draw_age(&self, random: &mut Random) -> ReadAge {

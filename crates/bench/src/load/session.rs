@@ -54,6 +54,23 @@ pub(super) struct OfferedAppend {
     pub record_count: u16,
 }
 
+impl OfferedAppend {
+    /// Appends the records of `batch` to `output`, and returns the writer's next fill offset. With
+    /// a capture, that offset counts offered WAL bytes.
+    fn encode_batch(&mut self, run: &RunContext, batch: BatchSeed, output: &mut Vec<u8>) -> u64 {
+        let (Some(capture), BatchSeed::Phase { fill_offset, .. }) = (&run.capture, batch) else {
+            return run.generator.encode_batch(batch, output);
+        };
+        let record_mix = run.workload.phases[self.arrival.phase_index].get_record_mix();
+        let offered_bytes = f64::from(self.record_count) * record_mix.get_mean_record_bytes();
+        let next_fill_offset = fill_offset + offered_bytes as u64;
+        let (records, record_count) = capture.get_records(fill_offset, next_fill_offset);
+        self.record_count = record_count.try_into().unwrap_or(u16::MAX);
+        output.extend_from_slice(records);
+        next_fill_offset
+    }
+}
+
 struct SentAppend {
     offer: OfferedAppend,
     batch: BatchSeed,
@@ -113,6 +130,9 @@ impl Session {
     ) {
         let (thread, now) = (&measurement.thread, Instant::now());
         let send_delay = now - arrival.scheduled_at;
+        if let Some(capture) = &thread.run.capture {
+            self.positions.borrow_mut().add_position(now, capture.get_saved_position());
+        }
         let (position, is_future) = match age {
             ReadAge::Past(age) => (self.positions.borrow().get_at_age(now, age), false),
             ReadAge::Future(byte_count) => {
@@ -181,7 +201,7 @@ impl Session {
     ) -> Result<u64> {
         let writer = self.writer.as_ref().expect("only writers get offers");
         let (mut fill_offset, mut bytes) = (0, Vec::new());
-        while let Some(offer) = offers.recv().await {
+        while let Some(mut offer) = offers.recv().await {
             let arrival = offer.arrival;
             let batch = BatchSeed::Phase {
                 phase_index: arrival.phase_index as u32,
@@ -191,7 +211,12 @@ impl Session {
                 record_count: offer.record_count,
             };
             bytes.clear();
-            let next_fill_offset = measurement.thread.run.generator.encode_batch(batch, &mut bytes);
+            let next_fill_offset = offer.encode_batch(&measurement.thread.run, batch, &mut bytes);
+            if bytes.is_empty() {
+                // A captured record is larger than the offer, and waits for later offers.
+                fill_offset = next_fill_offset;
+                continue;
+            }
             let (sent_at, deadline) = (Instant::now(), arrival.scheduled_at + SEND_TIMEOUT);
             let submission = if sent_at < deadline {
                 let submission = writer.submit(Bytes::copy_from_slice(&bytes), None);
@@ -225,6 +250,9 @@ impl Session {
             let saved = outcome.await?;
             let (now, byte_count) = (Instant::now(), saved.end.bytes_since(saved.start));
             self.positions.borrow_mut().add_position(now, saved.end);
+            if let Some(capture) = &measurement.thread.run.capture {
+                capture.set_saved_position(saved.end);
+            }
             measurement.thread.record_append(self.index, sent_at, batch, saved);
             let mut statistics = measurement.statistics.borrow_mut();
             statistics.get_interval(now - measurement.start).saved_bytes += byte_count;

@@ -13,6 +13,7 @@ mod verdict;
 
 use rayon::prelude::*;
 
+pub use refusals::check_answer_kinds;
 pub use verdict::Verdict;
 
 use crate::history::{History, Part};

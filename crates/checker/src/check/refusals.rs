@@ -12,7 +12,7 @@ const CLOCK_TOLERANCE_MICROS: u64 = 250_000;
 const REFUSAL_TOLERANCE_MICROS: u64 = 500_000;
 
 /// Checks every read against the appends, which are sorted by position.
-pub(super) fn check_answer_kinds(history: &History) -> Verdict {
+pub fn check_answer_kinds(history: &History) -> Verdict {
     let check_chunk = |reads: &[Read]| {
         let mut verdict = Verdict::default();
         reads.iter().for_each(|read| check_refusal(history, read, &mut verdict));

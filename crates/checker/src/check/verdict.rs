@@ -56,7 +56,8 @@ impl Verdict {
         }
     }
 
-    pub(super) fn add_example(&mut self, describe: impl FnOnce() -> String) {
+    /// Describes a violation, unless enough of them are described.
+    pub fn add_example(&mut self, describe: impl FnOnce() -> String) {
         if self.examples.len() < MAX_EXAMPLES {
             self.examples.push(describe());
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use surgepage_format::{PAGE_SIZE, Page, PageId, Position};
+use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_postgres::capture::PageSet;
 use surgepage_postgres::wal::{Frame, Record, RecordType, WalReader};
 use surgepage_postgres::{Fork, Lsn, RelationFile};
@@ -20,13 +20,13 @@ const COPY_DATABASE: RecordType = RecordType { manager: 4, opcode: 0 };
 /// Does the regression suite's ALTER DATABASE SET TABLESPACE, which the record format refuses.
 fn copy_database(database: &mut PageSet, main_data: &[u8]) {
     let oids: Vec<_> = main_data.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
-    let copy_page = |(page_id, page): (&PageId, &Box<Page>)| {
+    let copies = database.pages.iter().filter_map(|(page_id, page)| {
         let file = RelationFile::from_file_id(page_id.file)?;
         let copy = RelationFile { database: oids[0], tablespace: oids[1], ..file };
         ([file.database, file.tablespace] == oids[2..])
             .then(|| (copy.get_page_id(page_id.block), page.clone()))
-    };
-    let copies: Vec<_> = database.pages.iter().filter_map(copy_page).collect();
+    });
+    let copies: Vec<_> = copies.collect();
     database.pages.extend(copies);
 }
 
