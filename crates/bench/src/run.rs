@@ -221,8 +221,11 @@ impl<'a> Run<'a> {
             machine,
             epoch: Instant::now(),
         });
+        // Other machines get the appends without this machine's share of the read-back.
+        let settings = Settings { has_read_back: false, ..header.settings };
+        let appends_header = Header { settings, ..header.clone() };
         let appends =
-            HistoryFile::create(&self.get_history_path("appends", machine.index), header)?;
+            HistoryFile::create(&self.get_history_path("appends", machine.index), &appends_header)?;
         let reads = HistoryFile::create(&self.get_history_path("reads", machine.index), header)?;
         let pool = &LoadPool::start(run, &self.cpus.client_threads, &appends, &reads)?;
         let nodes = self.config.list_nodes().map(|node| node.id).filter(|_| machine.index == 0);

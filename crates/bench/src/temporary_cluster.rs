@@ -145,7 +145,7 @@ impl Drop for TemporaryCluster {
 pub(crate) fn remove_volatile_state(config: &ClusterConfig, node: NodeId) {
     if let NodeId::LogReplica(id) = node {
         // A replica that never started has no mark.
-        let _ = std::fs::remove_file(format!("/dev/shm/surgepage-{}-{id}.mark", config.cluster_id));
+        let _ = std::fs::remove_file(surgepage_log_server::get_mark_path(config, id));
     }
 }
 

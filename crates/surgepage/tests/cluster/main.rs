@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "the first tests that use the harness are being added")]
 
 mod archive;
+mod bench;
 mod harness;
 mod help;
 mod page_history;

@@ -1,0 +1,220 @@
+//! Short checked runs of `bench`, with and without faults. They assert answers, never speed.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+use surgepage_client::PageId;
+use surgepage_local_cluster::{LocalCluster, PortReservation};
+use tempfile::TempDir;
+
+use crate::harness::{
+    BINARY, CommandOutput, TestCluster, create_directory, encode_write, run_command,
+};
+
+/// It uses every key.
+const WORKLOAD: &str = r#"
+seed = 1
+clients = 6
+writers = 4
+pages = 3000
+max_apply_lag = "20MB"
+
+[[phase]]
+name = "<ramp>"
+duration = "2s"
+log_rate = "1MB/s"
+read_rate = 500
+ramp = "1s"
+image_fraction = 0.3
+scan_fraction = 0.2
+record_cost = "1us"
+future_read_fraction = 0.05
+
+[[phase]]
+name = "burst"
+duration = "6s"
+log_rate = "1MB/s"
+read_rate = 500
+pulse = { period = "100ms", duty = 0.8 }
+record_bytes = [31, 600]
+append_fraction = 0.3
+write_skew = 0.5
+read_skew = 1.1
+hot_set_seed = 1
+hot_set_overlap = 0.5
+hot_pages = 2
+hot_page_write_fraction = 0.1
+hot_page_read_fraction = 0.1
+hot_page_record_cost = "2us"
+read_lag = [{ lag = "0s", weight = 2 }, { lag = "1s", weight = 1 }]
+future_read_fraction = 0.05
+"#;
+
+struct BenchDirectory(TempDir);
+
+impl BenchDirectory {
+    fn new() -> Self {
+        let directory = Self(create_directory());
+        directory.write_file("workload.toml", WORKLOAD);
+        directory
+    }
+
+    fn get_path(&self, name: &str) -> String {
+        self.0.path().join(name).to_str().unwrap().to_owned()
+    }
+
+    fn write_file(&self, name: &str, text: &str) -> String {
+        std::fs::write(self.get_path(name), text).unwrap();
+        self.get_path(name)
+    }
+
+    /// Writes faults of one second each, from their start in seconds, action and target.
+    fn write_faults(&self, faults: &[(u32, &str, &str)]) -> String {
+        let tables = faults.iter().map(|(seconds, action, target)| {
+            let reboot = *action == "rollback" || *target == "all";
+            format!(
+                "[[fault]]\nat = '{seconds}s'\naction = '{action}'\ntarget = '{target}'\n\
+                 reboot = {reboot}\nduration = '1s'\n"
+            )
+        });
+        self.write_file("faults.toml", &tables.collect::<String>())
+    }
+
+    fn run_bench(&self, options: &[&str]) -> CommandOutput {
+        let (workload, output) = (self.get_path("workload.toml"), self.get_path("output"));
+        run_command(&[&["bench", &workload, "--json", "--output", &output], options].concat())
+    }
+}
+
+fn assert_answers_are_right(report: &Value) {
+    assert_eq!((&report["wrong_pages"], &report["lost_records"]), (&0.into(), &0.into()));
+    assert_eq!(report["node_failures"], serde_json::json!([]));
+    assert!(report["reads_checked"].as_u64() > Some(6000));
+    assert!(report["records_checked"].as_u64() > Some(3000));
+}
+
+fn assert_faults_are_survived(faults: &[(u32, &str, &str)], options: &[&str]) {
+    let directory = BenchDirectory::new();
+    let schedule = directory.write_faults(faults);
+    let report = directory.run_bench(&[&["--faults", &schedule], options].concat()).expect_json();
+    assert_answers_are_right(&report);
+    assert_eq!(report["faults"].as_array().unwrap().len(), faults.len());
+    for fault in report["faults"].as_array().unwrap() {
+        assert_eq!(fault["recovery_seconds"].is_null(), fault["action"] == "destroy", "{fault}");
+    }
+}
+
+#[test]
+fn run_writes_a_report_and_a_history_that_check_accepts() {
+    let directory = BenchDirectory::new();
+    let report = directory.run_bench(&["--time-scale", "0.5", "--data-scale", "1"]).expect_json();
+    assert_answers_are_right(&report);
+    let burst = &report["phases"][1];
+    assert!(burst["offered_log_bytes"].as_u64().unwrap().abs_diff(3_000_000) < 400_000, "{burst}");
+    assert!(burst["reads"].as_u64().unwrap().abs_diff(1425) < 200, "{burst}");
+    assert!(report["refusals_checked"].as_u64() > Some(0));
+    let page = std::fs::read_to_string(directory.get_path("output/report.html")).unwrap();
+    assert!(page.contains("&lt;ramp&gt;") && !page.contains("<ramp>"));
+
+    let [appends, reads] =
+        ["appends", "reads"].map(|kind| directory.get_path(&format!("output/{kind}-0.history")));
+    let verdict = run_command(&["check", "--json", &appends, &reads]).expect_json();
+    assert_eq!(verdict["reads_checked"], report["reads_checked"]);
+    run_command(&["check", &reads]).expect_error(1, "violates a promise");
+    run_command(&["check", &directory.get_path("workload.toml")]).expect_error(2, "line 2");
+}
+
+#[test]
+fn log_replica_faults_lose_nothing() {
+    let faults = [
+        (1, "kill", "log-leader"),
+        (3, "partition", "log-leader"),
+        (5, "rollback", "log-follower"),
+        (7, "pause", "log-leader"),
+    ];
+    assert_faults_are_survived(&faults, &[]);
+}
+
+#[test]
+fn page_server_faults_lose_nothing() {
+    let faults = [
+        (1, "kill", "page-server:0"),
+        (2, "slow-disk", "page-server:1"),
+        (4, "kill", "all"),
+        (7, "wipe", "page-server:1"),
+    ];
+    assert_faults_are_survived(&faults, &["--cores-per-server", "2"]);
+}
+
+#[test]
+fn destroyed_zone_and_older_disk_lose_nothing() {
+    let faults = [(2, "rollback", "page-server:0"), (5, "destroy", "zone:2")];
+    assert_faults_are_survived(&faults, &["--page-servers", "3", "--zones", "3"]);
+}
+
+#[tokio::test]
+async fn two_machines_share_a_run_and_leave_existing_pages() {
+    let cluster = TestCluster::start().await;
+    let (client, page_id) = (cluster.connect(), PageId::new(1, 0));
+    client.open_writer().await.unwrap().append(encode_write(page_id, 0, b"kept")).await.unwrap();
+    let (config_path, port) = (cluster.get_config_path(), PortReservation::acquire().unwrap());
+    let run_machine = |machine: &str| {
+        let cluster = format!("--cluster={}", config_path.display());
+        let coordinator = format!("--coordinator={}", port.get_address());
+        let options = [&cluster, &coordinator, machine, "--time-scale=0.5", "--data-scale=1"];
+        BenchDirectory::new().run_bench(&options).expect_json()
+    };
+    let report = std::thread::scope(|scope| {
+        scope.spawn(|| run_machine("--machine=1/2"));
+        run_machine("--machine=0/2")
+    });
+    assert_answers_are_right(&report);
+    assert!(report["phases"][1]["reads"].as_u64().unwrap().abs_diff(1425) < 200);
+    let page = client.get_page(page_id, client.get_saved_position().await.unwrap()).await.unwrap();
+    assert!(page.unwrap().starts_with(b"kept"));
+}
+
+#[test]
+fn interrupt_leaves_no_process_and_no_data() {
+    let directory = BenchDirectory::new();
+    let mut bench = Command::new(BINARY)
+        .args(["bench", &directory.get_path("workload.toml"), "--time-scale=100", "--data-scale=1"])
+        .args(["--output", &directory.get_path("output")])
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(bench.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let config_path =
+        lines.find_map(|line| Some(line.strip_prefix("Starting the cluster of ")?.to_owned()));
+    let cluster_directory = std::path::Path::new(&config_path.unwrap()).with_file_name("");
+    assert!(lines.any(|line| line.starts_with("Running")));
+    let cluster = LocalCluster::open(BINARY.as_ref(), &cluster_directory).unwrap();
+    let pids: Vec<u32> =
+        cluster.list_nodes().into_iter().map(|node| cluster.get_pid(node).unwrap()).collect();
+    let interrupt = format!("kill -INT {}", bench.id());
+    assert!(Command::new("sh").args(["-c", &interrupt]).status().unwrap().success());
+    assert!(lines.any(|line| line.contains("interrupted")));
+    assert_eq!(bench.wait().unwrap().code(), Some(1));
+    assert!(!cluster_directory.exists());
+    assert!(pids.iter().all(|pid| !std::fs::exists(format!("/proc/{pid}")).unwrap()));
+}
+
+#[test]
+fn bad_usage_exits_with_status_2() {
+    let directory = BenchDirectory::new();
+    run_command(&["bench", "missing.toml"]).expect_error(2, "missing.toml");
+    directory.run_bench(&["--scale", "0"]).expect_error(2, "--scale");
+    directory.run_bench(&["--policy", "fast"]).expect_error(2, "fast");
+    directory.run_bench(&["--copies", "3"]).expect_error(2, "copies is 3");
+    directory.run_bench(&["--data-scale", "1000000"]).expect_error(2, "preloaded pages need");
+    for (fault, expected_text) in [
+        ((1, "kill", "page-server:2"), "no page-server:2"),
+        ((1, "kill", "leader"), "log-leader"),
+        ((1, "crash", "all"), "slow-disk"),
+        ((9, "kill", "all"), "the run ends at 8s"),
+    ] {
+        let schedule = directory.write_faults(&[fault]);
+        directory.run_bench(&["--faults", &schedule]).expect_error(2, expected_text);
+    }
+}
