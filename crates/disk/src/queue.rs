@@ -95,6 +95,11 @@ impl<Buffer: AsMut<[u8]> + Send + 'static> Disk<Buffer> {
         self.select_queue(&job).push_back(job);
     }
 
+    /// Completes `request` with `error` without performing it, for fault injection.
+    pub fn fail_request(&mut self, request: Request<Buffer>, error: io::Error) {
+        self.completions.push_back(Completion { request, result: Err(error) });
+    }
+
     /// Starts the queued foreground requests, and as many background requests as the device
     /// should hold, with at most one system call. Call it again after taking completions.
     pub fn submit_requests(&mut self) {

@@ -11,6 +11,8 @@ use surgepage_protocol::control::node::{InjectFault, InjectedFault};
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 static PARTITION: FaultDeadline = FaultDeadline(AtomicU64::new(0));
 static SLOW_DISK: FaultDeadline = FaultDeadline(AtomicU64::new(0));
+static FULL_DISK: FaultDeadline = FaultDeadline(AtomicU64::new(0));
+static FAILED_SYNC: FaultDeadline = FaultDeadline(AtomicU64::new(0));
 static DISK_DELAY_MICROS: AtomicU64 = AtomicU64::new(0);
 
 /// The end of a fault in microseconds since [`EPOCH`], or 0 if it was never injected.
@@ -37,6 +39,8 @@ pub fn inject_fault(config: &ClusterConfig, request: InjectFault) -> Result<(), 
     }
     match request.fault {
         InjectedFault::Partition => PARTITION.set_duration(request.duration),
+        InjectedFault::FullDisk => FULL_DISK.set_duration(request.duration),
+        InjectedFault::FailedSync => FAILED_SYNC.set_duration(request.duration),
         InjectedFault::SlowDisk { delay_micros } => {
             DISK_DELAY_MICROS.store(delay_micros, Relaxed);
             SLOW_DISK.set_duration(request.duration);
@@ -49,6 +53,17 @@ pub fn inject_fault(config: &ClusterConfig, request: InjectFault) -> Result<(), 
 #[inline]
 pub fn get_disk_delay() -> Option<Duration> {
     SLOW_DISK.get_remaining_time().map(|_| Duration::from_micros(DISK_DELAY_MICROS.load(Relaxed)))
+}
+
+/// Returns whether a disk write that starts now must fail for lack of space.
+#[inline]
+pub fn is_disk_full() -> bool {
+    FULL_DISK.get_remaining_time().is_some()
+}
+
+/// Returns whether a sync that starts now must fail.
+pub fn is_sync_failing() -> bool {
+    FAILED_SYNC.get_remaining_time().is_some()
 }
 
 pub(crate) async fn wait_until_connected() {

@@ -31,7 +31,7 @@ impl SourceClass {
     fn classify(status: &ReplicaStatus) -> Self {
         match status.leader {
             Some(leader) if leader == status.id => Self::Leader,
-            Some(_) if !status.is_recovering => Self::Follower,
+            Some(_) if status.is_current && !status.is_recovering => Self::Follower,
             _ => Self::Recovering,
         }
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use surgepage_disk::{Completion, Disk, Engine, Operation, Priority, Request};
 use surgepage_store::{AlignedBuffer, IoKind, IoPriority, IoTag, Store};
-use surgepage_transport::fault::get_disk_delay;
+use surgepage_transport::fault::{get_disk_delay, is_disk_full, is_sync_failing};
 
 use crate::ServerError;
 use crate::layout::StoreFiles;
@@ -34,6 +34,18 @@ pub(crate) struct StoreIo {
     last_refusal: Option<Instant>,
 }
 
+fn push_request(disk: &mut Disk<TaggedBuffer>, request: Request<TaggedBuffer>) {
+    match request.operation {
+        Operation::Write if is_disk_full() => {
+            disk.fail_request(request, ErrorKind::StorageFull.into())
+        }
+        Operation::Sync if is_sync_failing() => {
+            disk.fail_request(request, io::Error::other("injected fault"))
+        }
+        _ => disk.push_request(request),
+    }
+}
+
 impl StoreIo {
     pub fn new(engine: Engine, files: StoreFiles) -> io::Result<Self> {
         let disk = Disk::new(engine, get_disk_delay)?;
@@ -47,20 +59,23 @@ impl StoreIo {
     /// Submits the store's new requests.
     pub fn submit_requests(&mut self, store: &mut Store) {
         while let Some(request) = store.poll_io() {
-            self.disk.push_request(Request {
-                file: self.files.get_file(request.file).clone(),
-                operation: match request.kind {
-                    IoKind::Read => Operation::Read,
-                    IoKind::Write => Operation::Write,
-                    IoKind::Sync => Operation::Sync,
+            push_request(
+                &mut self.disk,
+                Request {
+                    file: self.files.get_file(request.file).clone(),
+                    operation: match request.kind {
+                        IoKind::Read => Operation::Read,
+                        IoKind::Write => Operation::Write,
+                        IoKind::Sync => Operation::Sync,
+                    },
+                    offset: request.offset,
+                    buffer: TaggedBuffer { tag: request.tag, bytes: request.buffer },
+                    priority: match request.priority {
+                        IoPriority::Foreground => Priority::Foreground,
+                        IoPriority::Background => Priority::Background,
+                    },
                 },
-                offset: request.offset,
-                buffer: TaggedBuffer { tag: request.tag, bytes: request.buffer },
-                priority: match request.priority {
-                    IoPriority::Foreground => Priority::Foreground,
-                    IoPriority::Background => Priority::Background,
-                },
-            });
+            );
         }
         self.disk.submit_requests();
     }
@@ -113,7 +128,7 @@ impl StoreIo {
             tracing::info!("the disk has room again");
             self.last_refusal = None;
         } else if elapsed > WRITE_RETRY_INTERVAL {
-            self.refused_writes.drain(..).for_each(|request| self.disk.push_request(request));
+            self.refused_writes.drain(..).for_each(|request| push_request(&mut self.disk, request));
         }
     }
 }

@@ -28,6 +28,10 @@ pub enum InjectedFault {
         /// The added latency.
         delay_micros: u64,
     },
+    /// Every disk write of a page server fails for lack of space.
+    FullDisk,
+    /// Every sync of a page server fails.
+    FailedSync,
 }
 
 /// The resource use of a node's process.

@@ -2,7 +2,7 @@
 
 use surgepage_protocol::{NodeId, ServerId};
 
-use crate::arguments::ClusterArguments;
+use crate::arguments::NodeArguments;
 use crate::record_format::create_record_format;
 
 /// Run one page server until SIGTERM or Ctrl-C
@@ -10,15 +10,12 @@ use crate::record_format::create_record_format;
 #[command(after_help = "Example:\n  surgepage page-server --cluster cluster.toml --id 0")]
 pub struct Arguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
-    /// The server's id in the configuration file
-    #[arg(long, value_name = "N")]
-    id: u32,
+    node: NodeArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let id = ServerId(arguments.id);
-    let config = arguments.cluster.load_config()?;
+    let id = ServerId(arguments.node.id);
+    let config = arguments.node.load_config(NodeId::PageServer(id))?;
     let format = create_record_format(&config)?;
     surgepage_monitoring::spawn_endpoint(&config, NodeId::PageServer(id))?;
     Ok(surgepage_page_server::run(config, id, format)?)

@@ -7,4 +7,5 @@ mod bench;
 mod harness;
 mod help;
 mod page_history;
+mod page_server;
 mod placement;
