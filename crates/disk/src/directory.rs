@@ -112,7 +112,9 @@ impl DataDirectory {
         let statistics = rustix::fs::fstatvfs(&self.locked_directory)?;
         Ok(DiskSpace {
             free_bytes: statistics.f_bavail * statistics.f_frsize,
-            total_bytes: statistics.f_blocks * statistics.f_frsize,
+            // As in `df`, reserved blocks count as neither used nor free.
+            total_bytes: (statistics.f_blocks - statistics.f_bfree + statistics.f_bavail)
+                * statistics.f_frsize,
         })
     }
 
