@@ -147,11 +147,14 @@ impl Session {
             InjectFault::METHOD => self.answer_call(request_id, call, |request| {
                 fault::inject_fault(handle.get_config(), request)
             }),
-            SetReplicaAddress::METHOD => self
-                .answer_call(request_id, call, |request| peer::set_peer_address(handle, request)),
+            SetReplicaAddress::METHOD => {
+                let reply = peer::set_peer_address(handle, call.parse_params()?).await;
+                self.answer_call(request_id, call, |_: SetReplicaAddress| reply)
+            }
             ForceTrust::METHOD => self.answer_call(request_id, call, |ForceTrust {}| {
                 tracing::warn!("an operator forces trust in this replica's disk");
-                handle.step_replica(|driver| driver.replica.force_trust())
+                handle.step_replica(|driver| driver.replica.force_trust());
+                Ok(())
             }),
             method => {
                 return Err(ServiceError::invalid(format!(

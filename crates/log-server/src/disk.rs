@@ -10,8 +10,8 @@ use std::sync::Mutex;
 use bytes::{BufMut, Bytes};
 use surgepage_disk::{AlignedBuffer, DataDirectory, DiskFile, Identity, Operation};
 use surgepage_log::storage::{BLOCK_BYTES, FORMAT_VERSION, LogDisk, LogFile};
-use surgepage_protocol::ReplicaId;
-use surgepage_protocol::config::{ClusterConfig, LogReplicaConfig};
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::get_disk_delay;
 
 use crate::LogServerError;
@@ -28,7 +28,7 @@ pub fn get_mark_path(config: &ClusterConfig, id: ReplicaId) -> PathBuf {
 }
 
 /// A log replica's locked data directory.
-pub struct FileDisk {
+pub(crate) struct FileDisk {
     directory: DataDirectory,
     mark_file: Option<File>,
     max_log_bytes: u64,
@@ -37,17 +37,10 @@ pub struct FileDisk {
 }
 
 impl FileDisk {
-    pub(crate) fn open(
-        config: &ClusterConfig,
-        replica: &LogReplicaConfig,
-    ) -> Result<Self, LogServerError> {
-        let identity = Identity {
-            format_version: FORMAT_VERSION,
-            cluster_id: config.cluster_id,
-            node: format!("log-replica:{}", replica.id),
-        };
-        let directory = DataDirectory::open(&replica.data_directory, &identity)?;
-        let mark_path = get_mark_path(config, replica.id);
+    pub fn open(config: &ClusterConfig, id: ReplicaId) -> Result<Self, LogServerError> {
+        let (path, identity) = describe_directory(config, id)?;
+        let directory = DataDirectory::open(path, &identity)?;
+        let mark_path = get_mark_path(config, id);
         let mark_file = open_mark_file(&mark_path).map_err(|error| {
             io::Error::new(error.kind(), format!("{}: {error}", mark_path.display()))
         })?;
@@ -56,13 +49,11 @@ impl FileDisk {
     }
 
     /// Opens the directory of a stopped replica for reading, without its high-water mark.
-    pub fn open_offline(path: &Path) -> Result<Self, LogServerError> {
-        let directory = DataDirectory::open_existing(path)?;
-        let node = directory.read_identity()?.node;
-        if !node.starts_with("log-replica:") {
-            let reason = format!("{} belongs to {node}, not to a log replica", path.display());
-            return Err(io::Error::other(reason).into());
-        }
+    pub fn open_offline(config: &ClusterConfig, id: ReplicaId) -> Result<Self, LogServerError> {
+        let (path, identity) = describe_directory(config, id)?;
+        // With an identity file, the second open only checks it.
+        DataDirectory::open_existing(path)?.read_identity()?;
+        let directory = DataDirectory::open(path, &identity)?;
         Ok(Self { directory, mark_file: None, max_log_bytes: 0, written_file: None.into() })
     }
 
@@ -89,6 +80,16 @@ impl FileDisk {
         *lock_file() = Some((file, handle.clone()));
         Ok(handle)
     }
+}
+
+fn describe_directory(
+    config: &ClusterConfig,
+    id: ReplicaId,
+) -> Result<(&Path, Identity), LogServerError> {
+    let replica = config.log_replicas.iter().find(|replica| replica.id == id);
+    let node = NodeId::LogReplica(id).to_string();
+    let identity = Identity { format_version: FORMAT_VERSION, cluster_id: config.cluster_id, node };
+    Ok((&replica.ok_or(LogServerError::UnknownReplica(id))?.data_directory, identity))
 }
 
 /// Opens the mark. Its directory is writable by everybody, so the file must be this user's own.

@@ -16,8 +16,8 @@ use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::Connector;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
-use crate::FileDisk;
 use crate::archive::ArchiveLink;
+use crate::disk::FileDisk;
 use crate::driver::{Driver, Responder};
 use crate::repair::repair_entry;
 

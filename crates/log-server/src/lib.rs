@@ -9,6 +9,7 @@ mod disk;
 mod driver;
 mod handle;
 mod maintenance;
+mod offline;
 mod peer;
 mod placement;
 mod repair;
@@ -29,8 +30,9 @@ use surgepage_transport::Listener;
 use tokio::signal::unix::{SignalKind, signal};
 use uuid::Uuid;
 
-pub use disk::{FileDisk, get_mark_path};
+pub use disk::get_mark_path;
 pub use handle::LogHandle;
+pub use offline::OfflineLog;
 
 /// More threads than this only contend for the replica.
 const MAX_NETWORK_THREADS: usize = 2;
@@ -78,9 +80,7 @@ async fn serve_replica(
 ) -> Result<(), LogServerError> {
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
-    let replica_config = config.log_replicas.iter().find(|replica| replica.id == id);
-    let replica_config = replica_config.ok_or(LogServerError::UnknownReplica(id))?;
-    let disk = Arc::new(FileDisk::open(&config, replica_config)?);
+    let disk = Arc::new(disk::FileDisk::open(&config, id)?);
 
     let limits = Limits::default();
     let (writer_seed, replica_seed) = Uuid::new_v4().as_u64_pair();

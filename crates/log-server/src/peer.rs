@@ -13,8 +13,10 @@ use crate::LogHandle;
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
 /// After a partition heals, TCP's own retransmission can take minutes. A connection that does not
-/// complete a handshake or answer a probe in this time is replaced instead.
+/// answer a probe in this time is replaced instead.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -24,13 +26,19 @@ pub(crate) fn spawn_peer_links(handle: &LogHandle) {
     }
 }
 
-pub(crate) fn set_peer_address(
+/// Refuses while the replica answers at its old address: two processes must never share an id.
+pub(crate) async fn set_peer_address(
     handle: &LogHandle,
     SetReplicaAddress { replica, address }: SetReplicaAddress,
 ) -> Result<(), ServiceError> {
     let current_address = handle.0.peer_addresses.get(&replica).ok_or_else(|| {
         ServiceError::invalid(format!("{replica} is not the id of another log replica"))
     })?;
+    let old_address = current_address.borrow().clone();
+    if old_address != address && connect_to_peer(handle, replica).await.is_ok() {
+        let reason = format!("log replica {replica} still answers at {old_address}; stop it first");
+        return Err(ServiceError::Invalid { reason });
+    }
     tracing::info!(%replica, address, "a log replica's address changed");
     current_address.send_replace(address);
     Ok(())
@@ -42,7 +50,7 @@ pub(crate) async fn connect_to_peer(
 ) -> Result<Connection, TransportError> {
     let address = handle.0.peer_addresses[&peer].borrow().clone();
     let handshake = handle.0.connector.connect(&address, Endpoint::LogReplica(peer));
-    timeout(PROBE_TIMEOUT, handshake).await.map_err(std::io::Error::from)?
+    timeout(CONNECT_TIMEOUT, handshake).await.map_err(std::io::Error::from)?
 }
 
 async fn maintain_link(handle: LogHandle, peer: ReplicaId) {

@@ -14,6 +14,8 @@ mod request;
 mod service;
 mod state;
 pub mod storage;
+#[cfg(test)]
+mod tests;
 
 pub use consensus::quorum::has_quorum;
 pub use consensus::{EntryRead, Message};

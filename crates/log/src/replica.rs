@@ -162,12 +162,9 @@ impl Replica {
     }
 
     /// Declares this replica's disk current without proof, which can lose saved records.
-    pub fn force_trust(&mut self) -> Result<(), ServiceError> {
-        if let Some(leader) = self.consensus.get_leader() {
-            return Err(ServiceError::invalid(format!("log replica {leader} is the leader")));
-        }
+    pub fn force_trust(&mut self) {
         self.consensus.force_trust();
-        Ok(())
+        self.update_service();
     }
 
     /// Returns the log in memory and the committed state.

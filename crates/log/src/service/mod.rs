@@ -209,7 +209,8 @@ impl LeaderService {
             let reason = format!("exclusive session {writer} is open");
             return Err(ServiceError::Fenced { reason });
         }
-        let writer = WriterId(state.last_writer.0 + 1);
+        // A forced recovery skips many terms, so no session of the lost log shares an id with a new one.
+        let writer = WriterId((state.last_writer.0 + 1).max(self.term << 20));
         self.proposer.propose_control(ControlCommand::OpenWriter { writer, is_exclusive });
         Ok(Response::OpenedWriter(OpenedWriter { writer, log_end: self.proposer.get_log_end() }))
     }

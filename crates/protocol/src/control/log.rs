@@ -122,7 +122,7 @@ pub struct SetReplicaAddress {
 }
 define_method!(SetReplicaAddress, "set_replica_address", Admin, ());
 
-/// Makes a replica that knows no leader trust its disk without proof. It can lose saved records.
+/// Makes a replica trust its disk without proof. It can lose saved records.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ForceTrust {}
 define_method!(ForceTrust, "force_trust", Admin, ());

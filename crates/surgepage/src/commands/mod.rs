@@ -11,6 +11,7 @@ mod export;
 mod get_page;
 mod import;
 mod inspect;
+mod log;
 mod log_server;
 mod overrides;
 mod page_server;
@@ -43,6 +44,7 @@ pub enum Command {
     PageServer(page_server::Arguments),
     Inspect(inspect::Arguments),
     Plan(plan::Arguments),
+    Log(log::Arguments),
     Probe(probe::Arguments),
 }
 
@@ -68,6 +70,7 @@ impl Command {
             Self::PageServer(arguments) => page_server::run(arguments),
             Self::Inspect(arguments) => inspect::run(arguments),
             Self::Plan(arguments) => plan::run(arguments),
+            Self::Log(arguments) => log::run(arguments),
             Self::Probe(arguments) => probe::run(arguments),
         }
     }

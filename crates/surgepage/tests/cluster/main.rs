@@ -6,6 +6,7 @@ mod archive;
 mod bench;
 mod harness;
 mod help;
+mod log_service;
 mod page_history;
 mod page_server;
 mod placement;

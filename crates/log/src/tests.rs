@@ -1,0 +1,187 @@
+//! Property tests of the decoders and of recovery.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use bytes::{Bytes, BytesMut};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use proptest::test_runner::RngSeed;
+use surgepage_format::{Position, compute_checksum};
+use surgepage_protocol::WriterId;
+use surgepage_protocol::control::log::DiskTrust;
+
+use crate::entry::{Batch, ControlCommand, Entry, EntryBuilder, LogPoint};
+use crate::storage::{
+    BLOCK_BYTES, LogDisk, LogFile, LogStorage, ReadStart, RecoveredLog, StorageError, VoteRecord,
+};
+use crate::{Limits, LocalLog, Message};
+
+const LIMITS: Limits = Limits { segment_bytes: 12 << 10, cache_bytes: 12 << 10, window_bytes: 1 };
+
+/// A disk on which every write is durable. The mark is the file `None`.
+#[derive(Default)]
+struct MemoryDisk(Mutex<BTreeMap<Option<LogFile>, Vec<u8>>>);
+
+impl LogDisk for MemoryDisk {
+    fn list_segment_files(&self) -> io::Result<Vec<u32>> {
+        let files = self.0.lock().unwrap();
+        Ok((0..)
+            .take_while(|number| files.contains_key(&Some(LogFile::Segment(*number))))
+            .collect())
+    }
+
+    fn allocate_file(&self, file: LogFile, byte_count: usize) -> io::Result<()> {
+        self.0.lock().unwrap().entry(Some(file)).or_default().resize(byte_count, 0);
+        Ok(())
+    }
+
+    fn remove_file(&self, _file: LogFile) -> io::Result<()> {
+        unreachable!("these tests do not trim")
+    }
+
+    fn read_bytes(&self, file: LogFile, offset: usize, byte_count: usize) -> io::Result<Bytes> {
+        let mut contents = self.0.lock().unwrap().get(&Some(file)).cloned().unwrap_or_default();
+        contents.resize(offset + byte_count, 0);
+        Ok(Bytes::from(contents).slice(offset..))
+    }
+
+    fn write_blocks(&self, file: LogFile, offset: usize, parts: &[&[u8]]) -> io::Result<()> {
+        let mut bytes = parts.concat();
+        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+        let mut files = self.0.lock().unwrap();
+        files.get_mut(&Some(file)).unwrap()[offset..][..bytes.len()].copy_from_slice(&bytes);
+        Ok(())
+    }
+
+    fn sync_file(&self, _file: LogFile) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn read_mark(&self) -> io::Result<Vec<u8>> {
+        Ok(self.0.lock().unwrap().get(&None).cloned().unwrap_or_default())
+    }
+
+    fn write_mark(&self, mark: &[u8]) -> io::Result<()> {
+        self.0.lock().unwrap().insert(None, mark.to_vec());
+        Ok(())
+    }
+}
+
+fn build_entry(term: u64, previous: LogPoint, records: &[u8]) -> Entry {
+    let (mut builder, writer) = (EntryBuilder::new(term, previous), WriterId(1));
+    builder.push_control(&ControlCommand::OpenWriter { writer, is_exclusive: false });
+    builder.push_batch(&Batch { writer, sequence: 1, start: previous.position, records });
+    builder.seal_entry()
+}
+
+fn open_storage(disk: &Arc<MemoryDisk>) -> Result<(Arc<LogStorage>, RecoveredLog), StorageError> {
+    LogStorage::open(disk.clone(), Position(0), LIMITS.segment_bytes)
+}
+
+/// Restarts, drops the entries after `kept_count`, and appends one entry for each of `batches`.
+fn run_term(
+    disk: &Arc<MemoryDisk>,
+    term: u64,
+    kept_count: usize,
+    batches: &[Vec<u8>],
+) -> Vec<Entry> {
+    let (storage, recovered) = open_storage(disk).unwrap();
+    let mut writer = storage.start_writer(&recovered, term).unwrap();
+    let mut log = LocalLog::new(LIMITS, recovered);
+    log.save_vote(VoteRecord { term, voted_for: None, trust: DiskTrust::Proven });
+    log.truncate_entries(kept_count as u64);
+    batches.iter().for_each(|records| log.append_entry(build_entry(term, log.get_end(), records)));
+    let mut writes = Vec::new();
+    log.take_writes(&mut writes);
+    while !writes.is_empty() {
+        writes.drain(..writer.perform_writes(&writes).unwrap());
+    }
+    log.read_cached(ReadStart::AfterIndex(0), u64::MAX, usize::MAX).unwrap()
+}
+
+fn update_checksum(bytes: &mut [u8]) {
+    let checksum = compute_checksum(&bytes[4..]);
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+}
+
+fn generate_batches() -> impl Strategy<Value = Vec<Vec<u8>>> {
+    vec(vec(any::<u8>(), 1..1500), 1..8)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn message_decoder_accepts_only_what_it_can_encode_again(bytes in vec(0..6u8, 0..64)) {
+        for length in 0..=bytes.len() {
+            if let Ok(message) = Message::decode(Bytes::copy_from_slice(&bytes[..length])) {
+                let mut encoding = BytesMut::new();
+                message.encode(&mut encoding);
+                prop_assert_eq!(Message::decode(encoding.freeze()), Ok(message));
+            }
+        }
+    }
+
+    #[test]
+    fn entry_with_a_valid_checksum_and_any_contents_is_refused_or_consistent(
+        records in vec(any::<u8>(), 1..20),
+        changes in vec((any::<Index>(), any::<u8>()), 0..3),
+    ) {
+        let (original, mut bytes) = (build_entry(1, LogPoint::default(), &records), Vec::new());
+        original.encode(&mut bytes);
+        changes.iter().for_each(|(index, byte)| *index.get_mut(&mut bytes) = *byte);
+        update_checksum(&mut bytes);
+        match Entry::decode(&mut bytes.into(), 0) {
+            Ok(entry) if changes.is_empty() => prop_assert_eq!(entry, original),
+            Ok(entry) => {
+                let end = entry.iterate_batches().last().map_or(entry.start, |batch| batch.get_end());
+                prop_assert_eq!(end, entry.end.position);
+            }
+            Err(_) => prop_assert!(!changes.is_empty()),
+        }
+    }
+
+    #[test]
+    fn truncated_entries_never_reappear(terms in vec((any::<Index>(), generate_batches()), 1..5)) {
+        let (disk, mut entries) = (Arc::default(), Vec::new());
+        for (term, (kept_count, batches)) in (1..).zip(terms) {
+            entries = run_term(&disk, term, kept_count.index(entries.len() + 1), &batches);
+            let (_, recovered) = open_storage(&disk).unwrap();
+            prop_assert_eq!(&recovered.entries, &entries);
+            prop_assert_eq!(recovered.vote.trust, DiskTrust::Proven);
+        }
+    }
+
+    #[test]
+    fn damaged_files_give_a_prefix_and_lose_the_proof_if_it_is_shorter(
+        batches in generate_batches(),
+        flips in vec((any::<Index>(), any::<Index>(), 0..8), 1..12),
+    ) {
+        let disk = Arc::<MemoryDisk>::default();
+        let entries = run_term(&disk, 1, 0, &batches);
+        for (file, offset, bit) in flips {
+            let mut files = disk.0.lock().unwrap();
+            let file_index = file.index(files.len());
+            *offset.get_mut(files.values_mut().nth(file_index).unwrap()) ^= 1u8 << bit;
+        }
+        let (_, recovered) = open_storage(&disk).unwrap();
+        prop_assert!(entries.starts_with(&recovered.entries));
+        if recovered.vote.trust == DiskTrust::Proven {
+            prop_assert_eq!((recovered.entries.len(), recovered.vote.term), (entries.len(), 1));
+        }
+    }
+}
+
+#[test]
+fn newer_format_version_is_refused() {
+    let disk = Arc::<MemoryDisk>::default();
+    run_term(&disk, 1, 0, &[vec![1]]);
+    if let Some(contents) = disk.0.lock().unwrap().get_mut(&Some(LogFile::Segment(0))) {
+        contents[12] = 2;
+        update_checksum(&mut contents[..512]);
+    }
+    assert!(matches!(open_storage(&disk), Err(StorageError::UnknownVersion(2))));
+}

@@ -1,0 +1,304 @@
+//! An exhaustive model check of the stale-disk rule, with the shipped quorum function.
+//!
+//! A request and its reply are one step, but candidates and leaders keep the votes and
+//! acknowledgements that they have collected, also after the sender has forgotten them. A leader
+//! hears of a restart only when it next contacts that replica. Any replica may lose its high-water
+//! mark at any time. One replica at a time may also go back to any earlier term, vote and prefix
+//! of its log, without knowing it.
+
+use std::collections::{HashSet, VecDeque};
+
+use surgepage_log::has_quorum;
+use surgepage_protocol::control::log::DiskTrust;
+
+const MAX_LOG_LENGTH: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    Shipped,
+    /// Every disk is trusted.
+    PlainRaft,
+    /// Holding everything that a leader has committed counts as proof, without a new entry.
+    ProofByCatchUp,
+}
+
+/// The term of each entry, followed by zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
+struct Log([u8; MAX_LOG_LENGTH]);
+
+impl Log {
+    fn get_length(self) -> u8 {
+        self.0.iter().take_while(|term| **term != 0).count() as u8
+    }
+
+    fn get_prefix(mut self, length: u8) -> Self {
+        self.0[length as usize..].fill(0);
+        self
+    }
+
+    fn starts_with(self, prefix: Self) -> bool {
+        self.get_prefix(prefix.get_length()) == prefix
+    }
+
+    /// Returns the last term and the length, by which Raft compares logs.
+    fn get_rank(self) -> (u8, u8) {
+        (self.0.into_iter().max().unwrap_or(0), self.get_length())
+    }
+}
+
+/// A vote, or the acknowledgement of `log_length` entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Support {
+    trust: DiskTrust,
+    log_length: u8,
+    /// The leader's proof index for the supporter's current process, or 0 if it has none.
+    proof_index: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+enum Role {
+    Follower,
+    Candidate,
+    Leader { commit_index: u8 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Node<const COUNT: usize> {
+    term: u8,
+    has_voted: bool,
+    log: Log,
+    trust: DiskTrust,
+    role: Role,
+    supporters: [Option<Support>; COUNT],
+    /// Whether it has lost data, and is not proven yet. The replica itself cannot see this.
+    is_rolled_back: bool,
+}
+
+impl<const COUNT: usize> Node<COUNT> {
+    fn become_follower(&mut self, term: u8) {
+        self.has_voted &= term == self.term;
+        (self.term, self.role, self.supporters) = (term, Role::Follower, [None; COUNT]);
+    }
+
+    fn has_quorum_at(&self, log_length: u8) -> bool {
+        let supporters =
+            self.supporters.iter().flatten().filter(|support| support.log_length >= log_length);
+        has_quorum(supporters.map(|support| support.trust), COUNT, false)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct State<const COUNT: usize> {
+    nodes: [Node<COUNT>; COUNT],
+    committed: Log,
+    is_violated: bool,
+}
+
+impl<const COUNT: usize> State<COUNT> {
+    /// Sorts the replicas, since their ids do not matter.
+    fn canonicalize(mut self) -> Self {
+        let mut order: [usize; COUNT] = std::array::from_fn(|index| index);
+        order.sort_by_key(|&index| {
+            let Node { term, has_voted, log, trust, role, is_rolled_back, .. } = self.nodes[index];
+            let describe =
+                |support: Support| (support.trust as u8, support.log_length, support.proof_index);
+            let mut given_support =
+                self.nodes.map(|node| (node.term, node.supporters[index].map(describe)));
+            given_support.sort_unstable();
+            (role, term, has_voted, log, trust as u8, is_rolled_back, given_support)
+        });
+        self.nodes = order.map(|index| {
+            let node = self.nodes[index];
+            Node { supporters: order.map(|index| node.supporters[index]), ..node }
+        });
+        self
+    }
+
+    fn start_election(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        node.become_follower(node.term + 1);
+        node.role = Role::Candidate;
+        self.request_vote(index, index);
+    }
+
+    fn request_vote(&mut self, candidate_index: usize, voter_index: usize) {
+        let (Node { term, log, .. }, voter) =
+            (self.nodes[candidate_index], &mut self.nodes[voter_index]);
+        if voter.term < term {
+            voter.become_follower(term);
+        }
+        if voter.term > term || voter.has_voted || voter.log.get_rank() > log.get_rank() {
+            return;
+        }
+        voter.has_voted = true;
+        let support = Support { trust: voter.trust, log_length: 0, proof_index: 0 };
+        let candidate = &mut self.nodes[candidate_index];
+        candidate.supporters[voter_index] = Some(support);
+        if candidate.has_quorum_at(0) {
+            (candidate.role, candidate.supporters) =
+                (Role::Leader { commit_index: 0 }, [None; COUNT]);
+            // Raft's leader completeness.
+            self.is_violated |=
+                term >= self.committed.get_rank().0 && !log.starts_with(self.committed);
+        }
+    }
+
+    fn append_entry(&mut self, index: usize, rule: Rule) {
+        self.replicate_log(index, index, rule);
+        let leader = &mut self.nodes[index];
+        leader.log.0[leader.log.get_length() as usize] = leader.term;
+        self.replicate_log(index, index, rule);
+    }
+
+    fn replicate_log(&mut self, leader_index: usize, follower_index: usize, rule: Rule) {
+        let (leader, follower) = (self.nodes[leader_index], &mut self.nodes[follower_index]);
+        let (Role::Leader { commit_index }, true) = (leader.role, follower.term <= leader.term)
+        else {
+            return;
+        };
+        if follower_index != leader_index {
+            follower.become_follower(leader.term);
+        }
+        if !follower.log.starts_with(leader.log) {
+            follower.log = leader.log;
+        }
+        let log_length = leader.log.get_length();
+        let mut proof_index = match leader.supporters[follower_index] {
+            Some(Support { proof_index: proof_index @ 1.., .. }) => proof_index,
+            _ => log_length + 1,
+        };
+        let is_caught_up = rule == Rule::ProofByCatchUp && commit_index > 0;
+        if commit_index >= proof_index || is_caught_up || follower.trust == DiskTrust::Proven {
+            (follower.trust, follower.is_rolled_back, proof_index) = (DiskTrust::Proven, false, 0);
+        }
+        let support = Support { trust: follower.trust, log_length, proof_index };
+        self.nodes[leader_index].supporters[follower_index] = Some(support);
+        self.advance_commit(leader_index, commit_index);
+    }
+
+    fn advance_commit(&mut self, leader_index: usize, commit_index: u8) {
+        let leader = &mut self.nodes[leader_index];
+        for index in commit_index + 1..=leader.log.get_length() {
+            if leader.log.0[index as usize - 1] == leader.term && leader.has_quorum_at(index) {
+                leader.role = Role::Leader { commit_index: index };
+                let prefix = leader.log.get_prefix(index);
+                if prefix.starts_with(self.committed) {
+                    self.committed = prefix;
+                }
+                self.is_violated |= !self.committed.starts_with(prefix);
+            }
+        }
+    }
+
+    fn reboot_node(&mut self, index: usize, rule: Rule) {
+        let node = &mut self.nodes[index];
+        node.become_follower(node.term);
+        if rule != Rule::PlainRaft {
+            node.trust = DiskTrust::Unproven;
+        }
+        for support in self.nodes.iter_mut().flat_map(|node| &mut node.supporters[index]) {
+            support.proof_index = 0;
+        }
+    }
+}
+
+struct Model {
+    rule: Rule,
+    max_term: u8,
+    max_log_length: u8,
+}
+
+impl Model {
+    fn visit_successors<const COUNT: usize>(
+        &self,
+        state: State<COUNT>,
+        mut visit: impl FnMut(State<COUNT>),
+    ) {
+        let mut take_step = |step: &dyn Fn(&mut State<COUNT>)| {
+            let mut successor = state;
+            step(&mut successor);
+            if successor != state {
+                visit(successor.canonicalize());
+            }
+        };
+        for (index, node) in state.nodes.into_iter().enumerate() {
+            if node.term < self.max_term {
+                take_step(&|state| state.start_election(index));
+            }
+            for other in 0..COUNT {
+                match node.role {
+                    Role::Follower => {}
+                    Role::Candidate => take_step(&|state| state.request_vote(index, other)),
+                    Role::Leader { .. } => {
+                        take_step(&|state| state.replicate_log(index, other, self.rule))
+                    }
+                }
+            }
+            if matches!(node.role, Role::Leader { .. })
+                && node.log.get_length() < self.max_log_length
+            {
+                take_step(&|state| state.append_entry(index, self.rule));
+            }
+            take_step(&|state| state.reboot_node(index, self.rule));
+            if !node.is_rolled_back && state.nodes.iter().any(|node| node.is_rolled_back) {
+                continue;
+            }
+            for log in (0..=node.log.get_length()).map(|length| node.log.get_prefix(length)) {
+                // The lowest term that the log allows, with no vote, can do whatever a later one can.
+                take_step(&|state| {
+                    let term = log.get_rank().0;
+                    state.nodes[index] =
+                        Node { term, has_voted: false, log, is_rolled_back: true, ..node };
+                    state.reboot_node(index, self.rule);
+                });
+            }
+        }
+    }
+
+    /// Returns the number of reachable states, or a state in which a committed entry is lost.
+    fn check_all_states<const COUNT: usize>(&self) -> Result<usize, Box<State<COUNT>>> {
+        let node = Node {
+            term: 0,
+            has_voted: false,
+            log: Log::default(),
+            trust: DiskTrust::Proven,
+            role: Role::Follower,
+            supporters: [None; COUNT],
+            is_rolled_back: false,
+        };
+        let initial_state =
+            State { nodes: [node; COUNT], committed: Log::default(), is_violated: false };
+        let (mut seen_states, mut queue) =
+            (HashSet::from([initial_state]), VecDeque::from([initial_state]));
+        while let Some(state) = queue.pop_front() {
+            if state.is_violated {
+                return Err(state.into());
+            }
+            self.visit_successors(state, |next| {
+                queue.extend(seen_states.insert(next).then_some(next))
+            });
+        }
+        println!("{COUNT} replicas: {} states", seen_states.len());
+        Ok(seen_states.len())
+    }
+}
+
+#[test]
+fn shipped_rule_loses_no_committed_entry() {
+    Model { rule: Rule::Shipped, max_term: 2, max_log_length: 2 }.check_all_states::<3>().unwrap();
+}
+
+#[test]
+fn weaker_rules_lose_a_committed_entry() {
+    for rule in [Rule::PlainRaft, Rule::ProofByCatchUp] {
+        let result = Model { rule, max_term: 2, max_log_length: 2 }.check_all_states::<3>();
+        assert!(result.is_err(), "the model does not refute {rule:?}");
+    }
+}
+
+#[test]
+#[ignore = "takes minutes and several GB of memory, even with --release"]
+fn shipped_rule_loses_no_committed_entry_in_larger_models() {
+    Model { rule: Rule::Shipped, max_term: 3, max_log_length: 3 }.check_all_states::<3>().unwrap();
+    Model { rule: Rule::Shipped, max_term: 2, max_log_length: 2 }.check_all_states::<5>().unwrap();
+}

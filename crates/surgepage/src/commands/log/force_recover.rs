@@ -1,0 +1,103 @@
+//! `surgepage log force-recover`.
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use surgepage_archive::Archive;
+use surgepage_client::{ClusterStatus, NodeStatus};
+use surgepage_format::Position;
+use surgepage_log::has_quorum;
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::log::{DiskTrust, ForceTrust, ReplicaStatus};
+
+use crate::arguments::{ClientArguments, OutputArguments};
+
+/// Continue from the longest surviving log, after a majority of log disks is lost
+///
+/// Saved records that the survivors never received are gone for good. Every log replica and page
+/// server must be running, on an empty directory if its disk is lost. The command is refused if the
+/// log can recover unaided, or if a page server or the archive holds more log than the survivors.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  surgepage log force-recover --cluster cluster.toml \
+                        --accept-loss-after 52428800")]
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The end of the surviving log. Without it, the command only checks, and names that position
+    #[arg(long, value_name = "POSITION")]
+    accept_loss_after: Option<Position>,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let client = arguments.client.create_client()?;
+    let status = client.get_cluster_status().await;
+    let replicas = rank_replicas(&status)?;
+    let &ReplicaStatus { id: survivor, log_end, .. } = replicas[0];
+    check_no_longer_log(client.get_config(), &status, log_end).await?;
+    ensure!(
+        arguments.accept_loss_after == Some(log_end),
+        "log replica {survivor} has the longest log, and any record saved after its end is lost; to \
+         continue, add --accept-loss-after {log_end}"
+    );
+    // Just enough replicas become trusted for one quorum, so that quorum includes the survivor.
+    let mut trust_levels: Vec<_> = replicas.iter().map(|replica| replica.disk_trust).collect();
+    for (index, replica) in replicas.iter().enumerate() {
+        client.call_replica(replica.id, &ForceTrust {}).await?;
+        trust_levels[index] = DiskTrust::Proven;
+        if has_quorum(trust_levels.iter().copied(), replicas.len(), false) {
+            break;
+        }
+    }
+    let saved = client.get_saved_position().await?;
+    arguments.output.print(&json!({"survivor": survivor, "saved": saved}), |_| {
+        format!("The log continues from replica {survivor}, and is saved up to position {saved}.")
+    })
+}
+
+/// Returns the replicas by their logs, the most up-to-date first, if they cannot elect a leader.
+fn rank_replicas(status: &ClusterStatus) -> anyhow::Result<Vec<&ReplicaStatus>> {
+    let replicas = status.log_replicas.iter().map(|node| require_status("log replica", node));
+    let mut replicas = replicas.collect::<anyhow::Result<Vec<_>>>()?;
+    ensure!(
+        !has_quorum(replicas.iter().map(|replica| replica.disk_trust), replicas.len(), false),
+        "enough log disks have survived: the log service needs no forced recovery"
+    );
+    replicas.sort_by_key(|replica| std::cmp::Reverse((replica.last_term, replica.last_index)));
+    Ok(replicas)
+}
+
+/// Refuses to reuse positions that already hold other records somewhere.
+async fn check_no_longer_log(
+    config: &ClusterConfig,
+    status: &ClusterStatus,
+    log_end: Position,
+) -> anyhow::Result<()> {
+    if config.archive.is_some() {
+        let archived = Archive::open(config).await?.find_log_end().await?;
+        ensure!(
+            archived <= log_end,
+            "the archive's log ends at {archived}, after the surviving log's end {log_end}; use \
+             `surgepage restore` instead"
+        );
+    }
+    for server in &status.page_servers {
+        let workers = &require_status("page server", server)?.workers;
+        let received = workers.iter().map(|worker| worker.received).max().unwrap_or_default();
+        ensure!(
+            received <= log_end,
+            "page server {} has received position {received}, after the surviving log's end \
+             {log_end}; restart it on an empty data directory first",
+            server.id
+        );
+    }
+    Ok(())
+}
+
+fn require_status<'a, Id: std::fmt::Display, Status>(
+    kind: &str,
+    node: &'a NodeStatus<Id, Status>,
+) -> anyhow::Result<&'a Status> {
+    let reason = node.error.as_deref().unwrap_or_default();
+    node.status.as_ref().with_context(|| format!("{kind} {} must be running: {reason}", node.id))
+}

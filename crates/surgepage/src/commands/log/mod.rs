@@ -1,0 +1,29 @@
+//! `surgepage log`.
+
+mod dump;
+mod force_recover;
+mod replace_replica;
+
+/// Print the log, or replace lost log replicas
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  surgepage log dump --cluster cluster.toml")]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Dump(dump::Arguments),
+    ReplaceReplica(replace_replica::Arguments),
+    ForceRecover(force_recover::Arguments),
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    match arguments.action {
+        Action::Dump(arguments) => dump::run(arguments).await,
+        Action::ReplaceReplica(arguments) => replace_replica::run(arguments).await,
+        Action::ForceRecover(arguments) => force_recover::run(arguments).await,
+    }
+}

@@ -1,0 +1,174 @@
+//! Empty, older, full and damaged disks, and trimming.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytesize::ByteSize;
+use surgepage_client::{ClientError, SavedBatch};
+use surgepage_format::Position;
+use surgepage_local_cluster::NodeId;
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::log::{DiskTrust, Subscribe};
+use surgepage_protocol::control::progress::Resource;
+use surgepage_protocol::message::{Append, Appended};
+
+use super::requests::send_append;
+use super::{LogCluster, append_batch, append_megabytes, generate_batch};
+
+/// Commits on A and B, gives B an empty or older disk, and cuts off A.
+async fn check_stale_disk_loses_nothing(is_rolled_back: bool, keeps_mark: bool) {
+    let cluster = LogCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let first_batch = append_batch(&writer, generate_batch(1)).await;
+    let [replica_a, replica_b, replica_c] = cluster.find_roles().await;
+    let (directory, backup) =
+        (cluster.get_data_directory(replica_b), cluster.directory.path().join("backup"));
+    cluster.kill_replica(replica_b);
+    fs::create_dir(&backup).unwrap();
+    for entry in fs::read_dir(&directory).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), backup.join(entry.file_name())).unwrap();
+    }
+    cluster.start_replica(replica_b);
+    cluster.kill_replica(replica_c);
+    let batches = [first_batch, append_batch(&writer, generate_batch(1)).await];
+
+    cluster.pause(NodeId::LogReplica(replica_a));
+    cluster.wipe_replica(replica_b);
+    if is_rolled_back {
+        fs::rename(&backup, &directory).unwrap();
+    }
+    if !keeps_mark {
+        cluster.remove_mark(replica_b);
+    }
+    cluster.start_replica(replica_b);
+    cluster.start_replica(replica_c);
+    cluster.wait_for_status(replica_c, "trusts its disk", |status| !status.is_recovering).await;
+    cluster.wait_for_status(replica_b, "is recovering", |status| status.is_recovering).await;
+    cluster.assert_no_leader().await;
+    let subscribe = Subscribe { start: Position(0), shards: None };
+    let refusal = cluster.connect_to_replica(replica_b).await.call(&subscribe).await.unwrap_err();
+    assert!(refusal.to_string().contains("is recovering"), "{refusal}");
+
+    cluster.resume(NodeId::LogReplica(replica_a));
+    cluster.wait_for_all_replicas().await;
+    cluster.kill_replica(replica_a);
+    assert_eq!(cluster.client.get_saved_position().await.unwrap(), batches[1].end);
+    cluster.assert_replica_holds(replica_b, &batches).await;
+    cluster.assert_replica_holds(replica_c, &batches).await;
+}
+
+#[tokio::test]
+async fn wiped_replica_with_its_mark_loses_nothing() {
+    check_stale_disk_loses_nothing(false, true).await;
+}
+
+#[tokio::test]
+async fn wiped_replica_without_its_mark_loses_nothing() {
+    check_stale_disk_loses_nothing(false, false).await;
+}
+
+#[tokio::test]
+async fn rolled_back_replica_with_its_mark_loses_nothing() {
+    check_stale_disk_loses_nothing(true, true).await;
+}
+
+#[tokio::test]
+async fn rolled_back_replica_without_its_mark_loses_nothing() {
+    check_stale_disk_loses_nothing(true, false).await;
+}
+
+#[tokio::test]
+async fn full_disk_pushes_back_until_two_copies_allow_trimming() {
+    let cluster =
+        LogCluster::start_with(3, |config| config.max_log_size = Some(ByteSize::mib(192))).await;
+    let idle_writer = cluster.client.open_writer().await.unwrap();
+    let oldest_batch = append_batch(&idle_writer, generate_batch(1)).await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let free_space = async {
+        let leader = crate::harness::wait_until("the log's disk limits writers", async || {
+            let leader = cluster.client.get_cluster_status().await.find_leader()?.clone();
+            (leader.pushback.as_ref()?.resource == Resource::LogSpace).then_some(leader)
+        })
+        .await;
+        cluster.report_checkpoint(1, leader.saved).await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        assert_eq!(
+            cluster.wait_for_status(leader.id, "answers", |_| true).await.trimmed,
+            Position(0)
+        );
+        loop {
+            cluster.report_checkpoint(2, leader.saved).await;
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    let batches = tokio::select! {
+        batches = append_megabytes(&writer, 200) => batches,
+        () = free_space => unreachable!(),
+    };
+
+    // An empty replica gets a snapshot, which still deduplicates the trimmed append.
+    for id in cluster.list_replicas() {
+        cluster.wait_for_status(id, "has trimmed", |status| status.trimmed > Position(0)).await;
+    }
+    for id in cluster.list_replicas() {
+        cluster.wipe_replica(id);
+        cluster.start_replica(id);
+        cluster.assert_replica_holds(id, &batches[190..]).await;
+    }
+    let SavedBatch { start, end, records: batch } = oldest_batch;
+    let retry = Append { writer: idle_writer.get_id(), sequence: 1, expected_start: None, batch };
+    assert_eq!(send_append(&cluster, &retry).await, Ok(Appended { start, end }));
+    let error = cluster.client.subscribe(start).read_batch().await.unwrap_err();
+    assert!(matches!(error, ClientError::Service(ServiceError::TooOld { .. })), "{error}");
+}
+
+/// Flips one bit inside the stored copy of `batch`.
+fn damage_batch(directory: &Path, batch: &SavedBatch) {
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        let contents = fs::read(entry.path()).unwrap();
+        if let Some(offset) = contents.windows(32).position(|bytes| bytes == &batch.records[..32]) {
+            let file = fs::File::options().write(true).open(entry.path()).unwrap();
+            file.write_all_at(&[contents[offset + 100] ^ 1], offset as u64 + 100).unwrap();
+            return file.sync_all().unwrap();
+        }
+    }
+    panic!("no file in {directory:?} holds the batch");
+}
+
+#[tokio::test]
+async fn bit_rot_is_repaired_by_the_scrub_and_by_a_read() {
+    let cluster = LogCluster::start().await;
+    let batches = append_megabytes(&cluster.client.open_writer().await.unwrap(), 70).await;
+    let [_, follower, _] = cluster.find_roles().await;
+    cluster.assert_replica_holds(follower, &batches[69..]).await;
+    cluster.stop(NodeId::LogReplica(follower)).await.unwrap();
+    damage_batch(&cluster.get_data_directory(follower), &batches[1]);
+    cluster.start_replica(follower);
+    cluster.wait_for_status(follower, "has scrubbed", |status| status.repair_count == 1).await;
+
+    damage_batch(&cluster.get_data_directory(follower), &batches[0]);
+    cluster.assert_replica_holds(follower, &batches).await;
+    cluster.assert_replica_holds(follower, &batches[..2]).await;
+    let status = cluster.wait_for_status(follower, "answers", |_| true).await;
+    assert_eq!((status.damage_count, status.repair_count), (2, 2));
+}
+
+#[tokio::test]
+async fn damaged_tail_is_not_mistaken_for_a_torn_write() {
+    let cluster = LogCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let [replica_a, replica_b, replica_c] = cluster.find_roles().await;
+    cluster.kill_replica(replica_c);
+    let batch = append_batch(&writer, generate_batch(1)).await;
+    cluster.kill_all();
+    damage_batch(&cluster.get_data_directory(replica_b), &batch);
+    cluster.start_replica(replica_b);
+    cluster.start_replica(replica_c);
+    cluster
+        .wait_for_status(replica_b, "is stale", |status| status.disk_trust == DiskTrust::Stale)
+        .await;
+    cluster.assert_no_leader().await;
+    cluster.start_replica(replica_a);
+    cluster.assert_replica_holds(replica_b, &[batch]).await;
+}
