@@ -8,7 +8,6 @@ mod consensus;
 pub mod entry;
 pub mod fanout;
 mod local_log;
-pub mod planted_bug;
 mod replica;
 mod request;
 mod service;

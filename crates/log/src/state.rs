@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 use surgepage_protocol::control::overrides::{ActiveOverrides, TimedOverride};
 use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT};
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ServiceError, WriterId};
 
 use crate::entry::{Batch, Command, ControlCommand, Entry};
-use crate::planted_bug::PlantedBug;
 
 /// How many sessions the table holds. Opening another expires the least recently used one.
 pub const MAX_SESSIONS: usize = 4096;

@@ -13,6 +13,8 @@ mod ids;
 pub mod message;
 mod node_config;
 pub mod placement;
+#[doc(hidden)]
+pub mod planted_bug;
 pub mod records;
 pub mod shard;
 mod tls_config;

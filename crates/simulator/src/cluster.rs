@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use surgepage_format::Position;
 use surgepage_log::storage::{ReadError, ReadStart};
 use surgepage_protocol::config::{ClusterConfig, LogReplicaConfig, PageServerConfig};
+use surgepage_protocol::shard::ShardId;
 use surgepage_protocol::{ReplicaId, ServerId};
 
 use crate::Summary;
@@ -14,7 +15,8 @@ use crate::log::checker::LogChecker;
 use crate::log::lease_holder::LeaseHolder;
 use crate::log::replica::ReplicaMachine;
 use crate::log::writer::SimulatedWriter;
-use crate::subscriber::SimulatedSubscriber;
+use crate::page_server::machine::ServerMachine;
+use crate::page_server::model::PageModel;
 use crate::world::{Address, Event, World};
 
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(12);
@@ -29,10 +31,14 @@ pub struct Cluster {
     replicas: Vec<ReplicaMachine>,
     writers: Vec<SimulatedWriter>,
     lease_holder: LeaseHolder,
-    subscribers: Vec<SimulatedSubscriber>,
+    servers: Vec<ServerMachine>,
+    pages: PageModel,
     log: LogChecker,
     faults: FaultInjector,
     max_fault_interval_micros: u64,
+    /// How many page server faults accompany each fault of the log.
+    server_fault_probability: f64,
+    fault_phase_end: Duration,
     is_loading: bool,
 }
 
@@ -51,19 +57,21 @@ impl Cluster {
                 .map(|index| SimulatedWriter::new(index, &mut world))
                 .collect(),
             lease_holder: LeaseHolder::new(&mut world),
-            subscribers: (0..server_count)
-                .map(|index| SimulatedSubscriber::new(index, &mut world))
-                .collect(),
+            pages: PageModel::new(world.config.start_position),
+            servers: (0..server_count).map(|index| ServerMachine::new(index, &mut world)).collect(),
             log: LogChecker::default(),
             faults: FaultInjector::new(&mut world),
             max_fault_interval_micros: [100_000, 400_000, 1_500_000][world.random.usize(..3)],
+            server_fault_probability: [0.02, 0.15, 0.6][world.random.usize(..3)],
+            // Only a long run writes enough for a store to checkpoint its catalog.
+            fault_phase_end: FAULT_PHASE_DURATION * if world.draw_bool(0.1) { 6 } else { 1 },
             is_loading: true,
             world,
         }
     }
 
     pub fn run_to_end(mut self) -> Summary {
-        while self.world.now < FAULT_PHASE_DURATION {
+        while self.world.now < self.fault_phase_end {
             self.handle_next_event();
         }
         heal_faults(&mut self.replicas, &mut self.world);
@@ -87,7 +95,11 @@ impl Cluster {
                 let processes = self.replicas.iter().flat_map(|machine| &machine.process);
                 let statuses: Vec<_> =
                     processes.map(|process| process.replica.get_status()).collect();
-                panic!("no progress after healing: expected that {description}; {statuses:?}");
+                let servers: Vec<_> =
+                    self.servers.iter().map(ServerMachine::describe_state).collect();
+                panic!(
+                    "no progress after healing: expected that {description}; {servers:?}; {statuses:?}"
+                );
             }
             self.handle_next_event();
         }
@@ -96,7 +108,7 @@ impl Cluster {
     fn is_settled(&self) -> bool {
         let saved = self.log.get_commit().position;
         self.writers.iter().all(SimulatedWriter::is_idle)
-            && self.subscribers.iter().all(|subscriber| subscriber.get_received() == saved)
+            && self.servers.iter().all(|server| server.verified == Some(saved))
             && self.replicas.iter().all(|machine| {
                 let status = machine.process.as_ref().map(|process| process.replica.get_status());
                 status.is_some_and(|status| !status.is_recovering && status.saved == saved)
@@ -104,34 +116,61 @@ impl Cluster {
     }
 
     fn handle_next_event(&mut self) {
-        let Self { world, log, .. } = self;
+        let Self { world, log, pages, .. } = self;
         match world.take_next_event() {
             Event::Replica(index, event) => {
                 self.replicas[index].handle_event(event, world, log);
+                if log.get_commit().position > pages.saved {
+                    pages.apply_saved_log(log);
+                    self.check_apply_lag();
+                }
                 self.repair_damage(index);
             }
             Event::Tick(Address::Writer(index)) => {
                 self.writers[index].handle_tick(self.is_loading, world)
             }
-            Event::Tick(Address::Subscriber(index)) => {
-                self.subscribers[index].handle_tick(&mut self.replicas, world, log)
-            }
+            Event::Tick(Address::PageServer(index)) => self.servers[index].handle_tick(
+                self.is_loading,
+                &mut self.replicas,
+                pages,
+                log,
+                world,
+            ),
             Event::Tick(_) => self.lease_holder.handle_tick(world, log),
             Event::Reply(Address::Writer(index), token, reply) => {
                 self.writers[index].handle_reply(token, reply, world, log)
             }
-            Event::Reply(Address::Subscriber(index), _, reply) => {
-                self.subscribers[index].handle_reply(reply, world)
+            Event::Reply(Address::PageServer(index), _, reply) => {
+                self.servers[index].handle_reply(reply, world)
             }
             Event::Reply(_, token, reply) => self.lease_holder.handle_reply(token, reply, world),
-            Event::Fault if world.now < FAULT_PHASE_DURATION => {
+            Event::Fault if world.now < self.fault_phase_end => {
                 world.schedule_within(0..self.max_fault_interval_micros, Event::Fault);
                 // Faults often come together.
                 for _ in 0..[1, 1, 2, 3][world.random.usize(..4)] {
                     self.faults.inject_fault(&mut self.replicas, world);
+                    if world.draw_bool(self.server_fault_probability) {
+                        let index = world.random.usize(..self.servers.len());
+                        self.servers[index].inject_fault(pages, world);
+                    }
                 }
             }
             Event::Fault => {}
+        }
+    }
+
+    /// Checks that some copy of each shard is within the lag bound. A new leader may also admit half
+    /// the bound before it has reports.
+    fn check_apply_lag(&self) {
+        let (saved, bound) = (self.pages.saved, self.world.config.max_apply_lag.as_u64());
+        for shard in (0..self.world.config.shard_count).map(ShardId) {
+            let mut copies = self.servers.iter().filter(|server| server.shards.0.contains(&shard));
+            let is_bounded = saved <= self.log.get_term_start() + bound / 2
+                || copies.any(|server| saved <= server.applied + bound);
+            assert!(
+                is_bounded,
+                "P4: every copy of {shard:?} is more than {bound} bytes behind {saved}"
+            );
         }
     }
 
@@ -189,6 +228,8 @@ fn draw_config(random: &mut fastrand::Rng) -> ClusterConfig {
         shard_count: 6,
         max_apply_lag: ByteSize([16 << 10, 1 << 20][random.usize(..2)]),
         history: Duration::from_millis(500),
+        max_record_age: Duration::from_millis([300, 3000][random.usize(..2)]),
+        policy: ["feedback", "feedback", "eager"][random.usize(..3)].to_owned(),
         no_archive: true,
         log_replicas: (0..replica_count).map(create_replica).collect(),
         page_servers: (0..random.u32(2..=3)).map(create_server).collect(),

@@ -6,7 +6,7 @@
 mod cluster;
 mod faults;
 mod log;
-mod subscriber;
+mod page_server;
 mod world;
 
 use std::collections::BTreeMap;

@@ -19,7 +19,7 @@ pub enum Address {
     Replica(usize),
     Writer(usize),
     LeaseHolder,
-    Subscriber(usize),
+    PageServer(usize),
 }
 
 #[derive(Clone, Debug)]

@@ -15,6 +15,16 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "pushback",
         "repaired entry",
         "snapshot sent",
+        "copied page",
+        "journal read",
+        "restart from a checkpoint",
+        "corrupt store rebuilt",
+        "page checked",
+        "refusal: damaged",
+        "refusal: not yet received",
+        "refusal: too old",
+        "repaired page",
+        "store behind the trimmed log rebuilt",
     ] {
         assert!(summary.counters.contains_key(name), "no seed reached {name:?}");
     }
@@ -28,9 +38,9 @@ fn seed_replays_identically() {
 
 #[cfg(debug_assertions)]
 #[test]
-fn planted_log_bugs_are_detected() {
+fn planted_bugs_are_detected() {
     use rayon::prelude::*;
-    use surgepage_log::planted_bug::{PlantedBug, set_planted_bug};
+    use surgepage_protocol::planted_bug::{PlantedBug, set_planted_bug};
 
     for bug in [
         PlantedBug::AcknowledgeBeforeSync,
@@ -40,6 +50,11 @@ fn planted_log_bugs_are_detected() {
         PlantedBug::SkipDeduplication,
         PlantedBug::AcceptSequenceGap,
         PlantedBug::VoteForShorterLog,
+        PlantedBug::CommitWithoutDataSync,
+        PlantedBug::ServeUnreceivedPosition,
+        PlantedBug::IgnoreHorizon,
+        PlantedBug::ServeNewerCachedPage,
+        PlantedBug::IgnoreLastCopy,
     ] {
         // These seeds pass without a planted bug, as the test above shows.
         let violation = (0..300).into_par_iter().find_map_any(|seed| {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use surgepage_protocol::planted_bug::PlantedBug;
+
 use crate::Store;
 use crate::io::{IoPurpose, StoreFile, WriteBarrier};
 use crate::manifest::Manifest;
@@ -46,6 +48,9 @@ impl Store {
         manifest.sequence += 1;
         let mut files = std::mem::take(&mut self.io.unsynced_files);
         files.remove(&StoreFile::Manifest);
+        if PlantedBug::CommitWithoutDataSync.is_active() {
+            files.clear();
+        }
         self.commit = Some(Commit {
             manifest,
             stage: Stage::WritingData { barrier: self.io.create_barrier(), files },

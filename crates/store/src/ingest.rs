@@ -5,6 +5,7 @@ use std::hint::black_box;
 
 use surgepage_format::{FileId, MAX_PAGE_RECORD_BYTES, PAGE_SIZE, PageId, Position, Truncation};
 use surgepage_protocol::DecodeError;
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
@@ -64,8 +65,11 @@ impl Store {
                 }
                 (position, Change::Truncation(truncation)) => {
                     self.ingest.truncations.push_back((position, truncation));
-                    for file in
-                        self.directory.list_files(truncation.first_file..=truncation.last_file)
+                    for file in self
+                        .catalog
+                        .summary
+                        .file_sizes
+                        .list_files(truncation.first_file..=truncation.last_file)
                     {
                         self.truncate_file(file, truncation.block_count, position);
                     }
@@ -75,6 +79,9 @@ impl Store {
         self.counters.records_indexed += record_index as u64;
         self.received = frame.header.end;
         self.advance_horizon(frame.header.horizon.min(self.received));
+        if PlantedBug::IgnoreHorizon.is_active() {
+            self.advance_horizon(self.received);
+        }
         self.enforce_journal_memory_limit();
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Reading a page at a position.
 
 use surgepage_format::{FileId, Page, PageId, Position};
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardId;
 
 use crate::cache::Admission;
@@ -114,7 +115,7 @@ impl Store {
     }
 
     fn check_position(&self, position: Position) -> Result<(), ReadError> {
-        if position > self.received {
+        if position > self.received && !PlantedBug::ServeUnreceivedPosition.is_active() {
             Err(ReadError::NotYetReceived { received: self.received })
         } else if position < self.horizon {
             Err(ReadError::TooOld { oldest_readable: self.horizon })
@@ -146,7 +147,9 @@ impl Store {
         let exact_page =
             self.cache.get_page(self.catalog.pages.get_cache_handle(ordinal), |stamp| {
                 uses_cache
-                    && (plan.base.stamp.position..=request.position).contains(&stamp.position)
+                    && stamp.position >= plan.base.stamp.position
+                    && (stamp.position <= request.position
+                        || PlantedBug::ServeNewerCachedPage.is_active())
                     && stamp.last_record >= plan.newest_record
             });
         if let Some((_, page)) = exact_page {

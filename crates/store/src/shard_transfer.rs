@@ -45,6 +45,14 @@ impl Store {
         assert!(self.list_shards().0.is_empty(), "a store with shards cannot skip records");
         self.received = self.received.max(position);
         self.advance_horizon(self.received);
+        // The skipped log may truncate any file.
+        for file in self.catalog.summary.file_sizes.list_files(..) {
+            self.update_catalog(Update::SetFileSize {
+                file,
+                position: self.received,
+                block_count: 0,
+            });
+        }
     }
 
     /// Starts to load those of `shards` that are absent.

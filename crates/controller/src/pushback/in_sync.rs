@@ -9,6 +9,7 @@ use std::time::Duration;
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::{ReportProgress, Resource, ResourceLimit};
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
 
 use super::THROTTLE_FRACTION;
@@ -164,6 +165,7 @@ impl InSyncSet {
         let has_other_copy =
             |group: &Vec<WorkerId>| group.iter().any(|&id| id != worker && self.contains(id));
         !self.workers[&worker].copy_groups.iter().all(has_other_copy)
+            && !PlantedBug::IgnoreLastCopy.is_active()
     }
 
     fn set_membership(&mut self, worker: WorkerId, is_in_sync: bool) {

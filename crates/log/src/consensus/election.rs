@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::message::Body;
 use super::{Consensus, ELECTION_JITTER, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
 use crate::entry::LogPoint;
-use crate::planted_bug::PlantedBug;
 use crate::storage::VoteRecord;
 
 /// How long the other followers get to notice that the leader's connections have closed.

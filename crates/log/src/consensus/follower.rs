@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::message::{Body, Replicate};
 use super::{Consensus, ELECTION_JITTER, ELECTION_TIMEOUT, Role};
-use crate::planted_bug::PlantedBug;
 
 /// What a follower knows about the leader of its term.
 #[derive(Default)]

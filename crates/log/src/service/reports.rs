@@ -6,9 +6,8 @@ use std::time::Duration;
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::ReportProgress;
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
-
-use crate::planted_bug::PlantedBug;
 
 /// With an archive, the replicas stop keeping log for a worker that is silent for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::catalog::{Catalog, Segment};
 use super::format::{
@@ -17,7 +18,6 @@ use super::{
     VoteRecord,
 };
 use crate::entry::{Entry, LogPoint};
-use crate::planted_bug::PlantedBug;
 use crate::state::LogState;
 
 /// What a replica resumes from.

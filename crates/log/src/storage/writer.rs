@@ -4,12 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use surgepage_format::{compute_checksum, mix_bits};
+use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::catalog::Segment;
 use super::format::{HighWaterMark, MetadataRecord, SegmentHeader, SegmentRecord};
 use super::{BLOCK_BYTES, LogFile, LogStorage, SegmentStart, VoteRecord};
 use crate::entry::Entry;
-use crate::planted_bug::PlantedBug;
 
 /// The size at which a group of entries is written without waiting for the rest.
 const MAX_GROUP_BYTES: usize = 4 << 20;

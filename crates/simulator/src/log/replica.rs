@@ -132,7 +132,15 @@ impl ReplicaMachine {
         let process = self.process.as_mut().filter(|_| world.now >= self.paused_until);
         let process = process.ok_or_else(|| ServiceError::unavailable("no reply"))?;
         process.replica.check_proven()?;
-        let entries = process.read_committed(ReadStart::AfterPosition(start))?;
+        let entries = match process.read_committed(ReadStart::AfterPosition(start)) {
+            Err(ReadError::Trimmed { log_start }) => {
+                return Err(ServiceError::TooOld {
+                    requested: start,
+                    oldest_readable: log_start.position,
+                });
+            }
+            entries => entries?,
+        };
         if entries.is_empty() && !process.replica.is_current() {
             return Err(ServiceError::unavailable("the replica is behind"));
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use surgepage_format::native::{Operation, encode_record};
-use surgepage_format::{PageId, Position};
+use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_log::entry::Batch;
 use surgepage_log::{Reply, Request, RequestToken, Response};
 use surgepage_protocol::ServiceError;
@@ -177,6 +177,7 @@ fn generate_batch(random: &mut fastrand::Rng) -> Bytes {
         let value = &vec![random.u8(..); random.usize(..100)];
         let operation = match random.u32(..500) {
             0 => Operation::Truncate,
+            1..10 if batch.is_empty() => Operation::Image(&[random.u8(..); PAGE_SIZE]),
             _ => Operation::InsertOrSplit { key: random.u64(..), value },
         };
         encode_record(&mut batch, page_id, operation).expect("the operands are in range");

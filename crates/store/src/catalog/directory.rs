@@ -2,7 +2,6 @@
 //! derives it from the table.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use hashbrown::HashTable;
 use surgepage_format::{FileId, PageId};
@@ -96,10 +95,6 @@ impl StripeDirectory {
 
     pub fn list_shard_stripes(&self, shard: ShardId) -> impl Iterator<Item = u32> {
         self.by_shard.get(shard.0 as usize).into_iter().flatten().copied()
-    }
-
-    pub fn list_files(&self, files: RangeInclusive<FileId>) -> Vec<FileId> {
-        self.by_file.range(files).map(|(file, _)| *file).collect()
     }
 
     /// Returns the first page of the last stripe of `file` that begins before `end_block`.

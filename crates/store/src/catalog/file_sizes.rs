@@ -1,6 +1,7 @@
 //! The history of each file's size: 1 + its highest block that is present in this store.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, Position};
@@ -20,6 +21,11 @@ impl FileSizes {
 
     pub fn get_newest_size(&self, file: FileId) -> u64 {
         self.0.get(&file).and_then(VecDeque::back).map_or(0, |change| change.1)
+    }
+
+    /// Returns those of `files` that may have a size. Their pages may have left with their shards.
+    pub fn list_files(&self, files: impl RangeBounds<FileId>) -> Vec<FileId> {
+        self.0.range(files).map(|(file, _)| *file).collect()
     }
 
     pub fn set_size(&mut self, file: FileId, position: Position, block_count: u64) {

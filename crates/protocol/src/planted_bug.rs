@@ -19,6 +19,16 @@ pub enum PlantedBug {
     AcceptSequenceGap,
     /// A replica votes for a candidate with a shorter log.
     VoteForShorterLog,
+    /// A store's commit does not sync images and journal before the manifest.
+    CommitWithoutDataSync,
+    /// A read past the received position is answered with the newest page.
+    ServeUnreceivedPosition,
+    /// A store ignores the horizon and keeps no history.
+    IgnoreHorizon,
+    /// A cached page is returned for a position older than its own.
+    ServeNewerCachedPage,
+    /// A shard's last copy may leave the in-sync set.
+    IgnoreLastCopy,
 }
 
 #[cfg(debug_assertions)]
@@ -33,8 +43,9 @@ pub fn set_planted_bug(bug: Option<PlantedBug>) {
 }
 
 impl PlantedBug {
+    /// Returns whether the current thread has this bug.
     #[inline]
-    pub(crate) fn is_active(self) -> bool {
+    pub fn is_active(self) -> bool {
         #[cfg(debug_assertions)]
         return ACTIVE_BUG.get() == Some(self);
         #[cfg(not(debug_assertions))]

@@ -1,0 +1,93 @@
+//! Every version of every page, from applying the saved log in order.
+
+use std::collections::BTreeMap;
+
+use surgepage_format::native::NativeFormat;
+use surgepage_format::{
+    PAGE_SIZE, Page, PageId, Position, RecordFormat, RecordSink, Truncation, compute_checksum,
+};
+use surgepage_protocol::shard::ShardId;
+
+use crate::log::checker::LogChecker;
+
+struct Version {
+    position: Position,
+    /// The record and the checksum of its result, or `None` after a truncation.
+    record: Option<(Vec<u8>, u32)>,
+}
+
+struct PageHistory {
+    versions: Vec<Version>,
+    image: Box<Page>,
+}
+
+#[derive(Default)]
+pub struct PageModel {
+    pages: BTreeMap<PageId, PageHistory>,
+    /// The end of the saved log.
+    pub saved: Position,
+}
+
+impl PageModel {
+    pub fn new(start_position: Position) -> Self {
+        Self { saved: start_position, ..Self::default() }
+    }
+
+    pub fn apply_saved_log(&mut self, log: &LogChecker) {
+        for batch in log.iterate_batches_after(self.saved) {
+            let result = NativeFormat::default().split_batch(batch.start, batch.records, self);
+            result.expect("saved batches are valid");
+            self.saved = batch.get_end();
+        }
+    }
+
+    /// Returns the page's checksum at `position`, if it exists there.
+    pub fn find_checksum(&self, page_id: PageId, position: Position) -> Option<u32> {
+        self.list_versions(page_id, position).last()?.record.as_ref().map(|(_, checksum)| *checksum)
+    }
+
+    /// Returns the page at `position`, if it exists there.
+    pub fn compute_page(&self, page_id: PageId, position: Position) -> Option<Page> {
+        let versions = self.list_versions(page_id, position);
+        let versions = versions.rsplit(|version| version.record.is_none()).next()?;
+        let mut image = [0; PAGE_SIZE];
+        for version in versions {
+            apply_record(page_id, version.position, &version.record.as_ref()?.0, &mut image);
+        }
+        (!versions.is_empty()).then_some(image)
+    }
+
+    /// Returns the pages of `shard` that exist at `position`.
+    pub fn list_pages(&self, shard: ShardId, shard_count: u32, position: Position) -> Vec<PageId> {
+        let page_ids = self.pages.keys().filter(|id| ShardId::for_page(**id, shard_count) == shard);
+        page_ids.copied().filter(|id| self.find_checksum(*id, position).is_some()).collect()
+    }
+
+    fn list_versions(&self, page_id: PageId, position: Position) -> &[Version] {
+        let versions = self.pages.get(&page_id).map_or(&[][..], |page| &page.versions);
+        &versions[..versions.partition_point(|version| version.position <= position)]
+    }
+}
+
+fn apply_record(page_id: PageId, position: Position, payload: &[u8], image: &mut Page) {
+    let result = NativeFormat::default().apply_record(page_id, position, payload, image);
+    result.expect("native operations are total");
+}
+
+impl RecordSink for PageModel {
+    fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
+        let create_page = || PageHistory { versions: Vec::new(), image: Box::new([0; PAGE_SIZE]) };
+        let (page, payload) =
+            (self.pages.entry(page_id).or_insert_with(create_page), payload_parts.concat());
+        apply_record(page_id, position, &payload, &mut page.image);
+        page.versions
+            .push(Version { position, record: Some((payload, compute_checksum(&*page.image))) });
+    }
+
+    fn push_truncation(&mut self, position: Position, truncation: Truncation) {
+        for (_, page) in self.pages.iter_mut().filter(|(id, _)| truncation.removes_page(**id)) {
+            page.image.fill(0);
+            page.versions.push(Version { position, record: None });
+        }
+    }
+}
