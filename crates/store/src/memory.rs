@@ -1,6 +1,9 @@
 //! The equal-sized memory regions that the journal and the page cache share.
 
 use memmap2::{Advice, MmapMut};
+use surgepage_format::PAGE_SIZE;
+
+use crate::{BLOCK_BYTES, Store};
 
 /// A journal segment in memory, or a slab of cache frames.
 pub(crate) type Region = MmapMut;
@@ -25,15 +28,18 @@ impl RegionPool {
         self.region_count - self.idle_regions.len() < self.max_region_count
     }
 
-    /// Returns a region with arbitrary contents, even past the limit.
+    /// Returns a region with arbitrary contents, even past the limit. A new one has small pages,
+    /// whose faults are spread over its use.
     pub fn take_region(&mut self) -> Region {
-        self.idle_regions.pop().unwrap_or_else(|| {
-            self.region_count += 1;
-            let region = MmapMut::map_anon(self.region_bytes).expect("out of memory");
-            // A kernel without transparent huge pages refuses the advice, which only costs speed.
-            let _ = region.advise(Advice::HugePage);
-            region
-        })
+        self.idle_regions.pop().unwrap_or_else(|| self.map_region(Advice::NoHugePage))
+    }
+
+    fn map_region(&mut self, advice: Advice) -> Region {
+        self.region_count += 1;
+        let region = MmapMut::map_anon(self.region_bytes).expect("out of memory");
+        // A kernel without transparent huge pages refuses the advice, which only costs speed.
+        let _ = region.advise(advice);
+        region
     }
 
     pub fn return_region(&mut self, region: Region) {
@@ -45,5 +51,25 @@ impl RegionPool {
         let was_freed = self.idle_regions.pop().is_some();
         self.region_count -= usize::from(was_freed);
         was_freed
+    }
+}
+
+impl Store {
+    /// Faults in one huge page ahead of its use, until the store has as much memory as pages or
+    /// is at its limit. Returns whether it did.
+    ///
+    /// In a virtual machine this can take 6 ms, so call it only while no client reads. See
+    /// `journal/page-faults.md`.
+    pub fn prefault_region(&mut self) -> bool {
+        let regions = &mut self.regions;
+        let useful_count =
+            self.ingest.present_page_count as usize * PAGE_SIZE / regions.region_bytes;
+        if regions.region_count >= useful_count.min(regions.max_region_count) {
+            return false;
+        }
+        let mut region = regions.map_region(Advice::HugePage);
+        region.iter_mut().step_by(BLOCK_BYTES).for_each(|byte| *byte = 0);
+        regions.return_region(region);
+        true
     }
 }

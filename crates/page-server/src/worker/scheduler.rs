@@ -25,14 +25,19 @@ const MAX_BACKGROUND_DELAY: Duration = Duration::from_micros(300);
 /// The interval of periodic work while no record is pending.
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(50);
 
+/// How long no read must have been served before work that takes milliseconds may run.
+const MIN_QUIET_TIME: Duration = Duration::from_secs(1);
+
 struct Scheduler {
+    last_read_turn: Instant,
     last_tick: Instant,
     last_background_turn: Instant,
 }
 
 pub(super) async fn run_scheduler(cell: Rc<WorkerCell>) -> Result<(), ServerError> {
     let mut now = Instant::now();
-    let mut scheduler = Scheduler { last_tick: now, last_background_turn: now };
+    let mut scheduler =
+        Scheduler { last_read_turn: now, last_tick: now, last_background_turn: now };
     cell.state.borrow_mut().run_periodic_work(now);
     let mut timer = std::pin::pin!(tokio::time::sleep_until(now.into()));
     loop {
@@ -88,7 +93,11 @@ impl Scheduler {
             self.last_background_turn = now;
         }
         worker.io.submit_requests(&mut worker.store);
-        Ok(has_worked)
+        if has_served {
+            self.last_read_turn = start;
+        }
+        let is_quiet = start - self.last_read_turn > MIN_QUIET_TIME;
+        Ok(has_worked || (is_quiet && worker.is_serving() && worker.store.prefault_region()))
     }
 
     fn get_deadline(&self, worker: &Worker, now: Instant) -> Instant {
