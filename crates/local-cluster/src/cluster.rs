@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustix::process::{Signal, kill_process};
+use surgepage_certificates::CertificateAuthority;
 use surgepage_client::Client;
+use surgepage_log_server::get_mark_path;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::{NodeId, ServerId};
 
@@ -37,7 +39,8 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Writes the configuration of a new cluster into `directory`, after `edit_config` has changed
-    /// it. Setting `no_archive` there removes the default archive. No node is started.
+    /// it. Setting `no_archive` there removes the default archive, and setting `tls` creates the
+    /// certificates. No node is started.
     pub fn create(
         binary: &Path,
         directory: &Path,
@@ -62,6 +65,7 @@ impl LocalCluster {
         config.save(&config_path)?;
         let mut cluster = Self::open(binary, &directory)?;
         cluster.port_reservations = reservations;
+        cluster.create_certificates()?;
         Ok(cluster)
     }
 
@@ -101,6 +105,13 @@ impl LocalCluster {
         edit_config(&mut config);
         config.save(&self.get_config_path())?;
         self.config = ClusterConfig::load(&self.get_config_path())?;
+        self.create_certificates()
+    }
+
+    fn create_certificates(&self) -> Result {
+        if self.config.tls.is_some() {
+            CertificateAuthority::initialize(&self.config)?;
+        }
         Ok(())
     }
 
@@ -108,10 +119,10 @@ impl LocalCluster {
     pub fn add_page_server(&mut self, layout: &ClusterLayout) -> Result<ServerId> {
         let ids = self.config.page_servers.iter().map(|server| server.id.0 + 1);
         let id = ServerId(ids.max().unwrap_or(0));
-        let address = self.port_reservations.push_mut(PortReservation::acquire()?).get_address();
-        self.update_config(|config| {
-            config.page_servers.push(layout.build_page_server(id, address))
+        let server = layout.build_page_server(id, || {
+            Ok(self.port_reservations.push_mut(PortReservation::acquire()?).get_address())
         })?;
+        self.update_config(|config| config.page_servers.push(server))?;
         Ok(id)
     }
 
@@ -322,6 +333,12 @@ impl Drop for LocalCluster {
             let mut children = self.lock_children();
             children.values_mut().for_each(|child| drop(child.kill()));
             children.values_mut().for_each(|child| drop(child.wait()));
+            // The marks of a stopped cluster would otherwise stay in memory until a reboot.
+            if self.list_nodes().iter().all(|node| self.get_pid(*node).is_none()) {
+                for replica in &self.config.log_replicas {
+                    let _ = fs::remove_file(get_mark_path(&self.config, replica.id));
+                }
+            }
         }
     }
 }

@@ -97,24 +97,30 @@ impl ClusterLayout {
             config.log_replicas.push(LogReplicaConfig {
                 id,
                 address: reserve_address()?,
+                metrics_address: Some(reserve_address()?),
                 data_directory: NodeId::LogReplica(id).to_label().into(),
                 ..LogReplicaConfig::default()
             });
         }
         for id in (0..self.page_server_count).map(ServerId) {
-            config.page_servers.push(self.build_page_server(id, reserve_address()?));
+            config.page_servers.push(self.build_page_server(id, &mut reserve_address)?);
         }
         Ok(config)
     }
 
-    pub(crate) fn build_page_server(&self, id: ServerId, address: String) -> PageServerConfig {
-        PageServerConfig {
+    pub(crate) fn build_page_server(
+        &self,
+        id: ServerId,
+        mut reserve_address: impl FnMut() -> Result<String, LocalClusterError>,
+    ) -> Result<PageServerConfig, LocalClusterError> {
+        Ok(PageServerConfig {
             id,
-            address,
+            address: reserve_address()?,
+            metrics_address: Some(reserve_address()?),
             data_directory: NodeId::PageServer(id).to_label().into(),
             worker_count: self.workers_per_server,
             memory_limit: self.memory_limit,
             ..PageServerConfig::default()
-        }
+        })
     }
 }

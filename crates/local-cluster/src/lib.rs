@@ -25,6 +25,9 @@ pub enum LocalClusterError {
     /// The configuration is invalid.
     #[error(transparent)]
     Config(#[from] ConfigError),
+    /// The certificates cannot be created.
+    #[error(transparent)]
+    Certificate(#[from] surgepage_certificates::CertificateError),
     /// A system call failed.
     #[error("cannot {operation}: {error}")]
     Io { operation: String, error: io::Error },

@@ -2,7 +2,7 @@
 
 use surgepage_protocol::{NodeId, ReplicaId};
 
-use crate::arguments::ClusterArguments;
+use crate::arguments::NodeArguments;
 use crate::record_format::create_record_format;
 
 /// Run one log replica until SIGTERM, on which a leader first hands over
@@ -10,16 +10,13 @@ use crate::record_format::create_record_format;
 #[command(after_help = "Example:\n  surgepage log-server --cluster cluster.toml --id 0")]
 pub struct Arguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
-    /// The id of this replica's [[log_replica]] table
-    #[arg(long, value_name = "N")]
-    id: u32,
+    node: NodeArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let config = arguments.cluster.load_config()?;
+    let id = ReplicaId(arguments.node.id);
+    let config = arguments.node.load_config(NodeId::LogReplica(id))?;
     let format = create_record_format(&config)?;
-    let id = ReplicaId(arguments.id);
     surgepage_monitoring::spawn_endpoint(&config, NodeId::LogReplica(id))?;
     Ok(surgepage_log_server::run(config, id, format)?)
 }

@@ -3,6 +3,7 @@
 
 mod append;
 mod bench;
+mod certificates;
 mod check;
 mod check_config;
 mod demo;
@@ -10,9 +11,11 @@ mod dev;
 mod export;
 mod get_page;
 mod import;
+mod init;
 mod inspect;
 mod log;
 mod log_server;
+mod ok_to_stop;
 mod overrides;
 mod page_server;
 mod plan;
@@ -39,6 +42,9 @@ pub enum Command {
     Append(append::Arguments),
     GetPage(get_page::Arguments),
     Status(status::Arguments),
+    Init(init::Arguments),
+    Certificates(certificates::Arguments),
+    OkToStop(ok_to_stop::Arguments),
     CheckConfig(check_config::Arguments),
     LogServer(log_server::Arguments),
     PageServer(page_server::Arguments),
@@ -65,6 +71,9 @@ impl Command {
             Self::Append(arguments) => append::run(arguments),
             Self::GetPage(arguments) => get_page::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::Init(arguments) => init::run(arguments),
+            Self::Certificates(arguments) => certificates::run(arguments),
+            Self::OkToStop(arguments) => ok_to_stop::run(arguments),
             Self::CheckConfig(arguments) => check_config::run(arguments),
             Self::LogServer(arguments) => log_server::run(arguments),
             Self::PageServer(arguments) => page_server::run(arguments),

@@ -4,9 +4,14 @@
 
 mod archive;
 mod bench;
+mod checked_load;
+mod client_failover;
+mod commands;
 mod harness;
 mod help;
+mod invalid_input;
 mod log_service;
 mod page_history;
 mod page_server;
 mod placement;
+mod security;

@@ -1,0 +1,231 @@
+//! `surgepage init`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use serde_json::json;
+use surgepage_certificates::CertificateAuthority;
+use surgepage_protocol::config::{
+    ArchiveConfig, ClusterConfig, LogReplicaConfig, PageServerConfig, TlsConfig, parse_host,
+};
+use surgepage_protocol::{NodeId, ReplicaId, ServerId};
+
+use crate::arguments::OutputArguments;
+use crate::exit_status::UsageError;
+use crate::record_format::create_record_format;
+use crate::table::format_table;
+
+const FIRST_LOG_PORT: u16 = 7400;
+const FIRST_PAGE_PORT: u16 = 7500;
+const FIRST_METRICS_PORT: u16 = 9400;
+const UNIT_TEMPLATE: &str = include_str!("node.service.template");
+
+/// Write the configuration, certificates and systemd units of a cluster on real machines
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  surgepage init --dir deploy --log-replicas log1,log2,log3 \\
+    --page-servers page1@zone-a,page2@zone-b --archive file:///mnt/archive")]
+#[command(group = clap::ArgGroup::new("archive_choice").args(["archive", "no_archive"]).required(true))]
+pub struct Arguments {
+    /// The directory for the new files
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// The log replicas, separated by commas. A host's ports start at 7400
+    #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',', required = true)]
+    log_replicas: Vec<String>,
+    /// The page servers, separated by commas. A host's ports start at 7500
+    #[arg(long, value_name = "HOST[:PORT][@ZONE]", value_delimiter = ',', required = true)]
+    page_servers: Vec<String>,
+    /// How many workers each page server runs
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    cores_per_server: u16,
+    /// The memory limit of each page server
+    #[arg(long, value_name = "SIZE", default_value = "8GiB")]
+    memory_limit: ByteSize,
+    /// The absolute directory under which each machine keeps its nodes' data
+    #[arg(long = "data-dir", value_name = "DIR", default_value = "/var/lib/surgepage", value_parser = parse_data_directory)]
+    data_directory: String,
+    /// The record format
+    #[arg(long, value_name = "NAME", default_value = "native")]
+    record_format: String,
+    /// The archive: s3://BUCKET/PREFIX, or file:///DIRECTORY that every node mounts
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
+    /// The URL of the S3 service
+    #[arg(long, value_name = "URL", conflicts_with = "no_archive")]
+    archive_endpoint: Option<String>,
+    /// The region for which S3 requests are signed
+    #[arg(long, value_name = "NAME", conflicts_with = "no_archive")]
+    archive_region: Option<String>,
+    /// The file with the S3 keys on each machine, relative to cluster.toml
+    #[arg(long, value_name = "FILE", conflicts_with = "no_archive")]
+    archive_credentials_file: Option<PathBuf>,
+    /// Run without an archive, so that losing every copy of a shard loses data
+    #[arg(long)]
+    no_archive: bool,
+    /// Run without TLS, so that anybody who reaches a node has full access
+    #[arg(long)]
+    allow_plaintext: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+/// Refuses the characters that a systemd unit cannot quote.
+fn parse_data_directory(text: &str) -> Result<String, &'static str> {
+    let is_valid = text.starts_with('/')
+        && !text.contains(|character: char| character.is_control() || "\"\\".contains(character));
+    is_valid
+        .then(|| text.to_owned())
+        .ok_or("expected an absolute path without quotes, backslashes or control characters")
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let directory = &arguments.directory;
+    let config = arguments.build_config();
+    config.validate().map_err(UsageError)?;
+    create_record_format(&config)?;
+    for path in ["cluster.toml", "certificates", "hosts"].map(|name| directory.join(name)) {
+        ensure!(!path.exists(), UsageError(format!("{} already exists", path.display())));
+    }
+    let config_path = directory.join("cluster.toml");
+    arguments
+        .write_units()
+        .and_then(|()| link_host_files(directory, &config))
+        .with_context(|| format!("cannot write to {}", directory.display()))?;
+    config.save(&config_path)?;
+    if config.tls.is_some() {
+        CertificateAuthority::initialize(&ClusterConfig::load(&config_path)?)?;
+    }
+    let rows =
+        || config.list_nodes().map(|node| vec![node.address.to_owned(), format_unit_name(node.id)]);
+    let nodes: Vec<_> = rows().map(|row| json!({"address": row[0], "unit": row[1]})).collect();
+    arguments.output.print(&json!({"cluster": config_path, "nodes": nodes}), |_| {
+        format!(
+            "Wrote {}.\nOn each host, copy {}/HOST to /etc/surgepage and {}/* to /etc/systemd/system,\nand start its units:\n\n{}",
+            config_path.display(),
+            directory.join("hosts").display(),
+            directory.join("systemd").display(),
+            format_table(&["ADDRESS", "UNIT"], rows())
+        )
+    })
+}
+
+impl Arguments {
+    fn build_config(&self) -> ClusterConfig {
+        let mut config = ClusterConfig {
+            cluster_id: uuid::Uuid::new_v4(),
+            record_format: self.record_format.clone(),
+            allow_plaintext: self.allow_plaintext,
+            tls: (!self.allow_plaintext).then(TlsConfig::default),
+            no_archive: self.no_archive,
+            archive: self.archive.clone().map(|url| ArchiveConfig {
+                url,
+                endpoint: self.archive_endpoint.clone(),
+                region: self.archive_region.clone(),
+                credentials_file: self.archive_credentials_file.clone(),
+                ..ArchiveConfig::default()
+            }),
+            ..ClusterConfig::default()
+        };
+        config.copies = config.copies.min(self.page_servers.len() as u32);
+        let mut addresses = AddressAllocator::default();
+        let get_directory = |node: NodeId| Path::new(&self.data_directory).join(node.to_label());
+        for (id, host) in (0..).map(ReplicaId).zip(&self.log_replicas) {
+            config.log_replicas.push(LogReplicaConfig {
+                id,
+                address: addresses.allocate_address(host, FIRST_LOG_PORT),
+                metrics_address: Some(addresses.allocate_metrics_address(host)),
+                data_directory: get_directory(NodeId::LogReplica(id)),
+                ..LogReplicaConfig::default()
+            });
+        }
+        for (id, text) in (0..).map(ServerId).zip(&self.page_servers) {
+            // Without a zone the host is the failure domain, so copies never share a machine.
+            let (host, zone) = text.split_once('@').unwrap_or((text, strip_port(text)));
+            config.page_servers.push(PageServerConfig {
+                id,
+                address: addresses.allocate_address(host, FIRST_PAGE_PORT),
+                metrics_address: Some(addresses.allocate_metrics_address(host)),
+                data_directory: get_directory(NodeId::PageServer(id)),
+                zone: Some(zone.trim().to_owned()),
+                worker_count: self.cores_per_server,
+                memory_limit: self.memory_limit,
+                ..PageServerConfig::default()
+            });
+        }
+        config
+    }
+
+    fn write_units(&self) -> std::io::Result<()> {
+        let unit_directory = self.directory.join("systemd");
+        fs::create_dir_all(&unit_directory)?;
+        let quoted_directory = format!("\"{}\"", self.data_directory.replace('%', "%%"));
+        ["log-server", "page-server"].into_iter().try_for_each(|subcommand| {
+            let unit = UNIT_TEMPLATE
+                .replace("{subcommand}", subcommand)
+                .replace("{data_directory}", &quoted_directory);
+            fs::write(unit_directory.join(format!("surgepage-{subcommand}@.service")), unit)
+        })
+    }
+}
+
+fn format_unit_name(node: NodeId) -> String {
+    match node {
+        NodeId::LogReplica(id) => format!("surgepage-log-server@{id}"),
+        NodeId::PageServer(id) => format!("surgepage-page-server@{id}"),
+    }
+}
+
+/// Fills `hosts/HOST` with links to the files of that host alone, so that copying it leaks no other
+/// key. Links stay current when the files change.
+fn link_host_files(directory: &Path, config: &ClusterConfig) -> std::io::Result<()> {
+    for node in config.list_nodes() {
+        let mut files = vec![PathBuf::from("cluster.toml")];
+        if let Some(tls) = &config.tls {
+            files.extend([tls.get_authority_path(), tls.get_credential_path(&node.id.to_label())]);
+        }
+        for file in files {
+            let link = directory.join("hosts").join(strip_port(node.address)).join(&file);
+            if !link.is_symlink() {
+                fs::create_dir_all(link.parent().unwrap_or(directory))?;
+                symlink(Path::new(&"../".repeat(1 + file.iter().count())).join(&file), link)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn strip_port(text: &str) -> &str {
+    parse_host(text.trim()).unwrap_or(text.trim())
+}
+
+/// Gives the nodes of one host different ports.
+#[derive(Default)]
+struct AddressAllocator {
+    used_addresses: BTreeSet<String>,
+}
+
+impl AddressAllocator {
+    fn allocate_port(&mut self, host: &str, first_port: u16) -> u16 {
+        let mut ports = first_port..u16::MAX;
+        ports.find(|port| self.used_addresses.insert(format!("{host}:{port}"))).unwrap_or(0)
+    }
+
+    /// Completes `HOST` with a port, and keeps `HOST:PORT`.
+    fn allocate_address(&mut self, text: &str, first_port: u16) -> String {
+        let text = text.trim();
+        if text.contains(':') && !text.ends_with(']') {
+            self.used_addresses.insert(text.to_owned());
+            return text.to_owned();
+        }
+        format!("{text}:{}", self.allocate_port(text, first_port))
+    }
+
+    fn allocate_metrics_address(&mut self, text: &str) -> String {
+        format!("127.0.0.1:{}", self.allocate_port(strip_port(text), FIRST_METRICS_PORT))
+    }
+}

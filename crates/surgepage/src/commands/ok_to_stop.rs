@@ -1,0 +1,103 @@
+//! `surgepage ok-to-stop`.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use serde_json::json;
+use surgepage_client::ClusterStatus;
+use surgepage_protocol::{NodeId, WorkerId};
+
+use crate::arguments::{ClientArguments, OutputArguments};
+use crate::exit_status::UsageError;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Say whether reads and writes go on if nodes stop now. The exit status is 0 if so, and 1 if not
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  surgepage ok-to-stop --cluster dev/cluster.toml --wait 5m log-replica:0 page-server:1"
+)]
+pub struct Arguments {
+    /// The nodes that would stop together: log-replica:N or page-server:N
+    #[arg(required = true)]
+    nodes: Vec<NodeId>,
+    /// How long to wait for stopping to become safe
+    #[arg(long, value_name = "DURATION", default_value = "0s")]
+    wait: humantime::Duration,
+    #[command(flatten)]
+    client: ClientArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (client, nodes) = (arguments.client.create_client()?, &arguments.nodes);
+    let start_time = Instant::now();
+    let reasons = loop {
+        let status = client.get_cluster_status().await;
+        for &node in nodes {
+            if !status.page_servers.iter().any(|server| node == NodeId::PageServer(server.id)) {
+                client.get_config().find_node(node).map_err(UsageError)?;
+            }
+        }
+        let results = [check_log_majority(&status, nodes), check_shard_copies(&status, nodes)];
+        let reasons: Vec<String> = results.into_iter().filter_map(Result::err).collect();
+        if reasons.is_empty() || start_time.elapsed() >= *arguments.wait {
+            break reasons;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    let names = nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(" and ");
+    arguments.output.print(&json!({"is_safe": reasons.is_empty(), "reasons": reasons}), |_| {
+        if reasons.is_empty() { format!("it is safe to stop {names}") } else { reasons.join("\n") }
+    })?;
+    ensure!(reasons.is_empty(), "it is not safe to stop {names}");
+    Ok(())
+}
+
+fn check_log_majority(cluster: &ClusterStatus, stopping: &[NodeId]) -> Result<(), String> {
+    let leader = cluster.find_leader().ok_or("the log has no reachable leader")?;
+    let replicas = cluster.log_replicas.iter().filter_map(|replica| replica.status.as_ref());
+    let remaining_count = replicas
+        .filter(|status| !stopping.contains(&NodeId::LogReplica(status.id)))
+        .filter(|status| status.leader == Some(leader.id) && status.is_current)
+        .filter(|status| !status.is_recovering && !status.is_disk_full)
+        .count();
+    let majority = cluster.log_replicas.len() / 2 + 1;
+    if remaining_count < majority {
+        return Err(format!(
+            "the log needs {majority} healthy replicas, but would have {remaining_count}"
+        ));
+    }
+    Ok(())
+}
+
+fn check_shard_copies(cluster: &ClusterStatus, stopping: &[NodeId]) -> Result<(), String> {
+    let map = cluster.shard_map.as_ref().ok_or("no log replica returned the shard map")?;
+    let is_stopping = |worker: &WorkerId| stopping.contains(&NodeId::PageServer(worker.server));
+    let mut remaining_workers = BTreeSet::new();
+    for server in cluster.page_servers.iter().filter_map(|server| server.status.as_ref()) {
+        for (index, status) in (0..).zip(&server.workers) {
+            let worker = WorkerId { server: server.id, index };
+            if status.is_serving
+                && status.is_in_sync
+                && status.loading_shard_count == 0
+                && !is_stopping(&worker)
+            {
+                remaining_workers.insert(worker);
+            }
+        }
+    }
+    let affected_shards = map.shards.iter().filter(|copies| copies.serving.iter().any(is_stopping));
+    match affected_shards
+        .filter(|copies| !copies.serving.iter().any(|worker| remaining_workers.contains(worker)))
+        .count()
+    {
+        0 => Ok(()),
+        shard_count => {
+            Err(format!("{shard_count} shards would have no copy that is serving and in sync"))
+        }
+    }
+}

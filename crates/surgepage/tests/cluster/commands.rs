@@ -1,0 +1,135 @@
+//! `dev`, `init`, `append`, `get-page` and `status`, as a user runs them.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use surgepage_local_cluster::{LocalCluster, PortReservation};
+
+use crate::harness::{BINARY, TIMEOUT, TestCluster, create_directory, run_command};
+
+/// Kills the detached nodes of a directory, also when the test fails.
+struct DetachedNodes<'a>(&'a Path);
+
+impl Drop for DetachedNodes<'_> {
+    fn drop(&mut self) {
+        LocalCluster::open(Path::new(BINARY), self.0).iter().for_each(LocalCluster::kill_all);
+    }
+}
+
+#[test]
+fn dev_cluster_keeps_its_pages_across_down_and_up() {
+    let parent = create_directory();
+    let path = parent.path().join("dev cluster #1 %41 é");
+    let _nodes = DetachedNodes(&path);
+    let run_dev = |arguments: &[&str]| {
+        run_command(&[&["dev"], arguments, &["--dir", path.to_str().unwrap(), "--json"]].concat())
+    };
+    run_dev(&["down"]).expect_error(2, "cluster.toml");
+    run_dev(&["up", "--log-replicas", "2"]).expect_error(2, "expected 1, 3 or 5");
+    let started = run_dev(&["up"]).expect_json();
+    assert_eq!(run_dev(&["up"]).expect_json(), started);
+    run_dev(&["up", "--page-servers", "3"]).expect_error(2, "--page-servers is 3");
+
+    let config_path = started["cluster"].as_str().unwrap();
+    let run = |arguments: &[&str]| run_command(&[arguments, &["--cluster", config_path]].concat());
+    run(&["append", "--page", "1:0", "--offset", "16", "--text", "hello"]).expect_success();
+    assert_eq!(run_dev(&["down"]).expect_json()["stopped_nodes"], 5);
+    run(&["status"]).expect_error(1, "no reachable leader");
+
+    run_dev(&["up"]).expect_success();
+    assert!(run(&["get-page", "--page", "1:0"]).expect_success().contains("|hello...........|"));
+    assert_eq!(run(&["status"]).expect_success().matches("serving").count(), 2);
+    assert_eq!(fs::read_dir(&parent).unwrap().count(), 1, "a file is outside the directory");
+}
+
+#[tokio::test]
+async fn records_file_gives_the_same_page_however_it_was_saved() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.directory.path().join("records.jsonl");
+    let append = || cluster.run_command(&["append", "--json", "--records", path.to_str().unwrap()]);
+    let get_hex = |page: &str| {
+        cluster.run_command(&["get-page", "--json", "--page", page]).expect_json()["hex"].clone()
+    };
+    let encodings: [fn(&str) -> Vec<u8>; 3] = [
+        |text| text.into(),
+        |text| format!("\u{feff}{}", text.replace('\n', "\r\n\r\n")).into(),
+        |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    ];
+    for (block, encode) in encodings.iter().enumerate() {
+        let first = format!(r#"{{"page": "1:{block}", "text": "é"}}"#);
+        let second = format!(r#"{{"page": "1:{block}", "offset": 2, "hex": "ff"}}"#);
+        fs::write(&path, encode(&format!("{first}\n{second}\n"))).unwrap();
+        append().expect_success();
+        assert_eq!(get_hex(&format!("1:{block}")), format!("{:0<16384}", "c3a9ff"));
+    }
+
+    fs::write(&path, "{\"page\": \"2:0\", \"text\": \"a\"}\n{\"page\": \"2:0\", \"txet\": \"a\"}")
+        .unwrap();
+    append().expect_error(2, "records.jsonl:2: unknown field `txet`");
+    assert!(get_hex("2:0").is_null());
+    cluster
+        .run_command(&["append", "--page", "2:0", "--offset", "8192", "--text", "a"])
+        .expect_error(2, "end offset is 8193");
+    cluster
+        .run_command(&["append", "--page", "2:0", "--text", "a", "--expected-start", "1"])
+        .expect_error(1, "expected to start at 1");
+    cluster
+        .run_command(&["get-page", "--page", "2:0", "--position", "99999"])
+        .expect_error(1, "not yet received");
+}
+
+#[tokio::test]
+async fn init_writes_a_working_cluster_with_private_keys_for_each_host() {
+    let directory = create_directory();
+    let path = directory.path().to_str().unwrap();
+    let ports = [(); 2].map(|()| PortReservation::acquire().unwrap());
+    let (replica, server) = (ports[0].get_address(), ports[1].get_address().replace(".1:", ".2:"));
+    let arguments = [
+        "init",
+        "--dir",
+        path,
+        "--data-dir",
+        path,
+        "--log-replicas",
+        &replica,
+        "--page-servers",
+        &server,
+        "--cores-per-server=1",
+        "--memory-limit=512 MiB",
+        "--no-archive",
+    ];
+    run_command(&arguments).expect_success();
+    run_command(&arguments).expect_error(2, "already exists");
+
+    let host_directory = directory.path().join("hosts/127.0.0.2/certificates");
+    assert_eq!(fs::read_dir(&host_directory).unwrap().count(), 2);
+    let key_mode =
+        fs::metadata(host_directory.join("page-server-0.pem")).unwrap().permissions().mode();
+    assert_eq!(key_mode & 0o777, 0o600);
+
+    let mut cluster = LocalCluster::open(Path::new(BINARY), directory.path()).unwrap();
+    // The metrics ports of `init` are fixed, so they may be in use on this machine.
+    cluster
+        .update_config(|config| {
+            config.log_replicas[0].metrics_address = None;
+            config.page_servers[0].metrics_address = None;
+        })
+        .unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let config_path = format!("{path}/cluster.toml");
+    let append = |name| {
+        run_command(&[
+            "append",
+            "--page=1:0",
+            "--text=a",
+            "--cluster",
+            &config_path,
+            "--credential",
+            name,
+        ])
+    };
+    append("writer").expect_success();
+    append("reader").expect_error(1, "needs the writer role");
+}
