@@ -66,6 +66,9 @@ pub struct Options {
     /// Runs without an archive
     #[arg(long, help_heading = LOCAL_CLUSTER, conflicts_with = "cluster")]
     pub no_archive: bool,
+    /// Uses mutual TLS on every connection
+    #[arg(long, help_heading = LOCAL_CLUSTER, conflicts_with = "cluster")]
+    pub tls: bool,
     /// Keeps the cluster's directory after the run
     #[arg(long, help_heading = LOCAL_CLUSTER, conflicts_with = "cluster")]
     pub keep_data: bool,

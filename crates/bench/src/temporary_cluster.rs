@@ -33,6 +33,9 @@ pub(crate) fn configure_cluster(
     let has_faults = options.faults.is_some();
     config.copies = options.get_copies();
     config.policy = options.policy.clone();
+    if options.tls {
+        config.tls.get_or_insert_default();
+    }
     config.no_archive = options.no_archive;
     config.max_apply_lag = workload.max_apply_lag;
     config.max_record_age = scale_duration(config.max_record_age, options.time_scale);

@@ -78,6 +78,7 @@ impl Measurements {
                 log_replicas: config.log_replicas.len() as u32,
                 policy: config.policy.clone(),
                 no_archive: config.no_archive,
+                tls: config.tls.is_some(),
                 ..options.clone()
             },
             cpus,
