@@ -44,9 +44,16 @@ pub struct Backend {
 impl Backend {
     /// Opens the store without a request. With `may_create`, a missing directory is created.
     pub fn open(config: &ArchiveConfig, may_create: bool) -> Result<Self, ArchiveError> {
-        match config.url.split_once("://") {
-            Some(("file", directory)) if directory.starts_with('/') => {
-                let directory = PathBuf::from(directory);
+        config.validate().map_err(ArchiveError::Invalid)?;
+        let (scheme, location) = config.url.split_once("://").unwrap_or_default();
+        match config
+            .endpoint
+            .as_ref()
+            .zip(config.credentials_file.as_ref())
+            .filter(|_| scheme == "s3")
+        {
+            None => {
+                let directory = PathBuf::from(location);
                 if may_create {
                     fs::create_dir_all(&directory).map_err(ArchiveError::for_file(&directory))?;
                 } else if !directory.exists() {
@@ -56,15 +63,13 @@ impl Backend {
                 let store = Arc::new(store.with_automatic_cleanup(true));
                 Ok(Self { store, directory: Some(directory) })
             }
-            Some(("s3", location)) => {
+            Some((endpoint, credentials_file)) => {
                 let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-                let store = configure_s3(config)?.with_bucket_name(bucket).build()?;
+                let store = configure_s3(config, endpoint, credentials_file)?
+                    .with_bucket_name(bucket)
+                    .build()?;
                 Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), directory: None })
             }
-            _ => Err(ArchiveError::Invalid(format!(
-                "archive.url is {:?}; expected file:///directory or s3://bucket/prefix",
-                config.url
-            ))),
         }
     }
 
@@ -96,12 +101,11 @@ impl Backend {
     }
 }
 
-fn configure_s3(config: &ArchiveConfig) -> Result<AmazonS3Builder, ArchiveError> {
-    let (Some(endpoint), Some(credentials_file)) = (&config.endpoint, &config.credentials_file)
-    else {
-        let reason = "an s3:// archive.url needs archive.endpoint and archive.credentials_file";
-        return Err(ArchiveError::Invalid(reason.to_owned()));
-    };
+fn configure_s3(
+    config: &ArchiveConfig,
+    endpoint: &str,
+    credentials_file: &FilePath,
+) -> Result<AmazonS3Builder, ArchiveError> {
     let to_error = ArchiveError::for_file(credentials_file);
     let text = fs::read_to_string(credentials_file).map_err(&to_error)?;
     // The full TOML error quotes the line, which may hold the secret.

@@ -47,6 +47,22 @@ impl Default for ArchiveConfig {
 }
 
 impl ArchiveConfig {
+    /// Checks the URL, and that the keys that it needs are present.
+    pub fn validate(&self) -> Result<(), String> {
+        match self.url.split_once("://") {
+            Some(("file", directory)) if directory.starts_with('/') => Ok(()),
+            Some(("s3", _)) if self.endpoint.is_some() && self.credentials_file.is_some() => Ok(()),
+            Some(("s3", _)) => {
+                Err("an s3:// archive.url needs archive.endpoint and archive.credentials_file"
+                    .to_owned())
+            }
+            _ => Err(format!(
+                "archive.url is {:?}; expected file:///directory or s3://bucket/prefix",
+                self.url
+            )),
+        }
+    }
+
     /// Creates the default configuration of an archive in `directory`, an absolute path.
     pub fn for_directory(directory: &Path) -> Self {
         Self { url: format!("file://{}", directory.display()), ..Self::default() }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use humantime_serde::re::humantime::format_duration;
 use serde::{Deserialize, Serialize, Serializer};
 use surgepage_format::Position;
 use uuid::Uuid;
@@ -17,6 +18,8 @@ use crate::node_config::validate_addresses;
 pub use crate::node_config::{NodeConfig, parse_host};
 pub use crate::tls_config::{TlsConfig, format_certificate_name};
 use crate::{ReplicaId, ServerId};
+
+const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// A configuration file that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -174,9 +177,7 @@ impl ClusterConfig {
     /// Reads and validates the file at `path`, and resolves its relative paths.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let to_error = |reason: String| ConfigError { path: path.to_owned(), reason };
-        let text = std::fs::File::open(path)
-            .and_then(read_text)
-            .map_err(|error| to_error(error.to_string()))?;
+        let text = read_config_file(path).map_err(|error| to_error(error.to_string()))?;
         let mut config: Self =
             toml::from_str(&text).map_err(|error| to_error(error.to_string()))?;
         config.validate().map_err(to_error)?;
@@ -245,11 +246,49 @@ impl ClusterConfig {
         if let Some(server) = self.page_servers.iter().find(|server| server.worker_count == 0) {
             return Err(format!("worker_count of page server {} is 0", server.id));
         }
+        self.validate_ranges()?;
+        self.archive.iter().try_for_each(ArchiveConfig::validate)?;
         validate_addresses(self)?;
         check_unique("address", self.list_nodes().map(|node| node.address))?;
         check_unique("log_replica id", self.log_replicas.iter().map(|replica| replica.id))?;
         check_unique("page_server id", self.page_servers.iter().map(|server| server.id))
     }
+
+    fn validate_ranges(&self) -> Result<(), String> {
+        let (millisecond, year) = (Duration::from_millis(1), Duration::from_secs(31_557_600));
+        for (key, value, minimum, maximum) in [
+            ("history", self.history, millisecond, year),
+            ("max_record_age", self.max_record_age, millisecond, year),
+            ("max_lease_duration", self.max_lease_duration, Duration::ZERO, year),
+            ("rereplication_timeout", self.rereplication_timeout, millisecond, year),
+            (
+                "position_wait_timeout",
+                self.position_wait_timeout,
+                Duration::ZERO,
+                Duration::from_hours(1),
+            ),
+        ] {
+            if !(minimum..=maximum).contains(&value) {
+                let [value, minimum, maximum] = [value, minimum, maximum].map(format_duration);
+                return Err(format!("{key} is {value}, outside {minimum} to {maximum}"));
+            }
+        }
+        if self.max_apply_lag.as_u64() == 0 {
+            return Err("max_apply_lag is 0".to_owned());
+        }
+        Ok(())
+    }
+}
+
+fn read_config_file(path: &Path) -> io::Result<String> {
+    let mut input = io::Read::take(std::fs::File::open(path)?, MAX_FILE_BYTES + 1);
+    let text = read_text(&mut input);
+    if input.limit() == 0 {
+        return Err(io::Error::other(format!(
+            "the file is above the limit of {MAX_FILE_BYTES} bytes"
+        )));
+    }
+    text
 }
 
 /// Reads UTF-8 text, or text in the encoding that its byte order mark names.

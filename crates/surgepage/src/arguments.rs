@@ -5,8 +5,12 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use surgepage_client::Client;
+use surgepage_controller::replay::parse_policy;
 use surgepage_protocol::NodeId;
 use surgepage_protocol::config::{ClusterConfig, ConfigError};
+
+use crate::exit_status::UsageError;
+use crate::record_format::create_record_format;
 
 /// The `--cluster` option.
 #[derive(clap::Args)]
@@ -60,14 +64,21 @@ pub struct NodeArguments {
 
 impl NodeArguments {
     /// Reads the configuration file, checks that it has `node`, and selects that node's credential.
-    pub fn load_config(&self, node: NodeId) -> Result<ClusterConfig, ConfigError> {
+    pub fn load_config(&self, node: NodeId) -> anyhow::Result<ClusterConfig> {
         let mut config = ClusterConfig::load(&self.cluster)?;
+        check_names(&config)?;
         config.select_credential(&node.to_label());
         config
             .find_node(node)
             .map_err(|reason| ConfigError { path: self.cluster.clone(), reason })?;
         Ok(config)
     }
+}
+
+/// Checks the keys of `config` that name an implementation in this binary.
+pub fn check_names(config: &ClusterConfig) -> Result<(), UsageError> {
+    create_record_format(config)?;
+    parse_policy(&config.policy).map(drop).map_err(|error| UsageError(error.to_string()))
 }
 
 /// The `--json` option.

@@ -59,6 +59,11 @@ impl Listener {
         })
     }
 
+    /// Returns the address at which the socket listens.
+    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
     /// Waits for the next admitted connection. It is cancel-safe.
     pub async fn accept(&mut self) -> IncomingConnection {
         loop {

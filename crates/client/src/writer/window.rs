@@ -173,3 +173,6 @@ impl Window {
         let _ = submission.outcome.send(Outcome { result, refusal_count: self.refusal_count });
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,7 +1,6 @@
 //! `surgepage check-config`.
 
-use crate::arguments::{ClusterArguments, OutputArguments};
-use crate::record_format::create_record_format;
+use crate::arguments::{ClusterArguments, OutputArguments, check_names};
 
 /// Validate a configuration file without contacting the cluster
 #[derive(clap::Args)]
@@ -15,7 +14,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.cluster.load_config()?;
-    create_record_format(&config)?;
+    check_names(&config)?;
     arguments.output.print(&config, |config| {
         format!(
             "cluster {} is valid: {} log replicas, {} page servers",

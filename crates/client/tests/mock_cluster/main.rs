@@ -1,0 +1,134 @@
+//! The client against mock nodes, for replies that real nodes rarely give.
+
+mod appends;
+mod reads;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use surgepage_client::{Client, ClusterConfig, Endpoint, ServiceError};
+use surgepage_protocol::config::{LogReplicaConfig, PageServerConfig};
+use surgepage_protocol::control::log::{GetShardMap, OpenWriter, OpenedWriter};
+use surgepage_protocol::control::{ControlCall, ControlRequest};
+use surgepage_protocol::frame::{Frame, FrameKind, encode_error};
+use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::{NodeId, ServerId, WorkerId};
+use surgepage_transport::{Connection, FrameSender, Listener};
+use tokio::sync::mpsc;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// An append or a page request that a mock node has received.
+struct Request {
+    endpoint: Endpoint,
+    frame: Frame,
+    sender: FrameSender,
+}
+
+impl Request {
+    fn send_error(&self, item_index: u16, error: ServiceError) {
+        self.sender.send(|output| encode_error(output, self.frame.request_id, item_index, &error));
+    }
+}
+
+/// One log replica and three page servers. The only shard starts on servers 0 and 1.
+struct MockCluster {
+    client: Client,
+    shard_map: Arc<Mutex<ShardMap>>,
+    requests: mpsc::UnboundedReceiver<Request>,
+}
+
+impl MockCluster {
+    async fn start() -> Self {
+        let address = || "127.0.0.1:0".to_owned();
+        let build_server =
+            |id| PageServerConfig { id, address: address(), worker_count: 1, ..Default::default() };
+        let mut config = ClusterConfig {
+            cluster_id: uuid::Uuid::new_v4(),
+            shard_count: 1,
+            no_archive: true,
+            log_replicas: vec![LogReplicaConfig { address: address(), ..Default::default() }],
+            page_servers: (0..3).map(ServerId).map(build_server).collect(),
+            ..Default::default()
+        };
+        let shard_map = Arc::<Mutex<ShardMap>>::default();
+        let (request_sender, requests) = mpsc::unbounded_channel();
+        for node in config.clone().list_nodes() {
+            let mut listener = Listener::bind(&config, node.id).await.unwrap();
+            let address = listener.get_local_address().unwrap().to_string();
+            match node.id {
+                NodeId::LogReplica(_) => config.log_replicas[0].address = address,
+                NodeId::PageServer(id) => config.page_servers[id.0 as usize].address = address,
+            }
+            let (shard_map, request_sender) = (shard_map.clone(), request_sender.clone());
+            tokio::spawn(async move {
+                loop {
+                    let incoming = listener.accept().await;
+                    let (endpoint, connection) =
+                        (incoming.endpoint, incoming.finish_handshake().await.unwrap());
+                    tokio::spawn(serve_connection(
+                        endpoint,
+                        connection,
+                        shard_map.clone(),
+                        request_sender.clone(),
+                    ));
+                }
+            });
+        }
+        *shard_map.lock().unwrap() = ShardMap::build_initial(&config);
+        let cluster = Self {
+            client: Client::new(&config).unwrap().with_timeout(TIMEOUT),
+            shard_map,
+            requests,
+        };
+        cluster.move_shard(&[0, 1]);
+        cluster
+    }
+
+    /// Returns the new shard map version.
+    fn move_shard(&self, servers: &[u32]) -> u64 {
+        let mut map = self.shard_map.lock().unwrap();
+        map.shards[0].serving =
+            servers.iter().map(|&id| WorkerId { server: ServerId(id), index: 0 }).collect();
+        map.version += 1;
+        map.version
+    }
+
+    /// Runs `future` while `handle_request` stands for every node.
+    async fn run_with<T>(
+        &mut self,
+        future: impl Future<Output = T>,
+        mut handle_request: impl FnMut(Request),
+    ) -> T {
+        let serve = async {
+            loop {
+                handle_request(self.requests.recv().await.unwrap());
+            }
+        };
+        tokio::select! {
+            output = tokio::time::timeout(TIMEOUT, future) => output.unwrap(),
+            never = serve => never,
+        }
+    }
+}
+
+async fn serve_connection(
+    endpoint: Endpoint,
+    connection: Connection,
+    shard_map: Arc<Mutex<ShardMap>>,
+    requests: mpsc::UnboundedSender<Request>,
+) {
+    let Connection { mut reader, sender } = connection;
+    while let Ok(frame) = reader.read_frame().await {
+        if frame.kind != FrameKind::Control {
+            let _ = requests.send(Request { endpoint, frame, sender: sender.clone() });
+        } else if frame.parse_json::<ControlCall>().unwrap().method == GetShardMap::METHOD {
+            let reply = Ok(shard_map.lock().unwrap().clone());
+            sender.send(|output| GetShardMap::encode_reply(output, frame.request_id, &reply));
+        } else {
+            let reply =
+                Ok(OpenedWriter { writer: Default::default(), log_end: Default::default() });
+            sender.send(|output| OpenWriter::encode_reply(output, frame.request_id, &reply));
+        }
+    }
+}

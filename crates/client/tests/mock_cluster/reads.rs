@@ -1,0 +1,191 @@
+//! Failover, hedging, probing and shard map refresh.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use surgepage_client::{
+    ClientError, Endpoint, PAGE_SIZE, PageId, Position, ReadOptions, ServiceError,
+};
+use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_frame};
+use surgepage_protocol::message::GetPages;
+
+use crate::{MockCluster, Request};
+
+const PAGE: PageId = PageId::new(1, 0);
+const POSITION: Position = Position(100);
+
+impl Request {
+    fn get_server(&self) -> u8 {
+        let Endpoint::Worker(worker) = self.endpoint else { panic!("a read went to the log") };
+        worker.server.0 as u8
+    }
+
+    /// Answers the items in reverse order. A page holds its id, and then the server's id.
+    fn send_pages(&self, find_error: impl Fn(PageId) -> Option<ServiceError>) {
+        for (index, id) in
+            GetPages::decode(&self.frame.body).unwrap().page_ids.iter().enumerate().rev()
+        {
+            match find_error(PageId::from_bytes(id)) {
+                Some(error) => self.send_error(index as u16, error),
+                None => self.send_body(
+                    index as u16,
+                    &[&id[..], &[self.get_server(); PAGE_SIZE - 20]].concat(),
+                ),
+            }
+        }
+    }
+
+    fn send_body(&self, index: u16, body: &[u8]) {
+        self.sender.send(|output| {
+            encode_frame(output, FrameKind::Page, self.frame.request_id, index, |output| {
+                output.extend_from_slice(body)
+            });
+        });
+    }
+}
+
+/// Reads a page, and returns the id of the server that answered.
+async fn find_answering_server(client: &surgepage_client::Client) -> Result<u8, ClientError> {
+    Ok(client.get_page(PAGE, POSITION).await?.unwrap()[20])
+}
+
+fn create_corrupt_error() -> ServiceError {
+    ServiceError::Corrupt { reason: "checksum".to_owned() }
+}
+
+#[tokio::test]
+async fn each_page_comes_from_the_copy_on_which_it_is_intact() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.client.clone();
+    let page_ids: Vec<PageId> = (0..700).map(|index| PageId::new(1, index * 7 % 600)).collect();
+    let handle_request = |request: Request| {
+        request.send_pages(|id| {
+            (id.block as u8 % 2 != request.get_server()).then(create_corrupt_error)
+        });
+    };
+    let pages =
+        cluster.run_with(client.get_pages(&page_ids, POSITION), handle_request).await.unwrap();
+    assert_eq!(pages.len(), page_ids.len());
+    for (id, page) in page_ids.into_iter().zip(pages) {
+        assert_eq!(page.unwrap()[..20], id.to_bytes());
+    }
+}
+
+#[tokio::test]
+async fn permanent_error_is_returned_only_if_every_copy_gives_one() {
+    let too_old = ServiceError::TooOld { requested: POSITION, oldest_readable: POSITION + 1 };
+    for error in [too_old, create_corrupt_error()] {
+        for (failing_count, expected) in [(1, Ok(1)), (2, Err(error.clone().into()))] {
+            let mut cluster = MockCluster::start().await;
+            let client = cluster.client.clone();
+            let handle_request = |request: Request| {
+                request
+                    .send_pages(|_| (request.get_server() < failing_count).then(|| error.clone()))
+            };
+            assert_eq!(
+                cluster.run_with(find_answering_server(&client), handle_request).await,
+                expected
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn malformed_reply_is_never_returned_as_a_page() {
+    for (item_index, byte_count) in [(0, 100), (1, PAGE_SIZE), (WHOLE_REQUEST, 0)] {
+        let mut cluster = MockCluster::start().await;
+        let client = cluster.client.clone();
+        let handle_request = |request: Request| match request.get_server() {
+            0 => request.send_body(item_index, &vec![0; byte_count]),
+            _ => request.send_pages(|_| None),
+        };
+        assert_eq!(cluster.run_with(find_answering_server(&client), handle_request).await, Ok(1));
+    }
+}
+
+#[tokio::test]
+async fn silent_copy_gets_only_probes_until_it_answers_again() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.client.clone();
+    let (is_silent, ignored_count) = (Cell::new(true), Cell::new(0));
+    let scenario = async {
+        // More reads are in flight than the hedging budget covers.
+        let reads = (0..200).map(|_| find_answering_server(&client));
+        assert_eq!(futures_util::future::try_join_all(reads).await, Ok(vec![1; 200]));
+        for _ in 0..500 {
+            assert_eq!(find_answering_server(&client).await, Ok(1));
+        }
+        assert!(ignored_count.get() < 450, "{ignored_count:?}");
+        is_silent.set(false);
+        while find_answering_server(&client).await != Ok(0) {}
+    };
+    let handle_request = |request: Request| match request.get_server() {
+        0 if is_silent.get() => ignored_count.update(|count| count + 1),
+        _ => request.send_pages(|_| None),
+    };
+    cluster.run_with(scenario, handle_request).await;
+}
+
+#[tokio::test]
+async fn late_reply_to_a_cancelled_read_answers_no_other_read() {
+    let mut cluster = MockCluster::start().await;
+    cluster.move_shard(&[0]);
+    let client = cluster.client.clone();
+    let cancelled = tokio::select! {
+        result = client.get_page(PageId::new(2, 2), POSITION) => panic!("{result:?}"),
+        request = cluster.requests.recv() => request.unwrap(),
+    };
+    let handle_request = |request: Request| {
+        [&cancelled, &request].iter().for_each(|request| request.send_pages(|_| None))
+    };
+    let page = cluster.run_with(client.get_page(PAGE, POSITION), handle_request).await;
+    assert_eq!(page.unwrap().unwrap()[..20], PAGE.to_bytes());
+}
+
+#[tokio::test]
+async fn read_follows_a_shard_whose_old_copies_refuse_or_stay_silent() {
+    for is_silent in [false, true] {
+        let mut cluster = MockCluster::start().await;
+        let client = cluster.client.clone();
+        client.get_shard_map().await.unwrap();
+        let shard_map_version = cluster.move_shard(&[2]);
+        let handle_request = |request: Request| match request.get_server() {
+            2 => request.send_pages(|_| None),
+            _ if is_silent => {}
+            _ => request.send_error(WHOLE_REQUEST, ServiceError::WrongServer { shard_map_version }),
+        };
+        assert_eq!(cluster.run_with(find_answering_server(&client), handle_request).await, Ok(2));
+    }
+}
+
+#[tokio::test]
+async fn not_yet_received_is_retried_unless_the_caller_bounds_the_wait() {
+    let error = ServiceError::NotYetReceived { requested: POSITION, received: Position(0) };
+    for (position_wait_timeout, expected) in
+        [(None, None), (Some(Duration::ZERO), Some(error.clone().into()))]
+    {
+        let mut cluster = MockCluster::start().await;
+        let client = cluster.client.clone();
+        let mut refusals = std::iter::repeat_n(error.clone(), 5);
+        let handle_request = |request: Request| match refusals.next() {
+            Some(error) => request.send_error(WHOLE_REQUEST, error),
+            None => request.send_pages(|_| None),
+        };
+        let read = client.get_page_with_options(
+            PAGE,
+            POSITION,
+            ReadOptions { timeout: None, position_wait_timeout },
+        );
+        assert_eq!(cluster.run_with(read, handle_request).await.err(), expected);
+    }
+}
+
+#[tokio::test]
+async fn read_times_out_when_every_copy_is_silent() {
+    let cluster = MockCluster::start().await;
+    let timeout = Duration::from_millis(50);
+    assert_eq!(
+        find_answering_server(&cluster.client.with_timeout(timeout)).await,
+        Err(ClientError::Timeout { timeout })
+    );
+}
