@@ -15,6 +15,7 @@ use std::time::Duration;
 
 pub use cluster::LocalCluster;
 pub use layout::{ClusterLayout, PortReservation};
+pub use process::spawn_process;
 pub use surgepage_protocol::NodeId;
 use surgepage_protocol::config::ConfigError;
 

@@ -33,7 +33,7 @@ static SPAWNER: LazyLock<mpsc::SyncSender<SpawnRequest>> = LazyLock::new(|| {
 });
 
 /// Starts `command` on `cpus`, or on the CPUs of this process if `cpus` is empty.
-pub(crate) fn spawn_process(
+pub fn spawn_process(
     mut command: Command,
     pid_path: &Path,
     cpus: &[usize],

@@ -4,7 +4,7 @@
 //! version number. Integers are little-endian.
 
 /// The library, relative to the data directory, because `LD_PRELOAD` cannot quote a path.
-pub const LIBRARY_PATH: &str = "./surgepage.so";
+pub const LIBRARY_PATH: &str = "surgepage/library.so";
 
 /// The agent's socket, in the data directory.
 pub const SOCKET_NAME: &str = "agent.sock";

@@ -46,6 +46,17 @@ impl Endpoint {
         run_command(command.args(["-XAtq", "-v", "ON_ERROR_STOP=1"]).stdin(script_file.reopen()?))
     }
 
+    /// Waits up to five minutes until this standby has replayed every commit of `primary`.
+    pub fn wait_for_replay(&self, primary: &Self) -> Result<(), ProcessError> {
+        // The flush position can be inside a record, but this record's end cannot.
+        let lsn = primary.run_sql("select pg_logical_emit_message(false, '', '', true)")?;
+        self.run_sql(&format!(
+            "set statement_timeout = '5min'; do $$ begin while pg_last_wal_replay_lsn() < '{lsn}' \
+             loop perform pg_sleep(0.005); commit; end loop; end $$"
+        ))
+        .map(drop)
+    }
+
     /// Returns whether the server accepts connections.
     pub fn is_ready(&self) -> bool {
         self.run_program("pg_isready", &[]).is_ok()

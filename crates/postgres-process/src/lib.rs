@@ -6,6 +6,7 @@
 mod account;
 mod endpoint;
 mod installation;
+mod pgbench;
 mod server;
 
 use std::process::Command;
@@ -13,6 +14,7 @@ use std::process::Command;
 pub use account::Account;
 pub use endpoint::Endpoint;
 pub use installation::{BIN_DIRECTORY_VARIABLE, Installation, TESTED_VERSION};
+pub use pgbench::PgbenchRun;
 pub use server::{TemporaryServer, find_free_port};
 
 /// A failure to find or run PostgreSQL.

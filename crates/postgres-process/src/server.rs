@@ -58,11 +58,7 @@ impl TemporaryServer {
 
     /// Copies the running server with `pg_basebackup`, WAL included, and does not start the copy.
     pub fn take_base_backup(&self) -> Result<Self, ProcessError> {
-        let copy = Self::allocate(&self.endpoint.installation)?;
-        let mut command = self.endpoint.create_command("pg_basebackup");
-        command.args(["--checkpoint=fast", "--no-sync", "--pgdata"]).arg(&copy.data_directory);
-        run_command(&mut command)?;
-        Ok(copy)
+        self.endpoint.take_base_backup(&[])
     }
 
     /// Adds lines such as `fsync = off` to the configuration file.
@@ -143,6 +139,17 @@ impl TemporaryServer {
 
     fn describe_failure(&self) -> ProcessError {
         ProcessError::Failed { program: "postgres".to_owned(), output: self.read_log() }
+    }
+}
+
+impl Endpoint {
+    /// Like [`TemporaryServer::take_base_backup`], with more `arguments` for `pg_basebackup`.
+    pub fn take_base_backup(&self, arguments: &[&str]) -> Result<TemporaryServer, ProcessError> {
+        let copy = TemporaryServer::allocate(&self.installation)?;
+        let mut command = self.create_command("pg_basebackup");
+        command.args(["--checkpoint=fast", "--no-sync", "--pgdata"]).arg(&copy.data_directory);
+        run_command(command.args(arguments))?;
+        Ok(copy)
     }
 }
 

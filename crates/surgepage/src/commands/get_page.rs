@@ -7,6 +7,7 @@ use anyhow::Context;
 use serde_json::json;
 use surgepage_format::{PageId, Position};
 
+use super::postgres::relation::RelationArguments;
 use crate::arguments::{ClientArguments, OutputArguments};
 
 const BYTES_PER_LINE: usize = 16;
@@ -20,8 +21,8 @@ pub struct Arguments {
     #[command(flatten)]
     client: ClientArguments,
     /// The page's file id and block number
-    #[arg(long, value_name = "FILE:BLOCK")]
-    page: PageId,
+    #[arg(long, value_name = "FILE:BLOCK", required_unless_present = "relation")]
+    page: Option<PageId>,
     /// The log position [default: the end of the saved log]
     #[arg(long)]
     position: Option<Position>,
@@ -30,20 +31,25 @@ pub struct Arguments {
     output_path: Option<PathBuf>,
     #[command(flatten)]
     output: OutputArguments,
+    #[command(flatten)]
+    relation: RelationArguments,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.client.create_client()?;
-    let position = match arguments.position {
+    let page_id =
+        arguments.page.or(arguments.relation.get_page_id()).context("no page is named")?;
+    let requested_position = arguments.position.or(arguments.relation.lsn.map(|lsn| lsn.0));
+    let position = match requested_position {
         Some(position) => position,
         None => client.get_saved_position().await?,
     };
     // A position from the command line may never arrive, so its refusal is not retried.
-    let position_wait_timeout = arguments.position.map(|_| client.get_timeout() / 2);
+    let position_wait_timeout = requested_position.map(|_| client.get_timeout() / 2);
     let options = surgepage_client::ReadOptions { timeout: None, position_wait_timeout };
-    let page = client.get_page_with_options(arguments.page, position, options).await?;
-    let title = format!("page {} at position {position}", arguments.page);
+    let page = client.get_page_with_options(page_id, position, options).await?;
+    let title = format!("page {page_id} at position {position}");
     if let Some(path) = &arguments.output_path {
         let page = page.with_context(|| format!("{title} is unwritten"))?;
         return match path.to_str() {
@@ -53,7 +59,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         };
     }
     let hex = page.as_ref().map(hex::encode);
-    let value = json!({"page": arguments.page.to_string(), "position": position, "hex": hex});
+    let value = json!({"page": page_id.to_string(), "position": position, "hex": hex});
     arguments.output.print(&value, |_| match &page {
         Some(page) => format!("{title}\n{}", format_hex_dump(page)),
         None => format!("{title} is unwritten"),

@@ -19,6 +19,7 @@ mod ok_to_stop;
 mod overrides;
 mod page_server;
 mod plan;
+mod postgres;
 mod probe;
 mod restore;
 mod servers;
@@ -36,6 +37,7 @@ pub enum Command {
     Export(export::Arguments),
     Restore(restore::Arguments),
     Check(check::Arguments),
+    Postgres(postgres::Arguments),
     Bench(bench::Arguments),
     Demo(demo::Arguments),
     Dev(dev::Arguments),
@@ -65,6 +67,7 @@ impl Command {
             Self::Export(arguments) => export::run(arguments),
             Self::Restore(arguments) => restore::run(arguments),
             Self::Check(arguments) => check::run(arguments),
+            Self::Postgres(arguments) => postgres::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Demo(arguments) => demo::run(arguments),
             Self::Dev(arguments) => dev::run(arguments),

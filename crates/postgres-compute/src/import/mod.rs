@@ -1,0 +1,140 @@
+//! Loads a base backup into the archive of a cluster that has never started.
+//!
+//! The backup's own WAL is replayed here, and its end becomes the cluster's `start_position`. So
+//! the cluster never holds a position at which the backup is inconsistent. The backup is only read.
+
+mod pages;
+mod wal;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use surgepage_archive::{TransferSummary, import_pages};
+use surgepage_format::Position;
+use surgepage_postgres::Lsn;
+use surgepage_postgres_process::TESTED_VERSION;
+use surgepage_protocol::config::ClusterConfig;
+
+use self::pages::BackupPages;
+use self::wal::BackupWal;
+use crate::control_file::ControlFile;
+use crate::error::{Result, WithPath, refuse};
+use crate::snapshot::{FileSet, ListedFile, MetadataStore, Snapshot, list_files};
+use crate::xlog_record::contains_backup_end;
+
+/// A plain-format `pg_basebackup` with its WAL, or the data directory of a cleanly stopped server.
+pub struct Backup {
+    directory: PathBuf,
+    control_file: ControlFile,
+    files: Vec<ListedFile>,
+    pages: Arc<BackupPages>,
+    end: Position,
+}
+
+impl Backup {
+    /// Validates the backup in `directory`, and replays its WAL into a temporary file.
+    pub fn open(directory: &Path) -> Result<Self> {
+        check_version(directory)?;
+        let mut control_file = ControlFile::read(directory)?;
+        let consistent_position = apply_backup_label(directory, &mut control_file)?;
+        let files = list_files(directory, true)?;
+        let mut pages = BackupPages::new(directory, &files, &control_file)?;
+        let redo_start = control_file.get_redo_start();
+        let mut wal = BackupWal::new(directory, &control_file);
+        let (mut end, mut is_consistent) = (redo_start, false);
+        while let Some((start, batch)) = wal.read_batch()? {
+            pages.apply_batch(start, &batch)?;
+            end = start + batch.len() as u64;
+            is_consistent |= match consistent_position {
+                Some(position) => position <= end,
+                None => contains_backup_end(start, &batch, redo_start),
+            };
+        }
+        if !is_consistent {
+            refuse!(
+                "the WAL in {} ends at {}, before the backup is consistent: take the backup with \
+                 --wal-method=stream",
+                directory.join("pg_wal").display(),
+                Lsn(end)
+            );
+        }
+        Ok(Self { directory: directory.to_owned(), control_file, files, pages: pages.into(), end })
+    }
+
+    /// Sets the keys of `config` that the backup determines.
+    pub fn configure_cluster(&self, config: &mut ClusterConfig) {
+        config.record_format = "postgres".to_owned();
+        config.start_position = self.end;
+    }
+
+    /// Writes the backup to the archive of `config`, after [`Self::configure_cluster`]. Repeating
+    /// an interrupted call resumes it.
+    pub async fn upload(self, config: &ClusterConfig) -> Result<TransferSummary> {
+        let Self { directory, control_file, files, pages, end } = self;
+        let summary = import_pages(config, pages).await?;
+        let store = MetadataStore::open(config).await?;
+        let mut wal = BackupWal::new(&directory, &control_file);
+        while let Some((start, batch)) = wal.read_batch()? {
+            store.store_initial_wal(start, batch).await?;
+        }
+        store.store_free_space_maps(FileSet::copy_free_space_maps(&directory, &files)?).await?;
+        store.publish_snapshot(Snapshot::capture(&directory, control_file, &files)?, end).await?;
+        Ok(summary)
+    }
+}
+
+fn check_version(directory: &Path) -> Result<()> {
+    let path = directory.join("PG_VERSION");
+    if directory.is_dir() && !path.exists() {
+        refuse!("{} has no PG_VERSION: expected a plain-format base backup", directory.display());
+    }
+    match fs::read_to_string(&path).with_path(&path)?.trim() {
+        "18" => Ok(()),
+        version => refuse!(
+            "the backup is from PostgreSQL {version}, but the only tested version is {TESTED_VERSION}"
+        ),
+    }
+}
+
+/// Makes `control_file` name the checkpoint at which the backup started. Returns the position from
+/// which the backup is consistent, or `None` if a backup-end record marks it.
+fn apply_backup_label(
+    directory: &Path,
+    control_file: &mut ControlFile,
+) -> Result<Option<Position>> {
+    let path = directory.join("backup_label");
+    if !path.exists() {
+        if !control_file.is_shut_down() {
+            refuse!(
+                "{} has no backup_label, and its server is running or has crashed: copy it with \
+                 pg_basebackup, or stop the server cleanly",
+                directory.display()
+            );
+        }
+        return Ok(Some(control_file.get_checkpoint()));
+    }
+    let label = String::from_utf8_lossy(&fs::read(&path).with_path(&path)?).into_owned();
+    let find_value = |key: &str| {
+        label.lines().find_map(|line| line.strip_prefix(key)?.split_whitespace().next())
+    };
+    let find_lsn = |key| find_value(key)?.parse::<Lsn>().ok();
+    if find_value("INCREMENTAL FROM LSN:").is_some() {
+        refuse!("the backup is incremental: combine it with pg_combinebackup first");
+    }
+    let timeline = control_file.get_identity().timeline;
+    if find_value("START TIMELINE:") != Some(&timeline.to_string()) {
+        refuse!(
+            "{} lacks START TIMELINE: {timeline}; the backup must be from one timeline",
+            path.display()
+        );
+    }
+    let (Some(Lsn(checkpoint)), Some(Lsn(redo_start))) =
+        (find_lsn("CHECKPOINT LOCATION:"), find_lsn("START WAL LOCATION:"))
+    else {
+        refuse!("{} lacks CHECKPOINT LOCATION or START WAL LOCATION", path.display());
+    };
+    control_file.set_checkpoint(checkpoint, redo_start);
+    let is_from_standby = find_value("BACKUP FROM:") == Some("standby");
+    Ok(is_from_standby.then(|| control_file.get_min_recovery_point().max(checkpoint + 1)))
+}

@@ -1,0 +1,22 @@
+//! Connects PostgreSQL 18 to a cluster whose record format is `postgres`.
+//!
+//! - [`Backup`] loads a base backup into a new cluster.
+//! - [`stream_wal`] follows a stock primary as its synchronous standby.
+//! - [`ComputeNode`] runs PostgreSQL itself on the cluster, from an empty directory.
+
+mod control_file;
+mod error;
+mod import;
+pub mod local;
+mod log_reader;
+mod node;
+mod replication;
+mod shipper;
+mod snapshot;
+mod wal_directory;
+mod xlog_record;
+
+pub use error::ComputeError;
+pub use import::Backup;
+pub use node::{ComputeNode, NodeOptions, Role, request_promotion};
+pub use replication::{StreamOptions, stream_wal};

@@ -1,0 +1,129 @@
+//! Compute nodes as child processes on a local cluster, for the demo, tests and benchmarks.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use surgepage_local_cluster::{LocalCluster, spawn_process};
+use surgepage_postgres_process::{BIN_DIRECTORY_VARIABLE, Endpoint, Installation, TemporaryServer};
+use tempfile::TempDir;
+
+use crate::Backup;
+use crate::error::{Result, refuse};
+
+const READY_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A running local cluster that holds a PostgreSQL database.
+pub struct LocalDatabase {
+    /// The log replicas and page servers.
+    pub cluster: LocalCluster,
+    /// The PostgreSQL that compute nodes run.
+    pub installation: Installation,
+    binary: PathBuf,
+}
+
+impl LocalDatabase {
+    /// Imports the stopped `server` into the new `cluster`, and starts that with `binary`.
+    pub async fn import(
+        binary: &Path,
+        mut cluster: LocalCluster,
+        server: &TemporaryServer,
+    ) -> Result<Self> {
+        let backup = Backup::open(&server.data_directory)?;
+        cluster
+            .update_config(|config| backup.configure_cluster(config))
+            .map_err(io::Error::other)?;
+        backup.upload(cluster.get_config()).await?;
+        cluster.start_all().map_err(io::Error::other)?;
+        cluster.wait_until_ready(READY_TIMEOUT).await.map_err(io::Error::other)?;
+        let installation = server.endpoint.installation.clone();
+        Ok(Self { cluster, installation, binary: binary.to_owned() })
+    }
+
+    /// Creates the command `surgepage postgres ACTION` for this cluster.
+    pub fn create_command(&self, action: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(["postgres", action, "--cluster"]).arg(self.cluster.get_config_path());
+        command.env(BIN_DIRECTORY_VARIABLE, &self.installation.bin_directory);
+        command
+    }
+
+    /// Runs `surgepage postgres start` with `arguments` in a new directory.
+    pub fn start_node(&self, arguments: &[&str]) -> Result<NodeProcess> {
+        let mut command = self.create_command("start");
+        command.args(arguments);
+        NodeProcess::start(command, &self.installation)
+    }
+}
+
+/// A compute node that listens only in its private directory. Dropping it kills the node and
+/// deletes the directory.
+pub struct NodeProcess {
+    /// Where clients connect. Its socket directory is the node's directory.
+    pub endpoint: Endpoint,
+    agent: Child,
+    directory: TempDir,
+}
+
+impl NodeProcess {
+    /// Runs a `surgepage postgres start` command, and waits until the node accepts connections.
+    pub fn start(mut command: Command, installation: &Installation) -> Result<Self> {
+        let directory = TempDir::with_prefix("surgepage-node-")?;
+        let socket_directory = directory.path().join("node");
+        installation.account.take_ownership(directory.path())?;
+        command.args(["--listen", "", "--dir"]).arg(&socket_directory).stdout(Stdio::piped());
+        command.stderr(File::create(directory.path().join("log"))?);
+        let agent = spawn_process(command, &directory.path().join("pid"), &[], false)?;
+        let endpoint =
+            Endpoint { installation: installation.clone(), socket_directory, port: 5432 };
+        let mut node = Self { endpoint, agent, directory };
+        let output = node.agent.stdout.as_mut().expect("standard output is piped");
+        if BufReader::new(output).read_line(&mut String::new())? == 0 {
+            refuse!("the compute node did not start:\n{}", node.read_log());
+        }
+        Ok(node)
+    }
+
+    /// Returns PostgreSQL's data directory.
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.endpoint.socket_directory.join("data")
+    }
+
+    /// Returns everything that the agent and PostgreSQL have logged.
+    pub fn read_log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(self.directory.path().join("log")).unwrap_or_default())
+            .into_owned()
+    }
+
+    /// Sends `signal` to the agent, unless that has ended.
+    pub fn send_signal(&mut self, signal: Signal) {
+        if let Ok(None) = self.agent.try_wait() {
+            let _ = kill(Pid::from_raw(self.agent.id().cast_signed()), signal);
+        }
+    }
+
+    /// Waits until the agent ends.
+    pub fn wait_for_exit(&mut self) -> io::Result<ExitStatus> {
+        self.agent.wait()
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        let _ = self.agent.kill().and_then(|()| self.agent.wait());
+        // Without its agent PostgreSQL exits as in a crash, and removes this file last.
+        let pid_path = self.get_data_directory().join("postmaster.pid");
+        for _ in (0..1000).take_while(|_| pid_path.exists()) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        if std::thread::panicking() {
+            let log = self.read_log();
+            let tail = &log[log.floor_char_boundary(log.len().saturating_sub(4000))..];
+            eprintln!("The log of the node in {} ends:\n{tail}", self.directory.path().display());
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Fetches what a new data directory needs besides its metadata snapshot.
+
+use std::sync::Arc;
+
+use surgepage_format::Position;
+use surgepage_postgres::WalCutter;
+
+use super::NodeContext;
+use crate::control_file::ControlFile;
+use crate::error::Result;
+use crate::log_reader::LogReader;
+use crate::wal_directory::WalDirectory;
+use crate::xlog_record::find_capacity_changes;
+
+/// The WAL that a node replays before it accepts connections.
+pub struct DownloadedWal {
+    /// The end of the last record.
+    pub end: Position,
+    /// The lowest settings with which a hot standby can replay it.
+    pub capacity_settings: [(&'static str, u32); 5],
+}
+
+/// Writes the records from `redo_start` up to `target` to `pg_wal`.
+pub async fn download_wal(
+    context: &NodeContext,
+    redo_start: Position,
+    target: Position,
+) -> Result<DownloadedWal> {
+    let mut directory = WalDirectory::open_for_writing(&context.data_directory, context.identity);
+    let mut capacity_settings =
+        ControlFile::read(&context.data_directory)?.list_capacity_settings();
+    let mut write_wal = |start, wal: &[u8]| {
+        for values in find_capacity_changes(start, wal) {
+            for ((_, capacity), value) in capacity_settings.iter_mut().zip(values) {
+                *capacity = value.max(*capacity);
+            }
+        }
+        directory.write_at(start, wal).map(|()| start + wal.len() as u64)
+    };
+    let mut end = redo_start;
+    while end < context.client.get_config().start_position {
+        end = write_wal(end, &context.store.load_initial_wal(end).await?)?;
+    }
+    let mut log = LogReader::new(&context.client, &context.store.archive, end);
+    while log.get_position() < target {
+        let mut wal = log.read_wal().await?;
+        if log.get_position() > target {
+            // Part of a record could pass for all of it, since the rest of the file is zeros.
+            wal.truncate(target.bytes_since(end) as usize);
+            wal.truncate(WalCutter::new(context.identity, end).cut_batch(&wal, usize::MAX)?);
+        }
+        end = write_wal(end, &wal)?;
+    }
+    Ok(DownloadedWal { end, capacity_settings })
+}
+
+/// Fills in the free space maps, whose size grows with the database, while PostgreSQL starts.
+///
+/// That is safe without locks: the maps are unlogged hints, so PostgreSQL verifies every entry
+/// that it uses, and treats an invalid page as empty.
+pub async fn restore_free_space_maps(context: Arc<NodeContext>) -> Result<()> {
+    let restore_maps = async {
+        let maps = context.store.load_free_space_maps().await?;
+        let task =
+            tokio::task::spawn_blocking(move || maps.overwrite_files(&context.data_directory));
+        task.await.map_err(std::io::Error::from)?
+    };
+    if let Err(error) = restore_maps.await {
+        tracing::warn!(%error, "cannot restore the free space maps; VACUUM rebuilds them");
+    }
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! A node's private directory: a lock file, PostgreSQL's socket, and the data directory.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use surgepage_postgres_process::Account;
+use tokio::net::UnixListener;
+
+use crate::error::{Result, WithPath, refuse};
+
+pub const DATA_DIRECTORY_NAME: &str = "data";
+
+/// Marks the directory as disposable, and is locked while its agent runs.
+const LOCK_FILE_NAME: &str = "compute-node.lock";
+
+pub struct NodeDirectory {
+    pub path: PathBuf,
+    pub data_directory: PathBuf,
+    account: Account,
+    _lock_file: File,
+}
+
+impl NodeDirectory {
+    /// Locks `path` and gives it an empty data directory.
+    pub fn create(path: &Path, account: &Account) -> Result<Self> {
+        fs::create_dir_all(path).with_path(path)?;
+        let path = path.canonicalize().with_path(path)?;
+        let lock_path = path.join(LOCK_FILE_NAME);
+        if !lock_path.exists() && path.read_dir().with_path(&path)?.next().is_some() {
+            refuse!("{} is neither empty nor the directory of a compute node", path.display());
+        }
+        // Appending never truncates, whatever the path refers to.
+        let lock_file =
+            File::options().append(true).create(true).open(&lock_path).with_path(&lock_path)?;
+        match lock_file.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => {
+                refuse!("a compute node is running in {}", path.display())
+            }
+            Err(TryLockError::Error(error)) => return Err(error).with_path(&lock_path),
+        }
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o700)).with_path(&path)?;
+        // Processes of an earlier run reach the agent's socket through their working directory, so
+        // replacing that directory keeps them from reaching the new agent.
+        let data_directory = path.join(DATA_DIRECTORY_NAME);
+        if data_directory.exists() {
+            fs::remove_dir_all(&data_directory).with_path(&data_directory)?;
+        }
+        DirBuilder::new().mode(0o700).create(&data_directory).with_path(&data_directory)?;
+        Ok(Self { path, data_directory, account: account.clone(), _lock_file: lock_file })
+    }
+
+    /// Listens at `name` in the data directory.
+    pub fn bind_socket(&self, name: &str) -> Result<UnixListener> {
+        let path = self.data_directory.join(name);
+        UnixListener::bind(&path).with_path(&path)
+    }
+
+    /// Writes the file `name` in the data directory.
+    pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) -> Result<()> {
+        let path = self.data_directory.join(name);
+        path.parent().map_or(Ok(()), fs::create_dir_all).with_path(&path)?;
+        fs::write(&path, contents).with_path(&path)
+    }
+
+    /// Gives every file to PostgreSQL's account.
+    pub fn transfer_ownership(&self) -> Result<()> {
+        self.account.take_ownership(&self.path).with_path(&self.path)
+    }
+}

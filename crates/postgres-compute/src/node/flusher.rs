@@ -1,0 +1,131 @@
+//! Makes a primary's WAL sync mean "saved by a majority".
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use surgepage_format::Position;
+use surgepage_postgres::wal::WAL_PAGE_BYTES;
+use surgepage_postgres::{Lsn, WalError};
+use tokio::sync::Mutex;
+
+use super::NodeContext;
+use crate::error::{ComputeError, Result, refuse};
+use crate::shipper::WalShipper;
+use crate::wal_directory::WalDirectory;
+
+const FENCE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct WalFlusher {
+    /// Present from the fencing of the previous writer until the first failure.
+    writer: Mutex<Option<Box<LocalWalWriter>>>,
+    /// The result of the last flush, or 0 before the first.
+    saved_position: AtomicU64,
+}
+
+struct LocalWalWriter {
+    shipper: WalShipper,
+    directory: WalDirectory,
+    segment_bytes: u64,
+}
+
+impl WalFlusher {
+    /// Fences the previous writer and returns the end of its WAL, where recovery must end.
+    pub async fn open_writer(&self, context: &NodeContext) -> Result<Position> {
+        let shipper = WalShipper::open(&context.client, context.identity).await?;
+        let log_end = shipper.get_saved_position();
+        let directory = WalDirectory::open_for_reading(&context.data_directory, context.identity);
+        let segment_bytes = context.identity.segment_bytes.into();
+        *self.writer.lock().await =
+            Some(Box::new(LocalWalWriter { shipper, directory, segment_bytes }));
+        Ok(log_end)
+    }
+
+    /// Returns the end of this node's saved WAL, or `None` unless it has become the primary.
+    pub fn get_saved_position(&self) -> Option<Position> {
+        Some(Position(self.saved_position.load(SeqCst))).filter(|position| position.0 != 0)
+    }
+
+    /// Saves every complete record in `pg_wal` up to `written_end`, and returns their end.
+    pub async fn flush_wal(
+        &self,
+        recovery_end: Position,
+        written_end: Position,
+    ) -> Result<Position> {
+        let mut writer_slot = self.writer.lock().await;
+        let Some(mut writer) = writer_slot.take() else {
+            refuse!(
+                "PostgreSQL wrote WAL, but the node is not the primary: use `surgepage postgres promote`"
+            );
+        };
+        if self.get_saved_position().is_none() {
+            writer.check_recovery_end(recovery_end)?;
+        }
+        let saved = writer.save_records(written_end).await?;
+        self.saved_position.store(saved.0, SeqCst);
+        *writer_slot = Some(writer);
+        Ok(saved)
+    }
+}
+
+impl LocalWalWriter {
+    fn check_recovery_end(&self, recovery_end: Position) -> Result<()> {
+        let log_end = self.shipper.get_saved_position();
+        // The log can end inside the padding that follows a segment switch.
+        if ![log_end.0, log_end.0.next_multiple_of(self.segment_bytes)].contains(&recovery_end.0) {
+            refuse!(
+                "recovery ended at {}, but the log ends at {}",
+                Lsn(recovery_end),
+                Lsn(log_end)
+            );
+        }
+        Ok(())
+    }
+
+    async fn save_records(&mut self, written_end: Position) -> Result<Position> {
+        let start = self.shipper.get_submitted_position();
+        if written_end < start {
+            refuse!(
+                "PostgreSQL synced WAL up to {}, but the log ends at {}",
+                Lsn(written_end),
+                Lsn(start)
+            );
+        }
+        // PostgreSQL syncs at the end of each segment, which bounds this length.
+        let mut wal = BytesMut::zeroed(written_end.bytes_since(start) as usize);
+        self.directory.read_at(start, &mut wal)?;
+        match self.shipper.submit_records(&mut wal).await {
+            // Other backends are still filling the last page. Every earlier page is final.
+            Err(ComputeError::Wal(WalError::Corrupt { .. })) => {
+                self.shipper.check_record_prefix(
+                    &wal[..wal.len().saturating_sub(WAL_PAGE_BYTES as usize)],
+                )?;
+            }
+            result => result?,
+        }
+        while self.shipper.has_pending_appends() {
+            self.shipper.wait_for_append().await?;
+        }
+        Ok(self.shipper.get_saved_position())
+    }
+}
+
+/// Fails once the log has another writer's WAL, so that an idle old primary stops answering.
+pub async fn detect_other_writer(context: Arc<NodeContext>) -> Result<()> {
+    loop {
+        tokio::time::sleep(FENCE_CHECK_INTERVAL).await;
+        if context.flusher.get_saved_position().is_some()
+            && let Ok(log_end) = context.client.get_saved_position().await
+            && let Some(writer) = &*context.flusher.writer.lock().await
+            && log_end > writer.shipper.get_submitted_position()
+        {
+            refuse!(
+                "the writer is fenced: another primary has written the log up to {}",
+                Lsn(log_end)
+            );
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Feeds a read node's WAL receiver from the log.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use surgepage_format::Position;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::watch;
+
+use super::NodeContext;
+use crate::error::{ComputeError, Result};
+use crate::log_reader::LogReader;
+use crate::replication::sender::{Feedback, WalSender};
+use crate::wal_directory::WalDirectory;
+
+/// The name that libpq derives from the port in [`build_connection_string`].
+pub const SOCKET_NAME: &str = ".s.PGSQL.1";
+
+/// Returns the `primary_conninfo` of a read node.
+pub fn build_connection_string(data_directory: &Path) -> String {
+    let host = data_directory.display().to_string().replace('\\', r"\\").replace('\'', r"\'");
+    format!("host='{host}' hostaddr='' port=1 user=surgepage")
+}
+
+/// Serves one WAL receiver at a time. `pg_wal` already has the WAL up to `local_end`.
+pub async fn serve_wal_receiver(
+    listener: UnixListener,
+    context: Arc<NodeContext>,
+    local_end: Position,
+    feedback: watch::Sender<Feedback>,
+) -> Result<()> {
+    loop {
+        let (socket, _) = listener.accept().await?;
+        match serve_connection(socket, &context, local_end, &feedback).await {
+            // PostgreSQL starts another receiver unless it is stopping.
+            Ok(()) | Err(ComputeError::Io(_) | ComputeError::Protocol(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+async fn serve_connection(
+    socket: UnixStream,
+    context: &NodeContext,
+    local_end: Position,
+    feedback: &watch::Sender<Feedback>,
+) -> Result<()> {
+    let mut sender = WalSender::accept(socket, context.identity).await?;
+    // A receiver starts at the beginning of a segment, which the log may not have.
+    if sender.get_position() < local_end {
+        let mut wal = vec![0; local_end.bytes_since(sender.get_position()) as usize];
+        WalDirectory::open_for_reading(&context.data_directory, context.identity)
+            .read_at(sender.get_position(), &mut wal)?;
+        sender.send_wal(&wal).await?;
+    }
+    let log = LogReader::new(&context.client, &context.store.archive, sender.get_position());
+    sender.send_log(log, feedback).await
+}

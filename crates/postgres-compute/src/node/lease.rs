@@ -1,0 +1,98 @@
+//! A read node's lease. Its position keeps page history for the node, and its tag carries the
+//! node's oldest xmin to the primary. Both expire if the node fails.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use surgepage_client::{Client, ClientError, LeaseId, ServiceError};
+use surgepage_format::Position;
+use surgepage_postgres::Lsn;
+use surgepage_protocol::control::log::{AcquireLease, GetMinimumLeaseTag};
+use tokio::sync::watch;
+
+use super::NodeContext;
+use crate::error::{Result, refuse};
+use crate::replication::sender::Feedback;
+
+const LEASE_DURATION: Duration = Duration::from_secs(30);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct ReaderLease {
+    id: Option<LeaseId>,
+    position: Position,
+}
+
+impl ReaderLease {
+    pub async fn acquire(client: &Client, position: Position) -> Result<Self> {
+        let mut lease = Self { id: None, position };
+        match lease.send_renewal(client, None).await {
+            Err(ClientError::Service(ServiceError::TooOld { oldest_readable, .. })) => {
+                refuse!("LSN {} is too old: the oldest is {}", Lsn(position), Lsn(oldest_readable))
+            }
+            result => Ok(result.map(|()| lease)?),
+        }
+    }
+
+    /// Moves the lease along with replay, and releases it when the node becomes the primary. Fails
+    /// if the pages that the node needs are gone, as after a long pause.
+    pub async fn keep_renewed(
+        mut self,
+        context: Arc<NodeContext>,
+        feedback: watch::Receiver<Feedback>,
+    ) -> Result<()> {
+        loop {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            if context.flusher.get_saved_position().is_some() {
+                break;
+            }
+            let Feedback { flushed, xmin, .. } = *feedback.borrow();
+            let result =
+                self.send_renewal(&context.client, Some(xmin).filter(|&xmin| xmin != 0)).await;
+            // The lease trails replay by one renewal, for the reads that are in flight.
+            self.position = self.position.max(context.heartbeat.borrow().replayed.min(flushed));
+            match result {
+                Err(ClientError::Service(ServiceError::TooOld { oldest_readable, .. }))
+                    if oldest_readable > self.position
+                        && context.flusher.get_saved_position().is_none() =>
+                {
+                    let (position, oldest) = (Lsn(self.position), Lsn(oldest_readable));
+                    refuse!(
+                        "the node's lease expired at LSN {position}, and the oldest is now {oldest}"
+                    );
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot renew the node's lease");
+                    self.id = self.id.filter(|_| error.is_retryable());
+                }
+                Ok(()) => {}
+            }
+        }
+        if let Some(id) = self.id
+            && let Err(error) = context.client.release_lease(id).await
+        {
+            tracing::warn!(%error, "cannot release the node's lease, which will expire");
+        }
+        Ok(())
+    }
+
+    async fn send_renewal(&mut self, client: &Client, tag: Option<u64>) -> Result<(), ClientError> {
+        let request =
+            AcquireLease { lease: self.id, position: self.position, duration: LEASE_DURATION, tag };
+        self.id = Some(client.call_leader(&request).await?);
+        Ok(())
+    }
+}
+
+/// Follows the oldest xmin of all read nodes, or 0 without any, until the result is dropped.
+pub fn watch_reader_xmin(client: Client) -> watch::Receiver<u64> {
+    let (sender, receiver) = watch::channel(0);
+    tokio::spawn(async move {
+        while !sender.is_closed() {
+            if let Ok(xmin) = client.call_leader(&GetMinimumLeaseTag {}).await {
+                sender.send_replace(xmin.unwrap_or_default());
+            }
+            tokio::time::sleep(RENEWAL_INTERVAL / 4).await;
+        }
+    });
+    receiver
+}

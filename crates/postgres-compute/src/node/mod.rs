@@ -1,0 +1,218 @@
+//! The agent of a compute node: it prepares a disposable data directory, runs PostgreSQL in it, and
+//! connects the preloaded library to the cluster.
+//!
+//! A data directory serves one run. Nothing in it is needed, or valid, after that run.
+
+mod catch_up;
+mod directory;
+mod flusher;
+mod follower;
+mod lease;
+mod postmaster;
+mod promotion;
+mod publisher;
+mod service;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use lease::watch_reader_xmin;
+use nix::sys::signal::Signal;
+pub use promotion::request_promotion;
+use surgepage_client::Client;
+use surgepage_format::Position;
+use surgepage_postgres::{Lsn, WalIdentity};
+use surgepage_postgres_preload::message::SOCKET_NAME;
+use surgepage_postgres_process::Installation;
+use surgepage_protocol::config::ClusterConfig;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use self::directory::NodeDirectory;
+use self::flusher::WalFlusher;
+use self::lease::ReaderLease;
+use self::postmaster::{Launcher, Postmaster};
+use self::service::Heartbeat;
+use crate::error::{Result, refuse};
+use crate::replication::sender::Feedback;
+use crate::snapshot::MetadataStore;
+
+/// How long a page read waits for the cluster before its query fails.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What a compute node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Writes, after fencing the previous primary.
+    Primary,
+    /// Answers read-only queries while it follows the log, and can be promoted.
+    ReadNode,
+    /// Answers read-only queries as of one position.
+    FixedPosition(Position),
+}
+
+/// How to start a compute node.
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// An empty directory, or that of a node that has ended. PostgreSQL's socket is in it.
+    pub directory: PathBuf,
+    /// What the node does.
+    pub role: Role,
+    /// PostgreSQL's `listen_addresses`.
+    pub listen_addresses: String,
+    /// PostgreSQL's port.
+    pub port: u16,
+    /// Names and values of settings that override the configuration files.
+    pub settings: Vec<(String, String)>,
+}
+
+/// What the agent's tasks share.
+struct NodeContext {
+    client: Client,
+    store: MetadataStore,
+    identity: WalIdentity,
+    data_directory: PathBuf,
+    flusher: WalFlusher,
+    heartbeat: watch::Sender<Heartbeat>,
+}
+
+/// A running compute node. Dropping it stops PostgreSQL as a crash would.
+pub struct ComputeNode {
+    postmaster: Postmaster,
+    context: Arc<NodeContext>,
+    /// The failure of any task ends the node.
+    tasks: JoinSet<Result<()>>,
+    start_position: Position,
+    directory: NodeDirectory,
+}
+
+impl ComputeNode {
+    /// Starts a node, and returns once it accepts connections. It then has every transaction that
+    /// was committed before the call, or up to its fixed position.
+    pub async fn start(
+        config: &ClusterConfig,
+        installation: &Installation,
+        options: &NodeOptions,
+    ) -> Result<Self> {
+        let store = MetadataStore::open(config).await?;
+        let client = Client::new(config)?;
+        let directory = NodeDirectory::create(&options.directory, &installation.account)?;
+        let data_directory = directory.data_directory.clone();
+        let snapshot = match options.role {
+            Role::FixedPosition(position) => store.load_snapshot(position).await?,
+            _ => store.load_snapshot(Position::MAX).await?,
+        };
+        snapshot.restore(&data_directory)?;
+        // Bad options are refused before the current primary is fenced.
+        let mut launcher =
+            Launcher::prepare(installation, &directory, options, config.enable_test_features)?;
+
+        let (flusher, heartbeat) = Default::default();
+        let identity = snapshot.identity;
+        let context =
+            Arc::new(NodeContext { client, store, identity, data_directory, flusher, heartbeat });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(catch_up::restore_free_space_maps(context.clone()));
+        let target = find_catch_up_target(&context, options.role).await?;
+        let feedback = watch::Sender::new(Feedback { flushed: target, replayed: target, xmin: 0 });
+        if options.role != Role::Primary {
+            let lease = ReaderLease::acquire(&context.client, target).await?;
+            tasks.spawn(lease.keep_renewed(context.clone(), feedback.subscribe()));
+        }
+        let wal = catch_up::download_wal(&context, snapshot.redo_start, target).await?;
+        if options.role != Role::Primary {
+            launcher.add_default_settings(&wal.capacity_settings);
+        }
+
+        let client = context.client.with_timeout(READ_TIMEOUT);
+        tasks.spawn(service::serve_library(
+            directory.bind_socket(SOCKET_NAME)?,
+            context.clone(),
+            client,
+        ));
+        if options.role == Role::ReadNode {
+            let listener = directory.bind_socket(follower::SOCKET_NAME)?;
+            tasks.spawn(follower::serve_wal_receiver(
+                listener,
+                context.clone(),
+                target,
+                feedback.clone(),
+            ));
+        }
+        let promotion_listener = directory.bind_socket(promotion::SOCKET_NAME)?;
+        let postmaster = launcher.spawn_postmaster(&directory, target)?;
+        let promoter = promotion::Promoter {
+            context: context.clone(),
+            role: options.role,
+            feedback: feedback.subscribe(),
+            postmaster_id: postmaster.id,
+        };
+        tasks.spawn(promoter.serve_requests(promotion_listener));
+        tasks.spawn(publisher::publish_checkpoints(context.clone()));
+        tasks.spawn(flusher::detect_other_writer(context.clone()));
+
+        let mut node = Self { postmaster, context, tasks, start_position: wal.end, directory };
+        tokio::select! {
+            biased;
+            Err(error) = wait_for_failure(&mut node.tasks) => return Err(error),
+            result = node.postmaster.wait_until_ready(&node.directory.data_directory) => result?,
+        }
+        // The end of recovery writes a checkpoint record.
+        if options.role == Role::Primary && node.context.flusher.get_saved_position().is_none() {
+            refuse!(
+                "this build of PostgreSQL syncs its WAL in a way that surgepage cannot intercept"
+            );
+        }
+        Ok(node)
+    }
+
+    /// Returns the end of the WAL that the node replayed before it accepted connections.
+    pub fn get_start_position(&self) -> Position {
+        self.start_position
+    }
+
+    /// Returns the directory of PostgreSQL's socket.
+    pub fn get_socket_directory(&self) -> &std::path::Path {
+        &self.directory.path
+    }
+
+    /// Starts a fast shutdown, which [`Self::wait_for_exit`] completes.
+    pub fn request_shutdown(&self) {
+        self.postmaster.send_signal(Signal::SIGINT);
+    }
+
+    /// Serves PostgreSQL until it exits. It is cancel-safe.
+    pub async fn wait_for_exit(&mut self) -> Result<()> {
+        tokio::select! {
+            biased;
+            Err(error) = wait_for_failure(&mut self.tasks) => return Err(error),
+            result = self.postmaster.wait_for_exit() => result?,
+        }
+        self.tasks.shutdown().await;
+        publisher::publish_shutdown_checkpoint(&self.context).await
+    }
+}
+
+/// Returns how far the node replays before it opens. A primary fences the previous one here.
+async fn find_catch_up_target(context: &NodeContext, role: Role) -> Result<Position> {
+    if role == Role::Primary {
+        return context.flusher.open_writer(context).await;
+    }
+    let log_end = context.client.get_saved_position().await?;
+    match role {
+        Role::FixedPosition(position) if position > log_end => {
+            refuse!("LSN {} is past the end of the log, at {}", Lsn(position), Lsn(log_end))
+        }
+        Role::FixedPosition(position) => Ok(position),
+        _ => Ok(log_end),
+    }
+}
+
+/// Returns the first failure of `tasks`, or success once all have ended.
+async fn wait_for_failure(tasks: &mut JoinSet<Result<()>>) -> Result<()> {
+    while let Some(result) = tasks.join_next().await {
+        result.map_err(std::io::Error::from)??;
+    }
+    Ok(())
+}

@@ -1,0 +1,241 @@
+//! Configures, starts and stops PostgreSQL.
+//!
+//! From the lowest priority to the highest, settings come from [`DEFAULT_SETTINGS`], the database's
+//! own configuration files, the agent, and the node's options.
+
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use surgepage_format::Position;
+use surgepage_postgres_preload::LIBRARY;
+use surgepage_postgres_preload::message::{
+    CATCH_UP_END_VARIABLE, DISABLED_RULE_VARIABLE, LIBRARY_PATH,
+};
+use surgepage_postgres_preload::settings::RESTRICTED_SETTINGS;
+use surgepage_postgres_process::{Installation, run_command};
+use tokio::process::Child;
+
+use super::directory::NodeDirectory;
+use super::{NodeOptions, Role};
+use crate::error::{ComputeError, Result, refuse};
+
+const CONFIG_FILE_NAME: &str = "surgepage.conf";
+
+/// Page servers never tear a page, and a checkpoint writes almost nothing.
+const DEFAULT_SETTINGS: &str = "\
+full_page_writes = off
+checkpoint_timeout = 30s
+checkpoint_completion_target = 0
+checkpoint_warning = 0
+log_checkpoints = off
+wal_init_zero = off
+io_workers = 8
+io_combine_limit = 256kB
+io_max_combine_limit = 256kB
+max_worker_processes = 10
+hot_standby_feedback = on
+wal_receiver_status_interval = 1s
+include_if_exists 'postgresql.conf'
+";
+
+/// For a backup of a server that keeps its configuration outside the data directory.
+const DEFAULT_AUTHENTICATION: &str = "local all all peer\nhost all all all scram-sha-256\n";
+
+/// Settings that would tie the node to the server from which the database was imported, or make
+/// recovery differ from the log. The node's options cannot change them.
+const RESERVED_SETTINGS: [(&str, &str); 10] = [
+    ("data_directory", "."),
+    ("config_file", CONFIG_FILE_NAME),
+    ("external_pid_file", "surgepage.pid"),
+    ("synchronous_standby_names", ""),
+    ("primary_slot_name", ""),
+    ("wal_receiver_create_temp_slot", "off"),
+    ("wal_receiver_timeout", "0"),
+    ("restore_command", ""),
+    ("recovery_target_timeline", "current"),
+    ("hot_standby", "on"),
+];
+
+/// The validated command line of a node's PostgreSQL.
+pub struct Launcher {
+    installation: Installation,
+    data_directory: PathBuf,
+    /// `name=value`, where a later value replaces an earlier one.
+    settings: Vec<String>,
+    allows_test_features: bool,
+}
+
+impl Launcher {
+    /// Writes the node's own files, and has PostgreSQL and the library check the settings.
+    pub fn prepare(
+        installation: &Installation,
+        directory: &NodeDirectory,
+        options: &NodeOptions,
+        allows_test_features: bool,
+    ) -> Result<Self> {
+        check_port(options)?;
+        directory.write_file(LIBRARY_PATH, LIBRARY)?;
+        directory.write_file(CONFIG_FILE_NAME, DEFAULT_SETTINGS)?;
+        for (name, contents) in [("pg_hba.conf", DEFAULT_AUTHENTICATION), ("pg_ident.conf", "")] {
+            if !directory.data_directory.join(name).exists() {
+                directory.write_file(name, contents)?;
+            }
+        }
+        if options.role != Role::Primary {
+            directory.write_file("standby.signal", "")?;
+        }
+        directory.transfer_ownership()?;
+        let mut launcher = Self {
+            installation: installation.clone(),
+            data_directory: directory.data_directory.clone(),
+            settings: list_settings(directory, options)?,
+            allows_test_features,
+        };
+        let other_libraries = launcher.query_setting("shared_preload_libraries")?;
+        let separator = if other_libraries.is_empty() { "" } else { "," };
+        launcher
+            .settings
+            .push(format!("shared_preload_libraries={LIBRARY_PATH}{separator}{other_libraries}"));
+        // Computing this setting loads the libraries.
+        launcher.query_setting("shared_memory_size")?;
+        Ok(launcher)
+    }
+
+    /// Adds `settings` with a lower priority than the node's options.
+    pub fn add_default_settings(&mut self, settings: &[(&str, u32)]) {
+        self.settings.splice(..0, settings.iter().map(|(name, value)| format!("{name}={value}")));
+    }
+
+    pub fn spawn_postmaster(
+        &self,
+        directory: &NodeDirectory,
+        catch_up_end: Position,
+    ) -> Result<Postmaster> {
+        directory.transfer_ownership()?;
+        let mut command = self.create_command(catch_up_end);
+        // Signals from the terminal go to the agent alone, and its output is for scripts.
+        command.process_group(0).stdout(std::io::stderr());
+        let child = tokio::process::Command::from(command).spawn()?;
+        let id = Pid::from_raw(child.id().expect("the child has not been awaited").cast_signed());
+        Ok(Postmaster { child, id })
+    }
+
+    fn query_setting(&self, name: &str) -> Result<String> {
+        Ok(run_command(self.create_command(Position(0)).args(["-C", name]))?)
+    }
+
+    fn create_command(&self, catch_up_end: Position) -> Command {
+        let mut command = self.installation.create_command("postgres");
+        command.current_dir(&self.data_directory).arg("-D").arg(&self.data_directory);
+        command.args(self.settings.iter().flat_map(|setting| ["-c", setting])).stdin(Stdio::null());
+        command
+            .env("LD_PRELOAD", LIBRARY_PATH)
+            .env(CATCH_UP_END_VARIABLE, catch_up_end.to_string());
+        if !self.allows_test_features {
+            command.env_remove(DISABLED_RULE_VARIABLE);
+        }
+        command
+    }
+}
+
+fn check_port(options: &NodeOptions) -> Result<()> {
+    for host in options.listen_addresses.split(',').map(str::trim).filter(|host| !host.is_empty()) {
+        if let Err(error) =
+            TcpListener::bind((if host == "*" { "0.0.0.0" } else { host }, options.port))
+        {
+            refuse!("cannot listen at {host}:{}: {error}", options.port);
+        }
+    }
+    Ok(())
+}
+
+fn list_settings(directory: &NodeDirectory, options: &NodeOptions) -> Result<Vec<String>> {
+    let socket_directory = directory.path.display().to_string().replace('"', "\"\"");
+    let mut settings = vec![
+        format!("unix_socket_directories=\"{socket_directory}\""),
+        "hba_file=pg_hba.conf".to_owned(),
+        "ident_file=pg_ident.conf".to_owned(),
+    ];
+    for setting in &RESTRICTED_SETTINGS {
+        if let [value] = setting.allowed_values {
+            settings.push(format!("{}={value}", setting.name));
+        }
+    }
+    let mut wal_source = String::new();
+    if options.role != Role::Primary {
+        settings.push("allow_in_place_tablespaces=on".to_owned());
+        if options.role == Role::ReadNode {
+            wal_source = super::follower::build_connection_string(&directory.data_directory);
+        } else {
+            settings.push("wal_retrieve_retry_interval=1d".to_owned());
+        }
+    }
+    let port = options.port.to_string();
+    let mut reserved_settings = RESERVED_SETTINGS.to_vec();
+    reserved_settings.extend([
+        ("listen_addresses", &options.listen_addresses[..]),
+        ("port", &port),
+        ("primary_conninfo", &wal_source),
+    ]);
+    for (name, value) in &options.settings {
+        if reserved_settings
+            .iter()
+            .any(|(reserved_name, _)| reserved_name.eq_ignore_ascii_case(name))
+        {
+            refuse!("the setting {name} cannot be overridden, because the compute node sets it");
+        }
+        settings.push(format!("{name}={value}"));
+    }
+    settings.extend(reserved_settings.iter().map(|(name, value)| format!("{name}={value}")));
+    Ok(settings)
+}
+
+/// PostgreSQL's parent process. Dropping it stops the server without a checkpoint.
+pub struct Postmaster {
+    child: Child,
+    pub id: Pid,
+}
+
+impl Postmaster {
+    pub fn send_signal(&self, signal: Signal) {
+        // The id stays ours until the child has been awaited.
+        if self.child.id().is_some() {
+            let _ = kill(self.id, signal);
+        }
+    }
+
+    pub async fn wait_until_ready(&mut self, data_directory: &Path) -> Result<()> {
+        const STATUS_LINE_INDEX: usize = 7;
+        loop {
+            if let Some(status) = self.child.try_wait()? {
+                return Err(ComputeError::PostgresExited(status));
+            }
+            let text =
+                std::fs::read_to_string(data_directory.join("postmaster.pid")).unwrap_or_default();
+            if text.lines().nth(STATUS_LINE_INDEX).is_some_and(|line| line.starts_with("ready")) {
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub async fn wait_for_exit(&mut self) -> Result<()> {
+        let status = self.child.wait().await?;
+        if status.success() { Ok(()) } else { Err(ComputeError::PostgresExited(status)) }
+    }
+}
+
+impl Drop for Postmaster {
+    fn drop(&mut self) {
+        self.send_signal(Signal::SIGQUIT);
+        // The directory stays locked until the server is gone. It kills slow children after 5 s.
+        while let Ok(None) = self.child.try_wait() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Turns a read node into the primary: fence the old writer, replay all its WAL, end recovery.
+//!
+//! A request is one byte on the node's promotion socket, and the reply is a JSON result.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use surgepage_format::Position;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::watch;
+
+use super::directory::DATA_DIRECTORY_NAME;
+use super::{NodeContext, Role};
+use crate::control_file::ControlFile;
+use crate::error::{ComputeError, Result, WithPath, refuse};
+use crate::replication::sender::Feedback;
+
+pub const SOCKET_NAME: &str = "control.sock";
+
+/// Promotes the read node that runs in `directory`. Returns the end of the previous primary's WAL
+/// once the node accepts writes.
+pub async fn request_promotion(directory: &Path) -> Result<Position> {
+    let mut socket =
+        match UnixStream::connect(directory.join(DATA_DIRECTORY_NAME).join(SOCKET_NAME)).await {
+            Ok(socket) => socket,
+            Err(error) => {
+                refuse!("cannot reach a compute node in {}: {error}", directory.display())
+            }
+        };
+    socket.write_u8(0).await?;
+    let mut reply = Vec::new();
+    socket.read_to_end(&mut reply).await?;
+    match serde_json::from_slice::<Result<Position, String>>(&reply) {
+        Ok(result) => result.map_err(ComputeError::Refused),
+        Err(_) => refuse!("the compute node ended during the promotion: see its log"),
+    }
+}
+
+pub struct Promoter {
+    pub context: Arc<NodeContext>,
+    pub role: Role,
+    pub feedback: watch::Receiver<Feedback>,
+    pub postmaster_id: Pid,
+}
+
+impl Promoter {
+    pub async fn serve_requests(mut self, listener: UnixListener) -> Result<()> {
+        loop {
+            let (mut socket, _) = listener.accept().await?;
+            if socket.read_u8().await.is_ok() {
+                let result = self.promote_node().await.map_err(|error| error.to_string());
+                // The promotion stands even if its requester has gone.
+                let _ =
+                    socket.write_all(&serde_json::to_vec(&result).map_err(io::Error::from)?).await;
+            }
+        }
+    }
+
+    async fn promote_node(&mut self) -> Result<Position> {
+        match self.role {
+            Role::ReadNode => {}
+            Role::Primary => refuse!("the node is already the primary"),
+            Role::FixedPosition(_) => refuse!("a node at a fixed LSN cannot be promoted"),
+        }
+        let log_end = self.context.flusher.open_writer(&self.context).await?;
+        self.feedback
+            .wait_for(|feedback| feedback.flushed >= log_end)
+            .await
+            .map_err(io::Error::other)?;
+        // As with `pg_ctl promote`, PostgreSQL first replays all the WAL that it has received.
+        let signal_path = self.context.data_directory.join("promote");
+        std::fs::File::create_new(&signal_path).with_path(&signal_path)?;
+        kill(self.postmaster_id, Signal::SIGUSR1).map_err(io::Error::from)?;
+        while !ControlFile::read(&self.context.data_directory)
+            .is_ok_and(|file| file.is_in_production())
+        {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        self.role = Role::Primary;
+        Ok(log_end)
+    }
+}

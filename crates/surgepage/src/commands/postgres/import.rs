@@ -1,0 +1,77 @@
+//! `surgepage postgres import`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde_json::json;
+use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use surgepage_postgres::Lsn;
+use surgepage_postgres_compute::Backup;
+use surgepage_protocol::config::ClusterConfig;
+
+use crate::arguments::OutputArguments;
+
+/// Load a base backup into a cluster that has never started
+///
+/// Sets record_format and start_position in the configuration file. Repeating an interrupted
+/// import resumes it.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  pg_basebackup --pgdata ./backup --create-slot --slot surgepage
+  surgepage postgres import ./backup --cluster cluster.toml
+  surgepage postgres import ./backup --dir ./dev")]
+pub struct Arguments {
+    /// A plain-format pg_basebackup with its WAL, or a cleanly stopped server's data directory
+    backup: PathBuf,
+    /// The cluster's configuration file
+    #[arg(long, env = "SURGEPAGE_CLUSTER", value_name = "FILE", required_unless_present = "dir")]
+    cluster: Option<PathBuf>,
+    /// Instead, create a local cluster here, for `surgepage dev up`
+    #[arg(id = "dir", long, value_name = "DIR")]
+    directory: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[tokio::main]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let backup = Backup::open(&arguments.backup)?;
+    let config_path = match &arguments.directory {
+        Some(directory) => open_local_cluster(directory)?.get_config_path(),
+        None => arguments.cluster.expect("clap requires --cluster without --dir"),
+    };
+    let mut config = ClusterConfig::load(&config_path)?;
+    backup.configure_cluster(&mut config);
+    let summary = backup.upload(&config).await;
+    let page_count =
+        summary.context("the import failed (another backup needs an unused archive)")?.page_count;
+    update_config_file(&config_path, &config)
+        .with_context(|| format!("cannot update {}", config_path.display()))?;
+    let lsn = Lsn(config.start_position).to_string();
+    arguments.output.print(
+        &json!({"cluster": config_path, "lsn": lsn, "pages": page_count}),
+        |_| {
+            format!(
+                "Imported {page_count} pages at LSN {lsn}.\nStart every node with the updated {}.",
+                config_path.display()
+            )
+        },
+    )
+}
+
+fn open_local_cluster(directory: &Path) -> anyhow::Result<LocalCluster> {
+    let binary = std::env::current_exe()?;
+    Ok(match LocalCluster::exists(directory) {
+        true => LocalCluster::open(&binary, directory)?,
+        false => LocalCluster::create(&binary, directory, &ClusterLayout::default(), |_| {})?,
+    })
+}
+
+/// Writes the two keys, and keeps the file's comments and relative paths.
+fn update_config_file(path: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
+    let mut document: toml_edit::DocumentMut = fs::read_to_string(path)?.parse()?;
+    document["record_format"] = toml_edit::value(&config.record_format);
+    document["start_position"] = toml_edit::value(i64::try_from(config.start_position.0)?);
+    Ok(fs::write(path, document.to_string())?)
+}

@@ -1,0 +1,79 @@
+//! `surgepage postgres start`.
+
+use std::path::PathBuf;
+
+use serde_json::json;
+use surgepage_postgres::Lsn;
+use surgepage_postgres_compute::{ComputeNode, NodeOptions, Role};
+use surgepage_postgres_process::Installation;
+
+use crate::arguments::{ClusterArguments, OutputArguments};
+
+/// Run PostgreSQL on the cluster, from an empty directory
+///
+/// By default the node is the primary, and fences any previous one. SIGINT or SIGTERM starts a
+/// clean shutdown, and a second one stops the node at once.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  surgepage postgres start --cluster cluster.toml --dir ./primary --set shared_buffers=8GB
+  surgepage postgres start --cluster cluster.toml --dir ./reader --port 5433 --read-node
+  surgepage postgres start --cluster cluster.toml --dir ./past --port 5434 --lsn 0/3000060")]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// A directory for disposable files: new, empty, or that of a node that has ended
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// Run a read-only node that follows the log
+    #[arg(long)]
+    read_node: bool,
+    /// Run a read-only node that stays at this LSN
+    #[arg(long, conflicts_with = "read_node")]
+    lsn: Option<Lsn>,
+    /// PostgreSQL's listen_addresses; '' leaves only the socket in the directory
+    #[arg(long, value_name = "ADDRESSES", default_value = "127.0.0.1")]
+    listen: String,
+    /// PostgreSQL's port
+    #[arg(long, default_value_t = 5432)]
+    port: u16,
+    /// A PostgreSQL setting for this node; may be repeated
+    #[arg(long = "set", short = 'c', value_name = "NAME=VALUE", value_parser = parse_setting)]
+    settings: Vec<(String, String)>,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { cluster, directory, read_node, lsn, listen, port, settings, output } =
+        arguments;
+    let (role, role_name) = match (lsn, read_node) {
+        (Some(Lsn(position)), _) => (Role::FixedPosition(position), "fixed-LSN node"),
+        (None, true) => (Role::ReadNode, "read node"),
+        (None, false) => (Role::Primary, "primary"),
+    };
+    let options = NodeOptions { directory, role, listen_addresses: listen, port, settings };
+    let (config, installation) = (cluster.load_config()?, Installation::find()?);
+    let mut wait_for_signal = super::catch_stop_signals()?;
+    let mut node = tokio::select! {
+        node = ComputeNode::start(&config, &installation, &options) => node?,
+        () = wait_for_signal() => return Ok(()),
+    };
+    let (lsn, host) = (Lsn(node.get_start_position()).to_string(), node.get_socket_directory());
+    output.print(&json!({"role": role_name, "lsn": lsn, "host": host, "port": port}), |_| {
+        format!("The {role_name} is ready at LSN {lsn}: host {}, port {port}", host.display())
+    })?;
+    tokio::select! {
+        result = node.wait_for_exit() => return Ok(result?),
+        () = wait_for_signal() => node.request_shutdown(),
+    }
+    tokio::select! {
+        result = node.wait_for_exit() => Ok(result?),
+        () = wait_for_signal() => Ok(()),
+    }
+}
+
+fn parse_setting(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
+    Ok((name.trim().to_owned(), value.trim().to_owned()))
+}

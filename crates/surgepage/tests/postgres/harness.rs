@@ -1,0 +1,124 @@
+//! A cluster with a PostgreSQL database, and SQL sessions on its nodes.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use postgres::SimpleQueryMessage;
+use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use surgepage_postgres_compute::local::LocalDatabase;
+use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer};
+use surgepage_protocol::config::ClusterConfig;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_surgepage");
+pub const TIMEOUT: Duration = Duration::from_secs(180);
+
+pub struct TestDatabase {
+    database: LocalDatabase,
+    pub runtime: Runtime,
+    _directory: TempDir,
+}
+
+impl TestDatabase {
+    /// Creates an empty database, or returns `None` if PostgreSQL is not available.
+    pub fn create(edit_config: impl FnOnce(&mut ClusterConfig)) -> Result<Option<Self>> {
+        let Some(installation) = Installation::find_for_test() else { return Ok(None) };
+        Self::import(&TemporaryServer::create(&installation, &[])?, edit_config).map(Some)
+    }
+
+    pub fn import(
+        backup: &TemporaryServer,
+        edit_config: impl FnOnce(&mut ClusterConfig),
+    ) -> Result<Self> {
+        let (binary, directory, runtime) = (Path::new(BINARY), TempDir::new()?, Runtime::new()?);
+        let cluster =
+            LocalCluster::create(binary, directory.path(), &ClusterLayout::default(), |config| {
+                config.enable_test_features = true;
+                edit_config(config);
+            })?;
+        let database = runtime.block_on(LocalDatabase::import(binary, cluster, backup))?;
+        Ok(Self { database, runtime, _directory: directory })
+    }
+}
+
+impl std::ops::Deref for TestDatabase {
+    type Target = LocalDatabase;
+
+    fn deref(&self) -> &LocalDatabase {
+        &self.database
+    }
+}
+
+/// A connection that stays open between statements.
+pub struct Session(postgres::Client);
+
+impl Session {
+    pub fn connect(endpoint: &Endpoint) -> Result<Self> {
+        let mut config = postgres::Config::new();
+        config.host_path(&endpoint.socket_directory).port(endpoint.port).user("postgres");
+        Ok(Self(config.connect(postgres::NoTls)?))
+    }
+
+    /// Returns one line for each row, with `|` between the columns.
+    pub fn run_sql(&mut self, statements: &str) -> Result<String> {
+        let messages = self.0.simple_query(statements)?;
+        let lines = messages.iter().filter_map(|message| {
+            let SimpleQueryMessage::Row(row) = message else { return None };
+            let columns = (0..row.len()).map(|index| row.get(index).unwrap_or_default());
+            Some(columns.collect::<Vec<_>>().join("|"))
+        });
+        Ok(lines.collect::<Vec<_>>().join("\n"))
+    }
+
+    pub fn check_rows(&mut self, statements: &str, expected: &str) -> Result<()> {
+        let actual = self.run_sql(statements)?;
+        ensure!(actual == expected, "{statements} returned {actual:?}; expected {expected:?}");
+        Ok(())
+    }
+}
+
+pub fn wait_until(description: &str, mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_done()? {
+        ensure!(Instant::now() < deadline, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    Ok(())
+}
+
+pub fn wait_until_true(endpoint: &Endpoint, query: &str) -> Result<()> {
+    wait_until(query, || Ok(endpoint.run_sql(query)? == "t"))
+}
+
+#[track_caller]
+pub fn assert_error_contains<T>(result: Result<T, impl std::fmt::Display>, expected: &str) {
+    let Err(error) = result else { panic!("expected an error with {expected:?}") };
+    assert!(format!("{error:#}").contains(expected), "expected {expected:?} in: {error:#}");
+}
+
+/// Checks every table and B-tree of every database.
+pub fn run_amcheck(endpoint: &Endpoint) -> Result<()> {
+    endpoint.run_program(
+        "pg_amcheck",
+        &["--all", "--install-missing", "--heapallindexed", "--parent-check"],
+    )?;
+    Ok(())
+}
+
+/// A child process that is killed when it is dropped.
+pub struct ChildGuard(pub std::process::Child);
+
+impl ChildGuard {
+    pub fn spawn(command: &mut Command) -> Result<Self> {
+        Ok(Self(command.spawn()?))
+    }
+}
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}

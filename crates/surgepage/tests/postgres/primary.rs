@@ -1,0 +1,129 @@
+//! A primary's restarts, local disk use and refusals.
+
+use std::os::unix::fs::MetadataExt;
+
+use anyhow::Result;
+use nix::sys::signal::Signal;
+use surgepage_postgres_process::run_command;
+
+use crate::harness::{Session, TestDatabase, assert_error_contains, run_amcheck, wait_until};
+
+const OPTIONS: [&str; 2] = ["--set=shared_buffers=1MB", "--set=max_prepared_transactions=4"];
+
+/// Leaves one of each kind of state that is not an ordinary table page.
+fn build_state_script(suffix: &str) -> String {
+    format!(
+        "set allow_in_place_tablespaces = on;
+         create tablespace space_{suffix} location '';
+         create database database_{suffix};
+         create table rows_{suffix} (id serial primary key, tags int[]) tablespace space_{suffix};
+         insert into rows_{suffix} (tags) select array[n] from generate_series(1, 30000) n;
+         create index on rows_{suffix} using gin (tags);
+         delete from rows_{suffix} where id > 1000;
+         vacuum rows_{suffix};
+         insert into rows_{suffix} (tags) select array[n] from generate_series(1, 2000) n;
+         create unlogged table unlogged_{suffix} (id int primary key);
+         insert into unlogged_{suffix} values (1);
+         select pg_switch_wal();"
+    )
+}
+
+#[test]
+fn new_primary_recovers_everything_after_a_crash_and_after_a_shutdown() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&OPTIONS)?;
+    primary.endpoint.run_sql(&build_state_script("a"))?;
+    let checkpoint = primary.endpoint.run_sql(
+        "begin; update rows_a set tags = '{0}' where id = 1; prepare transaction 'transfer';
+         checkpoint; select checkpoint_lsn from pg_control_checkpoint()",
+    )?;
+    wait_until("the snapshot is published", || Ok(primary.read_log().contains(&checkpoint)))?;
+    primary.endpoint.run_sql(&(build_state_script("b") + "vacuum full pg_class"))?;
+    drop(primary);
+
+    for _ in 0..2 {
+        let mut primary = database.start_node(&OPTIONS)?;
+        assert_eq!(primary.endpoint.run_sql("select gid from pg_prepared_xacts")?, "transfer");
+        for suffix in ["a", "b"] {
+            let counts = primary.endpoint.run_sql(&format!(
+                "select count(*) from rows_{suffix};
+                 set enable_seqscan = off;
+                 select count(*) from rows_{suffix} where tags @> '{{7}}';
+                 insert into unlogged_{suffix} select generate_series(1, 50000);
+                 alter index unlogged_{suffix}_pkey set tablespace space_{suffix};
+                 select count(*) from unlogged_{suffix} where id > 0;
+                 \\connect database_{suffix}
+                 select count(*) from pg_am"
+            ))?;
+            assert_eq!(counts, "3000\n2\n50000\n7");
+        }
+        primary.send_signal(Signal::SIGTERM);
+        assert!(primary.wait_for_exit()?.success());
+    }
+    let primary = database.start_node(&OPTIONS)?;
+    let script = "commit prepared 'transfer'; select tags from rows_a where id = 1";
+    assert_eq!(primary.endpoint.run_sql(script)?, "{0}");
+    run_amcheck(&primary.endpoint)
+}
+
+#[test]
+fn evicted_pages_leave_the_disk_and_stay_readable_past_the_history() -> Result<()> {
+    let history = std::time::Duration::from_secs(1);
+    let Some(database) = TestDatabase::create(|config| config.history = history)? else {
+        return Ok(());
+    };
+    let primary = database.start_node(&OPTIONS)?;
+    // An unrelated long transaction must not retain the pages.
+    let mut long_session = Session::connect(&primary.endpoint)?;
+    long_session.run_sql("begin; select pg_current_xact_id()")?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    let path = primary.get_data_directory().join(session.run_sql(
+        "begin; create table t as select generate_series(1, 200000) n; select pg_relation_filepath('t')",
+    )?);
+    assert!(path.metadata()?.blocks() * 512 > 4 << 20, "an open transaction retains its pages");
+    session.run_sql("commit")?;
+    // An extent tree may keep a block of its own.
+    wait_until("the file is a hole", || Ok(path.metadata()?.blocks() * 512 < 8192))?;
+    std::thread::sleep(2 * history);
+    session.run_sql("create table later ()")?;
+    std::thread::sleep(2 * history);
+    session.check_rows("select sum(n) from t", "20000100000")
+}
+
+#[test]
+fn unsafe_settings_and_statements_are_refused_without_fencing_the_primary() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    for (options, expected) in [
+        (&["-cio_method=io_uring"][..], "io_uring"),
+        (&["-cwal_level=minimal", "-cmax_wal_senders=0"], "does not support wal_level = 'minimal'"),
+        (&["-cfsync=false"], "does not support fsync = 'off'"),
+        (&["-cwal_sync_method=open_datasync"], "does not support wal_sync_method"),
+        (&["-crestart_after_crash=on"], "does not support restart_after_crash"),
+        (&["-cdata_directory=other"], "data_directory cannot be overridden"),
+        (&["-cunknown=1"], "unrecognized configuration parameter"),
+        (&["--lsn=FF/0"], "past the end of the log"),
+        (&["--lsn=0/1"], "too old"),
+    ] {
+        assert_error_contains(database.start_node(options), expected);
+    }
+    let start_in = |directory| {
+        run_command(database.create_command("start").args(["--listen=", "--dir"]).arg(directory))
+    };
+    assert_error_contains(start_in(primary.endpoint.socket_directory.clone()), "is running in");
+    assert_error_contains(start_in(primary.get_data_directory()), "neither empty nor");
+
+    let location = primary.endpoint.socket_directory.display();
+    for statement in [
+        "create database copied strategy FILE_COPY",
+        "alter database template1 set tablespace pg_default",
+        &format!("create tablespace outside location '{location}'"),
+        "alter system set wal_level = minimal",
+    ] {
+        assert_error_contains(primary.endpoint.run_sql(statement), "surgepage does not support");
+    }
+    let script = "alter system set wal_level = logical; alter system reset all;
+                  create table t (n int); copy t from program 'echo 7'; select n from t";
+    assert_eq!(primary.endpoint.run_sql(script)?, "7");
+    Ok(())
+}

@@ -1,0 +1,142 @@
+//! Follows a stock primary from a base backup, and then replaces it with a compute node.
+
+use std::io::{Read, Write};
+use std::os::unix::net::UnixListener;
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer, run_command};
+
+use crate::harness::{
+    BINARY, ChildGuard, Session, TestDatabase, assert_error_contains, run_amcheck, wait_until_true,
+};
+
+fn create_stream_command(database: &TestDatabase, primary: &Endpoint) -> Command {
+    let mut command = database.create_command("stream");
+    let host = primary.socket_directory.display();
+    command.arg(format!("--primary=host={host} port={}", primary.port));
+    command
+}
+
+fn get_page(database: &TestDatabase, arguments: &[&str]) -> Result<Vec<u8>> {
+    let mut command = Command::new(BINARY);
+    command.args(["get-page", "--json", "--cluster"]).arg(database.cluster.get_config_path());
+    let output: serde_json::Value = serde_json::from_str(&run_command(command.args(arguments))?)?;
+    Ok(hex::decode(output["hex"].as_str().unwrap_or_default())?)
+}
+
+#[test]
+fn stream_saves_every_synchronous_commit_of_a_stock_primary() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut primary =
+        TemporaryServer::create(&installation, &["--auth-host=scram-sha-256", "--wal-segsize=1"])?;
+    primary.append_settings(&["fsync = off", "listen_addresses = '127.0.0.1'"])?;
+    primary.start()?;
+    let endpoint = primary.endpoint.clone();
+    let tablespace = primary.directory.path().join("tablespace");
+    std::fs::create_dir(&tablespace)?;
+    installation.account.take_ownership(&tablespace)?;
+    endpoint.run_sql("create user replicator replication password 'secret'")?;
+    endpoint.run_program("pgbench", &["--initialize"])?;
+    let run_load = || endpoint.run_pgbench(&["--no-vacuum", "--client=2", "--time=2"]);
+    let (backup, first_run) = thread::scope(|scope| {
+        let load = scope.spawn(run_load);
+        (endpoint.take_base_backup(&["--create-slot", "--slot=surgepage"]), load.join().unwrap())
+    });
+    let database = TestDatabase::import(&backup?, |_| {})?;
+    let start_stream = || {
+        let mut command = database.create_command("stream");
+        command.arg(format!("--primary=postgres://replicator@127.0.0.1:{}", endpoint.port));
+        ChildGuard::spawn(command.env("PGPASSWORD", "secret").stderr(Stdio::null()))
+    };
+    let stream = start_stream()?;
+    endpoint.run_sql("checkpoint; alter system set synchronous_standby_names = surgepage; select pg_reload_conf()")?;
+    wait_until_true(&endpoint, "select sync_state = 'sync' from pg_stat_replication")?;
+    check_commit_waits_for_a_majority(&database, &endpoint)?;
+
+    // The stream resumes after its own crash, and after the primary's.
+    drop(stream);
+    let mut stream = start_stream()?;
+    endpoint.run_sql(&format!("create tablespace other location '{}'", tablespace.display()))?;
+    primary.stop_immediately()?;
+    primary.start()?;
+    let transaction_count = first_run?.transaction_count + run_load()?.transaction_count;
+    check_get_page(&database, &endpoint)?;
+    let read_node = database.start_node(&["--read-node"])?;
+    assert_eq!(read_node.endpoint.verify_pgbench_balances()?, transaction_count);
+
+    let compute_primary = database.start_node(&[])?;
+    assert_eq!(compute_primary.endpoint.verify_pgbench_balances()?, transaction_count);
+    assert_eq!(compute_primary.endpoint.run_sql("select * from notes")?, "first\nsecond");
+    run_amcheck(&compute_primary.endpoint)?;
+    endpoint.run_sql("checkpoint")?;
+    assert!(!stream.0.wait()?.success(), "the compute node fences the stream");
+    assert!(run_command(&mut create_stream_command(&database, &endpoint)).is_err());
+    compute_primary.endpoint.run_sql("drop table notes")?;
+    Ok(())
+}
+
+fn check_commit_waits_for_a_majority(database: &TestDatabase, primary: &Endpoint) -> Result<()> {
+    let replicas = &database.cluster.list_nodes()[..2];
+    replicas.iter().for_each(|&replica| database.cluster.pause(replica));
+    let mut session = Session::connect(primary)?;
+    let commit = thread::spawn(move || session.run_sql("create table waiting ()"));
+    wait_until_true(
+        primary,
+        "select count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep'",
+    )?;
+    thread::sleep(Duration::from_millis(1500));
+    assert!(!commit.is_finished(), "a commit was confirmed without a majority");
+    replicas.iter().for_each(|&replica| database.cluster.resume(replica));
+    commit.join().unwrap().map(drop)
+}
+
+fn check_get_page(database: &TestDatabase, primary: &Endpoint) -> Result<()> {
+    let path = primary.run_sql("create table notes tablespace other as select 'first' note; select pg_relation_filepath('notes')")?;
+    let lsn = primary.run_sql(
+        "select pg_current_wal_flush_lsn(); vacuum notes; insert into notes values ('second')",
+    )?;
+    let read_page = |option| get_page(database, &["--relation", &path, "--block=0", option]);
+    let list_notes = |page: Vec<u8>| {
+        ["first", "second"].map(|note| String::from_utf8_lossy(&page).contains(note))
+    };
+    let lsn_option = format!("--lsn={lsn}");
+    assert_eq!(list_notes(read_page(&lsn_option)?), [true, false]);
+    assert_eq!(list_notes(read_page("--fork=main")?), [true, true]);
+    assert_eq!(read_page("--fork=vm")?.len(), 8192);
+    let early_option = format!("--position={}", database.cluster.get_config().start_position.0 - 1);
+    assert_error_contains(read_page(&early_option), "too old");
+    Ok(())
+}
+
+#[test]
+fn stream_refuses_another_system_timeline_or_version() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::create(&installation, &[])?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    let run_stream =
+        |primary: &Endpoint| run_command(&mut create_stream_command(&database, primary));
+
+    let mut other_server = TemporaryServer::start_new(&installation, &[])?;
+    assert_error_contains(run_stream(&other_server.endpoint), "has system id");
+
+    std::fs::write(server.data_directory.join("standby.signal"), "")?;
+    server.start()?;
+    server.endpoint.run_sql("select pg_promote()")?;
+    assert_error_contains(run_stream(&server.endpoint), "is on timeline 2");
+
+    // A mock at the stopped server's socket accepts the login and reports another version.
+    other_server.stop()?;
+    let endpoint = &other_server.endpoint;
+    let listener =
+        UnixListener::bind(endpoint.socket_directory.join(format!(".s.PGSQL.{}", endpoint.port)))?;
+    thread::spawn(move || {
+        let (mut socket, _) = listener.accept()?;
+        socket.write_all(b"R\0\0\0\x08\0\0\0\0S\0\0\0\x18server_version\x0018.7\0")?;
+        socket.read_to_end(&mut Vec::new())
+    });
+    assert_error_contains(run_stream(endpoint), "runs PostgreSQL 18.7");
+    Ok(())
+}
