@@ -66,6 +66,10 @@ pub fn is_sync_failing() -> bool {
     FAILED_SYNC.get_remaining_time().is_some()
 }
 
+pub(crate) fn is_partitioned() -> bool {
+    PARTITION.get_remaining_time().is_some()
+}
+
 pub(crate) async fn wait_until_connected() {
     while let Some(remaining_time) = PARTITION.get_remaining_time() {
         tokio::time::sleep(remaining_time).await;

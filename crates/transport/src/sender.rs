@@ -1,11 +1,13 @@
 //! The sending half of a connection.
 
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use bytes::BytesMut;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use bytes::{Buf, BytesMut};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, oneshot};
 
 use crate::fault;
@@ -38,17 +40,20 @@ struct QueueState {
     /// The bytes that the writer task has taken and not yet written.
     writing_bytes: usize,
     has_failed: bool,
+    /// The socket, while the writer task is not using it.
+    idle_stream: Option<WriteHalf>,
 }
 
 impl FrameSender {
     /// Starts the task that writes to `stream`. It holds `slot` for as long as it can send.
-    pub(crate) fn spawn(mut stream: WriteHalf, slot: Option<Arc<PeerSlot>>) -> Self {
+    pub(crate) fn spawn(stream: WriteHalf, slot: Option<Arc<PeerSlot>>) -> Self {
         let queue = Arc::new(SendQueue::default());
+        queue.lock_state().idle_stream = Some(stream);
         let (close_guard, closed) = oneshot::channel();
         let sender = Self { queue: queue.clone(), _close_guard: Arc::new(close_guard) };
         tokio::spawn(async move {
             // The reader reports a socket error, so the result is not needed here.
-            let _ = queue.write_until_closed(&mut stream, closed).await;
+            let _ = queue.write_until_closed(closed).await;
             *queue.lock_state() = QueueState { has_failed: true, ..QueueState::default() };
             queue.has_drained.notify_waiters();
             drop(slot);
@@ -62,6 +67,20 @@ impl FrameSender {
     #[inline]
     pub fn send(&self, encode: impl FnOnce(&mut BytesMut)) {
         self.queue.push_frames(encode);
+    }
+
+    /// Like [`Self::send`] for encoded `frames`, but writes them during the call if the connection
+    /// is idle. That saves a copy and a task switch, and leaves batching to the caller.
+    pub fn send_now(&self, mut frames: &[u8]) {
+        let mut state = self.queue.lock_state();
+        let is_sent = state.buffer.is_empty()
+            && !fault::is_partitioned()
+            && state.idle_stream.as_mut().is_some_and(|stream| try_write_all(stream, &mut frames));
+        if !is_sent && !state.has_failed {
+            state.buffer.extend_from_slice(frames);
+            drop(state);
+            self.queue.has_frames.notify_one();
+        }
     }
 
     /// Returns the bytes that the socket has not accepted yet.
@@ -78,6 +97,25 @@ impl FrameSender {
     pub fn has_failed(&self) -> bool {
         self.queue.lock_state().has_failed
     }
+}
+
+/// Writes and flushes `bytes`, advancing past what was written. It is cancel-safe.
+async fn write_all(stream: &mut WriteHalf, bytes: &mut impl Buf) -> io::Result<()> {
+    // `write_all_buf` would use `writev`, which takes a longer path through the kernel than `send`.
+    while bytes.has_remaining() {
+        match stream.write(bytes.chunk()).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            byte_count => bytes.advance(byte_count),
+        }
+    }
+    stream.flush().await
+}
+
+/// Returns whether [`write_all`] succeeded without waiting. If not, the writer task takes over,
+/// and meets the same error or waits with its own waker.
+fn try_write_all(stream: &mut WriteHalf, bytes: &mut &[u8]) -> bool {
+    let mut context = Context::from_waker(Waker::noop());
+    matches!(pin!(write_all(stream, bytes)).poll(&mut context), Poll::Ready(Ok(())))
 }
 
 impl SendQueue {
@@ -114,16 +152,12 @@ impl SendQueue {
         self.state.lock().expect("frame encoders do not panic")
     }
 
-    async fn write_until_closed(
-        &self,
-        stream: &mut (impl AsyncWrite + Unpin),
-        closed: oneshot::Receiver<()>,
-    ) -> io::Result<()> {
-        let mut batch = BytesMut::new();
+    async fn write_until_closed(&self, closed: oneshot::Receiver<()>) -> io::Result<()> {
+        let (mut stream, mut batch) = (None, BytesMut::new());
         let write_forever = async {
             loop {
                 self.has_frames.notified().await;
-                self.write_queued_frames(stream, &mut batch).await?;
+                self.write_queued_frames(&mut stream, &mut batch).await?;
             }
         };
         tokio::select! {
@@ -132,23 +166,29 @@ impl SendQueue {
             _ = closed => {}
         }
         tokio::time::timeout(LINGER_TIMEOUT, async {
-            self.write_queued_frames(stream, &mut batch).await?;
-            stream.shutdown().await
+            self.write_queued_frames(&mut stream, &mut batch).await?;
+            self.take_stream(&mut stream).shutdown().await
         })
         .await?
     }
 
-    /// Empties the queue. It is cancel-safe, because `batch` keeps the unwritten bytes.
+    fn take_stream<'a>(&self, stream: &'a mut Option<WriteHalf>) -> &'a mut WriteHalf {
+        stream.get_or_insert_with(|| {
+            self.lock_state().idle_stream.take().expect("only the writer task takes the stream")
+        })
+    }
+
+    /// Empties the queue. It is cancel-safe, because its arguments keep the socket and the
+    /// unwritten bytes.
     async fn write_queued_frames(
         &self,
-        stream: &mut (impl AsyncWrite + Unpin),
+        stream: &mut Option<WriteHalf>,
         batch: &mut BytesMut,
     ) -> io::Result<()> {
         loop {
             fault::wait_until_connected().await;
             let capacity = batch.capacity();
-            stream.write_all_buf(batch).await?;
-            stream.flush().await?;
+            write_all(self.take_stream(stream), batch).await?;
             if capacity > MAX_RETAINED_BYTES || !batch.try_reclaim(capacity) {
                 *batch = BytesMut::new();
             }
@@ -156,6 +196,7 @@ impl SendQueue {
                 let mut state = self.lock_state();
                 std::mem::swap(&mut state.buffer, batch);
                 state.writing_bytes = batch.len();
+                state.idle_stream = stream.take_if(|_| batch.is_empty());
             }
             self.has_drained.notify_waiters();
             if batch.is_empty() {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use bytes::BytesMut;
 use slotmap::SlotMap;
 use surgepage_format::PAGE_SIZE;
 use surgepage_transport::FrameSender;
@@ -40,12 +41,23 @@ pub(super) struct ClientTable {
     turns: VecDeque<ClientId>,
     reply_bytes: usize,
     window_pages: usize,
+    /// The latest replies, which are all for `buffered_client`. One buffer for every client stays
+    /// in the CPU cache.
+    buffered_replies: BytesMut,
+    buffered_client: ClientId,
 }
 
 impl ClientTable {
     pub fn new(reply_bytes: usize) -> Self {
-        let (clients, turns) = Default::default();
-        Self { clients, turns, reply_bytes, window_pages: MAX_WINDOW_PAGES }
+        let (clients, turns, buffered_replies, buffered_client) = Default::default();
+        Self {
+            clients,
+            turns,
+            reply_bytes,
+            window_pages: MAX_WINDOW_PAGES,
+            buffered_replies,
+            buffered_client,
+        }
     }
 
     pub fn add_client(&mut self, sender: FrameSender, output_is_full: Rc<Notify>) -> ClientId {
@@ -78,6 +90,24 @@ impl ClientTable {
 
     pub fn get_client_mut(&mut self, client: ClientId) -> Option<&mut ClientState> {
         self.clients.get_mut(client)
+    }
+
+    /// Returns the buffer for a reply to `client`, which [`Self::flush_replies`] sends.
+    pub fn get_reply_buffer(&mut self, client: ClientId) -> &mut BytesMut {
+        if client != self.buffered_client {
+            self.flush_replies();
+            self.buffered_client = client;
+        }
+        &mut self.buffered_replies
+    }
+
+    pub fn flush_replies(&mut self) {
+        if !self.buffered_replies.is_empty()
+            && let Some(state) = self.clients.get(self.buffered_client)
+        {
+            state.sender.send_now(&self.buffered_replies);
+        }
+        self.buffered_replies.clear();
     }
 
     /// The limit leaves room for the frame headers of a full window.

@@ -219,6 +219,7 @@ impl ReadQueue {
                     break;
                 }
             }
+            self.clients.flush_replies();
             if !self.serve_next_client(store, shards, now) && !has_continued {
                 return has_served;
             }
@@ -254,6 +255,7 @@ impl ReadQueue {
                 self.send_reply(reply, shards, now)
             });
         }
+        self.clients.flush_replies();
         self.clients.finish_turn(client, max_page_count > 0);
         true
     }

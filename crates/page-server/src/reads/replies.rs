@@ -64,7 +64,9 @@ impl ReadQueue {
         }
         let Some(state) = self.clients.get_client_mut(client) else { return };
         state.started_page_count -= 1;
-        state.sender.send(|output| match reply.result {
+        self.clients.schedule_client(client);
+        let output = self.clients.get_reply_buffer(client);
+        match reply.result {
             Ok(page) => encode_frame(output, FrameKind::Page, request_id, item_index, |body| {
                 let Some(page) = page else { return };
                 body.put_slice(page);
@@ -82,8 +84,7 @@ impl ReadQueue {
                 let error = convert_page_error(error, &reply.request, shards);
                 encode_error(output, request_id, item_index, &error)
             }
-        });
-        self.clients.schedule_client(client);
+        }
     }
 }
 
