@@ -6,6 +6,7 @@ mod connection;
 mod control;
 mod handle;
 mod hot_pages;
+mod polling;
 mod progress;
 mod readiness;
 mod replay;

@@ -1,14 +1,18 @@
 //! The worker's main loop. Priority is indexing, then reads, then background work.
 //!
-//! The loop yields to the runtime after every turn. The runtime then sends the queued replies,
-//! polls the sockets, and runs the tasks that index frames and queue requests. So requests that
-//! arrive during a turn form the next batch, without any timer.
+//! The loop yields to the runtime after every turn. The runtime then polls the sockets, and runs
+//! the tasks that index frames and queue requests. So requests that arrive during a turn form the
+//! next batch, without any timer.
 
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use surgepage_controller::replay::UPDATE_INTERVAL;
+use tokio::time::Sleep;
 
+use super::polling::IdlePolicy;
 use super::{Worker, WorkerCell};
 use crate::ServerError;
 
@@ -40,31 +44,38 @@ pub(super) async fn run_scheduler(cell: Rc<WorkerCell>) -> Result<(), ServerErro
         Scheduler { last_read_turn: now, last_tick: now, last_background_turn: now };
     cell.state.borrow_mut().run_periodic_work(now);
     let mut timer = std::pin::pin!(tokio::time::sleep_until(now.into()));
+    let mut idle_policy =
+        IdlePolicy::new(cell.read_state(|worker| !worker.server.own_config.cpus.is_empty()));
+    let mut has_indexed = false;
     loop {
-        let has_worked = scheduler.run_turn(&mut cell.state.borrow_mut(), now)?;
+        let start = now;
+        let has_worked = scheduler.run_turn(&mut cell.state.borrow_mut(), start)?;
         cell.has_changed.notify_waiters();
-        if has_worked {
+        if idle_policy.should_sleep(has_worked || has_indexed, start) {
+            let deadline = cell.read_state(|worker| scheduler.get_deadline(worker, start));
+            wait_for_work(&cell, timer.as_mut(), deadline).await;
+        } else {
             tokio::task::yield_now().await;
-            let start = std::mem::replace(&mut now, Instant::now());
-            cell.state.borrow_mut().replay.add_busy_time(now - start);
-            continue;
         }
-        let deadline = scheduler.get_deadline(&cell.state.borrow(), now).into();
-        if timer.deadline() != deadline {
-            timer.as_mut().reset(deadline);
-        }
-        tokio::select! {
-            biased;
-            () = cell.has_work.notified() => {}
-            () = std::future::poll_fn(|context| cell.state.borrow_mut().io.disk.poll_completion(context)) => {}
-            () = &mut timer => {}
-        }
-        let sleep_start = std::mem::replace(&mut now, Instant::now());
+        now = Instant::now();
         let mut worker = cell.state.borrow_mut();
-        if worker.log.last_frame_time > sleep_start {
-            let indexing_time = now - worker.log.last_frame_time;
-            worker.replay.add_busy_time(indexing_time);
+        has_indexed = worker.log.last_frame_time > start;
+        if has_worked || has_indexed {
+            let busy_start = if has_worked { start } else { worker.log.last_frame_time };
+            worker.replay.add_busy_time(now - busy_start);
         }
+    }
+}
+
+async fn wait_for_work(cell: &WorkerCell, mut timer: Pin<&mut Sleep>, deadline: Instant) {
+    if timer.deadline() != deadline.into() {
+        timer.as_mut().reset(deadline.into());
+    }
+    tokio::select! {
+        biased;
+        () = cell.has_work.notified() => {}
+        () = poll_fn(|context| cell.state.borrow_mut().io.disk.poll_completion(context)) => {}
+        () = timer => {}
     }
 }
 
@@ -83,10 +94,13 @@ impl Scheduler {
         let has_served = !has_replayed_first && worker.serve_reads(start + READ_QUANTUM);
         has_worked |= has_replayed_first || has_served;
 
-        // Queued replies leave first, so that they do not wait for a background quantum.
+        // More reads may have arrived while these were served.
         if !(has_served || has_replayed_first)
             || start - self.last_background_turn > MAX_BACKGROUND_DELAY
         {
+            if has_served {
+                worker.io.submit_requests(&mut worker.store);
+            }
             let now = Instant::now();
             has_worked |= worker.run_background_quantum(now, now + BACKGROUND_QUANTUM);
             worker.commits.start_requested_commit(&mut worker.store, now);
