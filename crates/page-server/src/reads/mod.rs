@@ -76,6 +76,8 @@ pub(crate) struct ReadQueue {
     /// The clients' reads that the store has yet to answer, by token.
     started_reads: slab::Slab<PageRead>,
     scrub_read_count: usize,
+    /// The cluster's horizon. A rebuilt copy's own history can start later.
+    horizon: Position,
     counters: ReadCounters,
 }
 
@@ -87,6 +89,7 @@ impl ReadQueue {
             waiting: WaitingRequests::default(),
             started_reads: slab::Slab::new(),
             scrub_read_count: 0,
+            horizon: Position(0),
             counters: ReadCounters::default(),
         }
     }
@@ -118,6 +121,14 @@ impl ReadQueue {
     /// Returns how many bytes of replies each client may have unsent.
     pub fn get_max_reply_bytes(&self) -> usize {
         self.clients.get_max_reply_bytes()
+    }
+
+    pub fn advance_horizon(&mut self, horizon: Position) {
+        self.horizon = self.horizon.max(horizon);
+    }
+
+    pub fn get_horizon(&self) -> Position {
+        self.horizon
     }
 
     pub fn get_counters(&self) -> ReadCounters {

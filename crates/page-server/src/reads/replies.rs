@@ -81,7 +81,7 @@ impl ReadQueue {
                 })
             }
             Err(error) => {
-                let error = convert_page_error(error, &reply.request, shards);
+                let error = convert_page_error(error, &reply.request, shards, self.horizon);
                 encode_error(output, request_id, item_index, &error)
             }
         }
@@ -93,6 +93,7 @@ fn convert_page_error(
     error: ReadError,
     request: &ReadRequest,
     shards: &AssignedShards,
+    horizon: Position,
 ) -> ServiceError {
     match error {
         ReadError::ShardAbsent if shards.excludes_page(request.page_id) => {
@@ -101,15 +102,22 @@ fn convert_page_error(
         ReadError::Damaged | ReadError::RedoFailed => {
             ServiceError::Corrupt { reason: format!("page {}: {error}", request.page_id) }
         }
-        error => convert_read_error(error, request.position),
+        error => convert_read_error(error, request.position, horizon),
     }
 }
 
-pub(crate) fn convert_read_error(error: ReadError, requested: Position) -> ServiceError {
+pub(crate) fn convert_read_error(
+    error: ReadError,
+    requested: Position,
+    horizon: Position,
+) -> ServiceError {
     match error {
         ReadError::NotYetReceived { received } => {
             ServiceError::NotYetReceived { requested, received }
         }
+        ReadError::TooOld { oldest_readable } if requested >= horizon => ServiceError::unavailable(
+            format!("this copy's history starts at position {oldest_readable}, after {requested}"),
+        ),
         ReadError::TooOld { oldest_readable } => {
             ServiceError::TooOld { requested, oldest_readable }
         }

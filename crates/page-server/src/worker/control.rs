@@ -96,16 +96,18 @@ async fn get_file_size(cell: &WorkerCell, request: GetFileSize) -> Result<u64, S
         let is_complete =
             assignment.has_serving_shards && request.position >= assignment.complete_from;
         let unchecked_shards = shards.serving.iter().copied().take_while(|_| !is_complete);
-        (worker.store.get_file_size(request.file, request.position, unchecked_shards))
-            .map_err(|error| convert_read_error(error, request.position))
+        (worker.store.get_file_size(request.file, request.position, unchecked_shards)).map_err(
+            |error| convert_read_error(error, request.position, worker.reads.get_horizon()),
+        )
     })
 }
 
 async fn list_pages(cell: &WorkerCell, request: ListPages) -> Result<PageList, ServiceError> {
     wait_for_position(cell, request.position).await?;
     cell.read_state(|worker| {
-        (worker.store.check_readable(request.shard, request.position))
-            .map_err(|error| convert_read_error(error, request.position))?;
+        (worker.store.check_readable(request.shard, request.position)).map_err(|error| {
+            convert_read_error(error, request.position, worker.reads.get_horizon())
+        })?;
         Ok(worker.store.list_stripes(request.shard, request.cursor, STRIPES_PER_LIST))
     })
 }

@@ -6,6 +6,7 @@ use surgepage_controller::replay::{
     PolicyError, ReplayController, ReplayPlan, ReplaySettings, WorkerSample, parse_policy,
 };
 use surgepage_disk::Engine;
+use surgepage_format::Position;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::progress::ResourceLimit;
 use surgepage_protocol::control::statistics::ReplayStatistics;
@@ -140,15 +141,15 @@ impl Worker {
         self.replay.controller.compute_limits(&sample)
     }
 
-    /// Returns whether the lag bound and memory allow another records frame.
-    pub(super) fn has_room_to_ingest(&self) -> bool {
+    /// Returns whether the lag bound and memory allow a records frame that ends at `end`.
+    pub(super) fn has_room_to_ingest(&self, end: Position) -> bool {
         let positions = self.store.get_positions();
-        let is_memory_full =
-            self.replay.sample.memory_usage >= 1.0 && positions.applied < positions.received;
-        // At the end of the log, a frame only carries the horizon, which frees memory.
-        positions.received >= self.log.saved
-            || (positions.received < self.replay.controller.get_fetch_limit(positions.applied)
-                && !is_memory_full)
+        // An empty frame carries the horizon, which frees memory. With nothing pending, waiting
+        // cannot make more room.
+        end <= positions.received
+            || positions.applied == positions.received
+            || (end <= self.replay.controller.get_fetch_limit(positions.applied)
+                && self.replay.sample.memory_usage < 1.0)
     }
 
     /// Returns whether replay is keeping up, so that a snapshot may share the disk and the core.

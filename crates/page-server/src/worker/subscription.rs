@@ -101,7 +101,7 @@ pub(super) async fn follow_log(cell: Rc<WorkerCell>) {
         subscription.subscribe_if_needed().await;
         let result = tokio::select! {
             biased;
-            frame = read_frame(&mut subscription.source) => subscription.handle_frame(frame),
+            frame = read_frame(&mut subscription.source) => subscription.handle_frame(frame).await,
             Some(Ok((replica, result))) = subscription.handshake.join_next() => {
                 subscription.finish_handshake(replica, result);
                 Ok(())
@@ -152,11 +152,15 @@ impl Subscription {
         }
     }
 
-    fn handle_frame(&mut self, frame: Result<Frame, TransportError>) -> Result<(), SourceError> {
+    async fn handle_frame(
+        &mut self,
+        frame: Result<Frame, TransportError>,
+    ) -> Result<(), SourceError> {
         let (frame, source) = (frame?, self.source.as_mut().expect("only a source yields frames"));
         source.silent_check_count = 0;
         // Pausing ingest also changes the epoch.
-        if frame.request_id != self.cell.read_state(|worker| worker.log.shard_epoch) {
+        let is_obsolete = |worker: &Worker| frame.request_id != worker.log.shard_epoch;
+        if self.cell.read_state(is_obsolete) {
             return Ok(());
         }
         if frame.kind != FrameKind::Records {
@@ -164,6 +168,15 @@ impl Subscription {
         }
         let records = RecordsFrame::decode(&frame.body)?;
         source.saved = records.header.saved;
+        self.cell.update_state(|worker| worker.log.saved = worker.log.saved.max(source.saved));
+        self.cell
+            .wait_until(|worker| {
+                is_obsolete(worker) || worker.has_room_to_ingest(records.header.end)
+            })
+            .await;
+        if self.cell.read_state(is_obsolete) {
+            return Ok(());
+        }
         let start = Instant::now();
         self.cell.update_state(|worker| worker.ingest_frame(records, start))?;
         self.indexing_time += start.elapsed();
@@ -254,13 +267,13 @@ impl Subscription {
 
 impl Worker {
     fn can_ingest(&self) -> bool {
-        !self.log.is_paused && self.store.can_ingest() && self.has_room_to_ingest()
+        !self.log.is_paused && self.store.can_ingest()
     }
 
     fn ingest_frame(&mut self, mut frame: RecordsFrame, now: Instant) -> Result<(), IngestError> {
+        self.reads.advance_horizon(frame.header.horizon);
         frame.header.horizon = frame.header.horizon.min(self.log.max_horizon);
         self.store.ingest(&frame)?;
-        self.log.saved = self.log.saved.max(frame.header.saved);
         self.log.last_frame_time = now;
         let version = frame.header.shard_map_version;
         self.server
