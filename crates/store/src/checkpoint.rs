@@ -9,13 +9,13 @@ use surgepage_format::PageId;
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::Store;
-use crate::catalog::PageState;
+use crate::catalog::{PageState, list_ordinals};
 use crate::io::{IoPurpose, TRANSFER_BYTES, WriteBarrier};
 use crate::journal::{Address, SegmentInfo};
 use crate::manifest::{CheckpointInfo, encode_envelope};
 
 /// A checkpoint starts after this many times its predecessor's size in journal bytes.
-const JOURNAL_BYTES_PER_CHECKPOINT_BYTE: u64 = 4;
+const JOURNAL_BYTES_PER_CHECKPOINT_BYTE: u64 = 8;
 const MIN_SEGMENTS_PER_CHECKPOINT: usize = 8;
 const STRIPES_PER_STEP: u32 = 16;
 
@@ -121,6 +121,7 @@ impl Store {
         if table.is_stripe_empty(writer.next_stripe) {
             self.directory.release_stripe(table, writer.next_stripe);
         }
+        list_ordinals(writer.next_stripe).for_each(|ordinal| table.prefetch_active(ordinal));
         let first_ordinal = writer.next_stripe * STRIPE_PAGES;
         let snapshot = StripeSnapshot {
             journal_end: self.journal.end,

@@ -1,7 +1,6 @@
 //! Indexing the log: records go to the journal, and nothing is replayed.
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 
 use surgepage_format::{FileId, MAX_PAGE_RECORD_BYTES, PAGE_SIZE, PageId, Position, Truncation};
 use surgepage_protocol::DecodeError;
@@ -93,7 +92,7 @@ impl Store {
         }
     }
 
-    /// Validates `frame` and looks up its pages.
+    /// Validates `frame` and looks up its pages, whose cache misses overlap here.
     fn prepare_frame(&mut self, frame: &RecordsFrame<'_>) -> Result<(), IngestError> {
         let header = frame.header;
         if header.start != self.received || header.end < header.start {
@@ -116,7 +115,9 @@ impl Store {
             let (position, change) = decode_entry(&mut entries)?;
             let is_well_formed = match change {
                 Change::Record(page_id, payload) => {
-                    self.ingest.ordinals.push(self.find_page(page_id));
+                    let ordinal = self.find_page(page_id);
+                    ordinal.inspect(|ordinal| self.catalog.pages.prefetch_entry(*ordinal));
+                    self.ingest.ordinals.push(ordinal);
                     payload.len() <= MAX_PAGE_RECORD_BYTES
                 }
                 Change::Truncation(truncation) => truncation.first_file <= truncation.last_file,
@@ -130,14 +131,9 @@ impl Store {
             }
             min_position = position;
         }
-        // These loads are independent, so their cache misses overlap. In `index_record` they would not.
-        let known_ordinals = || self.ingest.ordinals.iter().flatten();
-        black_box(
-            known_ordinals().filter(|ordinal| self.catalog.pages.has_history(**ordinal)).count(),
-        );
-        black_box(
-            known_ordinals().filter(|ordinal| self.catalog.pages.is_present(**ordinal)).count(),
-        );
+        for ordinal in self.ingest.ordinals.iter().flatten() {
+            self.catalog.pages.prefetch_active(*ordinal);
+        }
         Ok(())
     }
 

@@ -26,6 +26,12 @@ const MAX_REREAD_COUNT: u8 = 2;
 
 const MAX_DAMAGED_PAGE_COUNT: usize = 4096;
 
+const MAX_IDLE_GATHER_BUFFERS: usize = 48;
+const MAX_IDLE_PAYLOAD_BYTES: usize = 64 << 10;
+
+/// The empty `records` and `payloads` of a finished [`Reconstruction`], kept for their capacity.
+pub(crate) type GatherBuffers = (Vec<GatheredRecord>, Vec<u8>);
+
 pub(crate) enum TaskPurpose {
     Read(ReadTask),
     Replay(ReplayTask),
@@ -108,6 +114,7 @@ impl Store {
         target: Position,
         uses_cache: bool,
     ) -> Reconstruction {
+        self.journal.prefetch_entry(plan.newest_record);
         let usable_positions = plan.base.stamp.position..=target;
         let handle = self.catalog.pages.get_cache_handle(ordinal);
         let (stamp, data) = match self
@@ -117,11 +124,15 @@ impl Store {
             Some((stamp, page)) => (stamp, PageData::Loaded(self.io.copy_to_buffer(page))),
             None => (plan.base.stamp, PageData::Unloaded(plan.base.content)),
         };
+        let (records, payloads) = self.idle_gather_buffers.pop().unwrap_or_default();
+        let next_record = plan.newest_record;
         Reconstruction {
             data,
             stamp,
+            records,
+            payloads,
             target,
-            next_record: plan.newest_record,
+            next_record,
             ..Reconstruction::default()
         }
     }
@@ -159,6 +170,9 @@ impl Store {
             "the record chain is broken at address {address}"
         );
         state.next_record = previous;
+        if previous > state.stamp.last_record {
+            self.journal.prefetch_entry(previous);
+        }
         if position <= state.stamp.position {
             state.next_record = 0;
         } else if position <= state.target {
@@ -336,7 +350,13 @@ impl Store {
 
     /// Removes a finished task, offers its result to the cache, and returns the result.
     pub(crate) fn finish_task(&mut self, task_id: TaskId, admission: Admission) -> PageData {
-        let Task { ordinal, state, .. } = self.tasks.remove(task_id).expect("the task exists");
+        let Task { ordinal, mut state, .. } = self.tasks.remove(task_id).expect("the task exists");
+        if self.idle_gather_buffers.len() < MAX_IDLE_GATHER_BUFFERS
+            && state.payloads.capacity() <= MAX_IDLE_PAYLOAD_BYTES
+        {
+            state.payloads.clear();
+            self.idle_gather_buffers.push((state.records, state.payloads));
+        }
         self.io.recycle_buffer(state.window);
         if let PageData::Loaded(page) = &state.data {
             self.cache.offer_page(

@@ -210,6 +210,7 @@ impl Recovery {
     fn find_free_slots(&mut self, spare_fraction: f64) -> Result<SlotAllocator, OpenError> {
         let pages = &mut self.catalog.pages;
         let mut page_slots = Vec::new();
+        pages.sort_expiry_queue();
         while let Some(ordinal) = pages.pop_expired_page(self.manifest.horizon) {
             pages.expire_page(ordinal, self.manifest.horizon, &mut page_slots);
             page_slots.clear();

@@ -95,8 +95,15 @@ impl ReplayQueue {
         let is_stale = |(position, ordinal): &mut (Position, Ordinal)| {
             table.get_active(*ordinal).is_none_or(|page| page.queued_position != *position)
         };
-        while self.oldest_pages.pop_front_if(is_stale).is_some() {}
+        while self.oldest_pages.pop_front_if(is_stale).is_some() {
+            table.prefetch_queue(&self.oldest_pages);
+        }
         self.oldest_pages.front().copied()
+    }
+
+    /// Returns the page that oldest-first replay will probably take after the first one.
+    pub fn peek_second_page(&self) -> Option<Ordinal> {
+        self.oldest_pages.get(1).map(|(_, ordinal)| *ordinal)
     }
 
     /// Returns a position that no pending record without a task precedes.

@@ -18,7 +18,7 @@ use crate::journal::{Address, Journal, NewEntry};
 use crate::maintenance::Maintenance;
 use crate::manifest::Manifest;
 use crate::memory::{Region, RegionPool};
-use crate::reconstruction::{Task, TaskId};
+use crate::reconstruction::{GatherBuffers, Task, TaskId};
 use crate::recovery::Recovery;
 use crate::replay_queue::ReplayQueue;
 use crate::slots::SlotAllocator;
@@ -43,6 +43,7 @@ pub struct Store {
 
     pub(crate) ingest: IngestState,
     pub(crate) tasks: DenseSlotMap<TaskId, Task>,
+    pub(crate) idle_gather_buffers: Vec<GatherBuffers>,
     pub(crate) runnable_reads: VecDeque<TaskId>,
     pub(crate) replay: ReplayQueue,
     pub(crate) maintenance: Maintenance,
@@ -77,6 +78,7 @@ impl Store {
             regions,
             io: IoQueue::default(),
             tasks: DenseSlotMap::default(),
+            idle_gather_buffers: Vec::new(),
             runnable_reads: VecDeque::new(),
             maintenance: Maintenance::new(),
             checkpointer: Checkpointer::new(manifest.checkpoint),

@@ -1,11 +1,13 @@
 //! What the catalog knows about one page.
 
-use std::collections::VecDeque;
-
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use surgepage_format::Position;
 
 use crate::journal::Address;
+
+/// A page with two older versions usually gets more, so its list skips the small capacities.
+const MIN_SPILLED_VERSION_CAPACITY: usize = 4;
 
 /// The state of a page in one version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,8 +106,7 @@ pub(crate) struct ActivePage {
     pub pending: Pending,
     pub latest: Version,
     /// The retained versions before `latest`, oldest first.
-    #[allow(clippy::box_collection, reason = "most pages have none, and this type must be small")]
-    pub older_versions: Option<Box<VecDeque<Version>>>,
+    pub older_versions: SmallVec<[Version; 1]>,
     /// The position of the page's entry in the oldest-first queue, or 0 without one.
     #[serde(skip)]
     pub queued_position: Position,
@@ -137,7 +138,7 @@ impl ActivePage {
             let newest_record = if needs_records { self.head.last_record } else { 0 };
             return Some(ReadPlan { base: self.latest, newest_record });
         }
-        let versions = self.older_versions.as_ref()?;
+        let versions = &self.older_versions;
         let successor_index =
             versions.partition_point(|version| version.stamp.position <= position);
         let successor = versions.get(successor_index).unwrap_or(&self.latest);
@@ -161,9 +162,10 @@ impl ActivePage {
             previous.stamp.position <= version.stamp.position,
             "{version:?} precedes {previous:?}"
         );
-        self.older_versions
-            .get_or_insert_with(|| Box::new(VecDeque::with_capacity(1)))
-            .push_back(previous);
+        if self.older_versions.len() == 1 {
+            self.older_versions.reserve(MIN_SPILLED_VERSION_CAPACITY - 1);
+        }
+        self.older_versions.push(previous);
         if pending.is_empty() {
             self.head = version.stamp;
         }
@@ -173,21 +175,18 @@ impl ActivePage {
 
     /// Removes the versions that no read at or after `horizon` needs.
     pub fn expire_versions(&mut self, horizon: Position, retired_slots: &mut Vec<u32>) {
-        let Some(versions) = &mut self.older_versions else {
-            return;
+        let versions = &mut self.older_versions;
+        let expired_count = if self.latest.stamp.position <= horizon {
+            versions.len()
+        } else {
+            versions.partition_point(|version| version.stamp.position <= horizon).saturating_sub(1)
         };
-        while !versions.is_empty()
-            && versions.get(1).unwrap_or(&self.latest).stamp.position <= horizon
-        {
-            retired_slots
-                .extend(versions.pop_front().and_then(|version| version.content.get_slot()));
-        }
-        if versions.is_empty() {
-            self.older_versions = None;
-        }
+        retired_slots.extend(
+            versions.drain(..expired_count).filter_map(|version| version.content.get_slot()),
+        );
     }
 
     pub fn list_versions(&self) -> impl Iterator<Item = &Version> {
-        self.older_versions.iter().flat_map(|versions| versions.iter()).chain([&self.latest])
+        self.older_versions.iter().chain([&self.latest])
     }
 }

@@ -1,15 +1,14 @@
 //! The dense table of pages: 12 bytes for each page, plus an [`ActivePage`] for recent ones.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::VecDeque;
 use std::ops::Range;
 
-use slab::Slab;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use super::page::{ActivePage, Content, Pending, ReadPlan, Version};
 use crate::cache::CacheHandle;
+use crate::memory::prefetch;
 
 /// A page's index in the table: its stripe's index times [`STRIPE_PAGES`], plus its offset.
 pub(crate) type Ordinal = u32;
@@ -23,14 +22,17 @@ const REDO_FAILED: u32 = u32::MAX - 1;
 const DAMAGED: u32 = u32::MAX - 2;
 const ACTIVE: u32 = u32::MAX - 3;
 
-/// The heap memory of an older version and its expiry entry, with allocator overhead.
-const VERSION_MEMORY_BYTES: usize = 112;
+/// The memory of an older version and its expiry entry, with spare capacity.
+const VERSION_MEMORY_BYTES: usize = 96;
+
+/// How many pages ahead of its use a page's state is prefetched.
+const PREFETCH_DISTANCE: usize = 6;
 
 #[derive(Clone, Copy)]
 struct Entry {
     /// An image slot, or one of the constants above.
     slot_or_tag: u32,
-    /// The image's checksum, or the key of the [`ActivePage`].
+    /// The image's checksum, or the index of the [`ActivePage`].
     value: u32,
     cache_handle: CacheHandle,
 }
@@ -61,9 +63,14 @@ pub(crate) struct PageTable {
     /// The first page of each stripe.
     first_pages: Vec<[u8; PageId::ENCODED_BYTES]>,
     entries: Vec<Entry>,
-    active_pages: Slab<ActivePage>,
+    /// Not a slab, whose lookup reads the element's tag and so cannot be prefetched.
+    active_pages: Vec<ActivePage>,
+    unused_active_indexes: Vec<u32>,
     /// Each version's position and page. Its predecessor expires when the horizon gets there.
-    expiry_queue: BinaryHeap<Reverse<(Position, Ordinal)>>,
+    /// The order is only roughly by position, which can delay an expiry by up to `history`.
+    expiry_queue: VecDeque<(Position, Ordinal)>,
+    /// The horizon of the last expiry.
+    expired_position: Position,
 }
 
 impl PageTable {
@@ -72,7 +79,7 @@ impl PageTable {
     }
 
     pub fn get_active_count(&self) -> usize {
-        self.active_pages.len()
+        self.active_pages.len() - self.unused_active_indexes.len()
     }
 
     pub fn get_index_bytes(&self) -> usize {
@@ -80,8 +87,7 @@ impl PageTable {
     }
 
     pub fn get_backlog_bytes(&self) -> usize {
-        self.active_pages.capacity() * size_of::<ActivePage>()
-            + self.expiry_queue.len() * VERSION_MEMORY_BYTES
+        size_of_val(&self.active_pages[..]) + self.expiry_queue.len() * VERSION_MEMORY_BYTES
     }
 
     pub fn get_page_id(&self, ordinal: Ordinal) -> PageId {
@@ -106,7 +112,7 @@ impl PageTable {
             self.collect_slots(ordinal, retired_slots);
             let entry = std::mem::replace(&mut self.entries[ordinal as usize], Entry::EMPTY);
             if entry.slot_or_tag == ACTIVE {
-                self.active_pages.remove(entry.value as usize);
+                self.remove_active(entry.value);
             }
         }
     }
@@ -152,9 +158,8 @@ impl PageTable {
         match state {
             PageState::Settled(content) => self.entries[ordinal as usize].set_content(content),
             PageState::Active(page) => {
-                self.expiry_queue.extend(
-                    page.list_versions().map(|version| Reverse((version.stamp.position, ordinal))),
-                );
+                self.expiry_queue
+                    .extend(page.list_versions().map(|version| (version.stamp.position, ordinal)));
                 *self.activate_page(ordinal) = page;
             }
         }
@@ -181,8 +186,16 @@ impl PageTable {
                 latest: Version { content, ..Version::default() },
                 ..ActivePage::default()
             };
+            let index = self.unused_active_indexes.pop().unwrap_or_else(|| {
+                self.active_pages.push(ActivePage::default());
+                self.active_pages.len() as u32 - 1
+            });
+            self.active_pages[index as usize] = page;
+            if let Some(next_index) = self.unused_active_indexes.last() {
+                prefetch(&self.active_pages[*next_index as usize]);
+            }
             let entry = &mut self.entries[ordinal as usize];
-            (entry.slot_or_tag, entry.value) = (ACTIVE, self.active_pages.insert(page) as u32);
+            (entry.slot_or_tag, entry.value) = (ACTIVE, index);
         }
         &mut self.active_pages[self.entries[ordinal as usize].value as usize]
     }
@@ -202,7 +215,12 @@ impl PageTable {
         version: Version,
         pending: Pending,
     ) -> &mut ActivePage {
-        self.expiry_queue.push(Reverse((version.stamp.position, ordinal)));
+        let entry = (version.stamp.position, ordinal);
+        if entry.0 <= self.expired_position {
+            self.expiry_queue.push_front(entry);
+        } else {
+            self.expiry_queue.push_back(entry);
+        }
         let page = self.activate_page(ordinal);
         page.add_version(version, pending);
         page
@@ -210,10 +228,38 @@ impl PageTable {
 
     /// Takes the next page that has a version to expire at `horizon`.
     pub fn pop_expired_page(&mut self, horizon: Position) -> Option<Ordinal> {
-        let &Reverse((_, ordinal)) =
-            self.expiry_queue.peek().filter(|entry| entry.0.0 <= horizon)?;
-        self.expiry_queue.pop();
+        self.expired_position = horizon;
+        let (_, ordinal) = self.expiry_queue.pop_front_if(|entry| entry.0 <= horizon)?;
+        self.prefetch_queue(&self.expiry_queue);
         Some(ordinal)
+    }
+
+    /// Makes [`Self::pop_expired_page`] find every version that is due.
+    pub fn sort_expiry_queue(&mut self) {
+        self.expiry_queue.make_contiguous().sort_unstable();
+    }
+
+    /// Starts to load the state of the pages that a consumer of `queue` will soon take.
+    #[inline]
+    pub fn prefetch_queue(&self, queue: &VecDeque<(Position, Ordinal)>) {
+        if let Some((_, ordinal)) = queue.get(2 * PREFETCH_DISTANCE) {
+            self.prefetch_entry(*ordinal);
+            self.prefetch_active(queue[PREFETCH_DISTANCE].1);
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_entry(&self, ordinal: Ordinal) {
+        prefetch(&self.entries[ordinal as usize]);
+    }
+
+    /// Call it some time after [`Self::prefetch_entry`], since it reads the entry.
+    #[inline]
+    pub fn prefetch_active(&self, ordinal: Ordinal) {
+        prefetch(&self.first_pages[(ordinal / STRIPE_PAGES) as usize]);
+        if let Some(page) = self.get_active(ordinal) {
+            prefetch(page);
+        }
     }
 
     /// Removes what no read at or after `horizon` needs. If that settles the page, returns the
@@ -229,10 +275,14 @@ impl PageTable {
         if !page.pending.is_empty() || page.latest.stamp.position > horizon {
             return None;
         }
-        let entry = &mut self.entries[ordinal as usize];
-        let version = self.active_pages.remove(entry.value as usize).latest;
-        entry.set_content(version.content);
+        let version = self.remove_active(self.entries[ordinal as usize].value).latest;
+        self.entries[ordinal as usize].set_content(version.content);
         Some(version.stamp.position)
+    }
+
+    fn remove_active(&mut self, index: u32) -> ActivePage {
+        self.unused_active_indexes.push(index);
+        std::mem::take(&mut self.active_pages[index as usize])
     }
 
     pub fn get_cache_handle(&self, ordinal: Ordinal) -> CacheHandle {

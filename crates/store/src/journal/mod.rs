@@ -13,7 +13,7 @@ use surgepage_format::{MAX_PAGE_RECORD_BYTES, Position};
 
 use crate::catalog::Update;
 use crate::io::{BLOCK_BYTES, IoPurpose, IoQueue, StoreFile, TRANSFER_BYTES, WriteBarrier};
-use crate::memory::Region;
+use crate::memory::{Region, prefetch};
 pub(crate) use entry::{Entry, Record, decode_entry, get_stated_length};
 
 /// An offset in the journal's address space. No record has the address 0.
@@ -21,6 +21,8 @@ pub(crate) type Address = u64;
 
 /// An upper bound on the length of any entry.
 pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_RECORD_BYTES + 32;
+
+const TYPICAL_ENTRY_BYTES: usize = 160;
 
 /// What a checkpoint stores about a segment.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -118,6 +120,16 @@ impl Journal {
         Some(&self.get_segment(address)?.memory.as_ref()?[self.get_segment_offset(address)..])
     }
 
+    /// Starts to load a typical entry at `address` into the CPU cache.
+    #[inline]
+    pub fn prefetch_entry(&self, address: Address) {
+        if let Some(bytes) =
+            self.get_resident_bytes(address).and_then(<[u8]>::first_chunk::<TYPICAL_ENTRY_BYTES>)
+        {
+            prefetch(bytes);
+        }
+    }
+
     /// Returns the offset of `address` in the journal file, unless it was reclaimed.
     pub fn get_file_offset(&self, address: Address) -> Option<u64> {
         let file_index = u64::from(self.get_segment(address)?.info.file_index);
@@ -134,6 +146,7 @@ impl Journal {
     /// Appends `entry`, for which the last segment must have room. Returns its address.
     #[inline]
     pub fn append_entry(&mut self, entry: NewEntry<'_>, io: &mut IoQueue) -> Address {
+        self.prefetch_entry(self.end + 8 * TYPICAL_ENTRY_BYTES as u64);
         let address = self.encode_at_end(entry.kind, entry.body_parts);
         if self.end - self.flushed >= TRANSFER_BYTES as u64 {
             self.write_bytes(TRANSFER_BYTES, io);
