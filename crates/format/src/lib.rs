@@ -1,10 +1,12 @@
 //! The vocabulary that every surgepage crate shares: log positions, page ids, the
 //! [`RecordFormat`] trait, and the [`native`] record format.
 
+mod checksum;
 mod ids;
 pub mod native;
 mod record_format;
 
+pub use checksum::{compute_checksum, compute_pair_checksum};
 pub use ids::{FileId, PageId, Position};
 pub use record_format::{
     MAX_PAGE_RECORD_BYTES, RecordError, RecordFormat, RecordSink, RecordTraits, RedoError,
@@ -16,12 +18,6 @@ pub const PAGE_SIZE: usize = 8192;
 
 /// The contents of one page.
 pub type Page = [u8; PAGE_SIZE];
-
-/// Returns the CRC-32C of `bytes`, the checksum of every wire and disk format.
-#[inline]
-pub fn compute_checksum(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
-}
 
 /// Scrambles `value` with the SplitMix64 finalizer. Stored formats depend on its exact result.
 #[inline]

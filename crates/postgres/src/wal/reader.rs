@@ -2,7 +2,7 @@
 //!
 //! The reader keeps nothing between records, so it can start at the end of any record.
 
-use surgepage_format::Position;
+use surgepage_format::{Position, compute_pair_checksum};
 
 use super::{Lsn, RECORD_HEADER_BYTES, WAL_PAGE_BYTES, WalError, WalIdentity};
 
@@ -250,8 +250,5 @@ fn describe_page_magic(magic: u16) -> String {
 #[inline]
 fn has_valid_crc(record: &[u8]) -> bool {
     let (header, body) = record.split_at(RECORD_HEADER_BYTES);
-    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
-    digest.update(body);
-    digest.update(&header[..CRC_OFFSET]);
-    (digest.finalize() as u32).to_le_bytes() == header[CRC_OFFSET..]
+    compute_pair_checksum(body, &header[..CRC_OFFSET]).to_le_bytes() == header[CRC_OFFSET..]
 }

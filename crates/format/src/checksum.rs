@@ -1,0 +1,77 @@
+//! CRC-32C, the checksum of every wire and disk format.
+//!
+//! `crc_fast` takes long inputs. Most records are shorter than 100 bytes, where its dispatch and
+//! byte loops cost more than the CRC itself, so x86-64 has a direct path for them.
+
+/// Returns the CRC-32C of `bytes`.
+#[inline]
+pub fn compute_checksum(bytes: &[u8]) -> u32 {
+    compute_short_checksum([bytes]).unwrap_or_else(|| crc_fast::crc32_iscsi(bytes))
+}
+
+/// Returns the CRC-32C of `first` followed by `second`.
+#[inline]
+pub fn compute_pair_checksum(first: &[u8], second: &[u8]) -> u32 {
+    compute_short_checksum([first, second]).unwrap_or_else(|| {
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+        digest.update(first);
+        digest.update(second);
+        digest.finalize() as u32
+    })
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn compute_short_checksum<const N: usize>(_parts: [&[u8]; N]) -> Option<u32> {
+    None
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline]
+fn compute_short_checksum<const N: usize>(parts: [&[u8]; N]) -> Option<u32> {
+    const MAX_SHORT_BYTES: usize = 384;
+    let is_short = parts.iter().all(|part| part.len() <= MAX_SHORT_BYTES);
+    if !is_short || !is_x86_feature_detected!("sse4.2") {
+        return None;
+    }
+    // SAFETY: the CPU supports SSE 4.2, as checked above.
+    unsafe { compute_with_sse42(parts) }
+}
+
+/// Returns `None` if a part is shorter than 8 bytes.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "sse4.2")]
+fn compute_with_sse42<const N: usize>(parts: [&[u8]; N]) -> Option<u32> {
+    use std::arch::x86_64::_mm_crc32_u64;
+    let mut state = u64::from(u32::MAX);
+    for part in parts {
+        let last_word = u64::from_le_bytes(*part.last_chunk()?);
+        let (words, tail) = part.as_chunks();
+        for word in words {
+            state = _mm_crc32_u64(state, u64::from_le_bytes(*word));
+        }
+        // Leading zeros leave a zero state unchanged, so one instruction takes a tail of any
+        // length. The state's bits that the tail does not reach only shift down.
+        let tail_bits = 8 * tail.len() as u32;
+        let mixed_tail = last_word.unbounded_shr(64 - tail_bits) ^ state;
+        state = _mm_crc32_u64(0, mixed_tail.unbounded_shl(64 - tail_bits)) ^ state >> tail_bits;
+    }
+    Some(!state as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equals_the_library_at_every_length_and_split() {
+        let bytes = Vec::from_iter((0..500).map(|index| crate::mix_bits(index + 1) as u8));
+        for start in 0..=bytes.len() {
+            let input = &bytes[start..];
+            let expected = crc_fast::crc32_iscsi(input);
+            assert_eq!(compute_checksum(input), expected);
+            for (first, second) in (0..=input.len()).map(|offset| input.split_at(offset)) {
+                assert_eq!(compute_pair_checksum(first, second), expected);
+            }
+        }
+    }
+}
