@@ -10,6 +10,7 @@ use surgepage_format::{
     PAGE_SIZE, Page, PageId, Position, RecordError, RecordFormat, RecordSink, RedoError, Truncation,
 };
 
+use crate::bytes::Fields;
 use crate::{Lsn, PostgresFormat, RelationFile, WalCutter, WalError, WalIdentity};
 
 /// A capture that cannot be read or replayed.
@@ -83,7 +84,7 @@ impl CapturedWal {
     }
 
     /// Returns the start and bytes of the next batch, as [`WalCutter::cut_batch`] cuts it, or
-    /// `None` while the next segment does not exist.
+    /// `None` while the next segment is not written.
     pub fn read_batch(
         &mut self,
         max_batch_bytes: usize,
@@ -96,13 +97,16 @@ impl CapturedWal {
                 self.buffer_offset += length;
                 return Ok(Some((start, &self.buffer[offset..offset + length])));
             }
-            let path = self.get_segment_path(start + (self.buffer.len() - offset) as u64);
-            if !path.exists() {
+            let segment_start = start + (self.buffer.len() - offset) as u64;
+            let path = self.get_segment_path(segment_start);
+            let segment = if path.exists() { read_file(&path)? } else { Vec::new() };
+            // A preallocated or recycled segment has an earlier page address.
+            if segment.read_array(8).map_or(0, u64::from_le_bytes) < segment_start.0 {
                 return Ok(None);
             }
             self.buffer.drain(..offset);
             self.buffer_offset = 0;
-            self.buffer.extend(read_file(&path)?);
+            self.buffer.extend(segment);
         }
     }
 }

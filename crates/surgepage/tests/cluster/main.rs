@@ -4,6 +4,7 @@
 
 mod archive;
 mod bench;
+mod bench_capture;
 mod checked_load;
 mod client_failover;
 mod commands;
