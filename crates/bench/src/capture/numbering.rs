@@ -32,16 +32,17 @@ fn get_stripe(page_id: &PageId) -> PageId {
     PageId { block: page_id.block - page_id.block % STRIPE_PAGES, ..*page_id }
 }
 
+fn find_block(stripes: &[PageId], page_id: &PageId) -> u32 {
+    let stripe_index = stripes.partition_point(|stripe| *stripe < get_stripe(page_id));
+    stripe_index as u32 * STRIPE_PAGES + page_id.block % STRIPE_PAGES
+}
+
 impl PageNumbering {
     pub(super) fn new(backup: &PageSet, record_counts: &RecordCounts) -> Self {
         let preloaded_pages = Vec::from_iter(backup.pages.keys());
         let all_pages = backup.pages.keys().chain(record_counts.0.keys());
         let stripes = Vec::from_iter(all_pages.map(get_stripe).collect::<BTreeSet<_>>());
-        let get_block = |page_id: &&PageId| {
-            let stripe_index = stripes.partition_point(|stripe| *stripe < get_stripe(page_id));
-            stripe_index as u32 * STRIPE_PAGES + page_id.block % STRIPE_PAGES
-        };
-        let preloaded_blocks = preloaded_pages.iter().map(get_block).collect();
+        let preloaded_blocks = backup.pages.keys().map(|id| find_block(&stripes, id)).collect();
         let mut write_ranking = Vec::from_iter(0..preloaded_pages.len() as u32);
         write_ranking.sort_by_cached_key(|&index| {
             Reverse(record_counts.0.get(preloaded_pages[index as usize]))
@@ -55,6 +56,10 @@ impl PageNumbering {
 
     pub fn count_blocks(&self) -> u32 {
         self.stripes.len() as u32 * STRIPE_PAGES
+    }
+
+    pub fn get_block(&self, page_id: PageId) -> u32 {
+        find_block(&self.stripes, &page_id)
     }
 
     pub fn get_page_id(&self, block: u32) -> PageId {

@@ -57,6 +57,11 @@ impl RunContext {
         }
     }
 
+    /// Reverses [`Self::get_page_id`].
+    pub fn get_block(&self, page_id: PageId) -> u32 {
+        self.capture.as_ref().map_or(page_id.block, |capture| capture.numbering.get_block(page_id))
+    }
+
     /// Returns how many blocks can hold a page once no writer is past `max_fill_offset`.
     pub fn count_blocks(&self, max_fill_offset: u64) -> u32 {
         match &self.capture {

@@ -155,8 +155,12 @@ impl CopyReader<'_> {
 
     fn record_page(&self, page_id: PageId, page: &[u8]) {
         let client = self.thread.run.workload.clients;
-        let request =
-            ReadRequest { client, block: page_id.block, position: self.position, sent_at: None };
+        let request = ReadRequest {
+            client,
+            block: self.thread.run.get_block(page_id),
+            position: self.position,
+            sent_at: None,
+        };
         self.thread.record_read(request, Ok(page));
     }
 }
