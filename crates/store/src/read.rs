@@ -75,7 +75,7 @@ impl Store {
     /// Does one step of a read that can continue. Returns whether there was one.
     pub fn run_read_step(&mut self, reply: impl FnOnce(ReadReply<'_>)) -> bool {
         let Some(task_id) = self.runnable_reads.pop_front() else {
-            return false;
+            return self.run_awaited_step();
         };
         let read = *self.get_read_task(task_id);
         if read.needs_plan {

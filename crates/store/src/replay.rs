@@ -39,6 +39,7 @@ pub(crate) struct ReplayTask {
 impl ReplayQueue {
     pub(crate) fn push_runnable_task(&mut self, task_id: TaskId, task: &ReplayTask) {
         match (task.is_urgent, task.is_spill) {
+            _ if !task.waiting_reads.is_empty() => self.awaited_tasks.push_back(task_id),
             (true, _) => self.urgent_tasks.push_back(task_id),
             (false, true) => self.spill_tasks.push_back(task_id),
             (false, false) => self.oldest_tasks.push_back(task_id),
@@ -157,7 +158,16 @@ impl Store {
         position: Position,
     ) {
         let task_id = self.start_urgent_replay(ordinal);
-        self.get_replay_task(task_id).waiting_reads.push((position, read_id));
+        let waiting_reads = &mut self.get_replay_task(task_id).waiting_reads;
+        waiting_reads.push((position, read_id));
+        if waiting_reads.len() == 1 {
+            self.replay.awaited_tasks.push_back(task_id);
+        }
+    }
+
+    /// Does one step of a replay that a read waits for. Returns whether there was one.
+    pub(crate) fn run_awaited_step(&mut self) -> bool {
+        self.can_ingest() && self.continue_first_task(|replay| &mut replay.awaited_tasks)
     }
 
     /// Starts an urgent task for the page, or makes its running task urgent.

@@ -25,6 +25,7 @@ pub(crate) struct ReplayQueue {
     pub urgent_pages: VecDeque<Ordinal>,
     pub tasks: BTreeMap<Ordinal, TaskId>,
     /// The tasks that may be able to continue. Entries may be stale or repeated.
+    pub awaited_tasks: VecDeque<TaskId>,
     pub urgent_tasks: VecDeque<TaskId>,
     pub spill_tasks: VecDeque<TaskId>,
     pub oldest_tasks: VecDeque<TaskId>,
@@ -40,6 +41,7 @@ impl ReplayQueue {
             blocked_pages: Vec::new(),
             urgent_pages: VecDeque::new(),
             tasks: BTreeMap::new(),
+            awaited_tasks: VecDeque::new(),
             urgent_tasks: VecDeque::new(),
             spill_tasks: VecDeque::new(),
             oldest_tasks: VecDeque::new(),
