@@ -34,6 +34,9 @@ const COST_FILTER_SECONDS: f64 = 0.5;
 /// The budgets exceed the predicted need by this factor, since cost varies along the log.
 const BUDGET_MARGIN: f64 = 1.5;
 
+/// The budgets allow replay to reach the cursor in this time.
+const CATCH_UP_SECONDS: f64 = 0.025;
+
 /// The smallest budgets while there is work. They let replay measure its cost.
 const MIN_CPU_SHARE: f64 = 0.02;
 const MIN_DISK_OPERATIONS_PER_SECOND: f64 = 200.0;
@@ -73,6 +76,9 @@ impl ReplayPolicy for FeedbackPolicy {
         }
         let pace = (gain * self.ingest_rate.get_ratio().unwrap_or(0.0)).max(age_pace);
         self.advance_cursor(sample, pace, delta.seconds);
+        // A cost estimate that is too low leaves replay behind the cursor, which raises the budgets.
+        let lead_bytes = self.cursor.bytes_since(sample.replayed) as f64;
+        let pace = pace.max(lead_bytes / CATCH_UP_SECONDS);
         let compute_budget = |cost: &SmoothedRatio| {
             cost.get_ratio().map_or(f64::INFINITY, |cost| cost * pace * BUDGET_MARGIN)
         };
