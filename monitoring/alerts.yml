@@ -63,3 +63,37 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+      - alert: SurgepageLogDiskAlmostFull
+        expr: surgepage_log_disk_free_bytes < surgepage_log_disk_used_bytes / 4
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has room for only {{ $value | humanize }}B more log."
+      - alert: SurgepageArchiveFailing
+        expr: max by (job) (surgepage_archive_failing) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive cannot be written, so the log cannot be trimmed."
+      - alert: SurgepageShardsUnavailable
+        expr: max by (job) (surgepage_unavailable_shards) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards have no copy that answers reads."
+      - alert: SurgepageShardsNotRedundant
+        expr: max by (job) (surgepage_single_copy_shards) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} shards have a single copy."
+      - alert: SurgepageChecksumFailures
+        expr: increase(surgepage_checksum_failures_total[1h]) > 0 or increase(surgepage_log_damage_found_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} returned damaged data."
+      - alert: SurgepageRedoFailures
+        expr: sum by (job) (increase(surgepage_redo_failures_total[1h])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A record could not be applied, so reads of its page fail."

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use surgepage_protocol::control::archive::PlacementStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
 
 use super::{MetricDefinition, MetricWriter};
@@ -32,8 +33,27 @@ const REPLICA_METRICS: &[MetricDefinition<ReplicaStatus>] = &[
         |status| status.overrides.len() as f64),
 ];
 
+#[rustfmt::skip]
+const PLACEMENT_METRICS: &[MetricDefinition<PlacementStatus>] = &[
+    ("surgepage_single_copy_shards", "Shards that have lost all copies but one.",
+        |placement| placement.single_copy_shard_count.into()),
+    ("surgepage_unavailable_shards", "Shards with no copy that answers reads.",
+        |placement| placement.unavailable_shard_count.into()),
+    ("surgepage_moving_shards", "Shards that are moving between servers.",
+        |placement| placement.moving_shard_count.into()),
+];
+
 pub(super) fn write_metrics(writer: &mut MetricWriter, status: &ReplicaStatus) -> fmt::Result {
     writer.write_table(REPLICA_METRICS, status)?;
+    if let Some(placement) = &status.placement {
+        writer.write_table(PLACEMENT_METRICS, placement)?;
+    }
+    if let Some(archive) = &status.archive {
+        let lag_bytes = status.saved.bytes_since(archive.archived) as f64;
+        writer.write_value("surgepage_archive_lag_bytes", "Unarchived log.", lag_bytes)?;
+        let help = "Whether the latest request to the archive failed.";
+        writer.write_value("surgepage_archive_failing", help, archive.error.is_some().into())?;
+    }
     let pushback_sample = status.pushback.as_ref().map(|pushback| {
         let mut labels = vec![("resource", pushback.resource.to_string())];
         labels.extend(pushback.worker.map(|worker| ("server", worker.server.to_string())));

@@ -1,5 +1,7 @@
 //! `surgepage override`.
 
+use std::fmt::Display;
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -18,27 +20,23 @@ use crate::exit_status::UsageError;
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClientArguments,
-    #[command(subcommand)]
+    /// The change to make
     action: Option<Action>,
+    /// The value of max-apply-lag or max-replay-share
+    value: Option<String>,
     /// How long the change lasts; 0s ends it
-    #[arg(long = "for", global = true, default_value = "1h", value_parser = humantime::parse_duration)]
+    #[arg(long = "for", default_value = "1h", value_parser = humantime::parse_duration)]
     duration: Duration,
     #[command(flatten)]
     output: OutputArguments,
 }
 
-#[derive(Clone, Copy, clap::Subcommand)]
+#[derive(Clone, Copy, clap::ValueEnum)]
 enum Action {
-    /// Replace the bound on apply lag
-    MaxApplyLag {
-        /// The bound, such as 200GB
-        size: ByteSize,
-    },
-    /// Cap the share of each core that background replay uses; a low cap causes pushback
-    MaxReplayShare {
-        /// The share, from 0.01 to 1
-        share: f64,
-    },
+    /// Replace the bound on apply lag with VALUE, such as 200GB
+    MaxApplyLag,
+    /// Cap background replay at VALUE (0.01 to 1) of each core, even if that causes pushback
+    MaxReplayShare,
     /// Replay every pending record, so that a burst starts with the whole bound free
     DrainBacklog,
     /// Stop verifying stored pages
@@ -55,7 +53,12 @@ enum Action {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.cluster.create_client()?;
     if let Some(action) = arguments.action {
-        client.call_leader(&build_request(action, arguments.duration)?).await?;
+        client
+            .call_leader(
+                &build_request(action, arguments.value.as_deref(), arguments.duration)
+                    .map_err(UsageError)?,
+            )
+            .await?;
     }
     let status = client.get_cluster_status().await;
     let overrides = &status.find_leader().context("the log service has no leader")?.overrides;
@@ -65,16 +68,28 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-fn build_request(action: Action, duration: Duration) -> Result<ChangeOverrides, UsageError> {
-    let setting = match action {
-        Action::MaxApplyLag { size } => Override::MaxApplyLag(size.as_u64()),
-        Action::MaxReplayShare { share } => Override::MaxReplayShare(share),
-        Action::DrainBacklog => Override::DrainBacklog,
-        Action::PauseScrub => Override::PauseScrub,
-        Action::PauseSnapshots => Override::PauseSnapshots,
-        Action::PauseRebalancing => Override::PauseRebalancing,
-        Action::Clear => return Ok(ChangeOverrides::Clear),
+fn build_request(
+    action: Action,
+    value: Option<&str>,
+    duration: Duration,
+) -> Result<ChangeOverrides, String> {
+    let setting = match (action, value) {
+        (Action::MaxApplyLag, Some(text)) => {
+            Override::MaxApplyLag(parse_value::<ByteSize>(text)?.0)
+        }
+        (Action::MaxReplayShare, Some(text)) => Override::MaxReplayShare(parse_value(text)?),
+        (Action::DrainBacklog, None) => Override::DrainBacklog,
+        (Action::PauseScrub, None) => Override::PauseScrub,
+        (Action::PauseSnapshots, None) => Override::PauseSnapshots,
+        (Action::PauseRebalancing, None) => Override::PauseRebalancing,
+        (Action::Clear, None) => return Ok(ChangeOverrides::Clear),
+        (_, Some(text)) => return Err(format!("this action takes no VALUE, but got {text:?}")),
+        (_, None) => return Err("this action needs a VALUE".to_owned()),
     };
-    setting.validate().map_err(UsageError)?;
+    setting.validate()?;
     Ok(ChangeOverrides::Set(TimedOverride { setting, duration }))
+}
+
+fn parse_value<T: FromStr<Err: Display>>(text: &str) -> Result<T, String> {
+    text.parse().map_err(|error| format!("VALUE {text:?} is invalid: {error}"))
 }

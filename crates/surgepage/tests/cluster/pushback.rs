@@ -1,0 +1,97 @@
+//! Pushback and the live controls.
+
+use bytesize::ByteSize;
+use surgepage_client::native::{COMPUTE_ROUNDS_PER_MICROSECOND, Operation, encode_record};
+use surgepage_client::{Client, PageId};
+use surgepage_local_cluster::ClusterLayout;
+use surgepage_protocol::control::page_server::WorkerStatus;
+use surgepage_protocol::control::progress::Resource;
+
+use crate::harness::{TestCluster, encode_write, wait_until};
+
+async fn wait_for_workers(client: &Client, condition: &str, check: impl Fn(&WorkerStatus) -> bool) {
+    wait_until(condition, async || {
+        let mut servers = client.get_cluster_status().await.page_servers.into_iter();
+        servers
+            .all(|server| server.status.is_some_and(|status| status.workers.iter().all(&check)))
+            .then_some(())
+    })
+    .await
+}
+
+/// Appends costly records to `page_count` pages until the leader names `resource` as the limit.
+async fn write_until_limited(client: &Client, page_count: u32, resource: Resource) {
+    let writer = client.open_writer().await.unwrap();
+    let mut blocks = (0..page_count).cycle();
+    let append_batches = async {
+        loop {
+            let mut batch = Vec::new();
+            for block in blocks.by_ref().take(100) {
+                let round_count = 1000 * COMPUTE_ROUNDS_PER_MICROSECOND / page_count.min(10);
+                let operation = Operation::Compute { round_count, data: b"" };
+                encode_record(&mut batch, PageId::new(1, block), operation).unwrap();
+            }
+            writer.append(batch).await.unwrap();
+        }
+    };
+    let limit = wait_until("the resource limits writers", async || {
+        let pushback = client.get_cluster_status().await.find_leader()?.pushback.clone();
+        pushback.filter(|pushback| pushback.resource == resource)?.worker
+    });
+    tokio::select! {
+        () = append_batches => {}
+        _ = limit => {}
+    }
+}
+
+#[tokio::test]
+async fn page_that_is_written_faster_than_it_is_replayed_limits_writers() {
+    let cluster = TestCluster::start().await;
+    write_until_limited(&cluster.connect(), 1, Resource::PageChain).await;
+}
+
+#[tokio::test]
+async fn capped_replay_limits_writers_by_apply_lag() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        config.max_apply_lag = ByteSize::kb(200)
+    })
+    .await;
+    cluster.run_command(&["override", "max-replay-share", "0.01"]).expect_success();
+    let client = cluster.connect();
+    write_until_limited(&client, 100_000, Resource::ApplyLag).await;
+    let saved = client.get_saved_position().await.unwrap();
+    let servers = client.get_cluster_status().await.page_servers.into_iter();
+    let applied = servers.filter_map(|server| Some(server.status?.workers[0].applied)).max();
+    assert!(saved.bytes_since(applied.unwrap()) <= 200_000, "{saved} {applied:?}");
+}
+
+#[tokio::test]
+async fn overrides_reach_workers_survive_a_leader_change_and_expire() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect();
+    let run_override =
+        |arguments: &[&str]| cluster.run_command(&[&["override"], arguments].concat());
+    run_override(&["max-replay-share", "7"]).expect_error(2, "expected 0.01 to 1");
+    run_override(&["max-apply-lag", "200 GB"]).expect_success();
+    cluster.kill(cluster.find_leader().await);
+
+    let writer = client.open_writer().await.unwrap();
+    let position = writer.append(encode_write(PageId::new(1, 0), 0, &[1; 8000])).await.unwrap().end;
+    let list = run_override(&["drain-backlog", "--for", "10m"]).expect_success();
+    assert!(
+        list.contains("max-apply-lag 200.0 GB for") && list.contains("drain-backlog"),
+        "{list}"
+    );
+    wait_for_workers(&client, "the overrides apply", |worker| {
+        worker.applied == position && worker.replay.max_apply_lag_bytes == 200_000_000_000
+    })
+    .await;
+
+    run_override(&["max-apply-lag", "200GB", "--for", "200ms"]).expect_success();
+    let configured_bytes = cluster.get_config().max_apply_lag.as_u64();
+    wait_for_workers(&client, "the override expires", |worker| {
+        worker.replay.max_apply_lag_bytes == configured_bytes
+    })
+    .await;
+    assert_eq!(run_override(&["clear", "--json"]).expect_json(), serde_json::json!([]));
+}
