@@ -99,9 +99,8 @@ fn write_read_histograms(writer: &mut MetricWriter, workers: &[WorkerStatus]) ->
     let mut family = writer.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
     for (index, worker) in workers.iter().enumerate() {
         let histogram = &worker.reads.latency;
-        // The encoder writes the bound `f64::MAX` as `+Inf`.
         let bounds = LATENCY_BOUNDS_MICROS.iter().map(|&micros| micros as f64 / 1e6);
-        let buckets: Vec<_> = bounds.chain([f64::MAX]).zip(histogram.counts).collect();
+        let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(histogram.counts).collect();
         let (sum, count) = (histogram.sum_micros as f64 / 1e6, histogram.counts.iter().sum());
         family
             .encode_family(&build_labels(index, None))?

@@ -10,6 +10,9 @@ const INTERVAL: Duration = Duration::from_secs(2);
 const MAX_TRACKED_PAGES: usize = 256;
 const MAX_REPORTED_PAGES: usize = 5;
 
+/// One replay in an interval can reach a lower rate with records that took minutes to collect.
+const MIN_RECORDS_PER_SECOND: f64 = 200.0;
+
 pub(super) struct HotPageTracker {
     interval_start: Instant,
     record_counts: BTreeMap<PageId, u64>,
@@ -39,6 +42,7 @@ impl HotPageTracker {
                     page_id,
                     records_per_second: count as f64 / seconds,
                 })
+                .filter(|page| page.records_per_second >= MIN_RECORDS_PER_SECOND)
                 .collect();
         }
     }

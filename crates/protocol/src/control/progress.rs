@@ -113,7 +113,7 @@ impl fmt::Display for Resource {
 impl fmt::Display for PushbackStatus {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (megabytes, resource) = (self.allowed_bytes_per_second / 1e6, self.resource);
-        write!(formatter, "writes are limited to {megabytes:.2} MB/s by {resource}")?;
+        write!(formatter, "limited to {megabytes:.2} MB/s by {resource}")?;
         self.worker.map_or(Ok(()), |worker| write!(formatter, " on {worker}"))
     }
 }

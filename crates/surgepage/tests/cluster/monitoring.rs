@@ -33,7 +33,7 @@ async fn nodes_export_every_metric_that_the_dashboard_and_the_alerts_use() {
         .map(|name| std::fs::read_to_string(format!("{directory}/{name}")).unwrap())
         .concat();
     let words = queries.split(|character: char| !character.is_alphanumeric() && character != '_');
-    let read_sample = r#"surgepage_read_duration_seconds_count{worker="0"} 1"#;
+    let read_sample = r#"surgepage_read_duration_seconds_bucket{le="+Inf",worker="0"} 1"#;
     let mut metrics = String::new();
     for name in words.filter(|word| word.starts_with("surgepage_")).chain([read_sample]) {
         wait_until(&format!("a node exports {name}"), async || {
