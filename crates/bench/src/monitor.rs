@@ -10,6 +10,7 @@ use surgepage_client::{Client, ClientError};
 use surgepage_format::Position;
 use surgepage_local_cluster::NodeId;
 use surgepage_protocol::WorkerId;
+use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::page_server::{GetServerStatus, ServerStatus, WorkerStatus};
 use tokio::time::{MissedTickBehavior, interval, sleep};
@@ -298,6 +299,10 @@ impl Monitor {
     /// Returns the lowest applied position of the workers that answer.
     pub fn get_applied_position(&self) -> Option<Position> {
         self.observations.borrow().list_workers().map(|worker| worker.applied).min()
+    }
+
+    pub fn get_archive_status(&self) -> Option<ArchiveStatus> {
+        self.observations.borrow().find_leader()?.archive.clone()
     }
 
     pub fn find_leader(&self) -> Option<NodeId> {

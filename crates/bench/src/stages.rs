@@ -112,6 +112,8 @@ impl Stages<'_> {
                 format!("{} MB left to apply", saved.bytes_since(applied) / 1_000_000)
             };
             self.progress.show_during(self.wait_until_applied(saved), describe).await?;
+            let describe = || "archiving the preloaded pages".to_owned();
+            self.progress.show_during(self.wait_for_archive(saved), describe).await?;
         }
         peers.exchange(()).await.map(drop)
     }
@@ -135,6 +137,22 @@ impl Stages<'_> {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Waits until the archive's backlog from the preload is below one segment.
+    async fn wait_for_archive(&self, saved: Position) -> Result<()> {
+        let mut last_change = (Instant::now(), Position(0));
+        while let Some(archive) = self.monitor.get_archive_status()
+            && saved.bytes_since(archive.archived) >= surgepage_archive::SEGMENT_BYTES
+        {
+            if archive.archived > last_change.1 {
+                last_change = (Instant::now(), archive.archived);
+            } else if last_change.0.elapsed() > APPLY_TIMEOUT {
+                return Err(BenchError::Cluster(format!("the archive stays {archive}")));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Runs the phases and the faults. Returns the statistics, the largest fill offset and the faults.
