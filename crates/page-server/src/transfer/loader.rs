@@ -4,6 +4,7 @@
 //! cannot be replayed and so hold the worker's applied position back.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,11 +13,13 @@ use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
+use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::shard::{ShardId, ShardMap};
 use tokio::time::{sleep, timeout};
 
 use super::TransferError;
 use super::base::load_base_shards;
+use super::pacer::TransferPacer;
 use super::peer::{Peer, list_peers};
 use crate::server::Server;
 use crate::worker::{Worker, WorkerHandle};
@@ -26,6 +29,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 const TARGET_BATCH_DURATION: Duration = Duration::from_millis(400);
+const LATENCY_SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
 const CONNECTIONS_PER_BATCH: usize = 8;
 const PAGES_PER_REQUEST: usize = 32;
 
@@ -38,6 +42,7 @@ struct Loader {
     client: Client,
     worker: WorkerHandle,
     batch_shard_count: usize,
+    pacer: TransferPacer,
     /// Since when no peer has provided the missing shards.
     peer_outage_start: Option<Instant>,
 }
@@ -53,6 +58,7 @@ pub(crate) async fn load_assigned_shards(
         client,
         worker: worker.clone(),
         peer_outage_start: None,
+        pacer: TransferPacer::new(),
         batch_shard_count: CONNECTIONS_PER_BATCH,
     };
     // A load that a crash interrupted starts over.
@@ -187,11 +193,27 @@ impl Loader {
             Ok(())
         };
         let chunks = shards.chunks(shards.len().div_ceil(CONNECTIONS_PER_BATCH));
-        let result: Result<_, TransferError> = try_join_all(chunks.map(copy_shards)).await;
+        let result: Result<_, TransferError> = tokio::select! {
+            result = try_join_all(chunks.map(copy_shards)) => result,
+            never = self.sample_read_latencies(peer) => match never {},
+        };
         let growth = TARGET_BATCH_DURATION.div_duration_f64(start.elapsed()).min(4.0);
         self.batch_shard_count = CONNECTIONS_PER_BATCH.max((shards.len() as f64 * growth) as usize);
         self.worker.end_loading().await;
         result.map(drop)
+    }
+
+    async fn sample_read_latencies(&self, peer: WorkerId) -> Infallible {
+        loop {
+            sleep(LATENCY_SAMPLE_INTERVAL).await;
+            let own =
+                self.worker.call(|worker| worker.reads.get_counters().statistics.latency).await;
+            if let Ok(status) = self.client.call_worker(peer, &GetServerStatus {}).await
+                && let Some(status) = status.workers.get(usize::from(peer.index))
+            {
+                self.pacer.adjust_rate((self.worker.id, own), (peer, status.reads.latency));
+            }
+        }
     }
 
     /// Every request is for the worker's own received position, which is never older than the
@@ -202,6 +224,7 @@ impl Loader {
             let list =
                 peer.list_pages(shard, self.worker.get_received_position().await, cursor).await?;
             for page_ids in list.iter_pages().collect::<Vec<_>>().chunks(PAGES_PER_REQUEST) {
+                self.pacer.wait_for_pages(page_ids.len()).await;
                 let position = self.worker.get_received_position().await;
                 let pages = peer.copy_pages(page_ids, position).await?;
                 self.worker.install_pages(pages, position).await?;

@@ -4,6 +4,7 @@
 
 mod base;
 mod loader;
+mod pacer;
 mod peer;
 mod repair;
 mod snapshot;

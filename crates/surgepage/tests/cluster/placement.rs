@@ -35,7 +35,7 @@ async fn run_load_until(
 #[tokio::test]
 async fn cluster_grows_and_drains_without_losing_a_leased_position() {
     let layout = ClusterLayout { workers_per_server: 2, ..ClusterLayout::default() };
-    let mut cluster = TestCluster::start_with(layout.clone(), shorten_intervals).await;
+    let mut cluster = TestCluster::start_with(layout, shorten_intervals).await;
     let (client, mut history) = (cluster.connect(), PageHistory::new());
     let writer = client.open_writer().await.unwrap();
     history.append_records(&writer, 4 << 20).await;
