@@ -97,9 +97,20 @@ async fn scrub_log(handle: &LogHandle) -> Result<(), ReadError> {
     let last_index = handle.inspect_replica(|replica| replica.get_log().get_cache_start().index);
     let (mut index, mut segment_count) = (0, 0);
     while index < last_index {
+        while handle.inspect_replica(|replica| {
+            replica.get_log().get_state().get_overrides().is_scrub_paused
+        }) {
+            sleep(SCRUB_START_DELAY).await;
+        }
         let entries = match handle.read_segments(ReadStart::AfterIndex(index), last_index).await {
             Err(ReadError::Trimmed { log_start }) => {
                 index = log_start.index;
+                continue;
+            }
+            // The failed repair is logged, and the next scrub tries again.
+            Err(ReadError::Damaged(damage)) => {
+                index = damage.get_index().max(index + 1);
+                sleep(SCRUB_START_DELAY).await;
                 continue;
             }
             result => result?,

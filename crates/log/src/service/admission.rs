@@ -111,6 +111,7 @@ impl AppendAdmission {
         consensus: &Consensus,
     ) {
         let (now, writer) = (consensus.get_time(), append.writer);
+        proposer.group_commit.record_append(now, writer);
         let byte_count = append.batch.len() as u64;
         let is_delayed = match proposer.state.check_sequence(writer, append.sequence) {
             Ok(None) => !self.limiter.try_admit(now, proposer.get_log_end(), byte_count),

@@ -1,6 +1,7 @@
 //! What a leader does for clients and page servers during one term.
 
 mod admission;
+mod group_commit;
 mod overrides;
 mod proposer;
 mod reports;
@@ -75,7 +76,7 @@ impl LeaderService {
             lease_deadlines: LeaseDeadlines::default(),
             override_timer: OverrideTimer::new(now),
             reports: WorkerReports::new(now, map),
-            shard_map_version: map.version,
+            shard_map_version: 0,
             next_retention_time: now,
             diverged_workers: BTreeMap::new(),
         }
@@ -167,6 +168,7 @@ impl LeaderService {
         if map.version != self.shard_map_version {
             self.shard_map_version = map.version;
             self.reports.set_shard_map(map);
+            self.proposer.group_commit.set_worker_count(self.reports.get_worker_count());
             let (now, log_end) = (consensus.get_time(), self.proposer.get_log_end());
             self.admission.limiter.set_shard_map(now, log_end, map);
         }

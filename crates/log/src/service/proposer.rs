@@ -8,22 +8,20 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 
+use super::group_commit::GroupCommit;
 use crate::consensus::Consensus;
 use crate::entry::{Batch, ControlCommand, EntryBuilder};
 use crate::state::LogState;
 use crate::{Reply, RequestToken};
 
 /// An entry of this size is sealed at once.
-const FULL_ENTRY_BYTES: usize = 512 << 10;
-
-/// While an entry is in flight, the next one collects commands for up to this long.
-const GROUP_INTERVAL: Duration = Duration::from_millis(1);
+const FULL_ENTRY_BYTES: usize = 1 << 20;
 
 pub(super) struct Proposer {
     /// The state after every proposed command.
     pub state: LogState,
     builder: EntryBuilder,
-    last_seal_time: Duration,
+    pub group_commit: GroupCommit,
     /// Each reply with the index that must commit first, in index order.
     waiting_replies: VecDeque<(u64, RequestToken, Reply)>,
 }
@@ -34,7 +32,12 @@ impl Proposer {
         let mut builder = EntryBuilder::new(consensus.get_vote().term, consensus.log.get_end());
         builder.open_entry(0);
         let state = consensus.log.compute_end_state();
-        Self { state, builder, last_seal_time: Duration::ZERO, waiting_replies: VecDeque::new() }
+        Self {
+            state,
+            builder,
+            group_commit: GroupCommit::default(),
+            waiting_replies: VecDeque::new(),
+        }
     }
 
     pub fn get_log_end(&self) -> Position {
@@ -47,7 +50,7 @@ impl Proposer {
 
     /// Returns the latest time at which the open entry is sealed.
     pub fn get_seal_time(&self) -> Option<Duration> {
-        (self.builder.get_byte_count() > 0).then(|| self.last_seal_time + GROUP_INTERVAL)
+        (self.builder.get_byte_count() > 0).then(|| self.group_commit.get_deadline())
     }
 
     pub fn propose_batch(&mut self, batch: &Batch<'_>) {
@@ -74,15 +77,15 @@ impl Proposer {
 
     /// Group commit: seals the open entry if the log is idle, or if the entry has waited enough.
     pub fn seal_due_entry(&mut self, consensus: &mut Consensus) {
-        let is_due = consensus.log.get_commit() == consensus.log.get_end()
-            || consensus.get_time() - self.last_seal_time >= GROUP_INTERVAL;
+        let has_entry_in_flight = consensus.log.get_commit() != consensus.log.get_end();
+        let is_due = self.group_commit.is_seal_due(consensus.get_time(), has_entry_in_flight);
         if self.builder.get_byte_count() > 0 && is_due || consensus.needs_proof_entry() {
             self.seal_entry(consensus);
         }
     }
 
     fn seal_entry(&mut self, consensus: &mut Consensus) {
-        self.last_seal_time = consensus.get_time();
+        self.group_commit.record_seal(consensus.get_time());
         consensus.log.append_entry(self.builder.seal_entry());
     }
 

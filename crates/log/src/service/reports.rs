@@ -38,6 +38,10 @@ impl WorkerReports {
         self.latest.retain(|worker, _| map.find_server(worker.server).is_some());
     }
 
+    pub fn get_worker_count(&self) -> usize {
+        self.serving_workers.len()
+    }
+
     /// Returns the position up to which no worker needs the replicas' log.
     ///
     /// Without an archive, every shard must have two copies that hold it durably. With one, this

@@ -1,0 +1,28 @@
+# The log's segment format
+
+The log needs one sync for each group of entries, at hundreds of MB/s, and recovery that cannot resurrect old bytes.
+
+| Question | Options | Choice |
+|---|---|---|
+| Truncation | Cut or zero the file; or start a new segment that supersedes the old entries. | A new segment. There is no half-done truncation to recover from, and readers never race with one. It wastes the rest of one file, on a rare event. |
+| After a torn write | Repair the tail and append; or start a new segment. | A new segment, at the first append, so a crash loop uses no space. |
+| Old contents of a recycled file | Zero the file, which doubles the writes; or make old entries invalid. | A random salt masks each checksum. It also stops a user's record from passing as an entry. |
+| File names | Rename on reuse, with a directory sync on the write path; or order by header. | By header. |
+| Alignment | Pad each group to 4 KiB; or write the last block again. | Write it again, as PostgreSQL does. Small commits use no extra space, and the core can compute offsets. |
+| Replicated state | A separate snapshot file; or the start of each segment. | Each segment. With 4,096 shards that is about 250 KB in 32 MiB, and recovery reads about one segment however long the log is. |
+| Torn tail or bit rot | Guess from what follows; or ask the high-water mark. | The mark. Without one the replica is unproven anyway. |
+
+A follower that is behind the leader's first entry gets the current state together with the whole retained log. Starting
+it at the snapshot's index would be simpler, but then a rebuilt replica would not hold records that nobody else has
+checkpointed yet.
+
+## Faults that other systems have had
+
+| Scenario | Here |
+|---|---|
+| Blank replicas take part in an election. | The four `*_loses_nothing` process tests, the model check, and the planted bug `TrustStaleDisk`. |
+| A half-done truncation leaves old records past the end. | `truncated_entries_never_reappear`, and the simulator's disk errors, which also strike during recovery. |
+| Unsynced data is trusted after a process crash, and then power fails. | Recovery syncs the newest segment first. The simulator's disk keeps unsynced writes across a crash and tears them at the next power loss. |
+| A replica stays stuck after a full disk has room again. | `full_disk_pushes_back_until_two_copies_allow_trimming`, and the simulator's full disks. |
+| Two subscribers join a shared reader, and one undoes the other's rewind. | The shared fan-out never rewinds, and each subscriber has its own position: `subscribers_from_any_position_get_exactly_their_shards`. |
+| A slow reader holds the log or stalls writers. | The same test stalls one subscriber. Leases end at `max_lease_lag`. |
