@@ -1,0 +1,46 @@
+//! Benchmarks of compute nodes. Every directory is under `TMPDIR`. Run `cargo build --release`
+//! first, then `cargo run --release --example compute_bench -- --help`.
+
+mod read_nodes;
+mod start_time;
+mod throughput;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Parser;
+use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use surgepage_postgres_compute::local::LocalDatabase;
+use surgepage_postgres_process::{Installation, TemporaryServer};
+
+#[derive(Parser)]
+enum Benchmark {
+    Throughput(throughput::Arguments),
+    StartTime(start_time::Arguments),
+    ReadNodes(read_nodes::Arguments),
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let benchmark = Benchmark::parse();
+    let binary = std::env::current_exe()?.with_file_name("../surgepage");
+    let directory = tempfile::tempdir()?;
+    let layout = ClusterLayout {
+        workers_per_server: 2,
+        memory_limit: ByteSize::gib(2),
+        ..Default::default()
+    };
+    let cluster = LocalCluster::create(&binary, directory.path(), &layout, |_| {})?;
+    let initial_database = TemporaryServer::create(&Installation::find_or_install()?, &[])?;
+    let database = LocalDatabase::import(&binary, cluster, &initial_database).await?;
+    match benchmark {
+        Benchmark::Throughput(arguments) => throughput::run(&database, &arguments),
+        Benchmark::StartTime(arguments) => start_time::run(&database, &arguments),
+        Benchmark::ReadNodes(arguments) => read_nodes::run(&database, &arguments).await,
+    }
+}
+
+/// Creates pgbench's tables, about 15 MB for each unit of `scale`.
+fn load_tables(endpoint: &surgepage_postgres_process::Endpoint, scale: u32) -> Result<()> {
+    endpoint.run_program("pgbench", &["--initialize", "--quiet", &format!("--scale={scale}")])?;
+    Ok(endpoint.run_sql("checkpoint").map(drop)?)
+}

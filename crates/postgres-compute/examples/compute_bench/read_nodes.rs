@@ -1,0 +1,139 @@
+//! The replay lag of many read nodes at rising WAL rates.
+//!
+//! Lag is the time from the primary's flush of a marker record until a query on the read node sees
+//! that it is replayed. Each node also reads one random account for each marker.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use surgepage_postgres_compute::local::LocalDatabase;
+use surgepage_postgres_process::Endpoint;
+use tokio::sync::mpsc;
+use tokio_postgres::types::PgLsn;
+use tokio_postgres::{Client, NoTls};
+
+const SCALE: u32 = 20;
+const MARKER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Settles 1,000 accounts in about 150 KB of small records.
+const SCRIPT: &str = r"\set first random(0, 1999) * 1000
+with changed as (update pgbench_accounts set abalance = abalance + 1
+                 where aid between :first + 1 and :first + 1000 returning aid, bid)
+insert into pgbench_history select 0, bid, aid, 1 from changed";
+
+/// Measure the lag of read nodes while the primary's WAL rate rises
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long, default_value_t = 47)]
+    nodes: usize,
+    #[arg(long, default_value = "32MB")]
+    shared_buffers: String,
+    /// The transactions a second of each step
+    #[arg(long, value_delimiter = ',', default_value = "10,50,100,200,300,400,600")]
+    rates: Vec<u32>,
+    #[arg(long, default_value_t = 10)]
+    seconds: u32,
+}
+
+pub async fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> {
+    let primary = database.start_node(&["-cshared_buffers=2GB"])?;
+    crate::load_tables(&primary.endpoint, SCALE)?;
+    let script_path = primary.endpoint.socket_directory.join("script.sql");
+    std::fs::write(&script_path, SCRIPT)?;
+    let options = [
+        "--read-node",
+        "-cio_workers=2",
+        &format!("-cshared_buffers={}", arguments.shared_buffers),
+    ];
+    let nodes: Vec<_> =
+        (0..arguments.nodes).map(|_| database.start_node(&options)).collect::<Result<_, _>>()?;
+    let clients = try_join_all(nodes.iter().map(|node| connect_to(&node.endpoint))).await?;
+    let primary_client = connect_to(&primary.endpoint).await?;
+    for rate in &arguments.rates {
+        let options = [
+            format!("--file={}", script_path.display()),
+            format!("--rate={rate}"),
+            format!("--time={}", arguments.seconds),
+        ];
+        let endpoint = primary.endpoint.clone();
+        let load = tokio::task::spawn_blocking(move || {
+            endpoint.run_pgbench(&[
+                "--no-vacuum",
+                "--client=8",
+                &options[0],
+                &options[1],
+                &options[2],
+            ])
+        });
+        let (wal_rate, lags) = measure_lags(&primary_client, &clients, arguments.seconds).await?;
+        load.await??;
+        let [median, p99, max] =
+            [50, 99, 100].map(|percent| lags[(lags.len() - 1) * percent / 100].as_millis());
+        println!("WAL {wal_rate:.1} MB/s: lag p50 {median} ms, p99 {p99} ms, max {max} ms");
+    }
+    let query = "select sum(aid::int8 * abalance) from pgbench_accounts where aid <= 100000";
+    let expected = primary.endpoint.run_sql(query)?;
+    for node in &nodes {
+        node.endpoint.wait_for_replay(&primary.endpoint)?;
+        ensure!(node.endpoint.run_sql(query)? == expected, "a read node has other balances");
+    }
+    Ok(())
+}
+
+async fn connect_to(endpoint: &Endpoint) -> Result<Client> {
+    let mut config = tokio_postgres::Config::new();
+    config.host_path(&endpoint.socket_directory).port(endpoint.port).user("postgres");
+    let (client, connection) = config.connect(NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+/// Returns the WAL rate in MB/s, and the sorted lags of every marker on every node.
+async fn measure_lags(
+    primary: &Client,
+    nodes: &[Client],
+    seconds: u32,
+) -> Result<(f64, Vec<Duration>)> {
+    let duration = Duration::from_secs(seconds.into());
+    let max_marker_count = duration.div_duration_f64(MARKER_INTERVAL) as usize + 1;
+    let (senders, receivers): (Vec<_>, Vec<_>) =
+        nodes.iter().map(|_| mpsc::channel(max_marker_count)).unzip();
+    let write_markers = async move {
+        let (start_time, mut positions) = (Instant::now(), Vec::new());
+        while start_time.elapsed() < duration {
+            tokio::time::sleep(MARKER_INTERVAL).await;
+            let query = "select pg_logical_emit_message(false, '', '', true)";
+            let marker: (PgLsn, _) = (primary.query_one(query, &[]).await?.get(0), Instant::now());
+            senders.iter().try_for_each(|sender| sender.try_send(marker))?;
+            positions.push((u64::from(marker.0), marker.1));
+        }
+        let (first, last) = (positions[0], positions[positions.len() - 1]);
+        anyhow::Ok((last.0 - first.0) as f64 / 1e6 / (last.1 - first.1).as_secs_f64())
+    };
+    let followers =
+        nodes.iter().zip(receivers).map(|(node, markers)| follow_markers(node, markers));
+    let (wal_rate, lags) = tokio::try_join!(write_markers, try_join_all(followers))?;
+    let mut lags = lags.concat();
+    lags.sort();
+    Ok((wal_rate, lags))
+}
+
+async fn follow_markers(
+    node: &Client,
+    mut markers: mpsc::Receiver<(PgLsn, Instant)>,
+) -> Result<Vec<Duration>> {
+    let replay_query = node.prepare("select pg_last_wal_replay_lsn() >= $1").await?;
+    let account_query = format!(
+        "select abalance from pgbench_accounts where aid = (select random(1, {SCALE} * 100000))"
+    );
+    let (account_query, mut lags) = (node.prepare(&account_query).await?, Vec::new());
+    while let Some((lsn, flush_time)) = markers.recv().await {
+        while !node.query_one(&replay_query, &[&lsn]).await?.get::<_, bool>(0) {
+            tokio::time::sleep(Duration::from_millis(1).max(flush_time.elapsed() / 10)).await;
+        }
+        lags.push(flush_time.elapsed());
+        node.query_one(&account_query, &[]).await?;
+    }
+    Ok(lags)
+}
