@@ -1,27 +1,48 @@
-//! Reads the saved log as raw WAL: from the log service, or from the archive where it is trimmed.
+//! Reads saved WAL: from the log service, from the archive where the log is trimmed, or from the
+//! import's objects before the start of the log.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use surgepage_archive::{Archive, Batch};
+use surgepage_archive::Batch;
 use surgepage_client::{Client, ClientError, ServiceError, Subscription};
 use surgepage_format::Position;
-use surgepage_postgres::Lsn;
+use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
 
 use crate::error::{Result, refuse};
+use crate::snapshot::MetadataStore;
 
 pub struct LogReader {
-    client: Client,
-    archive: Archive,
+    client: Option<Client>,
+    store: MetadataStore,
     position: Position,
     subscription: Option<Subscription>,
     archived_batches: VecDeque<Batch>,
 }
 
 impl LogReader {
-    pub fn new(client: &Client, archive: &Archive, position: Position) -> Self {
-        let (client, archive) = (client.clone(), archive.clone());
-        Self { client, archive, position, subscription: None, archived_batches: VecDeque::new() }
+    /// Without a `client`, the reader uses only the archive.
+    pub fn new(client: Option<&Client>, store: &MetadataStore, position: Position) -> Self {
+        let (client, store) = (client.cloned(), store.clone());
+        Self { client, store, position, subscription: None, archived_batches: VecDeque::new() }
+    }
+
+    /// Returns the next whole records that end by `target`, with their start.
+    pub async fn read_records_until(
+        &mut self,
+        target: Position,
+        identity: WalIdentity,
+    ) -> Result<Option<(Position, Bytes)>> {
+        let start = self.position;
+        if start >= target {
+            return Ok(None);
+        }
+        let mut wal = self.read_wal().await?;
+        if self.position > target {
+            wal.truncate(target.bytes_since(start) as usize);
+            wal.truncate(WalCutter::new(identity, start).cut_batch(&wal, usize::MAX)?);
+        }
+        Ok(Some((start, wal)))
     }
 
     /// Returns the end of the WAL that has been read.
@@ -45,13 +66,23 @@ impl LogReader {
             if let Some(batch) = self.archived_batches.pop_front() {
                 return Ok(batch);
             }
+            if self.position < self.store.log_start {
+                let bytes = self.store.load_initial_wal(self.position).await?;
+                return Ok(Batch { start: self.position, bytes });
+            }
+            let Some(client) = &self.client else {
+                self.archived_batches =
+                    self.store.archive.read_batches(self.position).await?.into();
+                continue;
+            };
             let subscription =
-                self.subscription.get_or_insert_with(|| self.client.subscribe(self.position));
+                self.subscription.get_or_insert_with(|| client.subscribe(self.position));
             match subscription.read_batch().await {
                 Ok(batch) => return Ok(Batch { start: batch.start, bytes: batch.records }),
                 Err(ClientError::Service(ServiceError::TooOld { .. })) => {
                     self.subscription = None;
-                    self.archived_batches = self.archive.read_batches(self.position).await?.into();
+                    self.archived_batches =
+                        self.store.archive.read_batches(self.position).await?.into();
                 }
                 Err(error) if error.is_retryable() => tracing::warn!(%error, "cannot read the log"),
                 Err(error) => return Err(error.into()),

@@ -1,15 +1,16 @@
 //! Remembers which of a process's descriptors are relation segments and which are WAL segments.
 //!
-//! PostgreSQL opens both by paths relative to the data directory. Free space maps, init forks and
-//! temporary relations are ordinary local files, and have no entry.
+//! PostgreSQL opens both by paths relative to the data directory. Free space maps and temporary
+//! relations are ordinary local files, and have no entry.
 
 use std::cell::RefCell;
 use std::ffi::c_int;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::ManuallyDrop;
 
 use crate::libc::SparseFile;
-use crate::message::MAX_PATH_BYTES;
+use crate::postgres::{
+    self, BufferTag, INIT_FORK, Locator, MAIN_FORK, SEGMENT_PAGES, VISIBILITY_MAP_FORK,
+};
 
 thread_local! {
     // Exit handlers still close files after thread-local destructors have run.
@@ -19,61 +20,68 @@ thread_local! {
 
 #[derive(Clone, Copy)]
 pub enum OpenFile {
+    /// A file of the overlay.
     Relation(Segment),
+    /// The empty state of an unlogged relation, which is both local and logged.
+    InitFork(Segment),
     /// The main fork of an unlogged relation, while the end of recovery copies its init fork.
     InitForkCopy,
     /// A WAL segment, with the two numbers that follow the timeline in its name.
-    Wal {
-        high_bits: u64,
-        index: u64,
-    },
+    Wal { high_bits: u64, index: u64 },
 }
 
-/// An open segment file of a main fork or a visibility map.
+/// An open segment file of a main fork, a visibility map or an init fork.
 #[derive(Clone, Copy)]
 pub struct Segment {
     pub file: SparseFile,
-    /// A hash of the path, the same in every process.
-    pub hash: u64,
-    path: [u8; MAX_PATH_BYTES],
-    path_bytes: usize,
+    pub first_page: BufferTag,
 }
 
 impl Segment {
     /// Returns `None` if `path` is not such a segment file.
     pub fn from_path(descriptor: c_int, path: &str) -> Option<Self> {
-        let path = path.trim_start_matches("./");
-        let separator_count = match path.split_once('/')?.0 {
-            "global" => 1,
-            "base" => 2,
-            "pg_tblspc" => 4,
+        let mut components = path.trim_start_matches("./").split('/');
+        let (tablespace, database) = match components.next()? {
+            "global" => (1664, "0"),
+            "base" => (1663, components.next()?),
+            "pg_tblspc" => (components.next()?.parse().ok()?, components.nth(1)?),
             _ => return None,
         };
-        let name = path.splitn(separator_count + 1, '/').nth(separator_count)?;
+        let name = components.next()?;
         let (name, segment_number) = name.split_once('.').unwrap_or((name, "0"));
-        segment_number.parse::<u32>().and(name.trim_end_matches("_vm").parse::<u32>()).ok()?;
-        let mut path_buffer = [0; MAX_PATH_BYTES];
-        path_buffer.get_mut(..path.len())?.copy_from_slice(path.as_bytes());
-        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(path);
-        Some(Self { file: SparseFile(descriptor), hash, path: path_buffer, path_bytes: path.len() })
+        let (relation, fork) = match name.split_once('_') {
+            None => (name, MAIN_FORK),
+            Some((relation, "vm")) => (relation, VISIBILITY_MAP_FORK),
+            Some((relation, "init")) => (relation, INIT_FORK),
+            Some(_) => return None,
+        };
+        let locator = Locator([tablespace, database.parse().ok()?, relation.parse().ok()?]);
+        let block = segment_number.parse::<u32>().ok()?.checked_mul(SEGMENT_PAGES)?;
+        Some(Self { file: SparseFile(descriptor), first_page: BufferTag { locator, fork, block } })
     }
 
-    pub fn get_path(&self) -> &str {
-        str::from_utf8(&self.path[..self.path_bytes]).expect("the path was copied from a string")
+    /// Returns a hash that is the same in every process.
+    pub fn compute_hash(&self) -> usize {
+        postgres::BufTableHashCode(&self.first_page) as usize
     }
+}
 
-    /// Returns whether this is a main fork whose relation has an init fork by now.
-    pub fn is_unlogged(&self) -> bool {
-        let path = self.get_path();
-        let stem = path.split_once('.').map_or(path, |(stem, _)| stem);
-        std::path::Path::new(&format!("{stem}_init")).exists()
-    }
+/// Returns whether `path` is a main fork whose relation has an init fork by now.
+pub fn is_unlogged(path: &str) -> bool {
+    let stem = path.rsplit_once('.').map_or(path, |(stem, _)| stem);
+    std::path::Path::new(&format!("{stem}_init")).exists()
 }
 
 impl OpenFile {
     pub fn from_path(descriptor: c_int, path: &str) -> Option<Self> {
         let Some(name) = path.strip_prefix("pg_wal/") else {
-            return Segment::from_path(descriptor, path).map(Self::Relation);
+            let segment = Segment::from_path(descriptor, path)?;
+            let is_init_fork = segment.first_page.fork == INIT_FORK;
+            return Some(if is_init_fork {
+                Self::InitFork(segment)
+            } else {
+                Self::Relation(segment)
+            });
         };
         let parse_field = |range| u64::from_str_radix(name.get(range)?, 16).ok();
         let file = Self::Wal { high_bits: parse_field(8..16)?, index: parse_field(16..24)? };

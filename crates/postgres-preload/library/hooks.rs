@@ -6,9 +6,9 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::{io, slice};
 
-use crate::descriptor::{OpenFile, Segment, get_open_file, set_open_file};
+use crate::descriptor::{OpenFile, Segment, get_open_file, is_unlogged, set_open_file};
 use crate::libc::{self, IoVector, SparseFile};
-use crate::retention::{PAGE_BYTES, Page};
+use crate::retention::{PAGE_BYTES, is_page_new};
 use crate::{agent, overlay, postgres, redo};
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
@@ -20,11 +20,11 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
         // SAFETY: the kernel has accepted `path` as a C string.
         let path = unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default();
         let mut file = OpenFile::from_path(descriptor, path);
-        if let Some(OpenFile::Relation(segment)) = file
+        if let Some(OpenFile::Relation(_)) = file
             && flags & libc::O_CREAT != 0
         {
             overlay::exclude_removed_pages();
-            if postgres::RecoveryInProgress() && segment.is_unlogged() {
+            if postgres::RecoveryInProgress() && is_unlogged(path) {
                 file = Some(OpenFile::InitForkCopy);
             }
         }
@@ -82,8 +82,19 @@ unsafe extern "C" fn pwrite(descriptor: c_int, base: *mut u8, length: usize, off
         // SAFETY: the caller's buffer is readable.
         return unsafe { write_vectors(&segment, &[IoVector { base, length }], offset) };
     }
+    let extends_init_fork = matches!(file, Some(OpenFile::InitFork(_)))
+        && SparseFile(descriptor).get_length().is_ok_and(|length| offset as u64 >= length);
     // SAFETY: the arguments are the caller's.
     let written_bytes = unsafe { libc::pwrite(descriptor, base, length, offset) };
+    if let Some(OpenFile::InitFork(segment)) = file
+        && extends_init_fork
+        && written_bytes == PAGE_BYTES as isize
+    {
+        // SAFETY: the caller's buffer holds the page that was written.
+        overlay::log_late_extension(&segment, offset as u64 / PAGE_BYTES as u64, unsafe {
+            &*base.cast()
+        });
+    }
     if let Some(OpenFile::Wal { high_bits, index }) = file
         && written_bytes > 0
     {
@@ -226,19 +237,25 @@ unsafe fn read_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) -> 
 /// # Safety
 /// The buffers of `vectors` must be readable. Only hint bits may change during the call.
 unsafe fn write_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) -> isize {
-    let mut pages = vectors.iter().flat_map(|vector| {
+    let pages = vectors.iter().flat_map(|vector| {
         // SAFETY: guaranteed by the caller.
         unsafe { slice::from_raw_parts(vector.base, vector.length) }.as_chunks().0
     });
     let total_bytes = vectors.iter().map(|vector| vector.length).sum();
     let result = get_first_index(vectors, offset).and_then(|first_index| {
-        let is_zeros = pages.clone().all(|page: &Page| page == &[0; PAGE_BYTES]);
-        if is_zeros && offset as u64 >= segment.file.get_length()? {
-            return segment.file.extend_to(offset as u64 + total_bytes as u64);
+        let is_extension = offset as u64 >= segment.file.get_length()?;
+        if is_extension {
+            segment.file.extend_to(offset as u64 + total_bytes as u64)?;
         }
-        (first_index..)
-            .zip(&mut pages)
-            .try_for_each(|(index, page)| overlay::write_page(segment, index, page))
+        for (index, page) in (first_index..).zip(pages) {
+            if !is_extension {
+                overlay::write_page(segment, index, page)?;
+            } else if !is_page_new(page) {
+                overlay::write_page(segment, index, page)?;
+                overlay::log_late_extension(segment, index, page);
+            }
+        }
+        Ok(())
     });
     convert_result(result.map(|()| total_bytes))
 }

@@ -11,13 +11,16 @@ use std::sync::atomic::Ordering::SeqCst;
 use crate::agent::send_request;
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
-use crate::message::Request;
-use crate::postgres::{self, LockMode};
+use crate::message::{PageRange, Request};
+use crate::postgres::{self, BufferTag, LockMode};
 use crate::retention::{
-    BUILD_LSN, PAGE_BYTES, Page, find_retention_rule, get_page_lsn, is_page_new,
+    BUILD_LSN, PAGE_BYTES, Page, Rule, find_retention_rule, get_page_lsn, is_page_new,
 };
 use crate::server_state::RunningServer;
 use crate::shared::{get_shared_state, run_with_segment_lock};
+
+#[repr(align(8))]
+struct AlignedPage(Page);
 
 /// Reads consecutive `pages`, and returns how many of them are before the end of the file.
 pub fn read_pages(
@@ -58,10 +61,26 @@ pub fn write_page(segment: &Segment, index: u64, page: &Page) -> io::Result<()> 
             Some(data_offset) if data_offset < get_offset(index + 1) => {
                 file.punch_hole(offset, PAGE_BYTES)
             }
-            Some(_) => Ok(()),
-            None => file.extend_to(get_offset(index + 1)),
+            _ => Ok(()),
         }
     })
+}
+
+/// Runs after `page` has extended its file. A bulk load logs a page before it writes it. If a
+/// checkpoint began in between, its metadata snapshot can lack the extension, and recovery from it
+/// does not see the record. Logging the page again extends the file on such a node too.
+pub fn log_late_extension(segment: &Segment, index: u64, page: &Page) {
+    let lsn = get_page_lsn(page);
+    if (BUILD_LSN + 1..=postgres::GetRedoRecPtr()).contains(&lsn)
+        && find_retention_rule(page, &RunningServer::default()) != Some(Rule::FakeLsn)
+    {
+        let BufferTag { locator, fork, block } = segment.first_page;
+        let AlignedPage(copy) = &mut AlignedPage(*page);
+        // SAFETY: the copy is one aligned, writable page, and no other record is being assembled.
+        unsafe {
+            postgres::log_newpage(&locator, fork, block + index as u32, copy.as_mut_ptr(), false)
+        };
+    }
 }
 
 /// Discards the first stored page at or after `start_index` unless a rule still retains it.
@@ -94,8 +113,6 @@ pub fn exclude_removed_pages() {
 /// Replaces the real LSNs that an unlogged relation inherits from its init fork. PostgreSQL changes
 /// those pages without advancing their LSNs, so they would appear to be on the page servers.
 pub fn mark_pages_unlogged(file: SparseFile) -> io::Result<()> {
-    #[repr(align(8))]
-    struct AlignedPage(Page);
     let AlignedPage(page) = &mut AlignedPage([0; PAGE_BYTES]);
     let mut index = 0;
     while file.read_at(page, get_offset(index))? {
@@ -140,8 +157,10 @@ fn fetch_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> 
         let mut single_pages = (first_index..).zip(pages.chunks_mut(1));
         return single_pages.try_for_each(|(index, page)| fetch_pages(segment, index, page));
     }
-    let path = segment.get_path();
-    send_request(Request::ReadPages { path, first_index, page_count, position }, pages).map(drop)
+    let BufferTag { locator, fork, block } = segment.first_page;
+    let (fork, first_block) = (fork as u32, block + first_index as u32);
+    let range = PageRange { relation: locator.0, fork, first_block, page_count: page_count as u32 };
+    send_request(Request::ReadPages { range, position }, pages).map(drop)
 }
 
 fn record_discard(segment: &Segment, index: u64, page: &Page) {

@@ -10,6 +10,8 @@ pub const ERROR: c_int = 21;
 pub const WAL_RECEIVER_BACKEND: c_int = 14;
 pub const MAIN_FORK: c_int = 0;
 pub const VISIBILITY_MAP_FORK: c_int = 2;
+pub const INIT_FORK: c_int = 3;
+pub const SEGMENT_PAGES: u32 = 1 << 17;
 pub const BTREE_VACUUM_LOCK_INDEX: usize = 20;
 pub const BUFFER_MAPPING_LOCK_INDEX: usize = 54;
 pub const BUFFER_PARTITION_COUNT: u32 = 128;
@@ -172,6 +174,7 @@ unsafe extern "C" {
     pub safe fn GetFakeLSNForUnloggedRel() -> u64;
     pub safe fn GetOldestActiveTransactionId() -> u32;
     pub safe fn GetOldestMultiXactId() -> u32;
+    pub safe fn GetRedoRecPtr() -> u64;
     pub safe fn GetXLogInsertEndRecPtr() -> u64;
     pub safe fn GetXLogReplayRecPtr(timeline: Option<&mut u32>) -> u64;
     pub safe fn ReadNextFullTransactionId() -> u64;
@@ -210,6 +213,13 @@ unsafe extern "C" {
     pub fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
     pub fn errmsg_internal(format: *const c_char, ...) -> c_int;
     pub fn errstart(level: c_int, domain: *const c_char) -> bool;
+    pub fn log_newpage(
+        locator: &Locator,
+        fork: c_int,
+        block: u32,
+        page: *mut u8,
+        is_standard: bool,
+    ) -> u64;
     pub fn pg_checksum_page(page: *mut u8, block: u32) -> u16;
     pub fn pqsignal_be(signal: c_int, handler: unsafe extern "C" fn(c_int));
     pub fn smgrcreate(relation: Opaque, fork: c_int, is_redo: bool);

@@ -14,7 +14,7 @@ use crate::server_state;
 const NAME: &CStr = c"surgepage";
 const SEGMENT_LOCK_COUNT: usize = 128;
 /// One for each page of a segment, so two pages of one segment never share a slot.
-const DISCARDED_LSN_SLOT_COUNT: usize = 1 << 17;
+const DISCARDED_LSN_SLOT_COUNT: usize = postgres::SEGMENT_PAGES as usize;
 
 static STATE: OnceLock<&SharedState> = OnceLock::new();
 static SEGMENT_LOCKS: AtomicPtr<PaddedLock> = AtomicPtr::new(null_mut());
@@ -36,7 +36,7 @@ pub struct SharedState {
 
 impl SharedState {
     pub fn get_discarded_lsn(&self, segment: &Segment, index: u64) -> &AtomicU64 {
-        &self.discarded_lsns[segment.hash.wrapping_add(index) as usize % DISCARDED_LSN_SLOT_COUNT]
+        &self.discarded_lsns[(segment.compute_hash() + index as usize) % DISCARDED_LSN_SLOT_COUNT]
     }
 }
 
@@ -57,7 +57,8 @@ pub fn run_with_segment_lock<T>(
     mode: LockMode,
     action: impl FnOnce() -> T,
 ) -> T {
-    let lock = SEGMENT_LOCKS.load(Relaxed).wrapping_add(segment.hash as usize % SEGMENT_LOCK_COUNT);
+    let lock =
+        SEGMENT_LOCKS.load(Relaxed).wrapping_add(segment.compute_hash() % SEGMENT_LOCK_COUNT);
     // SAFETY: the index is inside the tranche, and no caller holds another segment lock.
     unsafe { postgres::LWLockAcquire(lock, mode) };
     let result = action();

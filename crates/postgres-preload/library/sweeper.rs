@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use crate::descriptor::Segment;
+use crate::descriptor::{Segment, is_unlogged};
 use crate::overlay::sweep_next_page;
 use crate::postgres;
 use crate::worker::{is_shutdown_requested, run_worker_loop};
@@ -52,8 +52,13 @@ fn sweep_directory(directory: &Path) -> io::Result<()> {
 }
 
 fn sweep_file(path: &Path) -> io::Result<()> {
-    let segment = Segment::from_path(-1, path.to_str().unwrap_or_default());
-    let Some(mut segment) = segment.filter(|segment| !segment.is_unlogged()) else { return Ok(()) };
+    let path = path.to_str().unwrap_or_default();
+    let segment = Segment::from_path(-1, path);
+    let Some(mut segment) = segment
+        .filter(|segment| segment.first_page.fork != postgres::INIT_FORK && !is_unlogged(path))
+    else {
+        return Ok(());
+    };
     let file = File::options().read(true).write(true).open(path)?;
     segment.file.0 = file.as_raw_fd();
     let mut start_index = 0;

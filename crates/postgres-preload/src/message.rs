@@ -15,26 +15,32 @@ pub const CATCH_UP_END_VARIABLE: &str = "SURGEPAGE_CATCH_UP_END";
 /// The environment variable that names a retention rule to turn off, to show that a test needs it.
 pub const DISABLED_RULE_VARIABLE: &str = "SURGEPAGE_TEST_DISABLED_RULE";
 
-/// The size of every request: three `u64` fields, the kind, the path's length and the path.
-pub const REQUEST_BYTES: usize = 128;
-
-/// The longest path of a relation file. PostgreSQL's longest has 78 bytes.
-pub const MAX_PATH_BYTES: usize = REQUEST_BYTES - 26;
+/// The size of every request: its kind and seven fields, each a `u64`.
+pub const REQUEST_BYTES: usize = 64;
 
 /// A reply starts with a `u64` value. This value reports a failure, which the agent logs.
 pub const FAILURE: u64 = u64::MAX;
 
+/// Consecutive pages of one fork.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageRange {
+    /// The tablespace, the database and the relation file number.
+    pub relation: [u32; 3],
+    /// PostgreSQL's fork number.
+    pub fork: u32,
+    /// The block number of the first page.
+    pub first_block: u32,
+    /// How many pages there are.
+    pub page_count: u32,
+}
+
 /// A request to the agent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Request<'a> {
+pub enum Request {
     /// Reads consecutive pages, which follow the reply's value. An absent page is zeros.
     ReadPages {
-        /// The segment file, relative to the data directory.
-        path: &'a str,
-        /// The index of the first page in the segment file.
-        first_index: u64,
-        /// How many pages to read.
-        page_count: u64,
+        /// The pages.
+        range: PageRange,
         /// On a read node, the exact position. On a primary, any later one gives the same pages.
         position: u64,
     },
@@ -53,40 +59,40 @@ pub enum Request<'a> {
     },
 }
 
-impl<'a> Request<'a> {
+impl Request {
     /// Encodes the request.
-    ///
-    /// # Panics
-    /// If the path exceeds [`MAX_PATH_BYTES`].
     pub fn encode(self) -> [u8; REQUEST_BYTES] {
-        let (kind, fields, path) = match self {
-            Self::ReadPages { path, first_index, page_count, position } => {
-                (1, [first_index, page_count, position], path)
+        let fields = match self {
+            Self::ReadPages { range, position } => {
+                let [tablespace, database, relation] = range.relation.map(u64::from);
+                let [fork, block, count] =
+                    [range.fork, range.first_block, range.page_count].map(u64::from);
+                [1, position, tablespace, database, relation, fork, block, count]
             }
-            Self::FlushWal { recovery_end, written_end } => (2, [recovery_end, written_end, 0], ""),
-            Self::Heartbeat { replayed } => (3, [replayed, 0, 0], ""),
+            Self::FlushWal { recovery_end, written_end } => {
+                [2, recovery_end, written_end, 0, 0, 0, 0, 0]
+            }
+            Self::Heartbeat { replayed } => [3, replayed, 0, 0, 0, 0, 0, 0],
         };
-        let mut bytes = [0; REQUEST_BYTES];
-        bytes[..24].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
-        bytes[24..26].copy_from_slice(&[kind, path.len() as u8]);
-        bytes[26..][..path.len()].copy_from_slice(path.as_bytes());
-        bytes
+        *fields.map(u64::to_le_bytes).as_flattened().as_array().expect("there are eight fields")
     }
 
     /// Decodes a request, or returns `None` if `bytes` is not one.
-    pub fn decode(bytes: &'a [u8; REQUEST_BYTES]) -> Option<Self> {
-        let [first, second, third] =
-            [0, 1, 2].map(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
-        let path = str::from_utf8(bytes[26..].get(..bytes[25].into())?).ok()?;
-        match bytes[24] {
-            1 => Some(Self::ReadPages {
-                path,
-                first_index: first,
-                page_count: second,
-                position: third,
-            }),
-            2 => Some(Self::FlushWal { recovery_end: first, written_end: second }),
-            3 => Some(Self::Heartbeat { replayed: first }),
+    pub fn decode(bytes: &[u8; REQUEST_BYTES]) -> Option<Self> {
+        match std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index])) {
+            [1, position, tablespace, database, relation, fork, block, count] => {
+                let relation = [tablespace, database, relation].map(|field| field as u32);
+                let [fork, first_block, page_count] =
+                    [fork, block, count].map(|field| field as u32);
+                Some(Self::ReadPages {
+                    range: PageRange { relation, fork, first_block, page_count },
+                    position,
+                })
+            }
+            [2, recovery_end, written_end, ..] => {
+                Some(Self::FlushWal { recovery_end, written_end })
+            }
+            [3, replayed, ..] => Some(Self::Heartbeat { replayed }),
             _ => None,
         }
     }
@@ -98,9 +104,10 @@ mod tests {
 
     #[test]
     fn requests_survive_encoding() {
-        let path = "pg_tblspc/4294967295/PG_18_202506291/4294967295/4294967295_vm.32767";
+        let range =
+            PageRange { relation: [7, 8, u32::MAX], fork: 2, first_block: 9, page_count: 1 };
         for request in [
-            Request::ReadPages { path, first_index: 1, page_count: 2, position: 3 },
+            Request::ReadPages { range, position: 3 },
             Request::FlushWal { recovery_end: 4, written_end: 5 },
             Request::Heartbeat { replayed: 6 },
         ] {

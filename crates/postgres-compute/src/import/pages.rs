@@ -1,6 +1,6 @@
 //! The pages of a backup with its WAL applied. Changed pages are kept in a temporary file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -35,12 +35,19 @@ pub struct BackupPages {
 
 impl BackupPages {
     pub fn new(directory: &Path, files: &[ListedFile], control_file: &ControlFile) -> Result<Self> {
+        let forks: BTreeSet<_> =
+            files.iter().filter_map(|file| Some(RelationFile::parse_path(&file.path)?.0)).collect();
         let segments = files.iter().filter_map(|ListedFile { path, length }| {
             let (file, first_block) = RelationFile::parse_path(path)?;
             let page_count = ((*length)? / PAGE_SIZE as u64) as u32;
             let segment = SegmentFile { path: directory.join(path), page_count };
-            // WAL does not maintain free space maps.
-            (file.fork != Fork::FreeSpaceMap).then_some((file.get_page_id(first_block), segment))
+            // WAL maintains neither free space maps nor the data of unlogged relations.
+            let is_logged = match file.fork {
+                Fork::FreeSpaceMap => false,
+                Fork::Init => true,
+                Fork::Main | Fork::VisibilityMap => !forks.contains(&file.with_fork(Fork::Init)),
+            };
+            is_logged.then_some((file.get_page_id(first_block), segment))
         });
         let (system_id, checkpoint) =
             (control_file.get_identity().system_id, control_file.get_checkpoint());

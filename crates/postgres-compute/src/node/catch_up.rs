@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use surgepage_format::Position;
-use surgepage_postgres::WalCutter;
 
 use super::NodeContext;
 use crate::control_file::ControlFile;
@@ -29,27 +28,17 @@ pub async fn download_wal(
     let mut directory = WalDirectory::open_for_writing(&context.data_directory, context.identity);
     let mut capacity_settings =
         ControlFile::read(&context.data_directory)?.list_capacity_settings();
-    let mut write_wal = |start, wal: &[u8]| {
-        for values in find_capacity_changes(start, wal) {
+    let mut log = LogReader::new(Some(&context.client), &context.store, redo_start);
+    let mut end = redo_start;
+    // Part of a record could pass for all of it, since the rest of its file is zeros.
+    while let Some((start, wal)) = log.read_records_until(target, context.identity).await? {
+        for values in find_capacity_changes(start, &wal) {
             for ((_, capacity), value) in capacity_settings.iter_mut().zip(values) {
                 *capacity = value.max(*capacity);
             }
         }
-        directory.write_at(start, wal).map(|()| start + wal.len() as u64)
-    };
-    let mut end = redo_start;
-    while end < context.client.get_config().start_position {
-        end = write_wal(end, &context.store.load_initial_wal(end).await?)?;
-    }
-    let mut log = LogReader::new(&context.client, &context.store.archive, end);
-    while log.get_position() < target {
-        let mut wal = log.read_wal().await?;
-        if log.get_position() > target {
-            // Part of a record could pass for all of it, since the rest of the file is zeros.
-            wal.truncate(target.bytes_since(end) as usize);
-            wal.truncate(WalCutter::new(context.identity, end).cut_batch(&wal, usize::MAX)?);
-        }
-        end = write_wal(end, &wal)?;
+        directory.write_at(start, &wal)?;
+        end = start + wal.len() as u64;
     }
     Ok(DownloadedWal { end, capacity_settings })
 }

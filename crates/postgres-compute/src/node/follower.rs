@@ -53,6 +53,6 @@ async fn serve_connection(
             .read_at(sender.get_position(), &mut wal)?;
         sender.send_wal(&wal).await?;
     }
-    let log = LogReader::new(&context.client, &context.store.archive, sender.get_position());
+    let log = LogReader::new(Some(&context.client), &context.store, sender.get_position());
     sender.send_log(log, feedback).await
 }

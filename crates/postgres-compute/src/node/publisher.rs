@@ -1,4 +1,4 @@
-//! Publishes a metadata snapshot after each of a primary's checkpoints.
+//! Publishes a metadata snapshot after each of a primary's checkpoints and configuration changes.
 //!
 //! A snapshot is published only after all WAL that was inserted during its copy is saved. It then
 //! holds no trace of WAL that a crash or a fence could still discard.
@@ -6,9 +6,8 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use surgepage_format::Position;
 use surgepage_postgres::Lsn;
 
 use super::NodeContext;
@@ -22,7 +21,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const FREE_SPACE_PAUSE_FACTOR: u32 = 100;
 
 pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
-    let mut published_checkpoint = Position(0);
+    let mut published_version = None;
     let mut next_free_space_time = Instant::now();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -31,12 +30,14 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
         let checkpoint = control_file.get_checkpoint();
         let is_primary =
             context.flusher.get_saved_position().is_some() && control_file.is_in_production();
-        if !is_primary || checkpoint == published_checkpoint {
+        let version =
+            is_primary.then(|| (checkpoint, find_config_change_time(&context.data_directory)));
+        if !is_primary || version == published_version {
             continue;
         }
         let mut result = publish_running_snapshot(&context, control_file).await;
         // At the first checkpoint, the previous maps may still be on their way in.
-        if result.is_ok() && published_checkpoint.0 != 0 && next_free_space_time <= Instant::now() {
+        if result.is_ok() && published_version.is_some() && next_free_space_time <= Instant::now() {
             let start_time = Instant::now();
             result = publish_free_space_maps(&context).await;
             next_free_space_time = start_time + start_time.elapsed() * FREE_SPACE_PAUSE_FACTOR;
@@ -44,7 +45,7 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
         match result {
             Ok(()) => {
                 tracing::info!(checkpoint = %Lsn(checkpoint), "published a metadata snapshot");
-                published_checkpoint = checkpoint;
+                published_version = version;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot publish a metadata snapshot; new nodes replay more WAL");
@@ -52,6 +53,11 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
             }
         }
     }
+}
+
+fn find_config_change_time(data_directory: &Path) -> Option<SystemTime> {
+    let names = ["postgresql.conf", "postgresql.auto.conf", "pg_hba.conf", "pg_ident.conf"];
+    names.iter().filter_map(|name| data_directory.join(name).metadata().ok()?.modified().ok()).max()
 }
 
 /// Publishes the last snapshot of a primary that has shut down cleanly.

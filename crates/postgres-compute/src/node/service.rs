@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use surgepage_client::{Client, ClientError, ServiceError};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
-use surgepage_postgres::{RelationFile, SEGMENT_BLOCKS};
-use surgepage_postgres_preload::message::{FAILURE, REQUEST_BYTES, Request};
+use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
+use surgepage_postgres_preload::message::{FAILURE, PageRange, REQUEST_BYTES, Request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
@@ -71,11 +71,11 @@ impl Service {
         while socket.read_exact(&mut request).await.is_ok() {
             reply.resize(8, 0);
             let value = match Request::decode(&request) {
-                Some(Request::ReadPages { path, first_index, page_count, position }) => {
-                    let page_ids = list_page_ids(path, first_index, page_count)?;
+                Some(Request::ReadPages { range, position }) => {
+                    let page_ids = list_page_ids(range)?;
                     let result = self.read_pages(&page_ids, Position(position), &mut reply).await;
                     result.map(|()| 0).unwrap_or_else(|error| {
-                        tracing::error!(path, first_index, page_count, %error, "cannot read pages");
+                        tracing::error!(?range, %error, "cannot read pages");
                         FAILURE
                     })
                 }
@@ -137,14 +137,12 @@ impl Service {
     }
 }
 
-fn list_page_ids(path: &str, first_index: u64, page_count: u64) -> Result<Vec<PageId>> {
-    let indexes = first_index..first_index.saturating_add(page_count);
-    match RelationFile::parse_path(path) {
-        Some((file, first_block)) if indexes.end <= SEGMENT_BLOCKS.into() => {
-            Ok(indexes.map(|index| file.get_page_id(first_block + index as u32)).collect())
-        }
-        _ => refuse!(
-            "the library asked for pages {indexes:?} of {path}, which are not in a relation"
-        ),
-    }
+fn list_page_ids(range: PageRange) -> Result<Vec<PageId>> {
+    let Some(&fork) = Fork::ALL.get(range.fork as usize) else {
+        refuse!("the library asked for pages of the unknown fork {}", range.fork);
+    };
+    let [tablespace, database, relation] = range.relation;
+    let file = RelationFile { tablespace, database, relation, fork };
+    let blocks = (range.first_block..=u32::MAX).take(range.page_count.min(SEGMENT_BLOCKS) as usize);
+    Ok(blocks.map(|block| file.get_page_id(block)).collect())
 }

@@ -55,7 +55,7 @@ pub async fn stream_wal(config: &ClusterConfig, options: &StreamOptions) -> Resu
     let tail_start = config
         .start_position
         .max(Position(log_end.0 - log_end.0 % u64::from(snapshot.identity.segment_bytes)));
-    compare_wal(&mut connection, LogReader::new(&client, &store.archive, tail_start), log_end)
+    compare_wal(&mut connection, LogReader::new(Some(&client), &store, tail_start), log_end)
         .await?;
     drop(connection);
 

@@ -54,6 +54,8 @@ impl SnapshotName {
 #[derive(Clone)]
 pub struct MetadataStore {
     pub archive: Archive,
+    /// The cluster's `start_position`.
+    pub log_start: Position,
     prefix: String,
     retention: Duration,
 }
@@ -69,7 +71,12 @@ impl MetadataStore {
         }
         let archive = Archive::open(config).await?;
         let retention = config.archive.as_ref().map_or(Duration::MAX, |archive| archive.retention);
-        Ok(Self { archive, prefix: format!("postgres/{}", config.cluster_id), retention })
+        Ok(Self {
+            archive,
+            log_start: config.start_position,
+            prefix: format!("postgres/{}", config.cluster_id),
+            retention,
+        })
     }
 
     /// Returns the newest snapshot from which recovery can stop at `position`.
@@ -124,6 +131,16 @@ impl MetadataStore {
             Some(wal) => Ok(wal),
             None => refuse!("the archive lacks the imported WAL at {}", Lsn(start)),
         }
+    }
+
+    /// Deletes the objects of other clusters that a restore has copied.
+    pub async fn delete_inherited_objects(&self) -> Result<()> {
+        for name in self.archive.list_objects("postgres").await? {
+            if !name.starts_with(&self.prefix) {
+                self.archive.delete_object(&name).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn list_snapshots(&self) -> Result<Vec<SnapshotName>> {

@@ -8,6 +8,7 @@ use anyhow::Context;
 use surgepage_archive::restore_cluster;
 use surgepage_format::Position;
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use surgepage_postgres_compute::RestoredDatabase;
 use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
@@ -47,6 +48,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (source_config, start_time) = (cluster.load_config()?, Instant::now());
     let archive = open_archive_at(&source_config, Some(position)).await?;
     archive.check_archived(position).await?;
+    let database = RestoredDatabase::prepare(&source_config, position).await?;
     let target_path = match local_directory {
         Some(directory) => prepare_local_cluster(&directory, &source_config)?,
         None => std::path::absolute(target.expect("clap requires --target without --dir"))?,
@@ -56,6 +58,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let scratch_directory = scratch_directory.unwrap_or_else(|| target_path.with_file_name(""));
     let options = build_reconstruct_options(&source_config, &scratch_directory)?;
     let summary = restore_cluster(&archive, &target_config, options).await?;
+    if let Some(database) = database {
+        database.upload(&target_config).await?;
+    }
     write_start_position(&target_path, position).with_context(|| {
         format!("cannot set start_position = {position} in {}", target_path.display())
     })?;

@@ -1,4 +1,4 @@
-//! The import command.
+//! Loading a new cluster from a base backup or from another cluster's archive.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -6,10 +6,12 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
+use surgepage_local_cluster::LocalCluster;
+use surgepage_postgres_compute::local::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 use surgepage_protocol::config::ClusterConfig;
 
-use crate::harness::{BINARY, assert_error_contains};
+use crate::harness::{BINARY, TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 
 #[test]
 fn import_updates_the_configuration_and_refuses_unusable_backups() -> Result<()> {
@@ -43,5 +45,53 @@ fn import_updates_the_configuration_and_refuses_unusable_backups() -> Result<()>
     assert_error_contains(import_backup(backup, "b"), "before the backup is consistent");
     fs::write(backup.join("PG_VERSION"), "17\n")?;
     assert_error_contains(import_backup(backup, "b"), "from PostgreSQL 17");
+    Ok(())
+}
+
+#[test]
+fn primary_starts_on_a_restore_from_before_a_drop() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-cautovacuum=off"])?;
+    let script = "create table t as select generate_series(1, 1000) n;
+                  select pg_logical_emit_message(false, '', '') - '0/0'";
+    let position: u64 = primary.endpoint.run_sql(script)?.parse()?;
+    primary.endpoint.run_sql("drop table t; checkpoint; select pg_switch_wal()")?;
+    let directory = tempfile::tempdir()?;
+    let restore_cluster = |position: u64| {
+        let mut command = Command::new(BINARY);
+        command.args(["restore", &format!("--position={position}"), "--cluster"]);
+        run_command(
+            command.arg(database.cluster.get_config_path()).arg("--dir").arg(directory.path()),
+        )
+    };
+    wait_until("the position is archived", || Ok(restore_cluster(position).is_ok()))?;
+    assert_error_contains(restore_cluster(position - 8), "inside a WAL record");
+
+    let cluster = LocalCluster::open(Path::new(BINARY), directory.path())?;
+    cluster.start_all()?;
+    database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
+    for expected_sum in ["500501", "500502"] {
+        let mut command = Command::new(BINARY);
+        command.args(["postgres", "start", "--cluster"]).arg(cluster.get_config_path());
+        let node = NodeProcess::start(command, &database.installation)?;
+        let script =
+            "insert into t values (1); select pg_switch_wal() \\gset\n select sum(n) from t";
+        assert_eq!(node.endpoint.run_sql(script)?, expected_sum);
+    }
+    Ok(())
+}
+
+#[test]
+fn rows_of_an_unlogged_table_do_not_reappear_when_it_grows() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::create(&installation, &["--no-data-checksums"])?;
+    server.start()?;
+    server.endpoint.run_sql("create unlogged table t as select generate_series(1, 100000)")?;
+    server.stop()?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    // COPY extends the table by more pages than it fills, and those are never written.
+    let script = "copy t from program 'seq 20000'; create extension pg_buffercache;
+                  select from pg_buffercache_evict_all(); select count(*) from t";
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(script)?.trim(), "20000");
     Ok(())
 }

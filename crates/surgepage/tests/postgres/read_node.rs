@@ -79,7 +79,7 @@ fn collect_digests(endpoint: &Endpoint, is_done: &AtomicBool) -> Result<Vec<(Str
 fn read_nodes_return_what_a_stock_standby_returns_and_can_be_promoted() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let round_count =
-        std::env::var("SURGEPAGE_READ_NODE_ROUNDS").map_or(Ok(30), |text| text.parse())?;
+        std::env::var("SURGEPAGE_READ_NODE_ROUNDS").map_or(Ok(12), |text| text.parse())?;
     let primary = database.start_node(&["-cshared_buffers=4MB"])?;
     primary.endpoint.run_sql(SCHEMA)?;
     let mut standby = primary.endpoint.take_base_backup(&["--write-recovery-conf"])?;

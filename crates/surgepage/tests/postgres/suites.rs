@@ -15,6 +15,9 @@ const OPTIONS: [&str; 2] = ["-cshared_buffers=4MB", "-cmax_prepared_transactions
 /// Tests of statements that a compute node refuses: `ALTER DATABASE SET TABLESPACE`.
 const EXCLUDED_TESTS: [&str; 1] = ["database"];
 
+/// The one line in which the `tablespace` test may differ.
+const EXPECTED_REFUSAL: &str = "+ERROR:  surgepage does not support a tablespace LOCATION";
+
 #[test]
 #[ignore = "needs SURGEPAGE_POSTGRES_SOURCE, and takes minutes"]
 fn regression_and_isolation_suites_pass() -> Result<()> {
@@ -23,7 +26,9 @@ fn regression_and_isolation_suites_pass() -> Result<()> {
     );
     let database = TestDatabase::create(|_| {})?.context("PostgreSQL is not installed")?;
     let primary = database.start_node(&OPTIONS)?;
-    let read_node = database.start_node(&[OPTIONS[0], "--read-node"])?;
+    // Feedback would delay VACUUM, on which the expected query plans depend.
+    let read_node =
+        database.start_node(&[OPTIONS[0], "--read-node", "-chot_standby_feedback=off"])?;
     let regression_result = run_suite(
         &primary.endpoint,
         &source.join("src/test/regress"),
@@ -62,8 +67,16 @@ fn run_suite(endpoint: &Endpoint, suite: &Path, driver: &str, schedule_name: &st
     command.current_dir(&output_directory).arg("--schedule=schedule");
     command.arg("--bindir").arg(&endpoint.installation.bin_directory);
     let status = command.arg("--inputdir").arg(suite).arg("--dlpath").arg(suite).status()?;
-    let differences = std::fs::read_to_string(output_directory.path().join("regression.diffs"));
-    ensure!(status.success(), "{driver} failed:\n{}", differences.unwrap_or_default());
+    if !status.success() {
+        let differences =
+            std::fs::read_to_string(output_directory.path().join("regression.diffs"))?;
+        // The file header, and one replaced line.
+        let line_count = differences.lines().filter(|line| line.starts_with(['+', '-'])).count();
+        ensure!(
+            line_count == 4 && differences.contains(EXPECTED_REFUSAL),
+            "{driver}:\n{differences}"
+        );
+    }
     Ok(())
 }
 
