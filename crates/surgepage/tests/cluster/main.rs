@@ -17,4 +17,5 @@ mod page_history;
 mod page_server;
 mod placement;
 mod pushback;
+mod resource_faults;
 mod security;
