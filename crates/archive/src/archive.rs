@@ -26,6 +26,15 @@ pub(crate) struct Identity {
     pub shard_count: u32,
     /// Describes the pages at `start_position`. With `None`, the database starts empty.
     pub import_source: Option<String>,
+    /// Where the archived log begins, if the archive was created for a running cluster.
+    pub first_archived: Option<Position>,
+}
+
+impl Identity {
+    /// Returns whether a shard without a snapshot is known to be empty at `start_position`.
+    pub fn starts_empty(&self) -> bool {
+        self.import_source.is_none() && self.first_archived.is_none()
+    }
 }
 
 /// The archive of one cluster. Clones share connections.
@@ -57,6 +66,26 @@ impl Archive {
         Self::open(config).await
     }
 
+    /// Claims an unused prefix for a running cluster, whose log is archived from `saved` on. The
+    /// archive can restore nothing until every shard has a snapshot.
+    pub async fn create_at(config: &ClusterConfig, saved: Position) -> Result<(), ArchiveError> {
+        let archive = Self::connect(config, true)?;
+        if archive.find_body(&IDENTITY_PATH.into()).await?.is_some() {
+            let url = archive.config.url;
+            return Err(ArchiveError::Invalid(format!("there is already an archive at {url}")));
+        }
+        let identity = Identity { first_archived: Some(saved), ..archive.identity.clone() };
+        archive.write_json(&IDENTITY_PATH.into(), &identity, PutMode::Create).await
+    }
+
+    /// Checks that the prefix still holds the archive that was opened.
+    pub async fn check_identity(&self) -> Result<(), ArchiveError> {
+        if self.clone().load_identity().await?.identity != self.identity {
+            return Err(ArchiveError::Invalid("the archive has been replaced".to_owned()));
+        }
+        Ok(())
+    }
+
     /// Writes the identity unless there is one, and opens the archive with the stored identity.
     pub(crate) async fn claim_prefix(
         config: &ClusterConfig,
@@ -81,6 +110,7 @@ impl Archive {
             start_position: cluster.start_position,
             shard_count: cluster.shard_count,
             import_source: None,
+            first_archived: None,
         };
         let backend = Backend::open(&config, may_create)?;
         Ok(Self { backend, config, cluster_id: cluster.cluster_id, identity })
@@ -91,6 +121,7 @@ impl Archive {
             return Err(ArchiveError::NotCreated { url: self.config.url });
         };
         self.identity.import_source.clone_from(&stored.import_source);
+        self.identity.first_archived = stored.first_archived;
         if stored != self.identity {
             return Err(ArchiveError::Invalid(format!(
                 "the archive at {} was created with record_format = {:?}, start_position = {} and \

@@ -18,14 +18,13 @@ pub(crate) struct ShardSnapshot {
 }
 
 impl Archive {
-    /// Returns the position from which a rebuild of each of `shards` would replay the log.
+    /// Returns the start of the newest snapshot of each of `shards` that has one.
     pub async fn find_replay_starts(
         &self,
         shards: &ShardSet,
     ) -> Result<BTreeMap<ShardId, Position>, ArchiveError> {
         let snapshots = self.find_snapshots(shards, Position::MAX).await?;
-        let find_start = |shard| (shard, self.get_replay_start(snapshots.get(&shard)));
-        Ok(shards.0.iter().copied().map(find_start).collect())
+        Ok(snapshots.into_iter().map(|(shard, snapshot)| (shard, snapshot.name.start)).collect())
     }
 
     pub(crate) fn get_replay_start(&self, snapshot: Option<&ShardSnapshot>) -> Position {

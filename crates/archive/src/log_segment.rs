@@ -208,7 +208,8 @@ impl Archive {
     }
 
     pub(crate) async fn read_log_start(&self) -> Result<Position, ArchiveError> {
-        Ok(self.find_json(&LOG_START_PATH.into()).await?.unwrap_or(self.identity.start_position))
+        let first_archived = self.identity.first_archived.unwrap_or(self.identity.start_position);
+        Ok(self.find_json(&LOG_START_PATH.into()).await?.unwrap_or(first_archived))
     }
 
     /// Returns the directories of segments in log order.

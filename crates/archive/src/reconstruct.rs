@@ -49,7 +49,7 @@ impl Archive {
         self.check_archived(position).await?;
         let snapshots = self.find_snapshots(shards, position).await?;
         // Only a database that started empty can do without a snapshot.
-        if self.identity.import_source.is_some() && snapshots.len() < shards.0.len() {
+        if !self.identity.starts_empty() && snapshots.len() < shards.0.len() {
             return Err(ArchiveError::Expired { requested: position });
         }
         let mut spill = RecordSpill::create(&options.scratch_directory, self.identity.shard_count)

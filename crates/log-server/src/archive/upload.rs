@@ -70,6 +70,7 @@ async fn upload_until_error(
             sleep(POLL_INTERVAL).await;
             continue;
         }
+        archive.check_identity().await?;
         let mut log_end = archive.refresh_log_end(archived).await?;
         let stall_time = due_since.get_or_insert_with(Instant::now).elapsed();
         is_uploader = log_end == archived

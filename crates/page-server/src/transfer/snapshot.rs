@@ -32,6 +32,9 @@ struct Snapshotter {
     server: Arc<Server>,
     worker: WorkerHandle,
     min_distance_bytes: u64,
+    /// Whether the store had pages when the process started. The archive may then be a new one
+    /// that lacks their log, so a shard without any snapshot is due at once.
+    has_old_pages: bool,
     /// The start of each shard's newest known snapshot.
     replay_starts: BTreeMap<ShardId, Position>,
 }
@@ -39,8 +42,14 @@ struct Snapshotter {
 pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandle) {
     let Some(config) = &server.config.archive else { return };
     let min_distance_bytes = config.min_snapshot_distance.as_u64().max(1);
-    let mut snapshotter =
-        Snapshotter { server, worker, min_distance_bytes, replay_starts: BTreeMap::new() };
+    let has_old_pages = worker.call(|worker| worker.store.get_usage().stored_page_count > 0).await;
+    let mut snapshotter = Snapshotter {
+        server,
+        worker,
+        min_distance_bytes,
+        has_old_pages,
+        replay_starts: BTreeMap::new(),
+    };
     loop {
         sleep(CHECK_INTERVAL).await;
         if let Err(error) = snapshotter.run_pass().await {
@@ -101,9 +110,12 @@ impl Snapshotter {
                 Some(0) => 1,
                 Some(_) => STANDBY_INTERVAL_COUNT,
             };
-            let replay_start =
-                *self.replay_starts.get(&shard).unwrap_or(&self.server.config.start_position);
-            if status.received.bytes_since(replay_start) / interval_bytes >= interval_count {
+            let replay_start = self.replay_starts.get(&shard).copied();
+            let distance_bytes = status
+                .received
+                .bytes_since(replay_start.unwrap_or(self.server.config.start_position));
+            let is_missing = replay_start.is_none() && self.has_old_pages && interval_count == 1;
+            if is_missing || distance_bytes / interval_bytes >= interval_count {
                 due_shards.push((replay_start, shard));
             }
         }

@@ -2,6 +2,7 @@
 //! help and whose `after_help` is an example, and a `run` function.
 
 mod append;
+mod archive;
 mod bench;
 mod certificates;
 mod check;
@@ -33,6 +34,7 @@ pub enum Command {
     Top(top::Arguments),
     Override(overrides::Arguments),
     Servers(servers::Arguments),
+    Archive(archive::Arguments),
     Import(import::Arguments),
     Export(export::Arguments),
     Restore(restore::Arguments),
@@ -63,6 +65,7 @@ impl Command {
             Self::Top(arguments) => top::run(arguments),
             Self::Override(arguments) => overrides::run(arguments),
             Self::Servers(arguments) => servers::run(arguments),
+            Self::Archive(arguments) => archive::run(arguments),
             Self::Import(arguments) => import::run(arguments),
             Self::Export(arguments) => export::run(arguments),
             Self::Restore(arguments) => restore::run(arguments),

@@ -201,3 +201,34 @@ async fn pages_survive_export_import_and_restore() {
     let saved = client.get_saved_position().await.unwrap();
     history.assert_copy_matches(&client, saved, history.end).await;
 }
+
+#[tokio::test]
+async fn lost_archive_is_replaced_while_the_cluster_runs() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), shorten_intervals).await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    let writer = client.open_writer().await.unwrap();
+    history.append_records(&writer, 200_000).await;
+    wait_until_archived(&client, history.end).await;
+    let find_position = |time| cluster.run_command(&["archive", "position", time]);
+    assert_eq!(find_position("2999-01-01T00:00:00Z").expect_json(), history.end.0);
+    find_position("2001-01-01T00:00:00Z").expect_error(1, "no log from before");
+    let get_oldest =
+        || cluster.run_command(&["archive", "range", "--json"]).expect_json()["oldest"].as_u64();
+    assert_eq!(get_oldest(), Some(0));
+    cluster.run_command(&["archive", "create"]).expect_error(1, "already");
+
+    fs::remove_dir_all(cluster.directory.path().join("archive")).unwrap();
+    history.append_records(&writer, 200_000).await;
+    cluster.run_command(&["archive", "create"]).expect_success();
+    history.append_records(&writer, 200_000).await;
+    assert_eq!(get_oldest(), None);
+    for node in PAGE_SERVERS {
+        cluster.stop(node).await.unwrap();
+        cluster.start_and_wait().await;
+    }
+    wait_until("every shard has a snapshot", async || get_oldest()).await;
+    history.append_records(&writer, 200_000).await;
+    PAGE_SERVERS.iter().for_each(|node| cluster.wipe(*node).unwrap());
+    cluster.start_and_wait().await;
+    history.assert_pages_match(&client, history.end).await;
+}

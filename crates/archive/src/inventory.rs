@@ -1,0 +1,74 @@
+//! Reports which positions an archive can restore.
+
+use std::time::SystemTime;
+
+use serde::Serialize;
+use surgepage_format::Position;
+
+use crate::log_segment::SegmentRange;
+use crate::{Archive, ArchiveError};
+
+/// The positions that an archive can restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct RestorableRange {
+    /// The oldest one, or `None` while some shard lacks a snapshot that it needs.
+    pub oldest: Option<Position>,
+    /// The end of the archived log.
+    pub newest: Position,
+}
+
+impl Archive {
+    /// Returns the positions that the archive can restore.
+    pub async fn find_restorable_range(&self) -> Result<RestorableRange, ArchiveError> {
+        let (log_start, newest) = (self.read_log_start().await?, self.find_log_end().await?);
+        let ends = self.list_snapshots(newest).await?.into_iter().map(|name| name.end);
+        let candidates: Vec<_> =
+            std::iter::once(log_start).chain(ends.filter(|end| *end > log_start)).collect();
+        let (mut low, mut high) = (0, candidates.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.has_snapshots_for(candidates[middle], log_start).await? {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        Ok(RestorableRange { oldest: candidates.get(low).copied(), newest })
+    }
+
+    async fn has_snapshots_for(
+        &self,
+        position: Position,
+        log_start: Position,
+    ) -> Result<bool, ArchiveError> {
+        let shards = self.list_shards();
+        let snapshots = self.find_snapshots(&shards, position).await?;
+        Ok(shards.0.iter().map(|shard| snapshots.get(shard)).all(|snapshot| {
+            (snapshot.is_some() || self.identity.starts_empty())
+                && self.get_replay_start(snapshot) >= log_start
+        }))
+    }
+
+    /// Returns the end of the newest segment that was uploaded by `time`, if one is retained.
+    pub async fn find_position_at(
+        &self,
+        time: SystemTime,
+    ) -> Result<Option<Position>, ArchiveError> {
+        let directories = self.list_log_directories().await?;
+        let (mut low, mut high, mut position) = (0, directories.len(), None);
+        while low < high {
+            let middle = low.midpoint(high);
+            let mut objects = self.list_directory(&directories[middle]).await?;
+            objects.retain(|object| SystemTime::from(object.last_modified) <= time);
+            match objects
+                .iter()
+                .filter_map(|object| SegmentRange::from_path(&object.location))
+                .max()
+            {
+                Some(range) => (low, position) = (middle + 1, Some(range.end)),
+                None => high = middle,
+            }
+        }
+        Ok(position)
+    }
+}
