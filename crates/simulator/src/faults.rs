@@ -43,6 +43,9 @@ const FAULTS: [(Fault, &str, usize); 13] = [
     (Fault::BitRot, "fault: bit rot", 6),
 ];
 
+/// Each backup is a copy of a whole disk.
+const MAX_BACKUPS: usize = 32;
+
 pub struct FaultInjector {
     /// The indexes into [`FAULTS`] that this run draws from. Each run omits some kinds.
     choices: Vec<usize>,
@@ -78,6 +81,9 @@ impl FaultInjector {
             (0..replicas.len()).find(|index| get_replica(*index).is_some_and(|r| r.is_leader()));
         self.stale_replica
             .take_if(|index| get_replica(*index).is_some_and(|r| r.check_proven().is_ok()));
+        if self.backups.len() == MAX_BACKUPS {
+            self.backups.swap_remove(world.random.usize(..MAX_BACKUPS));
+        }
         let backup_index = world.draw_replica();
         self.backups.push((backup_index, replicas[backup_index].disk.lock_state().files.clone()));
 
