@@ -40,7 +40,7 @@ impl Default for ArchiveConfig {
             region: None,
             credentials_file: None,
             retention: Duration::from_hours(7 * 24),
-            upload_interval: Duration::from_secs(1),
+            upload_interval: Duration::from_secs(5),
             min_snapshot_distance: ByteSize::gb(1),
         }
     }
