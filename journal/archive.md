@@ -1,0 +1,44 @@
+# Snapshots plus log
+
+## Where the log is replayed
+
+A worker has one received position for all its shards, so it cannot index old log for one shard
+while it serves the others. The options were a position for each shard in the store, a second
+temporary store, or replay outside the store. The archive crate replays by itself and yields the
+exact pages of a position, as a peer does. Rebuild, export and restore are then one function, and
+the store needed nothing.
+
+One pass over the log groups the records by shard in a temporary file. Each shard's pages are then
+held in memory while its records stream by. The reverse does not work: one hot shard can own several
+percent of a terabyte of log. When the pages exceed the memory limit, the highest ids are dropped
+and get another pass.
+
+## Snapshots
+
+A snapshot at one position would need a lease, and would hold the whole cluster's horizon for as long
+as a paced copy of a shard takes. Instead each block of 32 pages has its own position, and replay
+skips the records and truncations that a block already includes.
+
+The plan was to charge snapshot reads to the replay budget. That budget is sized to what replay
+needs, with a floor of 200 disk operations a second, so a snapshot would get at most 1.6 MB/s on an
+idle server and nothing on a busy one (read from the controller, not measured). Snapshots follow the
+log's rate instead, and stop while the lag is above two thirds of its bound.
+
+## Who uploads
+
+No lock and no control entry: saved log is the same on every replica, so duplicate segments are
+harmless. A replica that sees no progress takes over after 3 s for each rank. Parallel uploads can
+leave a gap after a crash, so the archive's end is the first gap, not the last segment.
+
+## Failures found
+
+- The outage test renames the archive's directory. A page server recreated it within a second, the
+  uploader resumed into the empty directory, and the log was trimmed behind it. An unmounted file
+  system would have done the same. Now every write needs the identity object.
+- Deleting all log replicas' disks and keeping the archive would have appended a second history to
+  the first. Each replica now compares the last archived batch with its own before it trims.
+
+## Not built
+
+Compression of snapshots, a scrub of the archive, and repair of one page from the archive when every
+copy is damaged. The last needs the whole log since the shard's snapshot; wiping the server does it.
