@@ -29,4 +29,5 @@ pub use faults::Action;
 pub use options::{Options, parse_factor};
 pub use report::Report;
 pub use run::run_workload;
+pub use temporary_cluster::configure_cluster;
 pub use workload::{Phase, Workload};

@@ -35,7 +35,7 @@ impl Peers {
         coordinator: Option<&str>,
         cluster_id: Uuid,
     ) -> Result<Self> {
-        let Some(address) = coordinator else {
+        let Some(address) = coordinator.filter(|_| machine.count > 1) else {
             return Ok(Self { machine, streams: Vec::new() });
         };
         let connect = async {

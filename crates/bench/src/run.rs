@@ -237,6 +237,7 @@ impl<'a> Run<'a> {
             monitor: &monitor,
             progress,
             destroyed_nodes: Default::default(),
+            node_locks: Default::default(),
         };
         let is_only_writer = header.settings.log_start.is_some();
         let stages =

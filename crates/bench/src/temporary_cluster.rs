@@ -24,35 +24,28 @@ const STORED_BYTES_PER_MEMORY_BYTE: u64 = 10;
 const HISTORY_MARGIN: Duration = Duration::from_secs(1);
 const PROCESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Sets the keys of `config` that follow from a scaled workload and the options.
-pub(crate) fn configure_cluster(
+/// Sets the lag bound, the retention and the memory limits that follow from a scaled workload.
+pub fn configure_cluster(
     config: &mut ClusterConfig,
     workload: &Workload,
-    options: &Options,
+    time_scale: f64,
+    has_faults: bool,
 ) {
-    let has_faults = options.faults.is_some();
-    config.copies = options.get_copies();
-    config.policy = options.policy.clone();
-    if options.tls {
-        config.tls.get_or_insert_default();
-    }
-    config.no_archive = options.no_archive;
     config.max_apply_lag = workload.max_apply_lag;
-    config.max_record_age = scale_duration(config.max_record_age, options.time_scale);
+    config.max_record_age = scale_duration(config.max_record_age, time_scale);
     // During a fault, a read keeps its position through its retries.
     config.history = workload.get_max_lag() + HISTORY_MARGIN + READ_TIMEOUT * u32::from(has_faults);
     config.enable_test_features = has_faults || workload.phases.iter().any(Phase::has_record_cost);
-    let stored_bytes = get_stored_bytes(workload, options) / u64::from(options.page_servers);
+    let stored_bytes = get_stored_bytes(workload, config.copies) / config.page_servers.len() as u64;
     for server in &mut config.page_servers {
         server.memory_limit =
             MEMORY_PER_CORE * server.worker_count + stored_bytes / STORED_BYTES_PER_MEMORY_BYTE;
-        server.zone = options.zones.map(|zone_count| (server.id.0 % zone_count).to_string());
     }
 }
 
 /// Returns the size of all copies of the preloaded pages.
-fn get_stored_bytes(workload: &Workload, options: &Options) -> u64 {
-    (workload.pages * PAGE_SIZE as u64).saturating_mul(options.get_copies().into())
+fn get_stored_bytes(workload: &Workload, copies: u32) -> u64 {
+    (workload.pages * PAGE_SIZE as u64).saturating_mul(copies.into())
 }
 
 /// Dropping it ends the nodes, saves their logs and deletes their data.
@@ -77,7 +70,7 @@ impl TemporaryCluster {
         builder.prefix("cluster-").disable_cleanup(options.keep_data);
         let directory = std::fs::create_dir_all(parent).and_then(|()| builder.tempdir_in(parent));
         let directory = directory.map_err(|error| BenchError::invalid_file(parent, error))?;
-        check_free_space(parent, get_stored_bytes(workload, options))?;
+        check_free_space(parent, get_stored_bytes(workload, options.get_copies()))?;
 
         let layout = ClusterLayout {
             log_replica_count: options.log_replicas,
@@ -86,7 +79,17 @@ impl TemporaryCluster {
             ..ClusterLayout::default()
         };
         let edit_config = |config: &mut ClusterConfig| {
-            configure_cluster(config, workload, options);
+            if options.tls {
+                config.tls.get_or_insert_default();
+            }
+            config.copies = options.get_copies();
+            config.policy = options.policy.clone();
+            config.no_archive = options.no_archive;
+            configure_cluster(config, workload, options.time_scale, options.faults.is_some());
+            for server in &mut config.page_servers {
+                server.zone =
+                    options.zones.map(|zone_count| (server.id.0 % zone_count).to_string());
+            }
             if let Some(capture) = capture {
                 capture.configure_cluster(config);
             }

@@ -3,8 +3,9 @@
 mod schedule;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -65,6 +66,8 @@ pub(crate) struct FaultInjector<'a> {
     pub monitor: &'a Monitor,
     pub progress: &'a Progress,
     pub destroyed_nodes: RefCell<BTreeSet<NodeId>>,
+    /// Keeps overlapping faults from changing one node's process or disk at the same time.
+    pub node_locks: RefCell<BTreeMap<NodeId, Rc<tokio::sync::Mutex<()>>>>,
 }
 
 impl FaultInjector<'_> {
@@ -207,6 +210,8 @@ impl FaultInjector<'_> {
         operation: impl Fn(&LocalCluster, NodeId) -> Result<()> + Copy + Send + 'static,
     ) -> Result<()> {
         let operations = nodes.iter().map(async |&node| {
+            let node_lock = self.node_locks.borrow_mut().entry(node).or_default().clone();
+            let _guard = node_lock.lock().await;
             let cluster = self.processes.expect("the schedule was validated").clone();
             let task = tokio::task::spawn_blocking(move || operation(&cluster, node));
             task.await.expect("process control does not panic")

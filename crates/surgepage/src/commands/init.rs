@@ -33,7 +33,7 @@ const UNIT_TEMPLATE: &str = include_str!("node.service.template");
 pub struct Arguments {
     /// The directory for the new files
     #[arg(long = "dir", value_name = "DIR")]
-    directory: PathBuf,
+    pub directory: PathBuf,
     /// The log replicas, separated by commas. A host's ports start at 7400
     #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',', required = true)]
     log_replicas: Vec<String>,
@@ -71,7 +71,7 @@ pub struct Arguments {
     #[arg(long)]
     allow_plaintext: bool,
     #[command(flatten)]
-    output: OutputArguments,
+    pub output: OutputArguments,
 }
 
 /// Refuses the characters that a systemd unit cannot quote.
@@ -83,9 +83,14 @@ fn parse_data_directory(text: &str) -> Result<String, &'static str> {
         .ok_or("expected an absolute path without quotes, backslashes or control characters")
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+/// Writes all files of the cluster, after `edit_config` has changed its configuration.
+pub fn write_cluster(
+    arguments: &Arguments,
+    edit_config: impl FnOnce(&mut ClusterConfig),
+) -> anyhow::Result<ClusterConfig> {
     let directory = &arguments.directory;
-    let config = arguments.build_config();
+    let mut config = arguments.build_config();
+    edit_config(&mut config);
     config.validate().map_err(UsageError)?;
     create_record_format(&config)?;
     for path in ["cluster.toml", "certificates", "hosts"].map(|name| directory.join(name)) {
@@ -100,6 +105,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if config.tls.is_some() {
         CertificateAuthority::initialize(&ClusterConfig::load(&config_path)?)?;
     }
+    Ok(config)
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let config = write_cluster(&arguments, |_| {})?;
+    let directory = &arguments.directory;
+    let config_path = directory.join("cluster.toml");
     let rows =
         || config.list_nodes().map(|node| vec![node.address.to_owned(), format_unit_name(node.id)]);
     let nodes: Vec<_> = rows().map(|row| json!({"address": row[0], "unit": row[1]})).collect();
@@ -183,23 +195,33 @@ fn format_unit_name(node: NodeId) -> String {
 /// Fills `hosts/HOST` with links to the files of that host alone, so that copying it leaks no other
 /// key. Links stay current when the files change.
 fn link_host_files(directory: &Path, config: &ClusterConfig) -> std::io::Result<()> {
-    for node in config.list_nodes() {
-        let mut files = vec![PathBuf::from("cluster.toml")];
-        if let Some(tls) = &config.tls {
-            files.extend([tls.get_authority_path(), tls.get_credential_path(&node.id.to_label())]);
-        }
-        for file in files {
-            let link = directory.join("hosts").join(strip_port(node.address)).join(&file);
-            if !link.is_symlink() {
-                fs::create_dir_all(link.parent().unwrap_or(directory))?;
-                symlink(Path::new(&"../".repeat(1 + file.iter().count())).join(&file), link)?;
-            }
+    config.list_nodes().try_for_each(|node| {
+        link_credential_files(directory, config, strip_port(node.address), &node.id.to_label())
+    })
+}
+
+/// Links what a process with `credential` needs into `hosts/HOST`.
+pub fn link_credential_files(
+    directory: &Path,
+    config: &ClusterConfig,
+    host: &str,
+    credential: &str,
+) -> std::io::Result<()> {
+    let mut files = vec![PathBuf::from("cluster.toml")];
+    if let Some(tls) = &config.tls {
+        files.extend([tls.get_authority_path(), tls.get_credential_path(credential)]);
+    }
+    for file in files {
+        let link = directory.join("hosts").join(host).join(&file);
+        if !link.is_symlink() {
+            fs::create_dir_all(link.parent().unwrap_or(directory))?;
+            symlink(Path::new(&"../".repeat(1 + file.iter().count())).join(&file), link)?;
         }
     }
     Ok(())
 }
 
-fn strip_port(text: &str) -> &str {
+pub fn strip_port(text: &str) -> &str {
     parse_host(text.trim()).unwrap_or(text.trim())
 }
 

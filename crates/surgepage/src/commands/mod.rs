@@ -13,6 +13,7 @@ mod export;
 mod get_page;
 mod import;
 mod init;
+mod init_bench;
 mod inspect;
 mod log;
 mod log_server;
@@ -49,6 +50,7 @@ pub enum Command {
     Init(init::Arguments),
     Certificates(certificates::Arguments),
     OkToStop(ok_to_stop::Arguments),
+    InitBench(init_bench::Arguments),
     CheckConfig(check_config::Arguments),
     LogServer(log_server::Arguments),
     PageServer(page_server::Arguments),
@@ -80,6 +82,7 @@ impl Command {
             Self::Init(arguments) => init::run(arguments),
             Self::Certificates(arguments) => certificates::run(arguments),
             Self::OkToStop(arguments) => ok_to_stop::run(arguments),
+            Self::InitBench(arguments) => init_bench::run(arguments),
             Self::CheckConfig(arguments) => check_config::run(arguments),
             Self::LogServer(arguments) => log_server::run(arguments),
             Self::PageServer(arguments) => page_server::run(arguments),

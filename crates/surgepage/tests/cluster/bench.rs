@@ -87,6 +87,12 @@ impl BenchDirectory {
     }
 }
 
+fn send_signal(name: &str, pid: u32) {
+    assert!(
+        Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]).status().unwrap().success()
+    );
+}
+
 fn assert_answers_are_right(report: &Value) {
     assert_eq!((&report["wrong_pages"], &report["lost_records"]), (&0.into(), &0.into()));
     assert_eq!(report["node_failures"], serde_json::json!([]));
@@ -192,8 +198,7 @@ fn interrupt_leaves_no_process_and_no_data() {
     let cluster = LocalCluster::open(BINARY.as_ref(), &cluster_directory).unwrap();
     let pids: Vec<u32> =
         cluster.list_nodes().into_iter().map(|node| cluster.get_pid(node).unwrap()).collect();
-    let interrupt = format!("kill -INT {}", bench.id());
-    assert!(Command::new("sh").args(["-c", &interrupt]).status().unwrap().success());
+    send_signal("INT", bench.id());
     assert!(lines.any(|line| line.contains("interrupted")));
     assert_eq!(bench.wait().unwrap().code(), Some(1));
     assert!(!cluster_directory.exists());
@@ -217,4 +222,38 @@ fn bad_usage_exits_with_status_2() {
         let schedule = directory.write_faults(&[fault]);
         directory.run_bench(&["--faults", &schedule]).expect_error(2, expected_text);
     }
+}
+
+#[test]
+fn scripts_of_init_bench_run_a_checked_load_over_tls() {
+    let directory = BenchDirectory::new();
+    let ports = [(); 2].map(|()| PortReservation::acquire().unwrap());
+    run_command(&[
+        "init-bench",
+        &directory.get_path("workload.toml"),
+        &format!("--dir={}", directory.get_path("test")),
+        &format!("--data-dir={}", directory.get_path("data")),
+        &format!("--log-replicas={}", ports[0].get_address()),
+        &format!("--page-servers={}", ports[1].get_address()),
+        "--clients=127.0.0.1",
+        "--no-archive",
+        "--time-scale=0.25",
+        "--data-scale=2",
+    ])
+    .expect_success();
+    let create_command = |script: &str| {
+        let mut command =
+            Command::new(directory.get_path(&format!("test/hosts/127.0.0.1/{script}")));
+        let search_path = format!("{}:/usr/bin:/bin", BINARY.trim_end_matches("surgepage"));
+        command.env("PATH", search_path).current_dir(directory.0.path());
+        command
+    };
+    let mut nodes = create_command("run-nodes.sh").stderr(Stdio::null()).spawn().unwrap();
+    let output = create_command("run-clients.sh").arg("--json").output().unwrap();
+    send_signal("TERM", nodes.id());
+    nodes.wait().unwrap();
+    // Dropping it removes the high-water mark.
+    LocalCluster::open(BINARY.as_ref(), directory.get_path("test").as_ref()).unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_answers_are_right(&serde_json::from_slice(&output.stdout).unwrap());
 }
