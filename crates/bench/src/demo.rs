@@ -10,7 +10,7 @@ const TIME_SCALE: f64 = 0.025;
 /// The reference run's scale, for each core of a page server.
 const SCALE_PER_CORE: f64 = 0.02;
 
-/// A larger demo would need several GB of disk space and a longer preload.
+/// A larger demo would be limited by the one disk that all its nodes share.
 const MAX_CORES_PER_SERVER: usize = 2;
 
 /// Returns the workload and the options of the demo on `cpu_count` CPUs.
@@ -24,6 +24,8 @@ pub fn plan_demo(cpu_count: usize, output: PathBuf) -> (Workload, Options) {
         output,
         scale: SCALE_PER_CORE * cores_per_server as f64 * cpu_share,
         time_scale: TIME_SCALE,
+        // The data does not grow with the cores, so preloading stays short.
+        data_scale: Some(SCALE_PER_CORE * cpu_share * TIME_SCALE),
         cores_per_server: cores_per_server as u16,
         ..Options::default()
     };

@@ -2,6 +2,7 @@
 //!
 //! Every machine makes the same sequence of [`Peers::exchange`] calls. Machine 0 collects one
 //! message from each of the others and sends all of them back, so each call is also a barrier.
+//! Large values go around a ring instead, so that no link carries a message twice.
 //! Messages hold seeds, positions and statistics, never page contents or credentials.
 
 use std::io;
@@ -51,18 +52,43 @@ impl Peers {
         Ok(Self { machine, streams: streams.name_operation(operation)? })
     }
 
-    /// Returns the `value` of every machine, in index order.
+    /// Returns the `value` of every machine, in index order, on all machines at about the same time.
     pub async fn exchange<T: Serialize + DeserializeOwned>(&mut self, value: T) -> Result<Vec<T>> {
-        if self.streams.is_empty() {
-            return Ok(vec![value]);
-        }
-        let exchange = async {
-            let message = postcard::to_stdvec(&value).map_err(io::Error::other)?;
-            let messages = self.exchange_messages(message).await?;
-            let values = messages.iter().map(|message| postcard::from_bytes(message));
-            values.collect::<Result<_, _>>().map_err(io::Error::other)
+        exchange_encoded(value, async |message| self.exchange_messages(message).await).await
+    }
+
+    /// Like [`Self::exchange`], for values of many megabytes.
+    pub async fn exchange_large<T: Serialize + DeserializeOwned>(
+        &mut self,
+        value: T,
+    ) -> Result<Vec<T>> {
+        let Some(stream) = self.streams.first() else { return Ok(vec![value]) };
+        let listen = async {
+            let listener = TcpListener::bind((stream.local_addr()?.ip(), 0)).await?;
+            io::Result::Ok((listener.local_addr()?, listener))
         };
-        exchange.await.name_operation("exchange results with the other client machines")
+        let (address, listener) = listen.await.name_operation("listen for another machine")?;
+        let endpoints = self.exchange((address, Uuid::new_v4().as_u128())).await?;
+        let (index, count) = (self.machine.index as usize, endpoints.len());
+        let pass_around_ring = async |message| {
+            let (next_address, next_token) = endpoints[(index + 1) % count];
+            let mut next = TcpStream::connect(next_address).await?;
+            next.set_nodelay(true)?;
+            next.write_u128(next_token).await?;
+            let (mut previous, _) = listener.accept().await?;
+            if previous.read_u128().await? != endpoints[index].1 {
+                return Err(io::Error::other(format!("an unknown peer connected to {address}")));
+            }
+            let mut messages = vec![Vec::new(); count];
+            messages[index] = message;
+            for step in 0..count - 1 {
+                let sending = write_message(&mut next, &messages[(index + count - step) % count]);
+                let ((), received) = tokio::try_join!(sending, read_message(&mut previous))?;
+                messages[(index + count - step - 1) % count] = received;
+            }
+            Ok(messages)
+        };
+        exchange_encoded(value, pass_around_ring).await
     }
 
     async fn exchange_messages(&mut self, message: Vec<u8>) -> io::Result<Vec<Vec<u8>>> {
@@ -85,6 +111,19 @@ impl Peers {
         }
         Ok(messages)
     }
+}
+
+async fn exchange_encoded<T: Serialize + DeserializeOwned>(
+    value: T,
+    exchange_messages: impl AsyncFnOnce(Vec<u8>) -> io::Result<Vec<Vec<u8>>>,
+) -> Result<Vec<T>> {
+    let exchange = async {
+        let messages =
+            exchange_messages(postcard::to_stdvec(&value).map_err(io::Error::other)?).await?;
+        let values = messages.into_iter().map(|message| postcard::from_bytes(&message));
+        values.collect::<Result<_, _>>().map_err(io::Error::other)
+    };
+    exchange.await.name_operation("exchange results with the other client machines")
 }
 
 async fn accept_machines(
@@ -140,4 +179,27 @@ async fn read_message(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
     let mut message = vec![0; stream.read_u32().await? as usize];
     stream.read_exact(&mut message).await?;
     Ok(message)
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_local_cluster::PortReservation;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn every_machine_gets_all_values_in_order() {
+        let (port, cluster_id) = (PortReservation::acquire().unwrap(), Uuid::new_v4());
+        let address = port.get_address();
+        let machines = (0..4).map(async |index| {
+            let mut peers =
+                Peers::connect(Part { index, count: 4 }, Some(&address), cluster_id).await.unwrap();
+            assert_eq!(peers.exchange(index).await.unwrap(), [0, 1, 2, 3]);
+            // The values are larger than socket buffers.
+            let create_value = |index: u32| index.to_string().repeat(8 << 20);
+            let values = peers.exchange_large(create_value(index)).await.unwrap();
+            assert!(values.into_iter().eq((0..4).map(create_value)));
+        });
+        futures_util::future::join_all(machines).await;
+    }
 }

@@ -147,7 +147,7 @@ impl<'a> Run<'a> {
         self.local_cluster = None;
         let verdict = self.check_history(&mut peers).await?;
         let StageResults { start, load, faults, unreadable_copies } = results;
-        let loads = peers.exchange(load).await?.into_iter();
+        let loads = peers.exchange_large(load).await?.into_iter();
         let load = loads.fold(LoadStatistics::new(&self.workload), LoadStatistics::merge);
         let mut node_failures = peers.exchange(unreadable_copies).await?.concat();
         node_failures.sort();
@@ -255,7 +255,7 @@ impl<'a> Run<'a> {
         let own_appends = fs::read(self.get_history_path("appends", own_index));
         let own_appends = own_appends.name_operation("read the history")?;
         let mut paths = vec![self.get_history_path("reads", own_index)];
-        for (index, appends) in (0..).zip(peers.exchange(own_appends).await?) {
+        for (index, appends) in (0..).zip(peers.exchange_large(own_appends).await?) {
             let path = paths.push_mut(self.get_history_path("appends", index));
             if index != own_index {
                 fs::write(path, appends).name_operation("write another machine's history")?;

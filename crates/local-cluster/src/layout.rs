@@ -14,9 +14,18 @@ use tokio::net::TcpSocket;
 
 use crate::LocalClusterError;
 
-/// Below Linux's ephemeral range, so no outgoing connection takes the port of a stopped node.
-const PORT_RANGE: Range<u16> = 10_000..32_768;
+const FIRST_PORT: u16 = 10_000;
+const MIN_PORT_COUNT: u16 = 5000;
 const MAX_PORT_ATTEMPTS: usize = 1000;
+
+/// Returns ports below the ephemeral range, so no outgoing connection takes the port of a stopped
+/// node. They overlap it only where it leaves fewer than [`MIN_PORT_COUNT`].
+fn get_port_range() -> Range<u16> {
+    let setting =
+        std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let first_ephemeral_port = setting.split_whitespace().next().and_then(|port| port.parse().ok());
+    FIRST_PORT..first_ephemeral_port.unwrap_or(0).max(FIRST_PORT + MIN_PORT_COUNT)
+}
 
 /// A free loopback TCP port that no other local cluster picks while this value lives.
 pub struct PortReservation {
@@ -29,16 +38,14 @@ impl PortReservation {
     /// Reserves a random free port.
     pub fn acquire() -> Result<Self, LocalClusterError> {
         let mut error = io::ErrorKind::AddrInUse.into();
+        let ports = get_port_range();
         for _ in 0..MAX_PORT_ATTEMPTS {
-            match Self::try_acquire(fastrand::u16(PORT_RANGE)) {
+            match Self::try_acquire(fastrand::u16(ports.clone())) {
                 Ok(reservation) => return Ok(reservation),
                 Err(bind_error) => error = bind_error,
             }
         }
-        Err(LocalClusterError::Io {
-            operation: format!("find a free port in {PORT_RANGE:?}"),
-            error,
-        })
+        Err(LocalClusterError::Io { operation: format!("find a free port in {ports:?}"), error })
     }
 
     fn try_acquire(port: u16) -> io::Result<Self> {

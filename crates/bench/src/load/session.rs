@@ -162,6 +162,11 @@ impl Session {
         let mut statistics = measurement.statistics.borrow_mut();
         if let Some(error) = error {
             thread.counters.failed_reads.fetch_add(1, Relaxed);
+            let error = match error {
+                // The client reports what was left of the timeout after the send delay.
+                ClientError::Timeout { .. } => ClientError::Timeout { timeout: READ_TIMEOUT },
+                error => error,
+            };
             statistics.record_error(&error.to_string(), 1);
         }
         let phase = &mut statistics.phases[arrival.phase_index];
