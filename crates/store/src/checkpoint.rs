@@ -11,7 +11,7 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 use crate::Store;
 use crate::catalog::{PageState, list_ordinals};
 use crate::io::{IoPurpose, TRANSFER_BYTES, WriteBarrier};
-use crate::journal::{Address, SegmentInfo};
+use crate::journal::{Address, SegmentTable};
 use crate::manifest::{CheckpointInfo, encode_envelope};
 
 /// A checkpoint starts after this many times its predecessor's size in journal bytes.
@@ -22,8 +22,8 @@ const STRIPES_PER_STEP: u32 = 16;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CheckpointHeader<Summary> {
     pub summary: Summary,
-    pub journal_start: Address,
-    pub segments: Vec<SegmentInfo>,
+    pub journal: SegmentTable,
+    pub history: SegmentTable,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,8 +102,8 @@ impl Store {
         };
         let header = CheckpointHeader {
             summary: &self.catalog.summary,
-            journal_start: self.journal.start,
-            segments: self.journal.segments.iter().map(|segment| segment.info).collect(),
+            journal: self.journal.get_segment_table(),
+            history: self.history.get_segment_table(),
         };
         let mut unwritten_bytes = Vec::new();
         encode_envelope(&mut unwritten_bytes, info.generation, &header);

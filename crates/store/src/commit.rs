@@ -15,6 +15,7 @@ pub(crate) struct Commit {
     /// The disk space that `manifest` no longer names.
     retired_slots: Vec<u32>,
     retired_segments: Vec<u32>,
+    retired_history_segments: Vec<u32>,
 }
 
 enum Stage {
@@ -33,12 +34,13 @@ impl Store {
         }
         self.images.flush_run(&mut self.io);
         self.journal.flush_entries(&mut self.io);
+        self.history.flush_entries(&mut self.io);
         let mut manifest = Manifest {
             received: self.received,
             applied: self.get_replayed_position(),
             horizon: self.horizon,
-            journal_start: self.journal.start,
-            journal_end: self.journal.end,
+            journal: self.journal.get_range(),
+            history: self.history.get_range(),
             checkpoint: self.checkpointer.latest,
             ..self.committed
         };
@@ -56,6 +58,7 @@ impl Store {
             stage: Stage::WritingData { barrier: self.io.create_barrier(), files },
             retired_slots: std::mem::take(&mut self.images.retired_slots),
             retired_segments: std::mem::take(&mut self.journal.space.retired_indexes),
+            retired_history_segments: std::mem::take(&mut self.history.space.retired_indexes),
         });
         self.advance_commit();
         true
@@ -98,6 +101,7 @@ impl Store {
                 self.committed = commit.manifest;
                 commit.retired_slots.into_iter().for_each(|slot| self.images.slots.free_slot(slot));
                 self.journal.space.free_indexes.extend(commit.retired_segments);
+                self.history.space.free_indexes.extend(commit.retired_history_segments);
                 return;
             }
         }

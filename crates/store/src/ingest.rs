@@ -9,6 +9,7 @@ use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::catalog::{Catalog, Content, Ordinal, Pending, Stamp, Update, Version};
+use crate::history::MIN_GROUP_RECORDS;
 use crate::journal::{NewEntry, Record};
 use crate::{IngestError, Store};
 
@@ -144,14 +145,15 @@ impl Store {
             // An installed image already includes the record.
             return;
         }
-        let (previous, is_urgent) = (page.head.last_record, page.is_urgent);
+        let previous = page.head.last_record;
+        let has_short_chain = page.pending.length.record_count < MIN_GROUP_RECORDS as u64;
         if !page.is_present() {
             self.count_new_page(ordinal, position);
         }
         let traits = self.format.describe_record(payload);
         self.counters.indexed_cost_nanos += u64::from(traits.cost_nanos);
-        // An urgent page needs its replay to finish, for the intermediate images.
-        if traits.initializes_page && payload.len() >= MIN_DIRECT_IMAGE_BYTES && !is_urgent {
+        // A longer chain needs its replay, which keeps reads at its positions cheap.
+        if traits.initializes_page && payload.len() >= MIN_DIRECT_IMAGE_BYTES && has_short_chain {
             return self.write_record_as_image(ordinal, position, payload);
         }
         let record = Record { position, previous, ordinal, payload };
@@ -188,8 +190,11 @@ impl Store {
         self.cancel_replay(ordinal);
         let page = self.catalog.pages.activate_page(ordinal);
         page.queued_position = Position(0);
-        let version =
-            Version { stamp: Stamp { position, last_record: page.head.last_record }, content };
+        let version = Version {
+            stamp: Stamp { position, last_record: page.head.last_record },
+            content,
+            ..Version::default()
+        };
         self.update_catalog(Update::AddVersion {
             ordinal,
             version,

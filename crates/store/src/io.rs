@@ -28,6 +28,8 @@ pub enum StoreFile {
     Images,
     /// Records and changes to the catalog.
     Journal,
+    /// Copies of replayed records, grouped by page.
+    History,
     /// The catalog's checkpoints with even generations.
     EvenCheckpoint,
     /// The catalog's checkpoints with odd generations.
@@ -36,12 +38,18 @@ pub enum StoreFile {
 
 impl StoreFile {
     /// Every file, indexed by `file as usize`.
-    pub const ALL: [Self; 5] =
-        [Self::Manifest, Self::Images, Self::Journal, Self::EvenCheckpoint, Self::OddCheckpoint];
+    pub const ALL: [Self; 6] = [
+        Self::Manifest,
+        Self::Images,
+        Self::Journal,
+        Self::History,
+        Self::EvenCheckpoint,
+        Self::OddCheckpoint,
+    ];
 
     /// Returns the file's name in the store's directory.
     pub fn get_name(self) -> &'static str {
-        ["manifest", "images", "journal", "checkpoint.0", "checkpoint.1"][self as usize]
+        ["manifest", "images", "journal", "history", "checkpoint.0", "checkpoint.1"][self as usize]
     }
 }
 

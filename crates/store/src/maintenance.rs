@@ -67,6 +67,7 @@ impl Store {
         self.shrink_memory()
             | self.expire_versions()
             | self.reclaim_journal()
+            | self.reclaim_history(self.maintenance.reclaim_horizon)
             | self.spill_journal()
             | self.warm_up_journal()
             | self.run_checkpoint_step()
@@ -139,17 +140,26 @@ impl Store {
             release_positions.push_back(self.committed.received);
         }
         let dead_count = self.maintenance.count_dead_segments();
-        if dead_count > self.journal.get_first_resident_index() {
-            return self.evict_segment();
+        if !self.is_worth_memory(self.journal.get_first_resident_index()) && self.evict_segment() {
+            return true;
         }
         // Recovery still reads the updates in a dead segment after the checkpoint's start.
-        let can_retire = dead_count > 0
+        let can_retire = dead_count.min(self.journal.get_first_resident_index()) > 0
             && self.journal.get_segment_address(1) <= self.committed.checkpoint.replay_start;
         if can_retire {
             self.maintenance.release_positions.pop_front();
             self.journal.retire_first_segment();
         }
         can_retire
+    }
+
+    /// Returns whether a journal segment should be resident if there is room. A replayed one only
+    /// spares reads at old positions a disk read, so it yields to the cache early.
+    fn is_worth_memory(&self, segment_index: usize) -> bool {
+        let is_recent =
+            self.journal.segments.len() - segment_index <= self.regions.max_region_count / 4;
+        segment_index >= self.maintenance.release_positions.len()
+            || (is_recent && segment_index >= self.maintenance.count_dead_segments())
     }
 
     fn evict_segment(&mut self) -> bool {
@@ -232,7 +242,8 @@ impl Store {
             return false;
         }
         let first_resident_index = self.journal.get_first_resident_index();
-        if first_resident_index <= self.maintenance.count_dead_segments()
+        if first_resident_index == 0
+            || !self.is_worth_memory(first_resident_index - 1)
             || self.journal.resident_count >= self.get_max_resident_count()
         {
             self.maintenance.is_warming_up = false;

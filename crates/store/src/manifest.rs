@@ -9,7 +9,7 @@ use surgepage_format::{Position, compute_checksum, mix_bits};
 
 use crate::OpenError;
 use crate::io::{BLOCK_BYTES, StoreFile};
-use crate::journal::Address;
+use crate::journal::{Address, JournalRange};
 
 /// The version of all of a store's files.
 const FORMAT_VERSION: u32 = 1;
@@ -70,8 +70,8 @@ pub(crate) struct Manifest {
     pub received: Position,
     pub applied: Position,
     pub horizon: Position,
-    pub journal_start: Address,
-    pub journal_end: Address,
+    pub journal: JournalRange,
+    pub history: JournalRange,
     pub checkpoint: CheckpointInfo,
 }
 

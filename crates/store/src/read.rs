@@ -184,7 +184,7 @@ impl Store {
             Preparation::Unfinished => {}
             Preparation::Ready => {
                 self.counters.read_cost_nanos += self.apply_records(task_id, |_| false).cost_nanos;
-                if self.tasks[task_id].state.records.is_empty() {
+                if self.tasks[task_id].state.records.peek_unapplied().is_none() {
                     return self.finish_read(task_id, reply);
                 }
             }

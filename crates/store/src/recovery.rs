@@ -3,7 +3,6 @@
 //! The work is proportional to the catalog's size. It does not depend on the apply lag, because
 //! older pending records stay on disk until maintenance or a read loads them.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -12,8 +11,11 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::catalog::{ActivePage, Catalog, PageTable, Stamp, Summary, Update, list_ordinals};
 use crate::checkpoint::{CheckpointHeader, StripeSnapshot};
+use crate::history::HISTORY_START;
 use crate::io::{AlignedBuffer, StoreFile};
-use crate::journal::{Address, Entry, Journal, Segment, SegmentInfo, SegmentSpace, decode_entry};
+use crate::journal::{
+    Address, Entry, Journal, JournalRange, Segment, SegmentInfo, SegmentTable, decode_entry,
+};
 use crate::manifest::{CheckpointInfo, MANIFEST_FILE_BYTES, Manifest, decode_envelope};
 use crate::memory::RegionPool;
 use crate::slots::SlotAllocator;
@@ -26,6 +28,7 @@ pub(crate) struct Recovery {
     pub manifest: Manifest,
     pub catalog: Catalog,
     pub journal: Journal,
+    pub history: Journal,
     pub regions: RegionPool,
     /// For each stripe of the checkpoint, the journal address up to which it is current.
     snapshot_ends: Vec<Address>,
@@ -44,7 +47,7 @@ impl Store {
         let manifest = read_manifest(&config, &mut read_file)?;
         let mut recovery = Recovery::load_checkpoint(manifest, &mut read_file)?;
         recovery.apply_journal(format.as_ref(), &mut read_file)?;
-        recovery.find_free_segments();
+        recovery.load_last_history_segment(&mut read_file)?;
         let slots = recovery.find_free_slots(config.spare_slot_fraction)?;
         Ok(Self::from_recovery(config, format, recovery, slots))
     }
@@ -61,8 +64,8 @@ fn read_manifest(config: &StoreConfig, read_file: ReadFile<'_>) -> Result<Manife
         received: config.start_position,
         applied: config.start_position,
         horizon: config.start_position,
-        journal_start,
-        journal_end: journal_start,
+        journal: JournalRange { start: journal_start, end: journal_start },
+        history: JournalRange { start: HISTORY_START, end: HISTORY_START },
         checkpoint: CheckpointInfo { generation: 0, byte_count: 0, replay_start: journal_start },
     });
     if manifest.shard_count != config.shard_count {
@@ -96,10 +99,12 @@ impl Recovery {
         read_file(info.get_file(), 0, &mut file)?;
         let mut input = &file[..info.byte_count as usize];
         let header = if info.generation == 0 {
+            let create_table =
+                |start| SegmentTable { start, segments: vec![SegmentInfo::default()] };
             CheckpointHeader {
                 summary: Summary::new(manifest.shard_count),
-                journal_start: info.replay_start,
-                segments: vec![SegmentInfo::default()],
+                journal: create_table(info.replay_start),
+                history: create_table(HISTORY_START),
             }
         } else {
             decode_checkpoint_item(&mut input, info)?
@@ -119,24 +124,20 @@ impl Recovery {
             }
             snapshot_ends.push(snapshot.journal_end);
         }
-        let retired_count =
-            (manifest.journal_start - header.journal_start) as usize / manifest.segment_bytes;
-        let segments: VecDeque<_> =
-            header.segments.into_iter().skip(retired_count).map(Segment::new).collect();
-        let journal = Journal {
-            segment_bytes: manifest.segment_bytes,
-            start: manifest.journal_start,
-            segments,
-            resident_count: 1,
-            end: manifest.journal_end,
-            flushed: manifest.journal_end,
-            space: SegmentSpace::default(),
-        };
         let catalog = Catalog { summary: header.summary, pages };
         Ok(Self {
             manifest,
             catalog,
-            journal,
+            journal: Journal::from_table(
+                StoreFile::Journal,
+                manifest.segment_bytes,
+                header.journal,
+            ),
+            history: Journal::from_table(
+                StoreFile::History,
+                manifest.segment_bytes,
+                header.history,
+            ),
             regions: RegionPool::new(manifest.segment_bytes),
             snapshot_ends,
         })
@@ -154,8 +155,10 @@ impl Recovery {
             read_file(StoreFile::Journal, u64::from(file_index) * segment_bytes, memory)
         };
         read_segment(self.journal.get_last_segment_mut().info.file_index, &mut memory)?;
+        // The history journal is not read, so its newer segments get the latest possible position.
+        self.history.get_last_segment_mut().info.last_position = self.manifest.received;
         let mut address = self.manifest.checkpoint.replay_start;
-        while address < self.journal.end {
+        while address < self.manifest.journal.end {
             let (entry, next_address) =
                 decode_entry(&memory[self.journal.get_segment_offset(address)..], address)
                     .ok_or_else(|| {
@@ -171,7 +174,7 @@ impl Recovery {
                 address = next_address;
             }
         }
-        self.journal.get_last_segment_mut().memory = Some(memory);
+        self.journal.finish_recovery(self.manifest.journal, memory);
         Ok(())
     }
 
@@ -193,17 +196,20 @@ impl Recovery {
             Entry::Update(Update::AddVersion { ordinal, .. })
                 if is_in_snapshot(ordinal / STRIPE_PAGES) => {}
             Entry::Update(update) => self.catalog.apply_update(update, &mut Vec::new()),
+            Entry::HistorySegment { file_index } => {
+                let info = SegmentInfo { file_index, last_position: self.manifest.received };
+                self.history.segments.push_back(Segment::new(info));
+            }
             Entry::Padding | Entry::NextSegment { .. } => {}
         }
     }
 
-    fn find_free_segments(&mut self) {
-        let used_indexes: BTreeSet<u32> =
-            self.journal.segments.iter().map(|segment| segment.info.file_index).collect();
-        let space = &mut self.journal.space;
-        space.file_segment_count = used_indexes.last().map_or(0, |index| index + 1);
-        space.free_indexes =
-            (0..space.file_segment_count).filter(|index| !used_indexes.contains(index)).collect();
+    fn load_last_history_segment(&mut self, read_file: ReadFile<'_>) -> io::Result<()> {
+        let mut memory = self.regions.take_region();
+        let file_index = self.history.get_last_segment_mut().info.file_index;
+        read_file(StoreFile::History, u64::from(file_index) * memory.len() as u64, &mut memory)?;
+        self.history.finish_recovery(self.manifest.history, memory);
+        Ok(())
     }
 
     /// First expires the versions behind the horizon, whose slots may have been reused.

@@ -9,6 +9,7 @@ use surgepage_protocol::shard::ShardId;
 
 use crate::cache::Admission;
 use crate::catalog::{ChainLength, Content, Ordinal, Pending, Stamp, Update, Version};
+use crate::history::RecordGroup;
 use crate::io::AlignedBuffer;
 use crate::reconstruction::{PageData, Preparation, Task, TaskId, TaskPurpose};
 use crate::replay_queue::{DEFAULT_CHAIN_LIMIT, ReplayQueue};
@@ -201,7 +202,9 @@ impl Store {
             applied: ChainLength::default(),
             waiting_reads: Vec::new(),
         };
-        let state = self.start_reconstruction(ordinal, plan, head.position, true);
+        let mut state = self.start_reconstruction(ordinal, plan, head.position, true);
+        // The version's record group also needs the records that a cached state includes.
+        state.floor = plan.base.stamp;
         let task_id = self.tasks.insert(Task {
             ordinal,
             purpose: TaskPurpose::Replay(replay),
@@ -252,7 +255,7 @@ impl Store {
         self.counters.records_replayed += step.record_count;
         self.counters.replayed_cost_nanos += step.cost_nanos;
         self.get_replay_task(task_id).applied = applied.add(step);
-        match self.tasks[task_id].state.records.last() {
+        match self.tasks[task_id].state.records.peek_unapplied() {
             None => self.finish_replay(task_id),
             Some(next_record) if is_image_due(step) => {
                 self.add_intermediate_version(task_id, next_record.stamp.position)
@@ -270,29 +273,31 @@ impl Store {
             .extract_if(.., |(position, _)| *position < next_position)
             .collect();
         self.runnable_reads.extend(ready_reads.into_iter().map(|(_, read_id)| read_id));
+        let group = self.write_record_group(task_id);
         let Task { ordinal, state, .. } = &self.tasks[task_id];
         let data = match &state.data {
             PageData::Loaded(page) => PageData::Loaded(self.io.copy_to_buffer(page)),
             PageData::Unloaded(content) => PageData::Unloaded(*content),
         };
-        self.add_replayed_version(*ordinal, state.stamp, data, applied, next_position);
+        self.add_replayed_version(*ordinal, (state.stamp, group), data, applied, next_position);
     }
 
     fn finish_replay(&mut self, task_id: TaskId) {
         let ReplayTask { is_urgent, head, remaining, .. } = *self.get_replay_task(task_id);
         let ordinal = self.tasks[task_id].ordinal;
+        let group = self.write_record_group(task_id);
         self.detach_task(ordinal);
         let data = self
             .finish_task(task_id, if is_urgent { Admission::Always } else { Admission::OnReuse });
         let next_position = self.catalog.pages.activate_page(ordinal).queued_position;
-        self.add_replayed_version(ordinal, head, data, remaining, next_position);
+        self.add_replayed_version(ordinal, (head, group), data, remaining, next_position);
         self.replay.check_chain_length(ordinal, self.catalog.pages.activate_page(ordinal));
     }
 
     fn add_replayed_version(
         &mut self,
         ordinal: Ordinal,
-        stamp: Stamp,
+        (stamp, group): (Stamp, RecordGroup),
         data: PageData,
         replayed: ChainLength,
         next_position: Position,
@@ -307,7 +312,7 @@ impl Store {
         let length =
             self.catalog.pages.activate_page(ordinal).pending.length.saturating_sub(replayed);
         let (version, pending) =
-            (Version { stamp, content }, Pending { length, oldest: next_position });
+            (Version { stamp, content, group }, Pending { length, oldest: next_position });
         self.update_catalog(Update::AddVersion {
             ordinal,
             version,

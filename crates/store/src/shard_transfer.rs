@@ -168,7 +168,7 @@ impl Store {
             .filter(|latest| latest.stamp.position > position)
         {
             None => self.install_version(ordinal, position, image),
-            Some(Version { stamp, content: Content::Damaged }) => {
+            Some(Version { stamp, content: Content::Damaged, .. }) => {
                 return Err(InstallError::TooOld { oldest_accepted: stamp.position });
             }
             // The newer version does not depend on the image.
@@ -191,8 +191,14 @@ impl Store {
         }
         // The last included record's address is unknown, so chains end by position. The records
         // that the image includes stay pending, which keeps that record in the journal.
-        let (version, pending) =
-            (Version { stamp: Stamp { position, ..page.latest.stamp }, content }, page.pending);
+        let (version, pending) = (
+            Version {
+                stamp: Stamp { position, ..page.latest.stamp },
+                content,
+                ..Version::default()
+            },
+            page.pending,
+        );
         self.cancel_replay(ordinal);
         self.update_catalog(Update::AddVersion {
             ordinal,

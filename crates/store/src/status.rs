@@ -109,7 +109,10 @@ impl Store {
     /// Returns the store's resource use.
     pub fn get_usage(&self) -> StoreUsage {
         let segment_bytes = self.journal.segment_bytes as u64;
-        let (slots, space) = (&self.images.slots, &self.journal.space);
+        let slots = &self.images.slots;
+        let spaces = [&self.journal.space, &self.history.space];
+        let segment_count: u32 = spaces.iter().map(|space| space.file_segment_count).sum();
+        let free_segment_count: usize = spaces.iter().map(|space| space.free_indexes.len()).sum();
         StoreUsage {
             stored_page_count: self.ingest.present_page_count,
             active_page_count: self.catalog.pages.get_active_count() as u64,
@@ -118,9 +121,9 @@ impl Store {
             pinned_memory_bytes: self.get_pinned_bytes(),
             resident_journal_bytes: self.journal.resident_count as u64 * segment_bytes,
             disk_bytes: slots.get_slot_count() * PAGE_SIZE as u64
-                + u64::from(space.file_segment_count) * segment_bytes,
+                + u64::from(segment_count) * segment_bytes,
             reusable_disk_bytes: slots.get_free_count() * PAGE_SIZE as u64
-                + space.free_indexes.len() as u64 * segment_bytes,
+                + free_segment_count as u64 * segment_bytes,
         }
     }
 

@@ -11,6 +11,7 @@ use crate::cache::PageCache;
 use crate::catalog::{Catalog, Ordinal, StripeDirectory, Update, get_first_page};
 use crate::checkpoint::Checkpointer;
 use crate::commit::Commit;
+use crate::gathered_records::GatheredRecords;
 use crate::images::ImageWriter;
 use crate::ingest::IngestState;
 use crate::io::{AlignedBuffer, IoKind, IoPurpose, IoQueue, IoRequest, IoTag};
@@ -18,7 +19,7 @@ use crate::journal::{Address, Journal, NewEntry};
 use crate::maintenance::Maintenance;
 use crate::manifest::Manifest;
 use crate::memory::{Region, RegionPool};
-use crate::reconstruction::{GatherBuffers, Task, TaskId};
+use crate::reconstruction::{Task, TaskId};
 use crate::recovery::Recovery;
 use crate::replay_queue::ReplayQueue;
 use crate::slots::SlotAllocator;
@@ -36,6 +37,7 @@ pub struct Store {
     pub(crate) catalog: Catalog,
     pub(crate) directory: StripeDirectory,
     pub(crate) journal: Journal,
+    pub(crate) history: Journal,
     pub(crate) images: ImageWriter,
     pub(crate) cache: PageCache,
     pub(crate) regions: RegionPool,
@@ -43,7 +45,7 @@ pub struct Store {
 
     pub(crate) ingest: IngestState,
     pub(crate) tasks: DenseSlotMap<TaskId, Task>,
-    pub(crate) idle_gather_buffers: Vec<GatherBuffers>,
+    pub(crate) idle_record_lists: Vec<GatheredRecords>,
     pub(crate) runnable_reads: VecDeque<TaskId>,
     pub(crate) replay: ReplayQueue,
     pub(crate) maintenance: Maintenance,
@@ -62,7 +64,7 @@ impl Store {
         recovery: Recovery,
         slots: SlotAllocator,
     ) -> Self {
-        let Recovery { manifest, mut catalog, journal, regions, .. } = recovery;
+        let Recovery { manifest, mut catalog, journal, history, regions, .. } = recovery;
         let mut store = Self {
             config,
             format,
@@ -73,12 +75,13 @@ impl Store {
             replay: ReplayQueue::new(&mut catalog.pages),
             catalog,
             journal,
+            history,
             images: ImageWriter::new(slots),
             cache: PageCache::new(manifest.segment_bytes),
             regions,
             io: IoQueue::default(),
             tasks: DenseSlotMap::default(),
-            idle_gather_buffers: Vec::new(),
+            idle_record_lists: Vec::new(),
             runnable_reads: VecDeque::new(),
             maintenance: Maintenance::new(),
             checkpointer: Checkpointer::new(manifest.checkpoint),

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use surgepage_format::Position;
 
+use crate::history::RecordGroup;
 use crate::journal::Address;
 
 /// A page with two older versions usually gets more, so its list skips the small capacities.
@@ -47,6 +48,8 @@ pub(crate) struct Stamp {
 pub(crate) struct Version {
     pub stamp: Stamp,
     pub content: Content,
+    /// Copies of the records since the previous version.
+    pub group: RecordGroup,
 }
 
 /// The amount of replay in a sequence of records.
@@ -124,6 +127,8 @@ pub(crate) struct ReadPlan {
     pub base: Version,
     /// The newest record that the reconstruction may need.
     pub newest_record: Address,
+    /// Copies of the records that it may need.
+    pub group: RecordGroup,
 }
 
 impl ActivePage {
@@ -136,7 +141,7 @@ impl ActivePage {
         if self.latest.stamp.position <= position {
             let needs_records = !self.pending.is_empty() && position >= self.pending.oldest;
             let newest_record = if needs_records { self.head.last_record } else { 0 };
-            return Some(ReadPlan { base: self.latest, newest_record });
+            return Some(ReadPlan { base: self.latest, newest_record, ..ReadPlan::default() });
         }
         let versions = &self.older_versions;
         let successor_index =
@@ -145,6 +150,7 @@ impl ActivePage {
         Some(ReadPlan {
             base: versions[successor_index.checked_sub(1)?],
             newest_record: successor.stamp.last_record,
+            group: successor.group,
         })
     }
 

@@ -202,9 +202,10 @@ impl PageTable {
 
     pub fn plan_read(&self, ordinal: Ordinal, position: Position) -> Option<ReadPlan> {
         match self.get_state(ordinal) {
-            PageState::Settled(content) => {
-                Some(ReadPlan { base: Version { content, ..Version::default() }, newest_record: 0 })
-            }
+            PageState::Settled(content) => Some(ReadPlan {
+                base: Version { content, ..Version::default() },
+                ..ReadPlan::default()
+            }),
             PageState::Active(page) => page.plan_read(position),
         }
     }

@@ -24,6 +24,7 @@ pub(super) const PADDING: u8 = 1;
 pub(super) const NEXT_SEGMENT: u8 = 2;
 pub(super) const UPDATE: u8 = 3;
 pub(super) const RECORD: u8 = 4;
+pub(super) const HISTORY_SEGMENT: u8 = 5;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Record<'a> {
@@ -59,6 +60,10 @@ pub(crate) enum Entry<'a> {
     Padding,
     /// Ends a segment, and gives the next one's index in the journal file.
     NextSegment {
+        file_index: u32,
+    },
+    /// Gives the index of a new segment in the history file.
+    HistorySegment {
         file_index: u32,
     },
     Update(Update),
@@ -106,6 +111,9 @@ pub(crate) fn decode_entry(bytes: &[u8], address: Address) -> Option<(Entry<'_>,
         UPDATE => Entry::Update(postcard::from_bytes(body).ok()?),
         NEXT_SEGMENT => {
             Entry::NextSegment { file_index: u32::from_le_bytes(body.try_into().ok()?) }
+        }
+        HISTORY_SEGMENT => {
+            Entry::HistorySegment { file_index: u32::from_le_bytes(body.try_into().ok()?) }
         }
         PADDING => Entry::Padding,
         _ => return None,

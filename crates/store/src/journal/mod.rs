@@ -6,7 +6,7 @@
 
 mod entry;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::{MAX_PAGE_RECORD_BYTES, Position};
@@ -28,7 +28,7 @@ const TYPICAL_ENTRY_BYTES: usize = 160;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SegmentInfo {
     pub file_index: u32,
-    /// No record in the segment is newer.
+    /// No record in the segment is newer. In the history journal, nor is any record's version.
     pub last_position: Position,
 }
 
@@ -54,7 +54,22 @@ pub(crate) struct SegmentSpace {
     pub retired_indexes: Vec<u32>,
 }
 
+/// The addresses of a journal's live entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct JournalRange {
+    pub start: Address,
+    pub end: Address,
+}
+
+/// What a checkpoint stores about a journal.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SegmentTable {
+    pub start: Address,
+    pub segments: Vec<SegmentInfo>,
+}
+
 pub(crate) struct Journal {
+    pub file: StoreFile,
     pub segment_bytes: usize,
     /// The address of the first segment.
     pub start: Address,
@@ -83,6 +98,13 @@ impl NewEntry<'_> {
         })
     }
 
+    pub fn with_history_segment<T>(file_index: u32, append: impl FnOnce(NewEntry<'_>) -> T) -> T {
+        append(NewEntry {
+            kind: entry::HISTORY_SEGMENT,
+            body_parts: [&file_index.to_le_bytes(), &[]],
+        })
+    }
+
     pub fn with_update<T>(update: &Update, append: impl FnOnce(NewEntry<'_>) -> T) -> T {
         let mut buffer = [0; 128];
         let body = postcard::to_slice(update, &mut buffer).expect("an update is under 128 bytes");
@@ -91,6 +113,47 @@ impl NewEntry<'_> {
 }
 
 impl Journal {
+    /// Starts to recover a journal. [`Self::finish_recovery`] completes it.
+    pub fn from_table(file: StoreFile, segment_bytes: usize, table: SegmentTable) -> Self {
+        let SegmentTable { start, segments } = table;
+        let segments = segments.into_iter().map(Segment::new).collect();
+        let space = SegmentSpace::default();
+        Self {
+            file,
+            segment_bytes,
+            start,
+            segments,
+            resident_count: 1,
+            end: start,
+            flushed: start,
+            space,
+        }
+    }
+
+    /// Cuts the journal to the committed `range`. `memory` holds its last segment.
+    pub fn finish_recovery(&mut self, range: JournalRange, memory: Region) {
+        self.segments.drain(..(range.start - self.start) as usize / self.segment_bytes);
+        (self.start, self.end, self.flushed) = (range.start, range.end, range.end);
+        self.get_last_segment_mut().memory = Some(memory);
+        let used_indexes: BTreeSet<u32> =
+            self.segments.iter().map(|segment| segment.info.file_index).collect();
+        let file_segment_count = used_indexes.last().map_or(0, |index| index + 1);
+        let free_indexes =
+            (0..file_segment_count).filter(|index| !used_indexes.contains(index)).collect();
+        self.space = SegmentSpace { file_segment_count, free_indexes, retired_indexes: Vec::new() };
+    }
+
+    pub fn get_range(&self) -> JournalRange {
+        JournalRange { start: self.start, end: self.end }
+    }
+
+    pub fn get_segment_table(&self) -> SegmentTable {
+        SegmentTable {
+            start: self.start,
+            segments: self.segments.iter().map(|segment| segment.info).collect(),
+        }
+    }
+
     #[inline]
     pub fn get_segment_offset(&self, address: Address) -> usize {
         address as usize & (self.segment_bytes - 1)
@@ -164,8 +227,8 @@ impl Journal {
         address
     }
 
-    /// Ends the last segment and starts another in `memory`.
-    pub fn start_segment(&mut self, memory: Region, io: &mut IoQueue) {
+    /// Ends the last segment and starts another in `memory`. Returns its index in the file.
+    pub fn start_segment(&mut self, memory: Region, io: &mut IoQueue) -> u32 {
         let file_index = self.space.free_indexes.pop().unwrap_or_else(|| {
             self.space.file_segment_count += 1;
             self.space.file_segment_count - 1
@@ -179,6 +242,7 @@ impl Journal {
         let info = SegmentInfo { file_index, ..last_segment.info };
         self.segments.push_back(Segment { memory: Some(memory), ..Segment::new(info) });
         self.resident_count += 1;
+        file_index
     }
 
     /// Pads the journal to a block boundary and writes everything before it.
@@ -199,7 +263,7 @@ impl Journal {
         let bytes = self.get_resident_bytes(self.flushed).expect("the last segment is resident");
         let file_offset = self.get_file_offset(self.flushed).expect("the last segment is live");
         let buffer = io.copy_to_buffer(&bytes[..byte_count]);
-        io.push_write(IoPurpose::WriteJournal, StoreFile::Journal, file_offset, buffer);
+        io.push_write(IoPurpose::WriteJournal, self.file, file_offset, buffer);
         self.flushed += byte_count as u64;
     }
 

@@ -202,3 +202,23 @@ fn a_store_with_another_shard_count_is_refused() {
         "the page store is incompatible: it was created with shard_count = 4, not 5"
     );
 }
+
+#[test]
+fn history_larger_than_memory_costs_a_read_at_most_three_journal_reads() {
+    let mut harness = Harness::new(9, 4 << 20);
+    for round in 1..=300 {
+        append_uniform_records(&mut harness, round, 300);
+        harness.ingest_frame(usize::MAX);
+        harness.start_read(PAGE, harness.log.end, ReadKind::Client);
+        harness.run_until_idle(Position(harness.log.end.0.saturating_sub(500_000)));
+        harness.commit();
+    }
+    harness.apply_everything();
+    for page_id in harness.list_page_ids() {
+        let previous_count = harness.store.get_counters().journal_reads;
+        let position = Position(harness.random.u64(..harness.log.end.0));
+        assert_eq!(harness.read_page(page_id, position), Ok(()));
+        assert!(harness.store.get_counters().journal_reads - previous_count <= 3);
+    }
+    assert!(harness.store.get_counters().journal_reads > 100);
+}
