@@ -41,3 +41,16 @@ record linked to it. A version that leaves nothing pending now also resets the h
 
 Writing that test also exposed a gap in the interface: a shard copy that skipped a page whose redo had
 failed would have served it as absent. The failure marker is now transferred.
+
+A later change of timing made seed 60 fail with a false checksum error. A running read kept its position
+retained, but not its base: replay could add a version below that position, and the older base then expired
+and its slot was reused. The checksum stopped a wrong page, but a reclaimed record would have stopped the
+process. Such reads now start over from the new version.
+
+## Wrong guess: history fits in memory
+
+The first version had no history file, because 60 s of log is small beside memory at full scale. The
+full-rate run scales memory down and keeps 5 s of history: 290 MB of journal for each worker against 320 MB
+of memory in all. At a quarter of that run, a worker made 70,000 file reads a second where 45,000 were
+expected, and read p99 was 325 ms: a read 5 s back on a warm page followed up to 256 links on disk, one at a
+time. So grouping by page was needed after all, but only at replay, when the records are already gathered.

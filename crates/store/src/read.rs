@@ -169,9 +169,13 @@ impl Store {
             state,
         });
         if read.needs_plan {
-            self.wait_for_replay(ordinal, task_id, request.position);
-        } else {
-            self.continue_read(task_id, reply);
+            return self.wait_for_replay(ordinal, task_id, request.position);
+        }
+        self.continue_read(task_id, reply);
+        if self.tasks.contains_key(task_id)
+            && let Some(page) = self.catalog.pages.get_active_mut(ordinal)
+        {
+            page.has_reader = true;
         }
     }
 
@@ -222,14 +226,27 @@ impl Store {
         }
     }
 
-    /// Makes the running reads of the pages that `is_affected` accepts start over, because the
-    /// versions that they use are about to go.
-    pub(crate) fn restart_reads(&mut self, is_affected: impl Fn(Ordinal) -> bool) {
-        for task in self.tasks.values_mut().filter(|task| is_affected(task.ordinal)) {
-            if let TaskPurpose::Read(read) = &mut task.purpose {
+    /// Makes the running reads whose page and position `is_affected` accepts start over, because
+    /// the versions that they use are about to go.
+    pub(crate) fn restart_reads(&mut self, is_affected: impl Fn(Ordinal, Position) -> bool) {
+        for task in self.tasks.values_mut() {
+            if let TaskPurpose::Read(read) = &mut task.purpose
+                && is_affected(task.ordinal, read.request.position)
+            {
                 read.needs_plan = true;
                 task.state = Reconstruction::default();
             }
+        }
+    }
+
+    /// Restarts the page's reads at or after a new version at `position`. A read's position only
+    /// retains the newest version before it, so their old base could expire under them.
+    pub(crate) fn rebase_reads(&mut self, ordinal: Ordinal, position: Position) {
+        if self.catalog.pages.activate_page(ordinal).has_reader {
+            self.restart_reads(|other, read_position| {
+                other == ordinal && read_position >= position
+            });
+            self.catalog.pages.activate_page(ordinal).has_reader = false;
         }
     }
 

@@ -306,6 +306,7 @@ impl Store {
             PageData::Loaded(image) => self.write_image(image),
             PageData::Unloaded(content) => content,
         };
+        self.rebase_reads(ordinal, stamp.position);
         if content == Content::Damaged {
             self.report_damaged_page(self.catalog.pages.get_page_id(ordinal));
         }

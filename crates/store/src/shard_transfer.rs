@@ -92,7 +92,7 @@ impl Store {
     pub fn drop_shards(&mut self, shards: impl IntoIterator<Item = ShardId>) {
         for shard in shards {
             let stripe_indexes: BTreeSet<u32> = self.directory.list_shard_stripes(shard).collect();
-            self.restart_reads(|ordinal| stripe_indexes.contains(&(ordinal / STRIPE_PAGES)));
+            self.restart_reads(|ordinal, _| stripe_indexes.contains(&(ordinal / STRIPE_PAGES)));
             for stripe_index in stripe_indexes {
                 for ordinal in list_ordinals(stripe_index) {
                     self.cancel_replay(ordinal);
@@ -178,7 +178,7 @@ impl Store {
     }
 
     fn install_version(&mut self, ordinal: Ordinal, position: Position, image: Option<&Page>) {
-        self.restart_reads(|other| other == ordinal);
+        self.restart_reads(|other, _| other == ordinal);
         self.cache.remove_page(ordinal, &mut self.catalog.pages, |_| true);
         if !self.catalog.pages.is_present(ordinal) {
             self.count_new_page(ordinal, self.received);

@@ -116,6 +116,9 @@ pub(crate) struct ActivePage {
     /// Whether the page is in the urgent queue or has an urgent replay task.
     #[serde(skip)]
     pub is_urgent: bool,
+    /// Whether a read that started from `latest` may still be running.
+    #[serde(skip)]
+    pub has_reader: bool,
     /// How many pending records are known to have left memory.
     #[serde(skip)]
     pub spilled_count: u8,

@@ -222,3 +222,35 @@ fn history_larger_than_memory_costs_a_read_at_most_three_journal_reads() {
     }
     assert!(harness.store.get_counters().journal_reads > 100);
 }
+
+#[test]
+fn a_slow_read_survives_the_reuse_of_its_base_image_slot() {
+    let mut harness = Harness::new(10, 64 << 20);
+    append_uniform_records(&mut harness, 2000, 10_000);
+    harness.append_insert(PAGE);
+    harness.apply_everything();
+    harness.restart(false);
+    harness.append_insert(PAGE);
+    harness.horizon = harness.log.end;
+    harness.ingest_frame(usize::MAX);
+    harness.run_until_idle(Position(0));
+    harness.start_read(PAGE, harness.log.end, ReadKind::Background);
+    let mut slow_request = harness.store.poll_io().unwrap();
+    harness.replies.unanswered_count = 0;
+    harness.apply_everything();
+    append_uniform_records(&mut harness, 2000, 10_000);
+    harness.apply_everything();
+    harness.replies.unanswered_count = 1;
+    // The slot is free by now, so its contents are arbitrary.
+    slow_request.buffer.fill(0);
+    harness.store.complete_io(slow_request.tag, slow_request.buffer, true);
+    let earlier_read_count = harness.store.get_counters().images_read;
+    assert!(harness.run_read_step());
+    let mut next_request = harness.store.poll_io().unwrap();
+    assert_ne!(next_request.offset, slow_request.offset);
+    harness.disk.execute_request(&mut next_request);
+    harness.store.complete_io(next_request.tag, next_request.buffer, true);
+    harness.run_until_idle(Position(0));
+    assert_eq!(harness.store.get_counters().images_read, earlier_read_count + 1);
+    assert_eq!(harness.replies.checked_count, 1);
+}
