@@ -1,0 +1,167 @@
+//! Reads, leases, status and subscriptions.
+
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::PyBytes;
+use surgepage_client::{ClientError, ClusterConfig, FileId, LeaseId, PageId, Position};
+use tokio::sync::Mutex;
+
+use crate::batch::PageTuple;
+use crate::error::create_error;
+use crate::runtime::{BlockingRuntime, ProcessLocal, convert_seconds};
+use crate::writer::{Appended, Writer};
+
+/// A Rust client and the runtime of its connections.
+type Connections = (surgepage_client::Client, BlockingRuntime);
+
+#[pyclass(module = "surgepage", frozen)]
+pub struct Client {
+    for_reads: ProcessLocal<Connections>,
+    /// Writers need a background thread, which starts with the first of them.
+    for_writers: PyOnceLock<ProcessLocal<Connections>>,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    #[pyo3(signature = (cluster, *, credential = None, timeout = 10.0))]
+    fn new(cluster: PathBuf, credential: Option<&str>, timeout: f64) -> PyResult<Self> {
+        let mut config =
+            ClusterConfig::load(&cluster).map_err(|error| create_error("ConfigError", error))?;
+        if let Some(name) = credential {
+            config.select_credential(name);
+        }
+        let client = create_client(&config)?.with_timeout(convert_seconds("timeout", timeout)?);
+        let for_reads = ProcessLocal::new((client, BlockingRuntime::create_inline()?));
+        Ok(Self { for_reads, for_writers: PyOnceLock::new() })
+    }
+
+    #[pyo3(signature = (page_id, position = None))]
+    fn get_page<'py>(
+        &self,
+        py: Python<'py>,
+        page_id: PageTuple,
+        position: Option<u64>,
+    ) -> PyResult<Option<Bound<'py, PyBytes>>> {
+        let position = self.resolve_position(py, position)?;
+        let page = self
+            .run_call(py, |client| client.get_page(PageId::new(page_id.0, page_id.1), position))?;
+        Ok(page.map(|page| PyBytes::new(py, &page)))
+    }
+
+    #[pyo3(signature = (page_ids, position = None))]
+    fn get_pages<'py>(
+        &self,
+        page_ids: &Bound<'py, PyAny>,
+        position: Option<u64>,
+    ) -> PyResult<Vec<Option<Bound<'py, PyBytes>>>> {
+        let py = page_ids.py();
+        let page_ids = page_ids
+            .try_iter()?
+            .map(|item| item?.extract().map(|(file, block): PageTuple| PageId::new(file, block)));
+        let page_ids: Vec<PageId> = page_ids.collect::<PyResult<_>>()?;
+        let position = self.resolve_position(py, position)?;
+        let pages = self.run_call(py, |client| client.get_pages(&page_ids, position))?;
+        Ok(pages.into_iter().map(|page| page.map(|page| PyBytes::new(py, &page))).collect())
+    }
+
+    #[pyo3(signature = (file, position = None))]
+    fn get_file_size(&self, py: Python<'_>, file: u128, position: Option<u64>) -> PyResult<u64> {
+        let position = self.resolve_position(py, position)?;
+        self.run_call(py, |client| client.get_file_size(FileId(file), position))
+    }
+
+    fn get_saved_position(&self, py: Python<'_>) -> PyResult<u64> {
+        Ok(self.run_call(py, |client| client.get_saved_position())?.0)
+    }
+
+    fn get_status<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let status = self.run_call(py, |client| async { Ok(client.get_cluster_status().await) })?;
+        py.import("json")?.call_method1("loads", (serde_json::json!(status).to_string(),))
+    }
+
+    #[pyo3(signature = (*, exclusive = false))]
+    fn open_writer(&self, py: Python<'_>, exclusive: bool) -> PyResult<Writer> {
+        let (read_client, _) = self.for_reads.get()?;
+        let connections = self.for_writers.get_or_try_init(py, || {
+            let client =
+                create_client(read_client.get_config())?.with_timeout(read_client.get_timeout());
+            PyResult::Ok(ProcessLocal::new((client, BlockingRuntime::create_threaded()?)))
+        })?;
+        let (client, runtime) = connections.get()?;
+        let writer = match exclusive {
+            true => runtime.wait_for(py, client.open_exclusive_writer())?,
+            false => runtime.wait_for(py, client.open_writer())?,
+        };
+        Ok(Writer::new(writer, runtime.clone()))
+    }
+
+    fn acquire_lease(&self, py: Python<'_>, position: u64, duration: f64) -> PyResult<u64> {
+        let duration = convert_seconds("duration", duration)?;
+        Ok(self.run_call(py, |client| client.acquire_lease(Position(position), duration))?.0)
+    }
+
+    fn renew_lease(
+        &self,
+        py: Python<'_>,
+        lease: u64,
+        position: u64,
+        duration: f64,
+    ) -> PyResult<u64> {
+        let duration = convert_seconds("duration", duration)?;
+        Ok(self
+            .run_call(py, |client| {
+                client.renew_lease(LeaseId(lease), Position(position), duration)
+            })?
+            .0)
+    }
+
+    fn release_lease(&self, py: Python<'_>, lease: u64) -> PyResult<()> {
+        self.run_call(py, |client| client.release_lease(LeaseId(lease)))
+    }
+
+    fn subscribe(&self, start: u64) -> PyResult<Subscription> {
+        let (client, runtime) = self.for_reads.get()?;
+        Ok(Subscription(ProcessLocal::new((
+            client.subscribe(Position(start)).into(),
+            runtime.clone(),
+        ))))
+    }
+}
+
+impl Client {
+    fn run_call<'a, T: Send, Call: Future<Output = Result<T, ClientError>> + Send>(
+        &'a self,
+        py: Python<'_>,
+        start_call: impl FnOnce(&'a surgepage_client::Client) -> Call,
+    ) -> PyResult<T> {
+        let (client, runtime) = self.for_reads.get()?;
+        runtime.wait_for(py, start_call(client))
+    }
+
+    fn resolve_position(&self, py: Python<'_>, position: Option<u64>) -> PyResult<Position> {
+        position.map_or_else(|| self.get_saved_position(py), Ok).map(Position)
+    }
+}
+
+fn create_client(config: &ClusterConfig) -> PyResult<surgepage_client::Client> {
+    surgepage_client::Client::new(config).map_err(|error| create_error("ConfigError", error))
+}
+
+#[pyclass(module = "surgepage", frozen)]
+pub struct Subscription(ProcessLocal<(Mutex<surgepage_client::Subscription>, BlockingRuntime)>);
+
+#[pymethods]
+impl Subscription {
+    fn __iter__(subscription: PyRef<'_, Self>) -> PyRef<'_, Self> {
+        subscription
+    }
+
+    fn __next__<'py>(&self, py: Python<'py>) -> PyResult<(Appended, Bound<'py, PyBytes>)> {
+        let (subscription, runtime) = self.0.get()?;
+        let batch = runtime.wait_for(py, async { subscription.lock().await.read_batch().await })?;
+        Ok((Appended { start: batch.start.0, end: batch.end.0 }, PyBytes::new(py, &batch.records)))
+    }
+}

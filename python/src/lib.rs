@@ -1,0 +1,20 @@
+//! `surgepage._native`: the Rust client for Python. `_native.pyi` documents its interface.
+
+mod batch;
+mod client;
+mod error;
+mod runtime;
+mod writer;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::batch::{Batch, list_entries};
+    #[pymodule_export]
+    use crate::client::{Client, Subscription};
+    #[pymodule_export]
+    use crate::writer::{Appended, PendingAppend, Writer};
+
+    #[pymodule_export]
+    const PAGE_SIZE: usize = surgepage_client::PAGE_SIZE;
+}

@@ -1,0 +1,36 @@
+"""The Python client of surgepage.
+
+Calls block, release the GIL and may be made from many threads at once.
+
+    client = surgepage.Client("dev/cluster.toml")
+    page_id = surgepage.PageId(file=1, block=0)
+    with client.open_writer() as writer:
+        appended = writer.append(surgepage.Batch().write(page_id, 0, b"hello"))
+    page = client.get_page(page_id, appended.end)
+"""
+
+from surgepage._native import (
+    PAGE_SIZE,
+    Appended,
+    Batch,
+    Client,
+    PendingAppend,
+    Subscription,
+    Writer,
+    list_entries,
+)
+from surgepage._page_id import PageId
+from surgepage.errors import SurgepageError
+
+__all__ = [
+    "PAGE_SIZE",
+    "Appended",
+    "Batch",
+    "Client",
+    "PageId",
+    "PendingAppend",
+    "Subscription",
+    "SurgepageError",
+    "Writer",
+    "list_entries",
+]

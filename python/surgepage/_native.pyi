@@ -1,0 +1,142 @@
+from collections.abc import Iterable
+from os import PathLike
+from typing import Any, Final, Self, final
+
+__all__ = [
+    "PAGE_SIZE",
+    "Appended",
+    "Batch",
+    "Client",
+    "PendingAppend",
+    "Subscription",
+    "Writer",
+    "list_entries",
+]
+
+PAGE_SIZE: Final[int]
+
+@final
+class Client:
+    """Connections to one cluster. A child of `fork` must create its own client."""
+
+    def __new__(
+        cls, cluster: str | PathLike[str], *, credential: str | None = None, timeout: float = 10.0
+    ) -> Self:
+        """Load the configuration file `cluster`. Each call retries for `timeout` seconds."""
+
+    def get_page(self, page_id: tuple[int, int], position: int | None = None) -> bytes | None:
+        """Return the page exactly as of `position`, or None if it is unwritten there.
+
+        The default position is the end of the saved log.
+        """
+
+    def get_pages(
+        self, page_ids: Iterable[tuple[int, int]], position: int | None = None
+    ) -> list[bytes | None]:
+        """Read many pages at one position, from all their servers at once."""
+
+    def get_file_size(self, file: int, position: int | None = None) -> int:
+        """Return 1 + the highest written block of `file`, or 0 if it has none."""
+
+    def get_saved_position(self) -> int:
+        """Return a position at or past every append that was acknowledged before the call."""
+
+    def get_status(self) -> dict[str, Any]:
+        """Return the state of every node, as `surgepage status --json` prints it."""
+
+    def open_writer(self, *, exclusive: bool = False) -> Writer:
+        """Open a writer. An exclusive one fences every other writer."""
+
+    def acquire_lease(self, position: int, duration: float) -> int:
+        """Keep `position` and every later one readable for `duration` seconds. Return the id."""
+
+    def renew_lease(self, lease: int, position: int, duration: float) -> int:
+        """Move `lease` to `position`, and make it last for `duration` seconds from now."""
+
+    def release_lease(self, lease: int) -> None:
+        """End `lease`."""
+
+    def subscribe(self, start: int) -> Subscription:
+        """Follow the saved batches that end after the position `start`."""
+
+@final
+class Subscription:
+    """An endless iterator over saved batches, each with its positions and encoded records."""
+
+    def __iter__(self) -> Self: ...
+    def __next__(self) -> tuple[Appended, bytes]: ...
+
+@final
+class Writer:
+    """A session that saves batches atomically, exactly once and in the order of submission."""
+
+    @property
+    def initial_log_end(self) -> int:
+        """The end of the log when the session opened."""
+
+    def append(self, batch: Batch | bytes, *, expected_start: int | None = None) -> Appended:
+        """Save `batch`, waiting through pushback and outages without a time limit.
+
+        With `expected_start`, the batch is saved only if the log ends there.
+        """
+
+    def submit(self, batch: Batch | bytes, *, expected_start: int | None = None) -> PendingAppend:
+        """Like `append`, but return once the batch is among the 64 that may be in flight."""
+
+    def close(self) -> None:
+        """Wait for the submitted batches, within the client's timeout, and end the session."""
+
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *_exception: object) -> None: ...
+
+@final
+class PendingAppend:
+    """A submitted batch."""
+
+    def wait(self, timeout: float | None = None) -> Appended:
+        """Return the outcome. After a TimeoutError the batch is still in flight: wait again."""
+
+@final
+class Appended:
+    """The range of the log that a saved batch occupies."""
+
+    @property
+    def start(self) -> int:
+        """The end of the log before the batch."""
+
+    @property
+    def end(self) -> int:
+        """The position at which pages include the whole batch."""
+
+@final
+class Batch:
+    """Native records that are saved together. Each method adds one and returns the batch."""
+
+    def __new__(cls) -> Self: ...
+    def write(self, page_id: tuple[int, int], offset: int, data: bytes | bytearray) -> Self:
+        """Overwrite the bytes at `offset`. An unwritten page starts as zeros."""
+
+    def write_image(self, page_id: tuple[int, int], image: bytes | bytearray) -> Self:
+        """Replace the page with PAGE_SIZE bytes."""
+
+    def insert(
+        self, page_id: tuple[int, int], key: int, value: bytes | bytearray, *, split: bool = False
+    ) -> Self:
+        """Insert an entry into a slotted page, if it fits.
+
+        With `split`, the upper half of the entries is removed until it fits.
+        """
+
+    def delete(self, page_id: tuple[int, int], key: int) -> Self:
+        """Remove the first entry with `key` from a slotted page, if there is one."""
+
+    def truncate(self, file: int, block_count: int) -> Self:
+        """Remove every page of `file` after the first `block_count`."""
+
+    def __len__(self) -> int:
+        """Return the encoded size in bytes."""
+
+    def __bytes__(self) -> bytes: ...
+
+def list_entries(page: bytes | bytearray) -> list[tuple[int, bytes]]:
+    """Return the keys and values of a slotted page, in key order."""
