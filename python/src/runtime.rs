@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
@@ -69,6 +70,12 @@ impl BlockingRuntime {
         future: impl Future<Output = Result<T, ClientError>> + Send,
     ) -> PyResult<T> {
         let mut future = pin!(future);
+        // A call that need not wait, such as most submissions, keeps the GIL and sets no timer.
+        let runtime_guard = self.0.enter();
+        if let Poll::Ready(result) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return result.map_err(convert_error);
+        }
+        drop(runtime_guard);
         loop {
             let step = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };
             match py.detach(|| self.0.block_on(step)) {

@@ -20,6 +20,9 @@ use tokio::task::AbortHandle;
 
 use crate::ClientError;
 
+/// A larger reply, such as a shard map, takes milliseconds to parse, which would stall reads.
+const MAX_INLINE_PARSE_BYTES: usize = 64 << 10;
+
 /// An endpoint and the means to connect to it.
 #[derive(Clone)]
 pub(crate) struct Target {
@@ -116,8 +119,14 @@ impl Channel {
         request: &Request,
     ) -> Result<Request::Response, ClientError> {
         let pending = self.send(|output, request_id| request.encode(output, request_id));
-        parse_reply(&pending.receive_reply().await?)
-            .map_err(|error| self.target.convert_error(error))
+        let frame = pending.receive_reply().await?;
+        let reply = if frame.body.len() <= MAX_INLINE_PARSE_BYTES {
+            parse_reply(&frame)
+        } else {
+            let task = tokio::task::spawn_blocking(move || parse_reply(&frame));
+            task.await.unwrap_or_else(|error| Err(std::io::Error::from(error).into()))
+        };
+        reply.map_err(|error| self.target.convert_error(error))
     }
 
     fn lock_state(&self) -> MutexGuard<'_, ChannelState> {

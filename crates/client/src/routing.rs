@@ -10,7 +10,8 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use surgepage_format::PageId;
 use surgepage_protocol::config::ClusterConfig;
-use surgepage_protocol::control::log::GetShardMap;
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::{GetShardMap, GetShardMapVersion};
 use surgepage_protocol::shard::{ShardId, ShardMap};
 use surgepage_protocol::{ServerId, ServiceError, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
@@ -151,7 +152,7 @@ impl Router {
         {
             let router = self.clone();
             tokio::spawn(async move {
-                if let Err(error) = router.fetch_shard_map().await {
+                if let Err(error) = router.fetch_newer_shard_map().await {
                     tracing::debug!(%error, "cannot refresh the shard map");
                 }
                 *refresh_time = Instant::now();
@@ -159,11 +160,25 @@ impl Router {
         }
     }
 
+    async fn fetch_newer_shard_map(&self) -> Result<(), ClientError> {
+        let version = self.call_any_replica(&GetShardMapVersion {}).await?;
+        if self.get_cached_routes().is_none_or(|routes| routes.version < version) {
+            self.fetch_shard_map().await?;
+        }
+        Ok(())
+    }
+
+    async fn call_any_replica<Request: ControlRequest>(
+        &self,
+        request: &Request,
+    ) -> Result<Request::Response, ClientError> {
+        let reply = timeout(FETCH_TIMEOUT, self.log_service.call_any_replica(request)).await;
+        reply.unwrap_or(Err(ClientError::Timeout { timeout: FETCH_TIMEOUT }))
+    }
+
     /// Fetches a replica's shard map, and routes by it if it is newer than the cached one.
     pub async fn fetch_shard_map(&self) -> Result<ShardMap, ClientError> {
-        let map = timeout(FETCH_TIMEOUT, self.log_service.call_any_replica(&GetShardMap {}))
-            .await
-            .map_err(|_| ClientError::Timeout { timeout: FETCH_TIMEOUT })??;
+        let map = self.call_any_replica(&GetShardMap {}).await?;
         if map.shards.is_empty() {
             return Err(ServiceError::unavailable("the shard map has no shards").into());
         }

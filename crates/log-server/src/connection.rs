@@ -5,7 +5,8 @@ use surgepage_log::{Message, Replica, Request};
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetMinimumLeaseTag, GetReplicaStatus,
-    GetSavedPosition, GetShardMap, OpenWriter, ReleaseLease, SetReplicaAddress, Subscribe,
+    GetSavedPosition, GetShardMap, GetShardMapVersion, OpenWriter, ReleaseLease, SetReplicaAddress,
+    Subscribe,
 };
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::overrides::ChangeOverrides;
@@ -119,6 +120,13 @@ impl Session {
                 self.send_frame(FrameKind::ControlReply, request_id, |body| {
                     body.extend_from_slice(&json)
                 });
+            }
+            GetShardMapVersion::METHOD => {
+                self.answer_call(request_id, call, |GetShardMapVersion {}| {
+                    Ok(handle.inspect_replica(|replica| {
+                        replica.get_log().get_state().get_shard_map().version
+                    }))
+                })
             }
             FetchEntry::METHOD => {
                 let FetchEntry { index } = call.parse_params()?;

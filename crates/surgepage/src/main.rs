@@ -1,7 +1,5 @@
 //! The `surgepage` binary: every node type and every operator command.
 
-#![allow(dead_code, reason = "the first commands that use the shared modules are being added")]
-
 mod arguments;
 mod commands;
 mod exit_status;

@@ -15,8 +15,9 @@ use tokio::time::{Instant, sleep_until};
 use self::round::Round;
 use crate::{Client, ClientError};
 
+/// The delay between rounds doubles, so that the reads of an outage do not become an overload.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// How often the shard map is fetched while every copy of a shard fails.
 const OUTAGE_REFRESH_INTERVAL: Duration = Duration::from_millis(500);

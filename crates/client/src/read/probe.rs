@@ -20,9 +20,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// server, whose cache is empty.
 const PROBE_DELAY_MILLIS: std::ops::Range<u64> = 50..250;
 
-/// One failed probe in this many fetches the shard map, to find the worker's replacement. The
-/// choice is random, so that clients do not all fetch at the moment of a crash.
-const FAILED_PROBES_PER_REFRESH: u32 = 200;
+/// How often the shard map is checked while a worker is down, to find its replacement.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Clears the suspicion of `worker` if the request from `send_request` returns a page.
 #[cold]
@@ -40,9 +39,7 @@ pub(super) fn start_probe(
         match timeout(PROBE_TIMEOUT, request.receive_reply()).await {
             Ok(Ok(frame)) if frame.kind == FrameKind::Page => worker.set_suspect(false),
             _ => {
-                if fastrand::u32(..FAILED_PROBES_PER_REFRESH) == 0 {
-                    router.refresh_in_background(PROBE_TIMEOUT);
-                }
+                router.refresh_in_background(REFRESH_INTERVAL);
                 sleep(Duration::from_millis(fastrand::u64(PROBE_DELAY_MILLIS))).await;
             }
         }

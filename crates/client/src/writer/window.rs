@@ -144,9 +144,16 @@ impl Window {
 
     fn fail_entries(&mut self, cause: ServiceError) {
         self.refusal_count += 1;
-        // Only these refusals are about the batch, and so prove that it was never saved.
-        let is_conclusive =
-            matches!(cause, ServiceError::Invalid { .. } | ServiceError::PositionMismatch { .. });
+        let is_ambiguous = self.first_sequence <= self.last_ambiguous_sequence;
+        // Whether the refusal proves that no append with this sequence number is ever saved.
+        let is_conclusive = match cause {
+            ServiceError::Invalid { .. } => true,
+            // Other writers may yet move the log to the start that a delayed append expects.
+            ServiceError::PositionMismatch { expected_start, log_end } => {
+                expected_start < log_end || !is_ambiguous
+            }
+            _ => false,
+        };
         for (sequence, entry) in (self.first_sequence..).zip(std::mem::take(&mut self.entries)) {
             let cause = cause.clone();
             let error = match is_conclusive {
@@ -160,7 +167,7 @@ impl Window {
         }
         if !is_conclusive {
             self.terminal_error = Some(cause.clone());
-        } else if self.first_sequence <= self.last_ambiguous_sequence {
+        } else if is_ambiguous {
             let reason =
                 format!("a batch was refused during a failover ({cause}); open a new writer");
             self.terminal_error = Some(ServiceError::Fenced { reason });

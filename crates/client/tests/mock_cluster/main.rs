@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use surgepage_client::{Client, ClusterConfig, Endpoint, ServiceError};
 use surgepage_protocol::config::{LogReplicaConfig, PageServerConfig};
-use surgepage_protocol::control::log::{GetShardMap, OpenWriter, OpenedWriter};
+use surgepage_protocol::control::log::{GetShardMap, GetShardMapVersion, OpenWriter, OpenedWriter};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, encode_error};
 use surgepage_protocol::shard::ShardMap;
@@ -122,13 +122,16 @@ async fn serve_connection(
     while let Ok(frame) = reader.read_frame().await {
         if frame.kind != FrameKind::Control {
             let _ = requests.send(Request { endpoint, frame, sender: sender.clone() });
-        } else if frame.parse_json::<ControlCall>().unwrap().method == GetShardMap::METHOD {
-            let reply = Ok(shard_map.lock().unwrap().clone());
-            sender.send(|output| GetShardMap::encode_reply(output, frame.request_id, &reply));
-        } else {
-            let reply =
-                Ok(OpenedWriter { writer: Default::default(), log_end: Default::default() });
-            sender.send(|output| OpenWriter::encode_reply(output, frame.request_id, &reply));
+            continue;
         }
+        let (map, id) = (shard_map.lock().unwrap().clone(), frame.request_id);
+        let opened = OpenedWriter { writer: Default::default(), log_end: Default::default() };
+        sender.send(|output| match &*frame.parse_json::<ControlCall>().unwrap().method {
+            GetShardMap::METHOD => GetShardMap::encode_reply(output, id, &Ok(map)),
+            GetShardMapVersion::METHOD => {
+                GetShardMapVersion::encode_reply(output, id, &Ok(map.version))
+            }
+            _ => OpenWriter::encode_reply(output, id, &Ok(opened)),
+        });
     }
 }

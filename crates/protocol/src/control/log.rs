@@ -48,6 +48,11 @@ define_method!(GetSavedPosition, "get_saved_position", Reader, Position);
 pub struct GetShardMap {}
 define_method!(GetShardMap, "get_shard_map", Reader, ShardMap);
 
+/// Asks any replica for the version of its newest shard map, which is far cheaper than the map.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetShardMapVersion {}
+define_method!(GetShardMapVersion, "get_shard_map_version", Reader, u64);
+
 /// Asks any replica for the saved log after a position.
 ///
 /// After the reply, record frames with the request's id follow until an error frame or the end of

@@ -23,7 +23,7 @@ pub trait ControlRequest: Serialize + DeserializeOwned {
     /// The method's name on the wire.
     const METHOD: &'static str;
     /// The body of the reply.
-    type Response: Serialize + DeserializeOwned;
+    type Response: Serialize + DeserializeOwned + Send + 'static;
 
     /// Appends the request's frame to `output`.
     fn encode(&self, output: &mut BytesMut, request_id: u64) {

@@ -1,7 +1,5 @@
 //! Tests of whole clusters of real processes. Each topic is a module of this one test binary.
 
-#![allow(dead_code, reason = "the first tests that use the harness are being added")]
-
 mod archive;
 mod bench;
 mod bench_capture;

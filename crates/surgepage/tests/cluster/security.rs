@@ -69,6 +69,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
             "get_saved_position",
             "get_server_status",
             "get_shard_map",
+            "get_shard_map_version",
             "list_pages",
             "release_lease",
             "subscribe",
