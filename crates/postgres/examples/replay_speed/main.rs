@@ -76,8 +76,9 @@ fn parse_logged_seconds(log: &str, message: &str, marker: &str) -> Option<f64> {
     line.split_once(marker)?.1.split_once(' ')?.0.parse().ok()
 }
 
-/// Returns the seconds that PostgreSQL logs for redo, and for writing the pages afterwards.
-fn run_postgres(installation: &Installation, capture_directory: &Path) -> Result<(f64, f64)> {
+/// Returns the seconds that PostgreSQL logs: redo's user CPU time and elapsed time, and the time
+/// to write the pages afterwards.
+fn run_postgres(installation: &Installation, capture_directory: &Path) -> Result<[f64; 3]> {
     let mut server = TemporaryServer::create(installation, &[])?;
     fs::remove_dir_all(&server.data_directory)?;
     run_command(Command::new("cp").arg("-a").arg(capture_directory).arg(&server.data_directory))?;
@@ -85,9 +86,15 @@ fn run_postgres(installation: &Installation, capture_directory: &Path) -> Result
     server.append_settings(&["shared_buffers = 4GB", "recovery_prefetch = off"])?;
     server.start()?;
     let log = server.read_log();
-    parse_logged_seconds(&log, "redo done", "elapsed: ")
-        .zip(parse_logged_seconds(&log, "checkpoint complete", "write="))
-        .with_context(|| format!("the server's log has no recovery times:\n{log}"))
+    let get_seconds = |message, marker| {
+        parse_logged_seconds(&log, message, marker)
+            .with_context(|| format!("the server's log lacks {message:?}:\n{log}"))
+    };
+    Ok([
+        get_seconds("redo done", "user: ")?,
+        get_seconds("redo done", "elapsed: ")?,
+        get_seconds("checkpoint complete", "write=")?,
+    ])
 }
 
 fn main() -> Result<()> {
@@ -99,13 +106,16 @@ fn main() -> Result<()> {
     println!("{} pages, {} records", backup.pages.len(), log.record_count);
     for _ in 0..options.runs {
         if !options.skip_postgres {
-            let (redo, write) = run_postgres(&installation, &options.capture_directory)?;
+            let [user, redo, write] = run_postgres(&installation, &options.capture_directory)?;
+            log.print_rate("PostgreSQL, user CPU time", user);
             log.print_rate("PostgreSQL, without writing files", redo);
             log.print_rate("PostgreSQL, with writing files", redo + write);
         }
         let mut driver = StoreDriver::load_backup(&backup, log.start)?;
         let times = driver.replay_log(&log, options.apply_lag.as_u64())?;
         log.print_rate("surgepage, decoding alone", times.decode.as_secs_f64());
+        let processing_time = times.total - times.read - times.write;
+        log.print_rate("surgepage, without file I/O", processing_time.as_secs_f64());
         log.print_rate(
             "surgepage, without writing files",
             (times.total - times.write).as_secs_f64(),

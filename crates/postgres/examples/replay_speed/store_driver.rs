@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use surgepage_format::{PageId, Position, RecordFormat, RecordSink, Truncation};
+use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat, RecordSink, Truncation};
 use surgepage_postgres::PostgresFormat;
 use surgepage_postgres::capture::PageSet;
 use surgepage_protocol::records::{
@@ -20,12 +20,10 @@ use surgepage_store::{IoKind, ReadKind, ReadReply, ReadRequest, Store, StoreConf
 
 use crate::Log;
 
-/// The same as PostgreSQL's shared buffers.
-const MEMORY_LIMIT_BYTES: u64 = 4 << 30;
-
 #[derive(Clone, Copy, Default)]
 pub struct Times {
     pub decode: Duration,
+    pub read: Duration,
     pub write: Duration,
     pub total: Duration,
 }
@@ -51,9 +49,9 @@ pub struct StoreDriver {
 }
 
 impl StoreDriver {
-    /// Creates a store whose files hold `backup`, which is at `start`.
+    /// Creates a store whose files hold `backup`, which is at `start`, with memory of that size.
     pub fn load_backup(backup: &PageSet, start: Position) -> Result<Self> {
-        let config = StoreConfig::new(1, start, MEMORY_LIMIT_BYTES);
+        let config = StoreConfig::new(1, start, (backup.pages.len() * PAGE_SIZE) as u64);
         let store = SimulatedDisk::default().open_store(config, Arc::new(PostgresFormat))?;
         let files = StoreFile::ALL.into_iter().map(|file| Ok((file, tempfile::tempfile()?)));
         let files = files.collect::<Result<_>>()?;
@@ -65,6 +63,8 @@ impl StoreDriver {
             driver.run_until_idle(Position(0))?;
         }
         driver.store.finish_loading(ShardId(0));
+        // A page server does this too, before it serves.
+        while driver.store.prefault_region() {}
         Ok(driver)
     }
 
@@ -77,7 +77,9 @@ impl StoreDriver {
         let mut header = RecordsHeader { end: log.start, shard_set_digest, ..Default::default() };
         for &length in &log.batch_lengths {
             batch.resize(length, 0);
+            let read_start = Instant::now();
             file.read_exact(&mut batch)?;
+            self.times.read += read_start.elapsed();
             let start = header.end;
             header = RecordsHeader { start, horizon: start, end: start + length as u64, ..header };
             let decode_start = Instant::now();
@@ -127,15 +129,14 @@ impl StoreDriver {
         let mut had_request = false;
         while let Some(mut request) = self.store.poll_io() {
             let file = &self.files[&request.file];
+            let start_time = Instant::now();
             match request.kind {
                 IoKind::Read => file.read_exact_at(&mut request.buffer, request.offset)?,
-                IoKind::Write => {
-                    let write_start = Instant::now();
-                    file.write_all_at(&request.buffer, request.offset)?;
-                    self.times.write += write_start.elapsed();
-                }
+                IoKind::Write => file.write_all_at(&request.buffer, request.offset)?,
                 IoKind::Sync => file.sync_data()?,
             }
+            let Times { read, write, .. } = &mut self.times;
+            *(if request.kind == IoKind::Read { read } else { write }) += start_time.elapsed();
             self.store.complete_io(request.tag, request.buffer, true);
             had_request = true;
         }

@@ -1,5 +1,7 @@
 //! Removes many items at once, and packs the rest against the special space in item order.
 
+use std::ops::Range;
+
 use arrayvec::ArrayVec;
 use surgepage_format::Page;
 
@@ -11,45 +13,46 @@ use crate::bytes::{Fields, PageBuffer, Result, check_field, extend_buffer, rejec
 
 const HAS_FREE_LINE_POINTERS: u16 = 0x1;
 
-/// The storage of consecutive items that are already adjacent, and so move together.
-#[derive(Clone, Copy)]
-struct Run {
-    start: u16,
-    end: u16,
-}
+/// The storage ranges of consecutive items that are already adjacent, and so move together.
+type Runs = ArrayVec<Range<u16>, { MAX_ITEMS + 1 }>;
 
-/// Packs the items so that item 1 has the highest offset.
-fn pack_items(page: &mut Page) -> Result {
-    let bounds = Bounds::from_page(page)?;
-    let mut runs = ArrayVec::<Run, { MAX_ITEMS + 1 }>::new();
-    // The first run holds the items that do not move.
-    let mut run = Run { start: bounds.special as u16, end: bounds.special as u16 };
-    let (mut upper, mut is_descending) = (bounds.special, true);
-    for slot in get_line_pointers_mut(page, bounds) {
+/// Gives the items new offsets from `special` down, and lists their old storage in `runs`, of
+/// which the first does not move. Returns the items' total length.
+#[inline(never)]
+fn assign_offsets(pointers: &mut [[u8; 4]], special: usize, runs: &mut Runs) -> usize {
+    let (mut run_start, mut run_end, mut upper) = (special, special, special);
+    for slot in pointers {
         let pointer = LinePointer(u32::from_le_bytes(*slot));
         let (offset, length) = (pointer.get_offset(), pointer.get_padded_length());
         if length == 0 {
             continue;
         }
-        if offset + length != usize::from(run.start) {
-            is_descending &= offset + length < usize::from(run.start);
-            runs.push(run);
-            run.end = (offset + length) as u16;
+        if offset + length != run_start {
+            runs.push(run_start as u16..run_end as u16);
+            run_end = offset + length;
         }
-        run.start = offset as u16;
+        run_start = offset;
         upper = upper.wrapping_sub(length);
         *slot = pointer.with_offset(upper).0.to_le_bytes();
     }
-    runs.push(run);
-    let item_bytes = bounds.special.wrapping_sub(upper);
+    runs.push(run_start as u16..run_end as u16);
+    special.wrapping_sub(upper)
+}
+
+/// Packs the items so that item 1 has the highest offset.
+fn pack_items(page: &mut Page) -> Result {
+    let bounds = Bounds::from_page(page)?;
+    let mut runs = Runs::new();
+    let item_bytes = assign_offsets(get_line_pointers_mut(page, bounds), bounds.special, &mut runs);
     check_field(item_bytes <= bounds.special - bounds.upper, "total item length", item_bytes)?;
     for run in &runs {
         let is_valid = bounds.upper <= run.start.into() && bounds.special >= run.end.into();
         check_field(is_valid, "item offset", run.start)?;
     }
+    let upper = bounds.special - item_bytes;
     set_header_field(page, UPPER, upper);
     let ranges = runs[1..].iter().map(|run| usize::from(run.start)..usize::from(run.end));
-    if is_descending {
+    if runs.is_sorted_by(|earlier, later| later.end <= earlier.start) {
         // Every run moves up, into space that no later run occupies.
         let mut destination = usize::from(runs[0].start);
         for range in ranges {

@@ -140,8 +140,8 @@ pub(crate) struct Bounds {
 impl Bounds {
     #[inline(always)]
     pub fn from_page(page: &Page) -> Result<Self> {
-        let [lower, upper, special] =
-            [LOWER, UPPER, SPECIAL].map(|offset| get_header_field(page, offset));
+        let (lower, upper) = (get_header_field(page, LOWER), get_header_field(page, UPPER));
+        let special = get_header_field(page, SPECIAL);
         check_field(HEADER_BYTES <= lower && lower <= upper, "pd_lower", lower)?;
         check_field(upper <= special && special <= PAGE_SIZE, "pd_special", special)?;
         Ok(Self { lower, upper, special })
