@@ -4,7 +4,8 @@
 //! acknowledgements that they have collected, also after the sender has forgotten them. A leader
 //! hears of a restart only when it next contacts that replica. Any replica may lose its high-water
 //! mark at any time. One replica at a time may also go back to any earlier term, vote and prefix
-//! of its log, without knowing it.
+//! of its log, without knowing it. The next may do so once the first is proven again, and no open
+//! election holds a vote from its older disk: four votes of five cannot outvote two such disks.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -72,11 +73,14 @@ struct Node<const COUNT: usize> {
     supporters: [Option<Support>; COUNT],
     /// Whether it has lost data, and is not proven yet. The replica itself cannot see this.
     is_rolled_back: bool,
+    /// Whether it is a candidate with a vote from a rolled-back replica. It cannot see this either.
+    has_stale_vote: bool,
 }
 
 impl<const COUNT: usize> Node<COUNT> {
     fn become_follower(&mut self, term: u8) {
         self.has_voted &= term == self.term;
+        self.has_stale_vote = false;
         (self.term, self.role, self.supporters) = (term, Role::Follower, [None; COUNT]);
     }
 
@@ -132,11 +136,13 @@ impl<const COUNT: usize> State<COUNT> {
         }
         voter.has_voted = true;
         let support = Support { trust: voter.trust, log_length: 0, proof_index: 0 };
-        let candidate = &mut self.nodes[candidate_index];
+        let (is_stale_vote, candidate) = (voter.is_rolled_back, &mut self.nodes[candidate_index]);
+        candidate.has_stale_vote |= is_stale_vote;
         candidate.supporters[voter_index] = Some(support);
         if candidate.has_quorum_at(0) {
             (candidate.role, candidate.supporters) =
                 (Role::Leader { commit_index: 0 }, [None; COUNT]);
+            candidate.has_stale_vote = false;
             // Raft's leader completeness.
             self.is_violated |=
                 term >= self.committed.get_rank().0 && !log.starts_with(self.committed);
@@ -240,7 +246,9 @@ impl Model {
                 take_step(&|state| state.append_entry(index, self.rule));
             }
             take_step(&|state| state.reboot_node(index, self.rule));
-            if !node.is_rolled_back && state.nodes.iter().any(|node| node.is_rolled_back) {
+            if !node.is_rolled_back
+                && state.nodes.iter().any(|node| node.is_rolled_back || node.has_stale_vote)
+            {
                 continue;
             }
             for log in (0..=node.log.get_length()).map(|length| node.log.get_prefix(length)) {
@@ -265,6 +273,7 @@ impl Model {
             role: Role::Follower,
             supporters: [None; COUNT],
             is_rolled_back: false,
+            has_stale_vote: false,
         };
         let initial_state =
             State { nodes: [node; COUNT], committed: Log::default(), is_violated: false };

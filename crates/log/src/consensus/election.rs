@@ -15,6 +15,8 @@ use crate::storage::VoteRecord;
 /// How long the other followers get to notice that the leader's connections have closed.
 const DISCONNECT_DELAY: Duration = Duration::from_millis(5);
 
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
 pub(super) struct Election {
     is_pre_vote: bool,
     /// Random, so that no reply to an earlier election or incarnation counts.
@@ -44,7 +46,6 @@ impl Consensus {
                 return;
             }
         } else {
-            self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
             self.cast_vote(self.vote.term + 1, self.id, self.log.get_end());
         }
         // A repeated pre-vote keeps its id, so replies that are slower than the retries still count.
@@ -87,7 +88,6 @@ impl Consensus {
             return false;
         }
         self.cast_vote(self.vote.term, candidate, candidate_end);
-        self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
         true
     }
 
@@ -100,6 +100,10 @@ impl Consensus {
             trust => trust,
         };
         self.save_vote(VoteRecord { term, voted_for: Some(candidate), trust });
+        // An election takes two syncs, so with slow disks it needs a longer timeout.
+        let backoff = 1 << self.vote_count.min(MAX_BACKOFF_EXPONENT);
+        self.vote_count += 1;
+        self.schedule_election(ELECTION_TIMEOUT * backoff, ELECTION_JITTER * backoff);
     }
 
     pub(super) fn handle_vote_reply(

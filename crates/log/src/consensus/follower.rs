@@ -30,7 +30,7 @@ impl Consensus {
             _ => Follower { leader, ..Follower::default() },
         };
         self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
-        self.trim_position = replicate.trim_position;
+        (self.trim_position, self.vote_count) = (replicate.trim_position, 0);
         follower.last_contact_time = self.now;
         follower.leader_commit_index = replicate.commit.index;
         follower.conditional_commit_index = replicate.conditional_commit_index;

@@ -55,7 +55,7 @@ impl Consensus {
         let log_end = self.log.get_end();
         let peers = self.peer_ids.iter().map(|id| Peer::new(*id, log_end, self.now)).collect();
         self.role = Role::Leader(Leader { peers, first_index: log_end.index + 1, transfer: None });
-        self.election_deadline = self.now + 2 * ELECTION_TIMEOUT;
+        (self.election_deadline, self.vote_count) = (self.now + 2 * ELECTION_TIMEOUT, 0);
     }
 
     /// Steps down without a live quorum, and abandons a transfer that has timed out.

@@ -30,7 +30,7 @@ use crate::{Limits, Output};
 /// The time between a leader's heartbeats.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 
-/// How long a follower is silent about a silent leader. It adds up to [`ELECTION_JITTER`].
+/// How long a follower waits for a silent leader. It adds up to [`ELECTION_JITTER`].
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(450);
 
 const ELECTION_JITTER: Duration = Duration::from_millis(150);
@@ -67,6 +67,8 @@ pub(crate) struct Consensus {
     pub is_stopping: bool,
     now: Duration,
     election_deadline: Duration,
+    /// How many votes this replica has cast since it last knew a leader.
+    vote_count: u32,
     /// When this replica last knew itself to be near the end of the committed log.
     last_current_time: Option<Duration>,
     outbox: Vec<(ReplicaId, Message)>,
@@ -96,6 +98,7 @@ impl Consensus {
             is_stopping: false,
             now: Duration::ZERO,
             election_deadline: Duration::ZERO,
+            vote_count: 0,
             last_current_time: None,
             outbox: Vec::new(),
         };
@@ -134,6 +137,10 @@ impl Consensus {
         if now - self.now > MAX_TICK_INTERVAL {
             // Messages that arrived during the pause have not been read yet.
             self.election_deadline = self.election_deadline.max(now + 2 * HEARTBEAT_INTERVAL);
+            // A quorum outvotes one older disk, so an election must not last until there is another.
+            if matches!(self.role, Role::Candidate(_)) {
+                self.role = Role::Leaderless;
+            }
         }
         self.now = now;
     }
