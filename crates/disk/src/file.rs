@@ -28,6 +28,7 @@ pub struct DiskFile(Arc<OpenFile>);
 struct OpenFile {
     file: File,
     path: PathBuf,
+    is_direct: bool,
     /// The end of the space that is allocated, or whose allocation has been requested.
     allocated_end: AtomicU64,
 }
@@ -54,12 +55,13 @@ impl DiskFile {
     fn open_with(path: &Path, options: &OpenOptions) -> io::Result<Self> {
         let open_file = || -> io::Result<OpenFile> {
             let file = options.open(path)?;
-            if !is_memory_backed(&rustix::fs::fstatfs(&file)?) {
+            let is_direct = !is_memory_backed(&rustix::fs::fstatfs(&file)?);
+            if is_direct {
                 rustix::fs::fcntl_setfl(&file, OFlags::DIRECT)
                     .map_err(|error| io::Error::other(format!("O_DIRECT is refused: {error}")))?;
             }
             let allocated_end = file.metadata()?.len().into();
-            Ok(OpenFile { file, path: path.to_owned(), allocated_end })
+            Ok(OpenFile { file, path: path.to_owned(), is_direct, allocated_end })
         };
         open_file().map(|file| Self(Arc::new(file))).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display()))
@@ -69,6 +71,11 @@ impl DiskFile {
     /// Returns the path with which the file was opened.
     pub fn get_path(&self) -> &Path {
         &self.0.path
+    }
+
+    /// Returns the file if its file system is in memory, where I/O needs no alignment.
+    pub fn as_memory_file(&self) -> Option<&File> {
+        (!self.0.is_direct).then_some(&self.0.file)
     }
 
     /// Returns the file's length, which includes preallocated space.

@@ -20,6 +20,27 @@ pub fn compute_pair_checksum(first: &[u8], second: &[u8]) -> u32 {
     })
 }
 
+/// Returns the CRC-32C of two concatenated strings from their checksums, without reading them.
+pub fn combine_checksums(first_checksum: u32, second_checksum: u32, second_length: usize) -> u32 {
+    // Appending a byte multiplies the first checksum by x^8. Bit 31 is the coefficient of x^0.
+    let (mut product, mut power) = (first_checksum, 1 << (31 - 8));
+    for bit in 0..usize::BITS - second_length.leading_zeros() {
+        if second_length >> bit & 1 == 1 {
+            product = multiply_polynomials(product, power);
+        }
+        power = multiply_polynomials(power, power);
+    }
+    product ^ second_checksum
+}
+
+/// Multiplies modulo the CRC-32C polynomial.
+fn multiply_polynomials(left: u32, right: u32) -> u32 {
+    const POLYNOMIAL: u32 = 0x82f6_3b78;
+    (0..32).fold(0, |product, bit| {
+        (product >> 1) ^ ((product & 1) * POLYNOMIAL) ^ ((left >> bit & 1) * right)
+    })
+}
+
 #[cfg(not(target_arch = "x86_64"))]
 fn compute_short_checksum<const N: usize>(_parts: [&[u8]; N]) -> Option<u32> {
     None
@@ -61,6 +82,16 @@ fn compute_with_sse42<const N: usize>(parts: [&[u8]; N]) -> Option<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn combined_checksum_equals_that_of_the_concatenation() {
+        let bytes = Vec::from_iter((0..70_000).map(|index| crate::mix_bits(index + 1) as u8));
+        for (first, second) in [0, 1, 999, 69_999, 70_000].map(|offset| bytes.split_at(offset)) {
+            let checksum =
+                combine_checksums(compute_checksum(first), compute_checksum(second), second.len());
+            assert_eq!(checksum, compute_checksum(&bytes));
+        }
+    }
 
     #[test]
     fn equals_the_library_at_every_length_and_split() {

@@ -6,7 +6,7 @@ mod ids;
 pub mod native;
 mod record_format;
 
-pub use checksum::{compute_checksum, compute_pair_checksum};
+pub use checksum::{combine_checksums, compute_checksum, compute_pair_checksum};
 pub use ids::{FileId, PageId, Position};
 pub use record_format::{
     MAX_PAGE_RECORD_BYTES, RecordError, RecordFormat, RecordSink, RecordTraits, RedoError,

@@ -24,6 +24,10 @@ use crate::{peer, placement, repair};
 /// Requests are not read while this much of the connection's output is unsent.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 
+/// A connection lets other tasks run after this many bytes of appends, so that overload cannot
+/// starve replication and heartbeats.
+const YIELD_BYTES: usize = 64 << 10;
+
 pub(crate) async fn accept_connections(mut listener: Listener, subscriptions: Subscriptions) {
     loop {
         let (incoming, subscriptions) = (listener.accept().await, subscriptions.clone());
@@ -40,14 +44,20 @@ pub(crate) async fn accept_connections(mut listener: Listener, subscriptions: Su
 async fn serve_connection(connection: Connection, subscriptions: Subscriptions) -> TransportError {
     let Connection { mut reader, sender, .. } = connection;
     let mut session = Session { sender, subscriptions, subscription: None, peer: None };
+    let mut unyielded_bytes = 0;
     let error = loop {
         let frame = match reader.read_frame().await {
             Ok(frame) => frame,
             Err(error) => break error,
         };
         let request_id = frame.request_id;
+        unyielded_bytes += if frame.kind == FrameKind::Append { frame.body.len() } else { 0 };
         if let Err(error) = session.handle_frame(frame).await {
             session.send_error(request_id, &error);
+        }
+        if unyielded_bytes >= YIELD_BYTES {
+            unyielded_bytes = 0;
+            tokio::task::yield_now().await;
         }
         if session.sender.get_queued_bytes() > MAX_UNSENT_BYTES {
             session.sender.wait_until_below(MAX_UNSENT_BYTES).await;

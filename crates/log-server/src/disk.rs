@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, IoSlice, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -17,6 +17,8 @@ use surgepage_transport::fault::get_disk_delay;
 use crate::LogServerError;
 
 const SEGMENT_SUFFIX: &str = ".segment";
+
+static ZERO_BLOCK: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
 thread_local! {
     static WRITE_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
@@ -109,6 +111,21 @@ fn open_mark_file(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
+fn write_parts<'a>(
+    file: &File,
+    mut offset: usize,
+    parts: impl Iterator<Item = &'a [u8]>,
+) -> io::Result<()> {
+    let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
+    let mut slices = &mut slices[..];
+    while !slices.is_empty() {
+        let byte_count = rustix::io::pwritev(file, slices, offset as u64)?;
+        IoSlice::advance_slices(&mut slices, byte_count);
+        offset += byte_count;
+    }
+    Ok(())
+}
+
 fn apply_injected_delay() {
     if let Some(delay) = get_disk_delay() {
         std::thread::sleep(delay);
@@ -135,6 +152,14 @@ impl LogDisk for FileDisk {
         }
         let handle = DiskFile::open(&self.get_path(file))?;
         handle.run_operation(Operation::Allocate(byte_count as u64), 0, &mut [])?;
+        if let Some(memory_file) = handle.as_memory_file().filter(|_| file != LogFile::Vote) {
+            // In a virtual machine the first touch of a page is slow, so no commit should wait for it.
+            write_parts(
+                memory_file,
+                0,
+                std::iter::repeat_n(&ZERO_BLOCK[..], byte_count / BLOCK_BYTES),
+            )?;
+        }
         handle.run_operation(Operation::Sync, 0, &mut [])
     }
 
@@ -162,6 +187,10 @@ impl LogDisk for FileDisk {
     fn write_blocks(&self, file: LogFile, offset: usize, parts: &[&[u8]]) -> io::Result<()> {
         let handle = self.open_for_writing(file)?;
         let byte_count = parts.iter().map(|part| part.len()).sum::<usize>();
+        if let Some(memory_file) = handle.as_memory_file() {
+            let padding = &ZERO_BLOCK[..byte_count.next_multiple_of(BLOCK_BYTES) - byte_count];
+            return write_parts(memory_file, offset, parts.iter().copied().chain([padding]));
+        }
         WRITE_BUFFER.with_borrow_mut(|buffer| {
             buffer.resize(buffer.len().max(byte_count));
             let blocks = &mut buffer[..byte_count.next_multiple_of(BLOCK_BYTES)];

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use bytes::BufMut;
+use bytes::{BufMut, BytesMut};
 use surgepage_log::storage::StorageWrite;
 use surgepage_log::{
     EntryRead, Output, Replica, Reply, Request, RequestToken, Response, TICK_INTERVAL,
 };
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
+use surgepage_protocol::frame::{
+    FrameKind, WHOLE_REQUEST, encode_error, encode_frame, encode_header,
+};
 use surgepage_transport::FrameSender;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -20,31 +22,24 @@ use crate::LogHandle;
 /// Messages for a peer are dropped while this much is unsent. The protocol recovers from the loss.
 const MAX_PEER_QUEUE_BYTES: usize = 64 << 20;
 
+/// A message up to this size is written by the thread that produced it, which saves a wake-up.
+const MAX_IMMEDIATE_BYTES: usize = 32 << 10;
+
 /// Where a reply goes.
 pub(crate) enum Responder {
     Connection { sender: FrameSender, request_id: u64 },
     Channel(oneshot::Sender<Reply>),
 }
 
-impl Responder {
-    fn send_reply(self, reply: Reply) {
-        match self {
-            Self::Channel(sender) => drop(sender.send(reply)),
-            Self::Connection { sender, request_id } => sender.send(|output| match reply {
-                Ok(Response::Appended(appended)) => appended.encode(output, request_id),
-                Ok(response) => encode_frame(
-                    output,
-                    FrameKind::ControlReply,
-                    request_id,
-                    WHOLE_REQUEST,
-                    |body| {
-                        serde_json::to_writer(body.writer(), &response)
-                            .expect("responses serialize")
-                    },
-                ),
-                Err(error) => encode_error(output, request_id, WHOLE_REQUEST, &error),
-            }),
+fn encode_reply(output: &mut BytesMut, request_id: u64, reply: &Reply) {
+    match reply {
+        Ok(Response::Appended(appended)) => appended.encode(output, request_id),
+        Ok(response) => {
+            encode_frame(output, FrameKind::ControlReply, request_id, WHOLE_REQUEST, |body| {
+                serde_json::to_writer(body.writer(), response).expect("responses serialize")
+            })
         }
+        Err(error) => encode_error(output, request_id, WHOLE_REQUEST, error),
     }
 }
 
@@ -56,6 +51,7 @@ pub(crate) struct Driver {
     /// When the timer task wakes next.
     timer_deadline: Instant,
     output: Output,
+    frame_buffer: BytesMut,
     responders: HashMap<RequestToken, Responder>,
     next_token: u64,
     write_sender: mpsc::Sender<StorageWrite>,
@@ -69,6 +65,7 @@ impl Driver {
             start_time: Instant::now(),
             timer_deadline: Instant::now(),
             output: Output::default(),
+            frame_buffer: BytesMut::new(),
             responders: HashMap::new(),
             next_token: 0,
             write_sender,
@@ -89,24 +86,53 @@ impl Driver {
     /// Queues the replica's output without blocking, and returns the reads that it requests.
     pub fn dispatch_output(&mut self) -> Vec<EntryRead> {
         self.replica.poll_output(&mut self.output);
+        self.send_messages();
         for write in self.output.writes.drain(..) {
             // The writer thread ends only after a failure, which stops the process.
             let _ = self.write_sender.send(write);
         }
+        self.send_replies();
+        std::mem::take(&mut self.output.reads)
+    }
+
+    fn send_messages(&mut self) {
         for (peer, message) in self.output.messages.drain(..) {
-            let Some(sender) = self.peer_senders.get(&peer) else { continue };
-            if sender.get_queued_bytes() < MAX_PEER_QUEUE_BYTES {
-                sender.send(|output| {
-                    encode_frame(output, FrameKind::Replication, 0, WHOLE_REQUEST, |body| {
-                        message.encode(body)
-                    })
-                });
+            let sender = self.peer_senders.get(&peer);
+            let Some(sender) =
+                sender.filter(|sender| sender.get_queued_bytes() < MAX_PEER_QUEUE_BYTES)
+            else {
+                continue;
+            };
+            let parts = message.encode_parts();
+            let byte_count: usize = parts.iter().map(|(bytes, _)| bytes.len()).sum();
+            let header = encode_header(FrameKind::Replication, 0, &parts);
+            let parts = [header].into_iter().chain(parts.into_iter().map(|(bytes, _)| bytes));
+            if byte_count > MAX_IMMEDIATE_BYTES {
+                sender.send_parts(parts);
+            } else {
+                self.frame_buffer.clear();
+                self.frame_buffer.extend(parts);
+                sender.send_now(&self.frame_buffer);
             }
         }
+    }
+
+    fn send_replies(&mut self) {
+        // Many replies leave through their connections' tasks, without holding the replica.
+        let is_immediate = self.output.replies.len() == 1;
         for (token, reply) in self.output.replies.drain(..) {
-            self.responders.remove(&token).expect("a request has one reply").send_reply(reply);
+            match self.responders.remove(&token).expect("a request has one reply") {
+                Responder::Channel(sender) => drop(sender.send(reply)),
+                Responder::Connection { sender, request_id } if is_immediate => {
+                    self.frame_buffer.clear();
+                    encode_reply(&mut self.frame_buffer, request_id, &reply);
+                    sender.send_now(&self.frame_buffer);
+                }
+                Responder::Connection { sender, request_id } => {
+                    sender.send(|output| encode_reply(output, request_id, &reply))
+                }
+            }
         }
-        std::mem::take(&mut self.output.reads)
     }
 
     /// Moves the timer's deadline to the replica's next poll time, if that is earlier, and returns

@@ -34,8 +34,10 @@ pub use disk::get_mark_path;
 pub use handle::LogHandle;
 pub use offline::OfflineLog;
 
-/// More threads than this only contend for the replica.
-const MAX_NETWORK_THREADS: usize = 2;
+/// More threads than this only contend for the replica, unless there are many workers to feed.
+const BASE_NETWORK_THREADS: usize = 2;
+
+const WORKERS_PER_EXTRA_THREAD: usize = 500;
 
 /// The longest that a leader delays its exit to hand over.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -62,7 +64,10 @@ pub fn run(
     id: ReplicaId,
     format: Arc<dyn RecordFormat>,
 ) -> Result<(), LogServerError> {
-    let thread_count = std::thread::available_parallelism()?.get().min(MAX_NETWORK_THREADS);
+    let worker_count: usize =
+        config.page_servers.iter().map(|server| usize::from(server.worker_count)).sum();
+    let thread_count = (BASE_NETWORK_THREADS + worker_count / WORKERS_PER_EXTRA_THREAD)
+        .min(std::thread::available_parallelism()?.get());
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
         .thread_name("log-network")

@@ -31,7 +31,7 @@ const COMMAND_HEADER_BYTES: usize = 20;
 const CONTROL_WRITER: WriterId = WriterId(0);
 
 /// The size of the allocations that consecutive entries share.
-const ARENA_BYTES: usize = 2 << 20;
+const ARENA_BYTES: usize = 8 << 20;
 
 /// A change to the replicated state that holds no records. New variants go at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,9 +77,9 @@ pub struct Entry {
     pub start: Position,
     /// The entry's term, index and end position.
     pub end: LogPoint,
-    checksum: u32,
+    pub(crate) checksum: u32,
     /// The encoding after the checksum.
-    content: Bytes,
+    pub(crate) content: Bytes,
 }
 
 impl Entry {

@@ -12,7 +12,7 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use surgepage_format::compute_checksum;
+use surgepage_format::{combine_checksums, compute_checksum};
 
 use crate::{DecodeError, ServiceError};
 
@@ -84,6 +84,12 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// Returns the size that the header at the start of `input` states for its whole frame.
+    #[inline]
+    pub fn peek_length(input: &[u8]) -> Option<usize> {
+        Some(HEADER_BYTES + input.get(4..HEADER_BYTES)?.get_u32_le() as usize)
+    }
+
     /// Removes the first frame from `input`. Returns `None` if it is still incomplete.
     pub fn decode(
         input: &mut BytesMut,
@@ -142,6 +148,19 @@ pub fn encode_frame(
     frame[4..8].copy_from_slice(&body_length.to_le_bytes());
     let checksum = compute_checksum(&frame[4..]);
     frame[..4].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// Returns the header of a frame whose body is `parts`, each with its own CRC-32C.
+pub fn encode_header(kind: FrameKind, request_id: u64, parts: &[(Bytes, u32)]) -> Bytes {
+    let mut header = BytesMut::with_capacity(HEADER_BYTES);
+    encode_frame(&mut header, kind, request_id, WHOLE_REQUEST, |_| {});
+    let body_length: usize = parts.iter().map(|(bytes, _)| bytes.len()).sum();
+    header[4..8].copy_from_slice(&(body_length as u32).to_le_bytes());
+    let checksum = parts.iter().fold(compute_checksum(&header[4..]), |checksum, (bytes, next)| {
+        combine_checksums(checksum, *next, bytes.len())
+    });
+    header[..4].copy_from_slice(&checksum.to_le_bytes());
+    header.freeze()
 }
 
 /// Appends an error frame to `output`.

@@ -61,7 +61,13 @@ impl FrameReader {
                 queue.wait_until_below(MAX_READ_BYTES).await;
                 self.has_refused = false;
             }
-            self.buffer.reserve(self.read_bytes);
+            // Growing the buffer copies the incomplete frame, so a large one gets its space at once.
+            let large_frame_bytes =
+                Frame::peek_length(&self.buffer).filter(|length| *length > MAX_READ_BYTES / 2);
+            self.buffer.reserve(
+                large_frame_bytes
+                    .map_or(self.read_bytes, |length| length + MIN_READ_BYTES - self.buffer.len()),
+            );
             let byte_count = self.stream.read_buf(&mut self.buffer).await?;
             if byte_count == 0 {
                 return Err(io::Error::new(
@@ -70,7 +76,10 @@ impl FrameReader {
                 )
                 .into());
             }
-            self.read_bytes = (2 * byte_count).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+            self.read_bytes = match large_frame_bytes {
+                Some(_) => MIN_READ_BYTES,
+                None => (2 * byte_count).clamp(MIN_READ_BYTES, MAX_READ_BYTES),
+            };
         }
     }
 

@@ -1,12 +1,13 @@
 //! The sending half of a connection.
 
-use std::io;
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, oneshot};
 
@@ -36,12 +37,48 @@ pub(crate) struct SendQueue {
 
 #[derive(Default)]
 struct QueueState {
-    buffer: BytesMut,
+    batch: Batch,
     /// The bytes that the writer task has taken and not yet written.
     writing_bytes: usize,
     has_failed: bool,
     /// The socket, while the writer task is not using it.
     idle_stream: Option<WriteHalf>,
+}
+
+/// Encoded frames: `parts`, followed by `buffer`.
+#[derive(Default)]
+struct Batch {
+    parts: VecDeque<Bytes>,
+    part_bytes: usize,
+    buffer: BytesMut,
+}
+
+impl Batch {
+    #[inline]
+    fn get_byte_count(&self) -> usize {
+        self.part_bytes + self.buffer.len()
+    }
+
+    /// Writes and removes `parts`. It is cancel-safe.
+    async fn write_parts(&mut self, stream: &mut WriteHalf) -> io::Result<()> {
+        const MAX_SLICES: usize = 64;
+        while self.part_bytes > 0 {
+            let slices: Vec<_> =
+                self.parts.iter().take(MAX_SLICES).map(|part| IoSlice::new(part)).collect();
+            let mut byte_count = stream.write_vectored(&slices).await?;
+            if byte_count == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            self.part_bytes -= byte_count;
+            while let Some(part) = self.parts.pop_front_if(|part| part.len() <= byte_count) {
+                byte_count -= part.len();
+            }
+            if let Some(part) = self.parts.front_mut() {
+                part.advance(byte_count);
+            }
+        }
+        Ok(())
+    }
 }
 
 impl FrameSender {
@@ -69,15 +106,29 @@ impl FrameSender {
         self.queue.push_frames(encode);
     }
 
+    /// Like [`Self::send`] for the concatenation of `parts`, which it does not copy.
+    pub fn send_parts(&self, parts: impl IntoIterator<Item = Bytes>) {
+        let mut state = self.queue.lock_state();
+        if state.has_failed {
+            return;
+        }
+        for part in [state.batch.buffer.split().freeze()].into_iter().chain(parts) {
+            state.batch.part_bytes += part.len();
+            state.batch.parts.push_back(part);
+        }
+        drop(state);
+        self.queue.has_frames.notify_one();
+    }
+
     /// Like [`Self::send`] for encoded `frames`, but writes them during the call if the connection
     /// is idle. That saves a copy and a task switch, and leaves batching to the caller.
     pub fn send_now(&self, mut frames: &[u8]) {
         let mut state = self.queue.lock_state();
-        let is_sent = state.buffer.is_empty()
+        let is_sent = state.batch.get_byte_count() == 0
             && !fault::is_partitioned()
             && state.idle_stream.as_mut().is_some_and(|stream| try_write_all(stream, &mut frames));
         if !is_sent && !state.has_failed {
-            state.buffer.extend_from_slice(frames);
+            state.batch.buffer.extend_from_slice(frames);
             drop(state);
             self.queue.has_frames.notify_one();
         }
@@ -125,8 +176,8 @@ impl SendQueue {
         if state.has_failed {
             return;
         }
-        let was_empty = state.buffer.is_empty();
-        encode(&mut state.buffer);
+        let was_empty = state.batch.get_byte_count() == 0;
+        encode(&mut state.batch.buffer);
         drop(state);
         if was_empty {
             self.has_frames.notify_one();
@@ -135,7 +186,7 @@ impl SendQueue {
 
     fn get_queued_bytes(&self) -> usize {
         let state = self.lock_state();
-        state.buffer.len() + state.writing_bytes
+        state.batch.get_byte_count() + state.writing_bytes
     }
 
     pub async fn wait_until_below(&self, max_queued_bytes: usize) {
@@ -153,7 +204,7 @@ impl SendQueue {
     }
 
     async fn write_until_closed(&self, closed: oneshot::Receiver<()>) -> io::Result<()> {
-        let (mut stream, mut batch) = (None, BytesMut::new());
+        let (mut stream, mut batch) = (None, Batch::default());
         let write_forever = async {
             loop {
                 self.has_frames.notified().await;
@@ -183,25 +234,51 @@ impl SendQueue {
     async fn write_queued_frames(
         &self,
         stream: &mut Option<WriteHalf>,
-        batch: &mut BytesMut,
+        batch: &mut Batch,
     ) -> io::Result<()> {
         loop {
             fault::wait_until_connected().await;
-            let capacity = batch.capacity();
-            write_all(self.take_stream(stream), batch).await?;
-            if capacity > MAX_RETAINED_BYTES || !batch.try_reclaim(capacity) {
-                *batch = BytesMut::new();
+            batch.write_parts(self.take_stream(stream)).await?;
+            let capacity = batch.buffer.capacity();
+            write_all(self.take_stream(stream), &mut batch.buffer).await?;
+            if capacity > MAX_RETAINED_BYTES || !batch.buffer.try_reclaim(capacity) {
+                batch.buffer = BytesMut::new();
             }
             {
                 let mut state = self.lock_state();
-                std::mem::swap(&mut state.buffer, batch);
-                state.writing_bytes = batch.len();
-                state.idle_stream = stream.take_if(|_| batch.is_empty());
+                std::mem::swap(&mut state.batch, batch);
+                state.writing_bytes = batch.get_byte_count();
+                state.idle_stream = stream.take_if(|_| batch.get_byte_count() == 0);
             }
             self.has_drained.notify_waiters();
-            if batch.is_empty() {
+            if batch.get_byte_count() == 0 {
                 return Ok(());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn every_way_of_sending_keeps_the_order_through_partial_writes() {
+        let (write_half, mut read_half) = tokio::io::duplex(7);
+        let sender = FrameSender::spawn(Box::new(write_half), None);
+        let expected_bytes = Bytes::from_iter(0..=255);
+        for (index, chunk) in expected_bytes.chunks(16).enumerate() {
+            match index % 3 {
+                0 => sender.send_parts(chunk.chunks(5).map(|part| expected_bytes.slice_ref(part))),
+                1 => sender.send_now(chunk),
+                _ => sender.send(|output| output.extend_from_slice(chunk)),
+            }
+        }
+        let mut received_bytes = [0; 256];
+        read_half.read_exact(&mut received_bytes).await.unwrap();
+        assert_eq!(received_bytes[..], expected_bytes);
+        sender.wait_until_below(0).await;
     }
 }

@@ -62,7 +62,7 @@ pub enum Operation<'a> {
 
 impl<'a> Operation<'a> {
     /// Decodes an opcode and its operands. The error is the rule that `payload` breaks.
-    #[inline]
+    #[inline(always)]
     pub fn decode(payload: &'a [u8]) -> Result<Self, String> {
         let (&opcode, operands) = payload.split_first().ok_or("the opcode is missing")?;
         let operation = match opcode {
@@ -93,7 +93,7 @@ impl<'a> Operation<'a> {
         Ok(operation)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn validate(&self) -> Result<(), String> {
         let check_limit = |name: &str, value: usize, limit: usize| {
             if value <= limit {

@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::Options;
 
-const RECORD_BYTES: usize = 130;
+pub const RECORD_BYTES: usize = 130;
 const BATCHES_PER_WRITER: usize = 16;
 
 pub struct Commit {
@@ -69,18 +69,19 @@ pub async fn run_writer(
         [(); BATCHES_PER_WRITER].map(|()| generate_batch(&mut random, options.batch_records));
     let writer = Client::new(&config)?.open_writer().await?;
     let mean_interval = (batches[0].0.len() as u64 * options.writers) as f64 / (options.rate * 1e6);
-    let window = Semaphore::new(if options.rate > 0.0 { Semaphore::MAX_PERMITS } else { 2 });
+    let window = Semaphore::new(options.in_flight);
     let (pending_sender, mut pending_receiver) = mpsc::unbounded_channel();
     let submit_appends = async {
-        let (pending_sender, mut send_time) = (pending_sender, Instant::now());
+        let (pending_sender, mut send_time) = (pending_sender, start_time);
         while start_time.elapsed().as_secs() < options.seconds {
-            let permit = window.acquire().await?;
-            if options.rate > 0.0 {
+            let mut permit = None;
+            if options.rate > 0.0 && Instant::now() >= start_time {
                 send_time += Duration::from_secs_f64(-mean_interval * (1.0 - random.f64()).ln());
                 if send_time > Instant::now() {
                     tokio::time::sleep_until(send_time.into()).await;
                 }
             } else {
+                permit = Some(window.acquire().await?);
                 send_time = Instant::now();
             }
             let (batch, blocks) = &batches[random.usize(..BATCHES_PER_WRITER)];
@@ -93,7 +94,9 @@ pub async fn run_writer(
         let mut result = WriterResult::default();
         while let Some((append, send_time, blocks, _permit)) = pending_receiver.recv().await {
             let (appended, time) = (append.await?, Instant::now());
-            result.commits.push(Commit { end: appended.end, time, latency: time - send_time });
+            if send_time >= start_time {
+                result.commits.push(Commit { end: appended.end, time, latency: time - send_time });
+            }
             for (count, &block) in (1..).zip(blocks) {
                 add_to_digest(
                     &mut result.digest,
@@ -115,20 +118,19 @@ pub struct Subscriber {
 impl Subscriber {
     /// Subscribes to the shards of `server` at `replica`, and starts to report to the leader.
     pub async fn connect(
-        config: &ClusterConfig,
+        client: &Client,
         map: &ShardMap,
         server: ServerId,
         replica: ReplicaId,
     ) -> anyhow::Result<Self> {
-        let worker = WorkerId { server, index: 0 };
+        let (config, worker) = (client.get_config(), WorkerId { server, index: 0 });
         let address = &config.log_replicas[replica.0 as usize].address;
         let mut connection =
             Connector::new(config)?.connect(address, Endpoint::LogReplica(replica)).await?;
         let shards = Some(map.list_shards(worker));
         connection.call(&Subscribe { start: Position(0), shards }).await?;
         let received = watch::Sender::new(Position(0));
-        let client = Client::new(config)?;
-        tokio::spawn(report_progress(client, worker, received.subscribe()));
+        tokio::spawn(report_progress(client.clone(), worker, received.subscribe()));
         Ok(Self { connection, received })
     }
 

@@ -20,9 +20,11 @@ use tokio::task::JoinSet;
 
 #[derive(Clone, Parser)]
 struct Options {
-    /// The offered log rate in MB/s. With 0, every writer keeps two appends in flight
+    /// The offered log rate in MB/s. With 0, every writer keeps `in_flight` appends in flight
     #[arg(long, default_value_t = 0.0)]
     rate: f64,
+    #[arg(long, default_value_t = 2)]
+    in_flight: usize,
     #[arg(long, default_value_t = 48)]
     writers: u64,
     /// How many 130-byte records a batch has
@@ -33,6 +35,9 @@ struct Options {
     subscribers: u32,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
+    /// How long the writers run flat out first, so that buffers and segment files exist
+    #[arg(long, default_value_t = 3)]
+    warmup_seconds: u64,
     #[arg(long, default_value = "/dev/shm")]
     data_directory: PathBuf,
     #[arg(long, default_value_t = 2)]
@@ -71,16 +76,24 @@ async fn run_load(options: &Options, config: &ClusterConfig) -> anyhow::Result<(
     let (final_position, _) = watch::channel(None);
     let mut subscribers = JoinSet::new();
     let map = client.get_shard_map().await?;
+    let mut report_client = client.clone();
     for (server, follower) in map.servers.iter().zip(followers.iter().cycle()) {
-        let subscriber = load::Subscriber::connect(config, &map, server.id, follower.id).await?;
+        // Subscribers share report connections only to stay within the file descriptor limit.
+        if server.id.0.is_multiple_of(options.subscribers.div_ceil(1000)) {
+            report_client = Client::new(config)?;
+        }
+        let subscriber =
+            load::Subscriber::connect(&report_client, &map, server.id, follower.id).await?;
         subscribers.spawn(subscriber.receive_records(final_position.subscribe()));
     }
 
-    let initial_statuses = fetch_statuses(&client).await?;
-    let start_time = Instant::now();
+    let start_time = Instant::now() + Duration::from_secs(options.warmup_seconds);
     let writers = (0..options.writers)
         .map(|seed| load::run_writer(config.clone(), options.clone(), seed, start_time));
-    let written = JoinSet::from_iter(writers).join_all().await.into_iter();
+    let writers = JoinSet::from_iter(writers);
+    tokio::time::sleep_until(start_time.into()).await;
+    let initial_statuses = fetch_statuses(&client).await?;
+    let written = writers.join_all().await.into_iter();
     let written = written.collect::<anyhow::Result<Vec<_>>>()?;
     let seconds = start_time.elapsed().as_secs_f64();
     let final_statuses = fetch_statuses(&client).await?;
@@ -93,10 +106,11 @@ async fn run_load(options: &Options, config: &ClusterConfig) -> anyhow::Result<(
     ensure!(received_digest == written_digest.wrapping_mul(2), "the records received are wrong");
 
     let commits: Vec<_> = written.iter().flat_map(|result| &result.commits).collect();
-    let frame_count: usize = received.iter().map(|result| result.frames.len()).sum();
+    let frames = received.iter().flat_map(|result| &result.frames);
+    let frame_count = frames.filter(|(_, time)| *time >= start_time).count();
     println!(
         "saved {:.0} MB/s in {:.0} appends/s, {:.0} frames/s for each subscriber",
-        saved.0 as f64 / 1e6 / seconds,
+        (commits.len() * options.batch_records * load::RECORD_BYTES) as f64 / 1e6 / seconds,
         commits.len() as f64 / seconds,
         (frame_count / received.len()) as f64 / seconds
     );

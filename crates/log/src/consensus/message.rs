@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use surgepage_format::Position;
+use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::{DecodeError, ReplicaId};
 
@@ -68,12 +68,25 @@ pub(crate) struct Replicate {
 }
 
 impl Message {
+    /// Returns the encoding in parts, each with its CRC-32C. The parts share the entries' bytes.
+    pub fn encode_parts(&self) -> Vec<(Bytes, u32)> {
+        let add_checksum = |bytes: Vec<u8>| {
+            let checksum = compute_checksum(&bytes);
+            (bytes.into(), checksum)
+        };
+        let mut parts = vec![add_checksum(crate::encode_postcard(self))];
+        if let Body::Replicate(replicate) = &self.body {
+            for entry in &replicate.entries {
+                parts.push(add_checksum(entry.checksum.to_le_bytes().into()));
+                parts.push((entry.content.clone(), entry.checksum));
+            }
+        }
+        parts
+    }
+
     /// Appends the message to `output`.
     pub fn encode(&self, output: &mut impl BufMut) {
-        postcard::to_io(self, (&mut *output).writer()).expect("a message serializes");
-        if let Body::Replicate(replicate) = &self.body {
-            replicate.entries.iter().for_each(|entry| entry.encode(output));
-        }
+        self.encode_parts().into_iter().for_each(|(bytes, _)| output.put(bytes));
     }
 
     /// Decodes a message, and checks that its entries are contiguous.
