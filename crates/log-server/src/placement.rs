@@ -18,6 +18,9 @@ use crate::LogHandle;
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The interval while a term's first reports arrive, so that the status follows them closely.
+const STARTUP_INTERVAL: Duration = Duration::from_millis(5);
+
 /// A worker is silent once its latest report is this old.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -52,9 +55,13 @@ fn load_shard_map(handle: &LogHandle) -> Result<ShardMap, ServiceError> {
 
 /// Drives placement whenever this replica leads. It never returns.
 pub(crate) async fn run_placement(handle: &LogHandle) {
+    let process_start = Instant::now();
     let mut driver: Option<PlacementDriver> = None;
     loop {
-        tokio::time::sleep(PLANNING_INTERVAL).await;
+        let is_starting =
+            driver.as_ref().map_or(process_start, |driver| driver.term_start).elapsed()
+                < SILENCE_TIMEOUT;
+        tokio::time::sleep(if is_starting { STARTUP_INTERVAL } else { PLANNING_INTERVAL }).await;
         let (status, reports, map_version) = handle.inspect_replica(|replica| {
             let map_version = replica.get_log().get_state().get_shard_map().version;
             (replica.get_status(), replica.list_reports(), map_version)
