@@ -9,6 +9,9 @@ use crate::catalog::Stamp;
 /// A larger list is freed instead of being reused.
 const MAX_REUSED_PAYLOAD_BYTES: usize = 64 << 10;
 
+/// Replay gathers a longer chain in pieces, which bounds its memory.
+const MAX_PIECE_BYTES: usize = 128 << 10;
+
 pub(crate) struct GatheredRecord {
     pub stamp: Stamp,
     pub traits: RecordTraits,
@@ -49,6 +52,17 @@ impl GatheredRecords {
     pub fn take_applied(&mut self) -> impl ExactSizeIterator<Item = (Position, &[u8])> {
         let records = self.records.drain(self.unapplied_count..).rev();
         records.map(|record| (record.stamp.position, &self.payloads[record.payload_range]))
+    }
+
+    /// If the list is full, empties it and returns the stamps of its oldest and newest records.
+    #[inline]
+    pub fn discard_full_piece(&mut self) -> Option<(Stamp, Stamp)> {
+        if self.payloads.len() + size_of_val(&self.records[..]) < MAX_PIECE_BYTES {
+            return None;
+        }
+        let stamps = (self.records.last()?.stamp, self.records.first()?.stamp);
+        self.clear();
+        Some(stamps)
     }
 
     pub fn clear(&mut self) {

@@ -130,6 +130,7 @@ impl Store {
             if state.next_record <= state.floor.last_record {
                 return self.load_base(task_id);
             }
+            self.defer_full_piece(task_id);
             self.gather_record(task_id);
             if self.tasks[task_id].is_waiting_for_disk {
                 return Preparation::WaitingForDisk;

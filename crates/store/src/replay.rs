@@ -33,6 +33,8 @@ pub(crate) struct ReplayTask {
     /// The task's records that are in no version yet, and those of them that are applied.
     remaining: ChainLength,
     applied: ChainLength,
+    /// The oldest and newest record of each later piece of a long chain, newest piece first.
+    deferred_pieces: Vec<(Stamp, Stamp)>,
     /// The reads that wait for a version past their position.
     waiting_reads: Vec<(Position, TaskId)>,
 }
@@ -200,6 +202,7 @@ impl Store {
             head,
             remaining,
             applied: ChainLength::default(),
+            deferred_pieces: Vec::new(),
             waiting_reads: Vec::new(),
         };
         let mut state = self.start_reconstruction(ordinal, plan, head.position, true);
@@ -240,6 +243,20 @@ impl Store {
         }
     }
 
+    /// Drops a replay's gathered records if they fill a piece. They are gathered again in turn.
+    #[inline]
+    pub(crate) fn defer_full_piece(&mut self, task_id: TaskId) {
+        if let Task { ordinal, purpose: TaskPurpose::Replay(replay), state, .. } =
+            &mut self.tasks[task_id]
+            && let Some(piece) = state.records.discard_full_piece()
+        {
+            replay.deferred_pieces.push(piece);
+            // Each piece ends with a version, and a cached state may be past the first one's end.
+            let base = self.catalog.pages.activate_page(*ordinal).latest;
+            (state.stamp, state.data) = (base.stamp, PageData::Unloaded(base.content));
+        }
+    }
+
     fn apply_replay_step(&mut self, task_id: TaskId) {
         let chain_limit = self.replay.chain_limit;
         let ReplayTask { applied, remaining, .. } = *self.get_replay_task(task_id);
@@ -256,12 +273,27 @@ impl Store {
         self.counters.replayed_cost_nanos += step.cost_nanos;
         self.get_replay_task(task_id).applied = applied.add(step);
         match self.tasks[task_id].state.records.peek_unapplied() {
-            None => self.finish_replay(task_id),
+            None => match self.get_replay_task(task_id).deferred_pieces.pop() {
+                None => self.finish_replay(task_id),
+                Some((oldest, newest)) => self.start_next_piece(task_id, oldest, newest),
+            },
             Some(next_record) if is_image_due(step) => {
                 self.add_intermediate_version(task_id, next_record.stamp.position)
             }
             Some(_) => {}
         }
+    }
+
+    fn start_next_piece(&mut self, task_id: TaskId, oldest: Stamp, newest: Stamp) {
+        if self.get_replay_task(task_id).applied.record_count == 0 {
+            // The chain ended at an installed image or a damaged record right before `oldest`.
+            self.tasks[task_id].state.stamp.last_record = oldest.last_record - 1;
+        }
+        self.add_intermediate_version(task_id, oldest.position);
+        let state = &mut self.tasks[task_id].state;
+        state.records.clear();
+        (state.next_record, state.floor) = (newest.last_record, state.stamp);
+        self.io.recycle_buffer(std::mem::take(&mut state.window).buffer);
     }
 
     fn add_intermediate_version(&mut self, task_id: TaskId, next_position: Position) {

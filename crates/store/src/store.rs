@@ -165,7 +165,7 @@ impl Store {
 
     #[inline]
     pub(crate) fn find_page(&self, page_id: PageId) -> Option<Ordinal> {
-        self.directory.find_page(&self.catalog.pages, page_id)
+        self.directory.find_page(page_id)
     }
 
     pub(crate) fn find_or_add_page(&mut self, page_id: PageId) -> Ordinal {

@@ -13,7 +13,8 @@ use super::table::{Ordinal, PageTable};
 const SET_BYTES_PER_STRIPE: usize = 24;
 
 pub(crate) struct StripeDirectory {
-    by_page: HashTable<u32>,
+    /// Each stripe's first page and index. The key is inline, which saves a lookup a cache miss.
+    by_page: HashTable<([u8; PageId::ENCODED_BYTES], u32)>,
     /// The first block of each stripe of a file.
     by_file: BTreeMap<FileId, BTreeSet<u32>>,
     by_shard: Vec<BTreeSet<u32>>,
@@ -53,19 +54,19 @@ impl StripeDirectory {
     }
 
     #[inline]
-    pub fn find_page(&self, table: &PageTable, page_id: PageId) -> Option<Ordinal> {
-        let first_page = get_first_page(page_id);
-        let stripe_index = self.by_page.find(hash_page(page_id), |index| {
-            table.get_page_id(index * STRIPE_PAGES) == first_page
-        })?;
+    pub fn find_page(&self, page_id: PageId) -> Option<Ordinal> {
+        let key = get_first_page(page_id).to_bytes();
+        let (_, stripe_index) = self.by_page.find(hash_page(page_id), |entry| entry.0 == key)?;
         Some(stripe_index * STRIPE_PAGES + page_id.block % STRIPE_PAGES)
     }
 
     pub fn insert_stripe(&mut self, table: &PageTable, stripe_index: u32) {
         let first_page = table.get_page_id(stripe_index * STRIPE_PAGES);
-        self.by_page.insert_unique(hash_page(first_page), stripe_index, |index| {
-            hash_page(table.get_page_id(index * STRIPE_PAGES))
-        });
+        self.by_page.insert_unique(
+            hash_page(first_page),
+            (first_page.to_bytes(), stripe_index),
+            |entry| hash_page(PageId::from_bytes(&entry.0)),
+        );
         self.by_file.entry(first_page.file).or_default().insert(first_page.block);
         self.get_shard_stripes_mut(first_page).insert(stripe_index);
     }
@@ -77,7 +78,7 @@ impl StripeDirectory {
         }
         let first_page = table.get_page_id(stripe_index * STRIPE_PAGES);
         self.by_page
-            .find_entry(hash_page(first_page), |index| *index == stripe_index)
+            .find_entry(hash_page(first_page), |entry| entry.1 == stripe_index)
             .expect("the stripe is in use")
             .remove();
         let first_blocks = self.by_file.get_mut(&first_page.file).expect("the stripe is in use");
