@@ -18,6 +18,12 @@ use crate::{ShardState, Store};
 /// Non-urgent replay starts no task while this many run. Urgent replay may start twice as many.
 const MAX_TASK_COUNT: usize = 32;
 
+/// Oldest-first replay starts its next batch once no more than this many tasks run.
+const BATCH_START_TASK_COUNT: usize = 12;
+
+/// Urgent replay starts no task while this many can run, so it leaves task slots to other replay.
+const MAX_RUNNABLE_URGENT_TASKS: usize = 8;
+
 /// Non-urgent replay starts no task while this many bytes wait to be written.
 const MAX_UNFINISHED_WRITE_BYTES: usize = 1 << 20;
 
@@ -65,7 +71,11 @@ impl Store {
         if !self.can_ingest() {
             return false;
         }
+        if self.run_awaited_step() {
+            return true;
+        }
         while self.replay.tasks.len() < 2 * MAX_TASK_COUNT
+            && self.replay.urgent_tasks.len() < MAX_RUNNABLE_URGENT_TASKS
             && let Some(ordinal) = self.replay.urgent_pages.pop_front()
         {
             let can_start = self.is_shard_ready(ordinal);
@@ -96,9 +106,15 @@ impl Store {
     ///
     /// A task that has started holds the applied position back until further steps finish it.
     pub fn run_oldest_step(&mut self, max_position: Position) -> bool {
-        if self.continue_first_task(|replay| &mut replay.oldest_tasks) {
-            return true;
-        }
+        // Tasks start in batches, because submitting one disk read costs as much as several.
+        self.replay.is_starting_batch = (self.replay.is_starting_batch
+            || self.replay.tasks.len() <= BATCH_START_TASK_COUNT)
+            && self.start_oldest_task(max_position);
+        self.replay.is_starting_batch || self.continue_first_task(|replay| &mut replay.oldest_tasks)
+    }
+
+    /// Returns whether the first page left the oldest-first queue.
+    fn start_oldest_task(&mut self, max_position: Position) -> bool {
         let oldest_page = self.replay.peek_oldest_page(&self.catalog.pages);
         let Some((_, ordinal)) = oldest_page.filter(|(position, _)| *position <= max_position)
         else {

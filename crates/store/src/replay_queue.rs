@@ -29,6 +29,8 @@ pub(crate) struct ReplayQueue {
     pub urgent_tasks: VecDeque<TaskId>,
     pub spill_tasks: VecDeque<TaskId>,
     pub oldest_tasks: VecDeque<TaskId>,
+    /// Whether the last step of oldest-first replay started a task.
+    pub is_starting_batch: bool,
     /// The page and the record count of recently started urgent tasks.
     pub urgent_history: Vec<(PageId, u64)>,
 }
@@ -45,6 +47,7 @@ impl ReplayQueue {
             urgent_tasks: VecDeque::new(),
             spill_tasks: VecDeque::new(),
             oldest_tasks: VecDeque::new(),
+            is_starting_batch: false,
             urgent_history: Vec::new(),
         };
         for ordinal in 0..table.get_stripe_count() * STRIPE_PAGES {
