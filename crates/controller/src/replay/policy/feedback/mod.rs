@@ -51,6 +51,8 @@ pub(super) struct FeedbackPolicy {
     disk_operations_per_byte: SmoothedRatio,
     age_limit: AgeLimit,
     read_guard: ReadGuard,
+    /// The recent maximum of the backlog. Acting on it empties the backlog between slow pulses.
+    peak_backlog: f64,
     cursor: Position,
 }
 
@@ -65,10 +67,13 @@ impl ReplayPolicy for FeedbackPolicy {
         self.update_estimates(&delta, sample, settings);
         let lag_bytes = sample.get_requested_log_end().bytes_since(sample.replayed) as f64
             + self.undurable_bytes.get_ratio().unwrap_or(0.0);
-        let backlog = (lag_bytes / settings.max_apply_lag_bytes as f64).max(sample.memory_usage);
+        // Most pinned memory is the index, which replay cannot free, so only a shortage counts.
+        let memory_backlog = DEADLINE * (sample.memory_usage - SETPOINT) / (DEADLINE - SETPOINT);
+        let backlog = (lag_bytes / settings.max_apply_lag_bytes as f64).max(memory_backlog);
+        self.peak_backlog = self.peak_backlog.max(backlog);
         self.read_guard.add_sample(&delta);
 
-        let gain = compute_gain(backlog, self.read_guard.get_pace_factor());
+        let gain = compute_gain(self.peak_backlog, self.read_guard.get_pace_factor());
         let age_pace = self.age_limit.compute_pace(now, sample, settings.max_record_age);
         if gain.is_infinite() {
             self.cursor = sample.replayed;
@@ -78,9 +83,12 @@ impl ReplayPolicy for FeedbackPolicy {
         self.advance_cursor(sample, pace, delta.seconds);
         // A cost estimate that is too low leaves replay behind the cursor, which raises the budgets.
         let lead_bytes = self.cursor.bytes_since(sample.replayed) as f64;
+        let is_trailing = lead_bytes > 0.0 && lead_bytes >= pace * Self::MAX_CURSOR_LEAD_SECONDS;
         let pace = pace.max(lead_bytes / CATCH_UP_SECONDS);
         let compute_budget = |cost: &SmoothedRatio| {
-            cost.get_ratio().map_or(f64::INFINITY, |cost| cost * pace * BUDGET_MARGIN)
+            cost.get_ratio()
+                .filter(|_| !is_trailing)
+                .map_or(f64::INFINITY, |cost| cost * pace * BUDGET_MARGIN)
         };
         ReplayPlan {
             replay_up_to: self.cursor,
@@ -103,8 +111,10 @@ impl FeedbackPolicy {
         settings: &ReplaySettings,
     ) {
         let age = (delta.received_bytes / settings.max_apply_lag_bytes.max(1) as f64)
-            .max(delta.seconds / settings.max_record_age.as_secs_f64())
-            / INGEST_FILTER_FRACTION;
+            .max(delta.seconds / settings.max_record_age.as_secs_f64());
+        self.peak_backlog *= (-age).exp();
+
+        let age = age / INGEST_FILTER_FRACTION;
         self.ingest_rate.add_sample(delta.received_bytes, delta.seconds, age);
 
         let age = age.max(delta.seconds / COST_FILTER_SECONDS);
