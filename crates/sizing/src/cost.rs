@@ -10,6 +10,9 @@ use crate::demand::Demand;
 const MAX_CPU_UTILIZATION: f64 = 0.8;
 const MAX_DISK_UTILIZATION: f64 = 0.7;
 
+/// A worker's CPU time over the sum of its bare steps. Most of the rest is small batches.
+const SERVER_COST_FACTOR: f64 = 2.0;
+
 /// Uncached memory loads for indexing and later gathering a record, and for looking up a page.
 const LOADS_PER_RECORD: f64 = 1.0;
 const LOADS_PER_PAGE: f64 = 4.0;
@@ -24,7 +27,7 @@ pub(crate) fn estimate_cores(demand: &Demand, machine: &MachineLimits) -> f64 {
         + demand.records * (LOADS_PER_RECORD * load_micros + cpu.insert_redo_nanos / 1e3)
         + demand.image_writes * 2.0 * page_micros
         + demand.get_disk_reads() * disk.batched_read_cpu_micros;
-    (micros / 1e6 + demand.redo_seconds) / MAX_CPU_UTILIZATION
+    (SERVER_COST_FACTOR * micros / 1e6 + demand.redo_seconds) / MAX_CPU_UTILIZATION
 }
 
 /// Returns how many disks like the probed one hold `demand`.
