@@ -12,6 +12,8 @@
 //! With the writer id 0 they are a [`ControlCommand`] in postcard encoding, otherwise a batch.
 //! An entry has the same bytes on every replica.
 
+use std::collections::VecDeque;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, compute_checksum};
@@ -32,6 +34,9 @@ const CONTROL_WRITER: WriterId = WriterId(0);
 
 /// The size of the allocations that consecutive entries share.
 const ARENA_BYTES: usize = 8 << 20;
+
+/// Enough for the entries that a replica keeps in memory.
+const MAX_FULL_ARENAS: usize = 12;
 
 /// A change to the replicated state that holds no records. New variants go at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,6 +189,8 @@ fn decode_command<'a>(
 /// Collects the commands of a leader's next entry.
 pub(crate) struct EntryBuilder {
     buffer: BytesMut,
+    /// Earlier buffers, oldest first. Reusing one when its entries are gone avoids page faults.
+    full_arenas: VecDeque<BytesMut>,
     start: Position,
     /// The end of the entry, with the commands so far.
     pub end: LogPoint,
@@ -193,7 +200,12 @@ impl EntryBuilder {
     /// Creates a builder for the entries of `term` that follow `previous`.
     pub fn new(term: u64, previous: LogPoint) -> Self {
         let end = LogPoint { term, index: previous.index + 1, position: previous.position };
-        Self { buffer: BytesMut::new(), start: previous.position, end }
+        Self {
+            buffer: BytesMut::with_capacity(ARENA_BYTES),
+            full_arenas: VecDeque::new(),
+            start: previous.position,
+            end,
+        }
     }
 
     /// Returns the size of the entry so far, which is 0 until [`Self::open_entry`] or a command.
@@ -205,10 +217,15 @@ impl EntryBuilder {
     pub fn open_entry(&mut self, command_bytes: usize) {
         let required_bytes = ENTRY_HEADER_BYTES + command_bytes;
         if self.buffer.capacity() - self.buffer.len() < required_bytes {
-            let mut arena =
-                BytesMut::with_capacity(ARENA_BYTES.max(self.buffer.len() + required_bytes));
-            arena.put_slice(&self.buffer);
-            self.buffer = arena;
+            let capacity = ARENA_BYTES.max(self.buffer.len() + required_bytes);
+            let mut arena = (self.full_arenas)
+                .pop_front_if(|arena| arena.try_reclaim(capacity))
+                .unwrap_or_else(|| BytesMut::with_capacity(capacity));
+            arena.put_slice(&self.buffer.split());
+            self.full_arenas.push_back(std::mem::replace(&mut self.buffer, arena));
+            if self.full_arenas.len() > MAX_FULL_ARENAS {
+                self.full_arenas.pop_front();
+            }
         }
         if self.buffer.is_empty() {
             self.buffer.put_bytes(0, ENTRY_HEADER_BYTES);

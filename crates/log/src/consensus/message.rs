@@ -9,6 +9,9 @@ use surgepage_protocol::{DecodeError, ReplicaId};
 use crate::entry::{Entry, LogPoint};
 use crate::state::LogState;
 
+/// The entries of a smaller message are copied, or each would keep a whole read buffer cached.
+const MIN_SHARED_BYTES: usize = 256 << 10;
+
 /// A message between replicas. It may be lost, delayed, reordered or duplicated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
@@ -95,12 +98,15 @@ impl Message {
             .map_err(|error| DecodeError(format!("a replication message is invalid: {error}")))?;
         input.advance(input.len() - remainder.len());
         if let Body::Replicate(replicate) = &mut message.body {
-            let mut previous = replicate.previous;
+            let (mut previous, is_small) = (replicate.previous, input.len() < MIN_SHARED_BYTES);
             if replicate.snapshot.as_ref().is_some_and(|state| state.index < previous.index) {
                 return Err(DecodeError(format!("a snapshot is older than {previous:?}")));
             }
             while !input.is_empty() {
-                let entry = Entry::decode(&mut input, 0)?;
+                let mut entry = Entry::decode(&mut input, 0)?;
+                if is_small {
+                    entry.content = Bytes::copy_from_slice(&entry.content);
+                }
                 if !entry.follows_point(previous) {
                     return Err(DecodeError(format!(
                         "entry {:?} does not follow {previous:?}",
