@@ -15,6 +15,7 @@ use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::get_disk_delay;
 
 use crate::LogServerError;
+use crate::fixed_settings::check_fixed_settings;
 
 const SEGMENT_SUFFIX: &str = ".segment";
 
@@ -42,6 +43,7 @@ impl FileDisk {
     pub fn open(config: &ClusterConfig, id: ReplicaId) -> Result<Self, LogServerError> {
         let (path, identity) = describe_directory(config, id)?;
         let directory = DataDirectory::open(path, &identity)?;
+        check_fixed_settings(&directory, config)?;
         let mark_path = get_mark_path(config, id);
         let mark_file = open_mark_file(&mark_path).map_err(|error| {
             io::Error::new(error.kind(), format!("{}: {error}", mark_path.display()))

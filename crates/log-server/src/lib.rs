@@ -7,6 +7,7 @@ mod archive;
 mod connection;
 mod disk;
 mod driver;
+mod fixed_settings;
 mod handle;
 mod maintenance;
 mod offline;
@@ -50,6 +51,8 @@ pub enum LogServerError {
     UnknownReplica(ReplicaId),
     #[error(transparent)]
     Directory(#[from] DirectoryError),
+    #[error("the log was created with {stored}, which cannot change to {configured}")]
+    ChangedSetting { stored: String, configured: String },
     #[error("cannot open the log: {0}")]
     Recovery(#[from] StorageError),
     #[error("a log write or sync failed; check the disk and restart this replica: {0}")]

@@ -84,3 +84,15 @@ async fn forced_recovery_needs_confirmation_and_a_log_as_long_as_the_page_server
     replace_two_disks().await;
     cluster.run_command(&arguments).expect_error(1, &format!("has received position {end}"));
 }
+
+#[tokio::test]
+async fn replica_refuses_a_configuration_with_fewer_replicas() {
+    let mut cluster = LogCluster::start().await;
+    cluster.kill_all();
+    let replicas = cluster.get_config().log_replicas.clone();
+    cluster.update_config(|config| config.log_replicas.truncate(1)).unwrap();
+    cluster
+        .run_command(&["log-server", "--id", "0"])
+        .expect_error(1, "log_replica_ids = [0, 1, 2]");
+    cluster.update_config(|config| config.log_replicas = replicas).unwrap();
+}
