@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use bytes::BufMut;
+use bytes::{BufMut, BytesMut};
 use surgepage_controller::replay::{ReadWaitCounts, SLOW_READ_THRESHOLD};
 use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
@@ -64,9 +64,7 @@ impl ReadQueue {
         }
         let Some(state) = self.clients.get_client_mut(client) else { return };
         state.started_page_count -= 1;
-        self.clients.schedule_client(client);
-        let output = self.clients.get_reply_buffer(client);
-        match reply.result {
+        let encode_reply = |output: &mut BytesMut| match reply.result {
             Ok(page) => encode_frame(output, FrameKind::Page, request_id, item_index, |body| {
                 let Some(page) = page else { return };
                 body.put_slice(page);
@@ -84,7 +82,14 @@ impl ReadQueue {
                 let error = convert_page_error(error, &reply.request, shards, self.horizon);
                 encode_error(output, request_id, item_index, &error)
             }
+        };
+        if reply.wait_cause.is_some() && state.started_page_count > 0 {
+            // Disk reads complete in any order. Queued, the client's replies of this turn share a send.
+            state.sender.send(encode_reply);
+        } else {
+            encode_reply(self.clients.get_reply_buffer(client));
         }
+        self.clients.schedule_client(client);
     }
 }
 
