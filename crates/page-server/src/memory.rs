@@ -46,3 +46,14 @@ impl MemoryBudget {
         })
     }
 }
+
+/// Makes glibc return large freed blocks to the kernel. By default its thresholds grow with the
+/// largest block freed so far, and each thread's heap then retains up to 64 MiB.
+pub(crate) fn limit_heap_retention() {
+    // SAFETY: `mallopt` takes no pointers, and locks the heap itself.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 3 << 19);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 3 << 20);
+    }
+}

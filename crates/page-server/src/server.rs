@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use crate::cluster::{self, ClusterView};
 use crate::layout::{ServerMetadata, open_data_directory};
-use crate::memory::MemoryBudget;
+use crate::memory::{MemoryBudget, limit_heap_retention};
 use crate::worker::{Worker, WorkerHandle, spawn_worker};
 use crate::{ServerError, transfer};
 
@@ -52,6 +52,7 @@ pub fn run(
             "cpus of page server {id} has {cpu_count} entries, but worker_count is {worker_count}"
         )));
     }
+    limit_heap_retention();
     let memory = MemoryBudget::compute(&own_config)?;
     let (directory, metadata) = open_data_directory(&config, &own_config)?;
     let (workers, mailboxes): (_, Vec<_>) =

@@ -32,8 +32,10 @@ pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: IncomingCon
     };
     reader.set_max_body_bytes(MAX_REQUEST_BYTES);
     let output_is_full = Rc::new(Notify::new());
-    let client =
-        cell.update_state(|worker| worker.reads.add_client(sender.clone(), output_is_full.clone()));
+    let client = cell.update_state(|worker| {
+        worker.last_client_activity = Instant::now();
+        worker.reads.add_client(sender.clone(), output_is_full.clone())
+    });
     let resume_after_drain = async {
         loop {
             output_is_full.notified().await;
@@ -127,6 +129,7 @@ impl Worker {
         now: Instant,
     ) -> Result<(), ServiceError> {
         let message = GetPages::decode(&frame.body)?;
+        self.last_client_activity = now;
         self.check_readiness(now)?;
         let request = PageRequest::new(frame.request_id, &message, kind, now);
         let received = self.store.get_positions().received;

@@ -47,6 +47,8 @@ pub(crate) struct Worker {
     commits: CommitPacer,
     readiness: Readiness,
     scrubber: Scrubber,
+    /// When a client last connected or read.
+    last_client_activity: Instant,
 }
 
 /// What a worker knows about the log, and how it wants to receive it.

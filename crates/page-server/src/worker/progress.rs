@@ -61,7 +61,12 @@ impl Worker {
             is_in_sync: self.log.progress.is_in_sync,
             ready_shard_count: self.assignment.get_ready_count(),
             loading_shard_count: self.assignment.loading_count,
-            received: positions.received,
+            // A store without shards skips ahead, which is not lag.
+            received: if self.assignment.get_ready_count() == 0 {
+                positions.checkpointed
+            } else {
+                positions.received
+            },
             checkpointed: positions.checkpointed,
             applied: positions.applied,
             oldest_readable: self.get_oldest_readable(),

@@ -29,19 +29,18 @@ const MAX_BACKGROUND_DELAY: Duration = Duration::from_micros(300);
 /// The interval of periodic work while no record is pending.
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// How long no read must have been served before work that takes milliseconds may run.
+/// How long no client must have connected or read before work that takes milliseconds may run.
 const MIN_QUIET_TIME: Duration = Duration::from_secs(1);
 
 struct Scheduler {
-    last_read_turn: Instant,
+    next_prefault: Instant,
     last_tick: Instant,
     last_background_turn: Instant,
 }
 
 pub(super) async fn run_scheduler(cell: Rc<WorkerCell>) -> Result<(), ServerError> {
     let mut now = Instant::now();
-    let mut scheduler =
-        Scheduler { last_read_turn: now, last_tick: now, last_background_turn: now };
+    let mut scheduler = Scheduler { next_prefault: now, last_tick: now, last_background_turn: now };
     cell.state.borrow_mut().run_periodic_work(now);
     let mut timer = std::pin::pin!(tokio::time::sleep_until(now.into()));
     let mut idle_policy =
@@ -108,17 +107,32 @@ impl Scheduler {
         }
         worker.io.submit_requests(&mut worker.store);
         if has_served {
-            self.last_read_turn = start;
+            worker.last_client_activity = start;
         }
-        let is_quiet = start - self.last_read_turn > MIN_QUIET_TIME;
-        Ok(has_worked || (is_quiet && worker.is_serving() && worker.store.prefault_region()))
+        Ok(self.prefault_memory(worker, start) || has_worked)
+    }
+
+    /// Spends up to half of a quiet worker's time on page faults that reads would otherwise meet.
+    fn prefault_memory(&mut self, worker: &mut Worker, start: Instant) -> bool {
+        let has_prefaulted = start - worker.last_client_activity > MIN_QUIET_TIME
+            && start >= self.next_prefault
+            && worker.is_serving()
+            && worker.store.prefault_region();
+        if has_prefaulted {
+            self.next_prefault = start + 2 * start.elapsed();
+        }
+        has_prefaulted
     }
 
     fn get_deadline(&self, worker: &Worker, now: Instant) -> Instant {
         let positions = worker.store.get_positions();
         let is_idle = positions.applied == positions.received;
         let next_tick = self.last_tick + if is_idle { IDLE_TICK_INTERVAL } else { UPDATE_INTERVAL };
-        let deadlines = [worker.reads.get_next_deadline(), worker.replay.get_budget_deadline(now)];
+        let deadlines = [
+            Some(self.next_prefault).filter(|time| *time > now),
+            worker.reads.get_next_deadline(),
+            worker.replay.get_budget_deadline(now),
+        ];
         deadlines.into_iter().flatten().fold(next_tick, Instant::min)
     }
 }

@@ -12,7 +12,7 @@ use surgepage_format::Position;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::frame::{Frame, FrameKind};
-use surgepage_protocol::records::RecordsFrame;
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
 use surgepage_protocol::{DecodeError, ReplicaId, ServiceError};
 use surgepage_store::IngestError;
 use surgepage_transport::{Connection, Endpoint, TransportError, parse_reply};
@@ -39,6 +39,10 @@ const FAILURE_PENALTY: Duration = Duration::from_secs(3);
 
 /// How long indexing runs before reads get a turn.
 const INDEXING_QUANTUM: Duration = Duration::from_micros(200);
+
+/// How much a worker that is behind indexes before it lets long chains be replayed. Indexing is
+/// faster than replay, which holds a whole chain in memory.
+const MAX_CATCH_UP_BURST_BYTES: usize = 2 << 20;
 
 #[derive(Debug, thiserror::Error)]
 enum SourceError {
@@ -83,6 +87,8 @@ struct Subscription {
     failures: BTreeMap<ReplicaId, Failure>,
     /// The time spent indexing since the task last yielded.
     indexing_time: Duration,
+    /// The bytes indexed since the worker was last near the end of the log or had no long chain.
+    catch_up_burst_bytes: usize,
 }
 
 pub(super) async fn follow_log(cell: Rc<WorkerCell>) {
@@ -93,6 +99,7 @@ pub(super) async fn follow_log(cell: Rc<WorkerCell>) {
         handshake: JoinSet::new(),
         failures: BTreeMap::new(),
         indexing_time: Duration::ZERO,
+        catch_up_burst_bytes: 0,
     };
     let mut checks = interval(CHECK_INTERVAL);
     checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -113,6 +120,13 @@ pub(super) async fn follow_log(cell: Rc<WorkerCell>) {
         {
             tracing::info!(replica = %source.replica, %error, "changing the log source");
             subscription.record_failure(source.replica, &error);
+            if subscription.failures.len() < subscription.server.config.log_replicas.len() {
+                subscription.connect_to_best_source();
+            }
+        }
+        if subscription.catch_up_burst_bytes > MAX_CATCH_UP_BURST_BYTES {
+            subscription.catch_up_burst_bytes = 0;
+            cell.wait_until(|worker| !worker.store.has_urgent_work()).await;
         }
         if subscription.indexing_time > INDEXING_QUANTUM {
             subscription.indexing_time = Duration::ZERO;
@@ -180,6 +194,13 @@ impl Subscription {
         let start = Instant::now();
         self.cell.update_state(|worker| worker.ingest_frame(records, start))?;
         self.indexing_time += start.elapsed();
+        self.catch_up_burst_bytes += records.entries.len();
+        let RecordsHeader { start, end, .. } = records.header;
+        let unread_log_bytes = self.cell.read_state(|worker| worker.log.saved.bytes_since(end));
+        let own_share = records.entries.len() as f64 / end.bytes_since(start).max(1) as f64;
+        if unread_log_bytes as f64 * own_share < MAX_CATCH_UP_BURST_BYTES as f64 {
+            self.catch_up_burst_bytes = 0;
+        }
         Ok(())
     }
 

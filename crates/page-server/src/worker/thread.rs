@@ -105,6 +105,7 @@ fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError>
         commits: CommitPacer::new(config.max_apply_lag.as_u64(), now),
         readiness: Readiness::CatchingUp,
         scrubber: Scrubber::new(config.shard_count, now),
+        last_client_activity: now,
         server,
     })
 }
