@@ -40,7 +40,7 @@ impl Store {
             }
             return self.load_record(task_id);
         };
-        let Record { position, previous, ordinal, payload } = record;
+        let Record { position, previous, ordinal, prefetch_distance, payload } = record;
         assert!(
             ordinal == task.ordinal && previous < address,
             "the record chain is broken at address {address}"
@@ -48,6 +48,7 @@ impl Store {
         state.next_record = previous;
         if previous > state.floor.last_record {
             journal.prefetch_entry(previous);
+            journal.prefetch_entry(previous - u64::from(prefetch_distance));
         }
         if position <= state.floor.position {
             state.next_record = 0;

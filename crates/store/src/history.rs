@@ -43,8 +43,13 @@ impl Store {
         for (record_position, payload) in
             applied_records.take(if is_needed { record_count } else { 0 })
         {
-            let record =
-                Record { position: record_position, previous: group.last_record, ordinal, payload };
+            let record = Record {
+                position: record_position,
+                previous: group.last_record,
+                ordinal,
+                prefetch_distance: 0,
+                payload,
+            };
             group.last_record =
                 NewEntry::with_record(&record, |entry| self.append_to_history(entry, position));
             let span_bytes = group.last_record - *first_record.get_or_insert(group.last_record);

@@ -145,7 +145,7 @@ impl Store {
             // An installed image already includes the record.
             return;
         }
-        let previous = page.head.last_record;
+        let (previous, prefetch_distance) = (page.head.last_record, page.prefetch_distance);
         let has_short_chain = page.pending.length.record_count < MIN_GROUP_RECORDS as u64;
         if !page.is_present() {
             self.count_new_page(ordinal, position);
@@ -156,7 +156,7 @@ impl Store {
         if traits.initializes_page && payload.len() >= MIN_DIRECT_IMAGE_BYTES && has_short_chain {
             return self.write_record_as_image(ordinal, position, payload);
         }
-        let record = Record { position, previous, ordinal, payload };
+        let record = Record { position, previous, ordinal, prefetch_distance, payload };
         let address = NewEntry::with_record(&record, |entry| self.append_to_journal(entry));
         self.journal.get_last_segment_mut().info.last_position = position;
         let page = self.catalog.pages.activate_page(ordinal);

@@ -113,6 +113,9 @@ pub(crate) struct ActivePage {
     /// The position of the page's entry in the oldest-first queue, or 0 without one.
     #[serde(skip)]
     pub queued_position: Position,
+    /// The `prefetch_distance` of the page's next record.
+    #[serde(skip)]
+    pub prefetch_distance: u32,
     /// Whether the page is in the urgent queue or has an urgent replay task.
     #[serde(skip)]
     pub is_urgent: bool,
@@ -158,8 +161,11 @@ impl ActivePage {
     }
 
     pub fn add_record(&mut self, stamp: Stamp, cost_nanos: u32) {
+        self.prefetch_distance =
+            (stamp.last_record - self.head.last_record).try_into().unwrap_or(0);
         if self.pending.is_empty() {
             self.pending.oldest = stamp.position;
+            self.prefetch_distance = 0;
         }
         self.pending.length.add_record(cost_nanos);
         self.head = stamp;

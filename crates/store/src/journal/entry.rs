@@ -7,8 +7,8 @@
 //! | 8 | body |
 //!
 //! The address in the checksum rejects stale entries in a reused segment. A record's body is its
-//! position (`u64`), the address of its page's previous record (`u64`), its page's ordinal (`u32`)
-//! and its payload.
+//! position (`u64`), the address of its page's previous record (`u64`), its page's ordinal (`u32`),
+//! a prefetch distance (`u32`) and its payload.
 
 use surgepage_format::Position;
 
@@ -18,7 +18,7 @@ use crate::manifest::compute_salted_checksum;
 
 pub(super) const HEADER_BYTES: usize = 8;
 const ALIGNMENT: usize = 8;
-const RECORD_PREFIX_BYTES: usize = 20;
+const RECORD_PREFIX_BYTES: usize = 24;
 
 pub(super) const PADDING: u8 = 1;
 pub(super) const NEXT_SEGMENT: u8 = 2;
@@ -31,6 +31,8 @@ pub(crate) struct Record<'a> {
     pub position: Position,
     pub previous: Address,
     pub ordinal: Ordinal,
+    /// The distance from `previous` back to its own previous record, for prefetching, or 0.
+    pub prefetch_distance: u32,
     pub payload: &'a [u8],
 }
 
@@ -39,18 +41,21 @@ impl<'a> Record<'a> {
         let mut prefix = [0; RECORD_PREFIX_BYTES];
         prefix[..8].copy_from_slice(&self.position.0.to_le_bytes());
         prefix[8..16].copy_from_slice(&self.previous.to_le_bytes());
-        prefix[16..].copy_from_slice(&self.ordinal.to_le_bytes());
+        prefix[16..20].copy_from_slice(&self.ordinal.to_le_bytes());
+        prefix[20..].copy_from_slice(&self.prefetch_distance.to_le_bytes());
         prefix
     }
 
     fn decode(body: &'a [u8]) -> Option<Self> {
         let (position, body) = body.split_first_chunk()?;
         let (previous, body) = body.split_first_chunk()?;
-        let (ordinal, payload) = body.split_first_chunk()?;
+        let (ordinal, body) = body.split_first_chunk()?;
+        let (prefetch_distance, payload) = body.split_first_chunk()?;
         Some(Self {
             position: Position(u64::from_le_bytes(*position)),
             previous: u64::from_le_bytes(*previous),
             ordinal: u32::from_le_bytes(*ordinal),
+            prefetch_distance: u32::from_le_bytes(*prefetch_distance),
             payload,
         })
     }
