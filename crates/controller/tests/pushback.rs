@@ -45,6 +45,18 @@ fn silent_copy_leaves_unless_it_is_the_last() {
 }
 
 #[test]
+fn limiting_copy_rejoins_after_a_short_silence_but_not_after_a_long_one() {
+    for (saved, is_in_sync) in [(Position(BOUND / 10 * 9), true), (Position(BOUND), false)] {
+        let (mut limiter, now) = (create_limiter(1), Duration::from_secs(1));
+        limiter.handle_report(Duration::ZERO, Position(0), &create_report(1, 0));
+        limiter.handle_report(now, saved, &create_report(0, saved.0));
+        limiter.handle_tick(now, saved);
+        assert!(!limiter.is_in_sync(create_worker_id(1)));
+        assert_eq!(limiter.handle_report(now, saved, &create_report(1, 0)).is_in_sync, is_in_sync);
+    }
+}
+
+#[test]
 fn recovering_copy_rejoins_only_with_headroom() {
     let (mut limiter, now, saved) = (create_limiter(1), Duration::ZERO, Position(2 * BOUND));
     limiter.handle_report(now, saved, &create_report(0, saved.0));

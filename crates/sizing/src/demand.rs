@@ -92,3 +92,39 @@ fn estimate_miss_fraction(page_count: f64, phase: &Phase) -> f64 {
     let skewed_fraction = 1.0 - phase.scan_fraction - phase.hot_page_read_fraction;
     phase.scan_fraction + skewed_fraction * skewed_miss_fraction
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn uniform_writes_combine_by_the_records_that_a_page_gets_while_pending() {
+        let text = r#"
+            seed = 1
+            clients = 1
+            pages = 10_000
+            [[phase]]
+            name = "a"
+            duration = "1h"
+            log_rate = "100kB/s"
+            read_rate = 1000
+            record_bytes = [100, 100]
+            write_skew = 0
+            read_skew = 0
+        "#;
+        let workload = Workload::parse(text).unwrap();
+        let options = SizingOptions {
+            zone_count: 1,
+            copies: 2,
+            max_cores_per_server: 1,
+            max_record_age: Duration::from_secs(30),
+            history: Duration::ZERO,
+        };
+        let demand = Demand::estimate(&workload, &workload.phases[0], &options, 1.0);
+        // A page gets 3 more records in 30 s, so 1000 records a second make 250 images on each copy.
+        assert!((demand.image_writes - 500.0).abs() < 0.1, "{demand:?}");
+        assert!((demand.client_disk_reads - 940.0).abs() < 1.0, "{demand:?}");
+    }
+}

@@ -22,13 +22,16 @@ const REPORT_SPACING: Duration = Duration::from_micros(200);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 const SILENCE_TIMEOUT_INTERVALS: u32 = 4;
 
+/// The lag headroom with which a worker is in sync again after a silence. Overload leaves more.
+const MIN_FREE_FRACTION_AFTER_SILENCE: f64 = THROTTLE_FRACTION / 8.0;
+
 #[derive(Debug)]
 struct WorkerState {
     is_in_sync: bool,
     is_serving: bool,
     report_time: Duration,
-    /// Whether `limits` come from a report instead of the initial assumption.
-    has_reported: bool,
+    /// Whether it has not reported since the term began or since it left for silence.
+    is_silent: bool,
     limits: Vec<ResourceLimit>,
     /// The distinct lists of serving copies of the worker's shards.
     copy_groups: BTreeSet<Vec<WorkerId>>,
@@ -91,7 +94,7 @@ impl InSyncSet {
                     is_in_sync: true,
                     is_serving: true,
                     report_time: now,
-                    has_reported: false,
+                    is_silent: true,
                     limits: vec![assumed_limit],
                     copy_groups,
                 },
@@ -110,21 +113,20 @@ impl InSyncSet {
     pub fn handle_report(&mut self, now: Duration, saved: Position, report: &ReportProgress) {
         let worker = report.worker;
         let Some(state) = self.workers.get(&worker) else { return };
-        let is_eligible = match (state.is_in_sync, state.has_reported) {
-            (true, true) => true,
-            // A worker that the previous leader had in sync is within its lag limit.
-            (true, false) => report
-                .limits
-                .iter()
-                .all(|limit| limit.resource != Resource::ApplyLag || limit.position_limit >= saved),
-            (false, _) => self.has_headroom_to_join(saved, &report.limits),
+        let is_eligible = if state.is_silent {
+            // A short silence must not cost the slowest copy its membership during an overload.
+            let mut limits =
+                report.limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);
+            limits.all(|limit| limit.get_free_fraction(saved) >= MIN_FREE_FRACTION_AFTER_SILENCE)
+        } else {
+            state.is_in_sync || self.has_headroom_to_join(saved, &report.limits)
         };
         let is_in_sync = (report.is_serving && is_eligible) || self.is_last_copy(worker);
         self.set_membership(worker, false);
         self.workers.entry(worker).and_modify(|state| {
             state.is_serving = report.is_serving;
             state.report_time = now;
-            state.has_reported = true;
+            state.is_silent = false;
             state.limits.clone_from(&report.limits);
         });
         self.set_membership(worker, is_in_sync);
@@ -146,6 +148,7 @@ impl InSyncSet {
             failed_entries.map(|(&worker, state)| (state.report_time, worker)).collect();
         for (_, worker) in failed_workers {
             if !self.is_last_copy(worker) {
+                self.workers.entry(worker).and_modify(|state| state.is_silent = state.is_serving);
                 self.set_membership(worker, false);
             }
         }
