@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use surgepage_format::Position;
 use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres::{Lsn, WalError};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 
 use super::NodeContext;
 use crate::error::{ComputeError, Result, refuse};
@@ -17,6 +17,8 @@ use crate::shipper::WalShipper;
 use crate::wal_directory::WalDirectory;
 
 const FENCE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_DURATION: Duration = Duration::from_millis(2);
+const MIN_CPUS_FOR_POLLING: usize = 8;
 
 #[derive(Default)]
 pub struct WalFlusher {
@@ -24,6 +26,8 @@ pub struct WalFlusher {
     writer: Mutex<Option<Box<LocalWalWriter>>>,
     /// The result of the last flush, or 0 before the first.
     saved_position: AtomicU64,
+    /// Signals the start and the end of each flush.
+    activity: Notify,
 }
 
 struct LocalWalWriter {
@@ -64,7 +68,9 @@ impl WalFlusher {
         if self.get_saved_position().is_none() {
             writer.check_recovery_end(recovery_end)?;
         }
+        self.activity.notify_one();
         let saved = writer.save_records(written_end).await?;
+        self.activity.notify_one();
         self.saved_position.store(saved.0, SeqCst);
         *writer_slot = Some(writer);
         Ok(saved)
@@ -110,6 +116,24 @@ impl LocalWalWriter {
             self.shipper.wait_for_append().await?;
         }
         Ok(self.shipper.get_saved_position())
+    }
+}
+
+/// Keeps the runtime polling its sockets, instead of sleeping, while flushes follow each other.
+///
+/// PostgreSQL holds its WAL write lock during a flush, so each wake-up on that path delays every
+/// commit. Polling can occupy a core, which a small machine needs for queries.
+pub async fn poll_during_flushes(context: Arc<NodeContext>) -> Result<()> {
+    if std::thread::available_parallelism()?.get() < MIN_CPUS_FOR_POLLING {
+        return Ok(());
+    }
+    loop {
+        context.flusher.activity.notified().await;
+        let deadline = Instant::now() + POLL_DURATION;
+        while Instant::now() < deadline {
+            tokio::task::yield_now().await;
+            std::thread::yield_now();
+        }
     }
 }
 

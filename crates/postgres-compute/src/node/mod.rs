@@ -122,7 +122,7 @@ impl ComputeNode {
         }
         let wal = catch_up::download_wal(&context, snapshot.redo_start, target).await?;
         if options.role != Role::Primary {
-            launcher.add_default_settings(&wal.capacity_settings);
+            launcher.raise_settings(wal.capacity_settings)?;
         }
 
         let client = context.client.with_timeout(READ_TIMEOUT);
@@ -150,6 +150,7 @@ impl ComputeNode {
         };
         tasks.spawn(promoter.serve_requests(promotion_listener));
         tasks.spawn(publisher::publish_checkpoints(context.clone()));
+        tasks.spawn(flusher::poll_during_flushes(context.clone()));
         tasks.spawn(flusher::detect_other_writer(context.clone()));
 
         let mut node = Self { postmaster, context, tasks, start_position: wal.end, directory };

@@ -106,9 +106,20 @@ impl Launcher {
         Ok(launcher)
     }
 
-    /// Adds `settings` with a lower priority than the node's options.
-    pub fn add_default_settings(&mut self, settings: &[(&str, u32)]) {
-        self.settings.splice(..0, settings.iter().map(|(name, value)| format!("{name}={value}")));
+    /// Raises each of the settings in `minimums` that is configured lower.
+    pub fn raise_settings(&mut self, minimums: [(&str, u32); 5]) -> Result<()> {
+        let values = std::thread::scope(|scope| {
+            let launcher = &*self;
+            let queries =
+                minimums.map(|(name, _)| scope.spawn(move || launcher.query_setting(name)));
+            queries.map(|query| query.join().expect("a query does not panic"))
+        });
+        for ((name, minimum), value) in minimums.into_iter().zip(values) {
+            if value?.parse().is_ok_and(|value: u32| value < minimum) {
+                self.settings.push(format!("{name}={minimum}"));
+            }
+        }
+        Ok(())
     }
 
     pub fn spawn_postmaster(
