@@ -131,8 +131,8 @@ async fn open_socket(options: &StreamOptions) -> Result<Box<dyn Socket>> {
     })?;
     socket.set_nodelay(true)?;
     match (&options.root_certificate, options.primary.get_ssl_mode()) {
+        (_, SslMode::Disable) => Ok(Box::new(socket)),
         (Some(path), _) => start_tls(socket, host, path).await,
-        (None, SslMode::Disable) => Ok(Box::new(socket)),
         (None, SslMode::Prefer) if socket.peer_addr()?.ip().is_loopback() => Ok(Box::new(socket)),
         (None, _) => {
             refuse!("TLS to {host} needs --root-certificate; for plaintext, use sslmode=disable")

@@ -79,7 +79,9 @@ fn is_excluded(path: &str) -> bool {
     let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
     let is_temporary_relation =
         name.starts_with('t') && (parent.starts_with("base/") || parent.starts_with("pg_tblspc/"));
-    is_temporary_relation || EMPTIED_DIRECTORIES.contains(&parent) || EXCLUDED_NAMES.contains(&name)
+    is_temporary_relation
+        || (EMPTIED_DIRECTORIES.contains(&parent) && !name.ends_with(".history"))
+        || EXCLUDED_NAMES.contains(&name)
 }
 
 #[derive(Serialize, Deserialize)]

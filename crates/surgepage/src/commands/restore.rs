@@ -1,6 +1,5 @@
 //! `surgepage restore`.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -12,7 +11,9 @@ use surgepage_postgres_compute::RestoredDatabase;
 use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
-use crate::transfer::{build_reconstruct_options, format_summary, open_archive_at};
+use crate::transfer::{
+    build_reconstruct_options, format_summary, open_archive_at, update_config_file,
+};
 
 /// Create a new cluster from the pages of an archived position
 ///
@@ -61,7 +62,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(database) = database {
         database.upload(&target_config).await?;
     }
-    write_start_position(&target_path, position).with_context(|| {
+    update_config_file(&target_path, &target_config).with_context(|| {
         format!("cannot set start_position = {position} in {}", target_path.display())
     })?;
     output.print(&summary, |summary| {
@@ -82,13 +83,4 @@ fn prepare_local_cluster(directory: &Path, source: &ClusterConfig) -> anyhow::Re
         })?
     };
     Ok(cluster.get_config_path())
-}
-
-/// Changes one key, and keeps the file's comments and layout.
-fn write_start_position(path: &Path, position: Position) -> anyhow::Result<()> {
-    let mut document: toml_edit::DocumentMut = fs::read_to_string(path)?.parse()?;
-    document["start_position"] = toml_edit::value(i64::try_from(position.0)?);
-    let staged_path = path.with_added_extension("tmp");
-    fs::write(&staged_path, document.to_string())?;
-    Ok(fs::rename(staged_path, path)?)
 }

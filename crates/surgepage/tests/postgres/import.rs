@@ -95,3 +95,28 @@ fn rows_of_an_unlogged_table_do_not_reappear_when_it_grows() -> Result<()> {
     assert_eq!(database.start_node(&[])?.endpoint.run_sql(script)?.trim(), "20000");
     Ok(())
 }
+
+#[test]
+fn backup_of_a_standby_on_a_later_timeline_serves_a_primary_and_a_read_node() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::create(&installation, &[])?;
+    let mut reset_command = installation.create_command("pg_resetwal");
+    run_command(reset_command.arg("-l00000001000012FF000000FE").arg(&server.data_directory))?;
+    // pg_resetwal leaves wal_level = minimal in the control file until the next start.
+    server.start()?;
+    server.stop()?;
+    fs::write(server.data_directory.join("standby.signal"), "")?;
+    server.start()?;
+    server.endpoint.run_sql("select pg_promote(); create table t as select 1 n")?;
+    let mut standby = server.endpoint.take_base_backup(&["--write-recovery-conf"])?;
+    standby.start()?;
+    server.endpoint.run_sql("insert into t values (2)")?;
+    standby.endpoint.wait_for_replay(&server.endpoint)?;
+
+    let database = TestDatabase::import(&standby.take_base_backup()?, |_| {})?;
+    let (read_node, primary) = (database.start_node(&["--read-node"])?, database.start_node(&[])?);
+    primary.endpoint.run_sql("insert into t values (4)")?;
+    read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+    assert_eq!(read_node.endpoint.run_sql("select sum(n) from t")?, "7");
+    Ok(())
+}

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
-use surgepage_postgres_process::run_command;
+use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 
 use crate::harness::{Session, TestDatabase, assert_error_contains, run_amcheck, wait_until};
 
@@ -125,5 +125,31 @@ fn unsafe_settings_and_statements_are_refused_without_fencing_the_primary() -> R
     let script = "alter system set wal_level = logical; alter system reset all;
                   create table t (n int); copy t from program 'echo 7'; select n from t";
     assert_eq!(primary.endpoint.run_sql(script)?, "7");
+    Ok(())
+}
+
+#[test]
+fn nodes_start_on_a_log_that_ends_inside_the_padding_of_a_segment_switch() -> Result<()> {
+    const SEGMENT_START: usize = 16 << 20;
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::create(&installation, &[])?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    server.start()?;
+    let script = "create table t as select 1 n; select pg_switch_wal() - '0/0'";
+    let end = server.endpoint.run_sql(script)?.parse::<usize>()?.next_multiple_of(8192) + 8192;
+    let start = database.cluster.get_config().start_position.0 as usize;
+    let segment = std::fs::read(server.data_directory.join("pg_wal/000000010000000000000001"))?;
+    let batch = segment[start - SEGMENT_START..end - SEGMENT_START].to_vec();
+    let client = database.cluster.create_client()?;
+    database
+        .runtime
+        .block_on(async { client.open_exclusive_writer().await?.append(batch).await })?;
+
+    let (read_node, primary) = (database.start_node(&["--read-node"])?, database.start_node(&[])?);
+    primary.endpoint.run_sql("insert into t values (2)")?;
+    read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+    for node in [read_node, database.start_node(&[])?] {
+        assert_eq!(node.endpoint.run_sql("select sum(n) from t")?, "3");
+    }
     Ok(())
 }

@@ -1,6 +1,5 @@
 //! `surgepage postgres import`.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -11,6 +10,7 @@ use surgepage_postgres_compute::Backup;
 use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::OutputArguments;
+use crate::transfer::update_config_file;
 
 /// Load a base backup into a cluster that has never started
 ///
@@ -66,12 +66,4 @@ fn open_local_cluster(directory: &Path) -> anyhow::Result<LocalCluster> {
         true => LocalCluster::open(&binary, directory)?,
         false => LocalCluster::create(&binary, directory, &ClusterLayout::default(), |_| {})?,
     })
-}
-
-/// Writes the two keys, and keeps the file's comments and relative paths.
-fn update_config_file(path: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
-    let mut document: toml_edit::DocumentMut = fs::read_to_string(path)?.parse()?;
-    document["record_format"] = toml_edit::value(&config.record_format);
-    document["start_position"] = toml_edit::value(i64::try_from(config.start_position.0)?);
-    Ok(fs::write(path, document.to_string())?)
 }

@@ -32,6 +32,8 @@ pub struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { cluster, primary, slot, root_certificate } = arguments;
+    // The parser lacks this mode, and TLS always verifies the primary.
+    let primary = primary.replace("sslmode=verify-full", "sslmode=require");
     let primary = primary.parse().context(UsageError("--primary is invalid".to_owned()))?;
     let mut options = StreamOptions { primary, slot, root_certificate };
     if let (None, Ok(password)) = (options.primary.get_password(), std::env::var("PGPASSWORD")) {
