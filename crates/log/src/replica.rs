@@ -142,7 +142,7 @@ impl Replica {
 
     /// Returns when [`Self::poll_output`] has more to do without any input, if before the next tick.
     pub fn get_next_poll_time(&self) -> Option<Duration> {
-        self.service.as_ref()?.get_next_poll_time(self.consensus.get_time())
+        self.service.as_ref()?.get_next_poll_time(&self.consensus)
     }
 
     /// Sets the result of [`crate::storage::LogStorage::reserve_space`].

@@ -48,13 +48,40 @@ impl GroupCommit {
         self.active_writers.retain(|_, (_, time)| now - *time < ACTIVITY_WINDOW);
     }
 
-    /// Returns when the open entry is sealed at the latest.
-    pub fn get_deadline(&self) -> Duration {
-        self.last_seal_time + self.interval
-    }
-
-    pub fn is_seal_due(&self, now: Duration, has_entry_in_flight: bool) -> bool {
+    /// Returns when to seal an entry that is not full, or `None` if a commit must come first.
+    ///
+    /// Limiting the entries in flight makes the commit rate follow what the replicas can carry: a
+    /// follower's acknowledgement queues behind the frames of the previous commit.
+    pub fn get_seal_time(&self, in_flight_count: u64) -> Option<Duration> {
         let expects_writers = self.present_writer_count < self.active_writers.len();
-        now >= self.get_deadline() || !has_entry_in_flight && !expects_writers
+        match in_flight_count {
+            0 if !expects_writers => Some(Duration::ZERO),
+            0 => Some(self.last_seal_time + self.interval),
+            1 if self.interval == MIN_INTERVAL => Some(self.last_seal_time + self.interval),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entry_waits_only_for_active_writers_and_entries_in_flight() {
+        let (mut group, now) = (GroupCommit::default(), Duration::from_secs(1));
+        group.set_worker_count(2);
+        [1, 2].into_iter().for_each(|id| group.record_append(now, WriterId(id)));
+        group.record_seal(now);
+        group.record_append(now, WriterId(1));
+        assert_eq!(group.get_seal_time(0), Some(now + MIN_INTERVAL));
+        group.record_append(now, WriterId(2));
+        assert_eq!(group.get_seal_time(0), Some(Duration::ZERO));
+        assert_eq!(group.get_seal_time(1), Some(now + MIN_INTERVAL));
+        assert_eq!(group.get_seal_time(2), None);
+
+        group.record_seal(now + ACTIVITY_WINDOW);
+        group.record_append(now + ACTIVITY_WINDOW, WriterId(1));
+        assert_eq!(group.get_seal_time(0), Some(Duration::ZERO));
     }
 }

@@ -90,9 +90,9 @@ impl LeaderService {
         self.override_timer.list_overrides(now, &self.proposer)
     }
 
-    pub fn get_next_poll_time(&self, now: Duration) -> Option<Duration> {
-        let admission_time = self.admission.limiter.get_next_poll_time(now);
-        [admission_time, self.proposer.get_seal_time()].into_iter().flatten().min()
+    pub fn get_next_poll_time(&self, consensus: &Consensus) -> Option<Duration> {
+        let admission_time = self.admission.limiter.get_next_poll_time(consensus.get_time());
+        [admission_time, self.proposer.get_seal_time(consensus)].into_iter().flatten().min()
     }
 
     /// Returns the reply if it is immediate.

@@ -48,9 +48,15 @@ impl Proposer {
         self.waiting_replies.len()
     }
 
-    /// Returns the latest time at which the open entry is sealed.
-    pub fn get_seal_time(&self) -> Option<Duration> {
-        (self.builder.get_byte_count() > 0).then(|| self.group_commit.get_deadline())
+    /// Returns when the open entry is due, unless it waits for a commit.
+    pub fn get_seal_time(&self, consensus: &Consensus) -> Option<Duration> {
+        // The entries of earlier terms commit only behind this term's first.
+        let (end, commit) = (consensus.log.get_end(), consensus.log.get_commit());
+        let in_flight_count =
+            if end.term == self.builder.end.term { end.index - commit.index } else { 0 };
+        self.group_commit
+            .get_seal_time(in_flight_count)
+            .filter(|_| self.builder.get_byte_count() > 0)
     }
 
     pub fn propose_batch(&mut self, batch: &Batch<'_>) {
@@ -77,9 +83,8 @@ impl Proposer {
 
     /// Group commit: seals the open entry if the log is idle, or if the entry has waited enough.
     pub fn seal_due_entry(&mut self, consensus: &mut Consensus) {
-        let has_entry_in_flight = consensus.log.get_commit() != consensus.log.get_end();
-        let is_due = self.group_commit.is_seal_due(consensus.get_time(), has_entry_in_flight);
-        if self.builder.get_byte_count() > 0 && is_due || consensus.needs_proof_entry() {
+        let is_due = self.get_seal_time(consensus).is_some_and(|time| time <= consensus.get_time());
+        if is_due || consensus.needs_proof_entry() {
             self.seal_entry(consensus);
         }
     }
