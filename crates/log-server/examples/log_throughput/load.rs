@@ -112,6 +112,7 @@ pub async fn run_writer(
 
 pub struct Subscriber {
     connection: Connection,
+    request: Subscribe,
     received: watch::Sender<Position>,
 }
 
@@ -125,19 +126,21 @@ impl Subscriber {
     ) -> anyhow::Result<Self> {
         let (config, worker) = (client.get_config(), WorkerId { server, index: 0 });
         let address = &config.log_replicas[replica.0 as usize].address;
-        let mut connection =
+        let connection =
             Connector::new(config)?.connect(address, Endpoint::LogReplica(replica)).await?;
-        let shards = Some(map.list_shards(worker));
-        connection.call(&Subscribe { start: Position(0), shards }).await?;
+        let request = Subscribe { start: Position(0), shards: Some(map.list_shards(worker)) };
         let received = watch::Sender::new(Position(0));
         tokio::spawn(report_progress(client.clone(), worker, received.subscribe()));
-        Ok(Self { connection, received })
+        Ok(Self { connection, request, received })
     }
 
     pub async fn receive_records(
         mut self,
+        delay: Duration,
         final_position: watch::Receiver<Option<Position>>,
     ) -> anyhow::Result<SubscriberResult> {
+        tokio::time::sleep(delay).await;
+        self.connection.call(&self.request).await?;
         let (mut result, mut received) = (SubscriberResult::default(), Position(0));
         while *final_position.borrow() != Some(received) {
             let frame = self.connection.reader.read_frame().await?;

@@ -38,6 +38,9 @@ struct Options {
     /// How long the writers run flat out first, so that buffers and segment files exist
     #[arg(long, default_value_t = 3)]
     warmup_seconds: u64,
+    /// Delays each subscriber's start by a random time between half of this and this
+    #[arg(long, default_value_t = 0.0)]
+    subscriber_delay_seconds: f64,
     #[arg(long, default_value = "/dev/shm")]
     data_directory: PathBuf,
     #[arg(long, default_value_t = 2)]
@@ -84,7 +87,10 @@ async fn run_load(options: &Options, config: &ClusterConfig) -> anyhow::Result<(
         }
         let subscriber =
             load::Subscriber::connect(&report_client, &map, server.id, follower.id).await?;
-        subscribers.spawn(subscriber.receive_records(final_position.subscribe()));
+        let delay = Duration::from_secs_f64(
+            options.subscriber_delay_seconds * (1.0 + fastrand::f64()) / 2.0,
+        );
+        subscribers.spawn(subscriber.receive_records(delay, final_position.subscribe()));
     }
 
     let start_time = Instant::now() + Duration::from_secs(options.warmup_seconds);

@@ -1,5 +1,8 @@
-//! Feeds subscribers. Those at the end of the log share one fan-out that never waits for anything.
-//! One that is behind or slow gets its own task, and rejoins when it has caught up.
+//! Feeds subscribers. Each is either in the [`live`] fan-out or in [`catch_up`], and carries its own
+//! position between the two.
+
+mod catch_up;
+mod live;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -7,9 +10,7 @@ use std::time::Duration;
 
 use surgepage_format::{Position, RecordError};
 use surgepage_log::Replica;
-use surgepage_log::entry::Entry;
 use surgepage_log::fanout::{Fanout, FrameTarget, Subscriber};
-use surgepage_log::storage::{ReadError, ReadStart};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::Subscribe;
@@ -17,23 +18,21 @@ use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
 use surgepage_protocol::records::RecordsFrame;
 use surgepage_transport::FrameSender;
 use tokio::sync::mpsc;
-use tokio::time::MissedTickBehavior;
 
+use self::catch_up::CatchUp;
+use self::live::LiveFanout;
 use crate::LogHandle;
 
 /// How often an idle subscriber gets a frame.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(80);
 
-/// A subscriber with more unsent bytes leaves the shared fan-out.
-const MAX_LIVE_QUEUE_BYTES: usize = 4 << 20;
+/// The bounds on the unsent bytes of one subscriber, and of all together.
+const MAX_QUEUE_BYTES: usize = 4 << 20;
+const TOTAL_QUEUE_BYTES: usize = 512 << 20;
 
-/// A subscriber that is catching up gets more once its queue is this short.
-const CATCH_UP_QUEUE_BYTES: usize = 512 << 10;
+const MAX_QUEUED_JOINS: usize = 1024;
 
-/// How much log the shared fan-out handles before it lets other tasks run.
-const ROUND_BYTES: usize = 2 << 20;
-
-const MAX_JOINING_SUBSCRIBERS: usize = 64;
+type Subscribers = Vec<Subscriber<Target>>;
 
 /// The connection and the request to which a subscription's frames belong.
 pub(crate) struct Target {
@@ -83,15 +82,21 @@ impl Drop for SubscriptionGuard {
 #[derive(Clone)]
 pub(crate) struct Subscriptions {
     pub handle: LogHandle,
-    join_sender: mpsc::Sender<Subscriber<Target>>,
+    join_sender: mpsc::Sender<Subscribers>,
 }
 
 impl Subscriptions {
     pub fn spawn(handle: LogHandle) -> Self {
-        let (join_sender, join_receiver) = mpsc::channel(MAX_JOINING_SUBSCRIBERS);
-        let subscriptions = Self { handle, join_sender };
-        tokio::spawn(subscriptions.clone().run_shared_fanout(join_receiver));
-        subscriptions
+        let (join_sender, join_receiver) = mpsc::channel(MAX_QUEUED_JOINS);
+        // This queue only holds subscribers that have passed through the bounded one.
+        let (catch_up_sender, catch_up_receiver) = mpsc::unbounded_channel();
+        tokio::spawn(
+            LiveFanout::new(handle.clone(), catch_up_sender).feed_subscribers(join_receiver),
+        );
+        tokio::spawn(
+            CatchUp::new(handle.clone(), join_sender.clone()).feed_subscribers(catch_up_receiver),
+        );
+        Self { handle, join_sender }
     }
 
     /// Sends the successful reply to `request`, and starts its frames.
@@ -114,151 +119,32 @@ impl Subscriptions {
         let guard = SubscriptionGuard { handle: self.handle.clone(), is_cancelled: Arc::default() };
         let is_cancelled = guard.is_cancelled.clone();
         let target = Target { sender: sender.clone(), request_id, is_cancelled };
-        let _ = self.join_sender.send(Subscriber::new(target, start, shards)).await;
+        let _ = self.join_sender.send(vec![Subscriber::new(target, start, shards)]).await;
         Ok(guard)
     }
-
-    async fn run_shared_fanout(self, mut join_receiver: mpsc::Receiver<Subscriber<Target>>) {
-        let mut saved_position = self.handle.watch_saved_position();
-        let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);
-        heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut fanout = self.create_fanout(Position(0));
-        loop {
-            let (position, is_active) = (fanout.get_position(), fanout.get_subscriber_count() > 0);
-            let is_heartbeat = tokio::select! {
-                biased;
-                _ = heartbeats.tick(), if is_active => true,
-                Some(subscriber) = join_receiver.recv() => {
-                    self.join_shared_fanout(&mut fanout, subscriber);
-                    false
-                }
-                _ = saved_position.wait_for(|saved| *saved > position), if is_active => false,
-            };
-            if fanout.get_subscriber_count() > 0 {
-                self.run_round(&mut fanout, is_heartbeat);
-            }
-            if fanout.get_position().bytes_since(position) >= ROUND_BYTES as u64 / 2 {
-                tokio::task::yield_now().await;
-            }
-        }
-    }
-
-    fn run_round(&self, fanout: &mut Fanout<Target>, is_heartbeat: bool) {
-        let is_cached = match self.push_cached_entries(fanout, ROUND_BYTES) {
-            Ok(is_cached) => is_cached,
-            Err(error) => return end_subscriptions(fanout, &error),
-        };
-        fanout.send_frames(is_heartbeat);
-        let is_slow = |target: &Target| target.sender.get_queued_bytes() > MAX_LIVE_QUEUE_BYTES;
-        for subscriber in
-            fanout.remove_subscribers(|target| !is_cached || target.is_closed() || is_slow(target))
-        {
-            tokio::spawn(self.clone().run_catch_up(self.isolate_subscriber(subscriber)));
-        }
-        if is_heartbeat && !self.handle.inspect_replica(Replica::is_current) {
-            let reason = format!("log replica {} is behind or has no leader", self.handle.get_id());
-            end_subscriptions(fanout, &ServiceError::Unavailable { reason });
-        }
-    }
-
-    /// Closes a small gap at once, since the shared fan-out would move on during any other attempt.
-    fn join_shared_fanout(&self, shared: &mut Fanout<Target>, subscriber: Subscriber<Target>) {
-        if shared.get_subscriber_count() == 0 {
-            *shared = self.create_fanout(*self.handle.watch_saved_position().borrow());
-        }
-        let mut fanout = self.isolate_subscriber(subscriber);
-        if shared.get_position().bytes_since(fanout.get_position()) <= ROUND_BYTES as u64 {
-            if let Err(error) = self.push_cached_entries(&mut fanout, 2 * ROUND_BYTES) {
-                return end_subscriptions(&mut fanout, &error);
-            }
-            fanout.send_frames(true);
-        }
-        if fanout.get_position() < shared.get_position() {
-            tokio::spawn(self.clone().run_catch_up(fanout));
-            return;
-        }
-        for subscriber in fanout.remove_subscribers(|_| true) {
-            shared.add_subscriber(subscriber);
-        }
-    }
-
-    async fn run_catch_up(self, mut fanout: Fanout<Target>) {
-        let saved_position = self.handle.watch_saved_position();
-        loop {
-            let Some(target) = fanout.iterate_targets().next() else { return };
-            let queue_drained = target.sender.wait_until_below(CATCH_UP_QUEUE_BYTES);
-            let has_drained = tokio::time::timeout(HEARTBEAT_INTERVAL, queue_drained).await.is_ok();
-            if target.is_closed() {
-                return;
-            } else if !has_drained {
-                continue;
-            }
-            if let Err(error) = self.push_next_batches(&mut fanout).await {
-                return end_subscriptions(&mut fanout, &error);
-            }
-            fanout.send_frames(false);
-            if saved_position.borrow().bytes_since(fanout.get_position()) < ROUND_BYTES as u64 / 2 {
-                break;
-            }
-            tokio::task::yield_now().await;
-        }
-        for subscriber in fanout.remove_subscribers(|_| true) {
-            let _ = self.join_sender.send(subscriber).await;
-        }
-    }
-
-    /// Pushes the next part of the log, from wherever it is.
-    async fn push_next_batches(&self, fanout: &mut Fanout<Target>) -> Result<(), ServiceError> {
-        fanout
-            .set_progress(self.handle.inspect_replica(|replica| replica.get_log().get_progress()));
-        let position = fanout.get_position();
-        match self.handle.read_entries(ReadStart::AfterPosition(position)).await {
-            Err(ReadError::Trimmed { log_start }) if self.handle.get_config().no_archive => {
-                Err(ServiceError::TooOld {
-                    requested: position,
-                    oldest_readable: log_start.position,
-                })
-            }
-            Err(ReadError::Trimmed { log_start }) => {
-                let push_batch = |batch: surgepage_archive::Batch| {
-                    fanout.push_batch(batch.start, &batch.bytes).map_err(convert_split_error)
-                };
-                self.handle.0.archive.read_batches(position, log_start.position, push_batch).await
-            }
-            entries => push_entries(fanout, &entries?),
-        }
-    }
-
-    /// Pushes the next entries from memory. Returns `false` if they are no longer there.
-    fn push_cached_entries(
-        &self,
-        fanout: &mut Fanout<Target>,
-        max_bytes: usize,
-    ) -> Result<bool, ServiceError> {
-        let start = ReadStart::AfterPosition(fanout.get_position());
-        let entries = self.handle.inspect_replica(|replica| {
-            fanout.set_progress(replica.get_log().get_progress());
-            replica.get_log().read_committed(start, max_bytes)
-        });
-        entries.map_or(Ok(false), |entries| push_entries(fanout, &entries).map(|()| true))
-    }
-
-    fn create_fanout(&self, position: Position) -> Fanout<Target> {
-        Fanout::new(self.handle.0.format.clone(), self.handle.get_config().shard_count, position)
-    }
-
-    fn isolate_subscriber(&self, subscriber: Subscriber<Target>) -> Fanout<Target> {
-        let mut fanout = self.create_fanout(subscriber.get_sent_position());
-        fanout.add_subscriber(subscriber);
-        fanout
-    }
 }
 
-fn push_entries(fanout: &mut Fanout<Target>, entries: &[Entry]) -> Result<(), ServiceError> {
-    fanout.push_entries(entries).map_err(convert_split_error)
+/// Returns the unsent bytes above which a subscriber gets no more frames for now.
+fn get_queue_limit(handle: &LogHandle) -> usize {
+    let subscriber_count = handle.0.gauges.subscriber_count.load(Relaxed).max(1) as usize;
+    (TOTAL_QUEUE_BYTES / subscriber_count).min(MAX_QUEUE_BYTES)
 }
 
-pub(crate) fn convert_split_error(error: RecordError) -> ServiceError {
+/// Creates a fan-out at the lowest position of `subscribers`, but not after `max_position`.
+fn create_fanout(
+    handle: &LogHandle,
+    max_position: Position,
+    subscribers: Subscribers,
+) -> Fanout<Target> {
+    let position =
+        subscribers.iter().map(Subscriber::get_sent_position).fold(max_position, Ord::min);
+    let mut fanout =
+        Fanout::new(handle.0.format.clone(), handle.get_config().shard_count, position);
+    subscribers.into_iter().for_each(|subscriber| fanout.add_subscriber(subscriber));
+    fanout
+}
+
+fn convert_split_error(error: RecordError) -> ServiceError {
     ServiceError::Corrupt { reason: format!("a saved batch does not split: {error}") }
 }
 

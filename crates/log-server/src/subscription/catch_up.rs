@@ -1,0 +1,165 @@
+//! Feeds the subscribers that are behind, from memory, the segments or the archive.
+//!
+//! Reading and splitting the log costs the same for one subscriber as for a thousand, so those at
+//! nearby positions form a cohort that does it once. A cohort starts at its lowest position, which
+//! merges its members. Cohorts are formed again after each step, without the subscribers whose
+//! sockets are full, so a slow subscriber holds up nobody.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use surgepage_format::Position;
+use surgepage_log::fanout::{Fanout, Subscriber};
+use surgepage_log::storage::{ReadError, ReadStart};
+use surgepage_protocol::ServiceError;
+use tokio::sync::mpsc;
+use tokio::task::{self, JoinSet};
+
+use super::live::MAX_JOIN_GAP_BYTES;
+use super::{
+    Subscribers, Target, convert_split_error, create_fanout, end_subscriptions, get_queue_limit,
+};
+use crate::LogHandle;
+
+/// The largest distance between neighbouring members of a cohort.
+const MAX_MEMBER_GAP_BYTES: u64 = 128 << 20;
+
+const STEP_DURATION: Duration = Duration::from_millis(20);
+
+/// How often the sockets of waiting subscribers are checked.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+pub(super) struct CatchUp {
+    handle: LogHandle,
+    join_sender: mpsc::Sender<Subscribers>,
+    waiting: Subscribers,
+    steps: JoinSet<Subscribers>,
+    /// The positions of each running step's members when it started.
+    step_ranges: HashMap<task::Id, RangeInclusive<Position>>,
+}
+
+impl CatchUp {
+    pub fn new(handle: LogHandle, join_sender: mpsc::Sender<Subscribers>) -> Self {
+        let (waiting, steps, step_ranges) = Default::default();
+        Self { handle, join_sender, waiting, steps, step_ranges }
+    }
+
+    pub async fn feed_subscribers(mut self, mut receiver: mpsc::UnboundedReceiver<Subscribers>) {
+        loop {
+            tokio::select! {
+                Some(subscribers) = receiver.recv() => self.waiting.extend(subscribers),
+                Some(Ok((id, subscribers))) = self.steps.join_next_with_id() => {
+                    self.step_ranges.remove(&id);
+                    self.waiting.extend(subscribers);
+                }
+                () = tokio::time::sleep(QUEUE_POLL_INTERVAL), if !self.waiting.is_empty() => {}
+                else => return,
+            }
+            self.start_steps();
+        }
+    }
+
+    fn start_steps(&mut self) {
+        self.waiting.retain(|subscriber| !subscriber.target.is_closed());
+        let max_queued_bytes = get_queue_limit(&self.handle) / 2;
+        let ready = self.waiting.extract_if(.., |subscriber| {
+            subscriber.target.sender.get_queued_bytes() <= max_queued_bytes
+        });
+        for cohort in form_cohorts(ready.collect()) {
+            let range =
+                cohort[0].get_sent_position()..=cohort[cohort.len() - 1].get_sent_position();
+            let is_near = |other: &RangeInclusive<Position>| {
+                *other.start() <= *range.end() + MAX_MEMBER_GAP_BYTES
+                    && *range.start() <= *other.end() + MAX_MEMBER_GAP_BYTES
+            };
+            if self.step_ranges.values().any(is_near) {
+                // The two merge when that step ends.
+                self.waiting.extend(cohort);
+            } else {
+                let step = run_step(self.handle.clone(), cohort, self.join_sender.clone());
+                self.step_ranges.insert(self.steps.spawn(step).id(), range);
+            }
+        }
+    }
+}
+
+fn form_cohorts(mut subscribers: Subscribers) -> Vec<Subscribers> {
+    subscribers.sort_by_key(Subscriber::get_sent_position);
+    let (mut cohorts, mut previous) = (Vec::<Subscribers>::new(), Position(0));
+    for subscriber in subscribers {
+        let position = subscriber.get_sent_position();
+        match cohorts.last_mut() {
+            Some(cohort) if position.bytes_since(previous) <= MAX_MEMBER_GAP_BYTES => {
+                cohort.push(subscriber)
+            }
+            _ => cohorts.push(vec![subscriber]),
+        }
+        previous = position;
+    }
+    cohorts
+}
+
+/// Advances `cohort` for a short time, and returns the members that are still behind.
+async fn run_step(
+    handle: LogHandle,
+    cohort: Subscribers,
+    join_sender: mpsc::Sender<Subscribers>,
+) -> Subscribers {
+    let mut fanout = create_fanout(&handle, Position::MAX, cohort);
+    let (start_time, saved) = (Instant::now(), handle.watch_saved_position());
+    let queue_limit = get_queue_limit(&handle);
+    let has_caught_up = loop {
+        if let Err(error) = push_next_batches(&handle, &mut fanout).await {
+            return end_failed_subscriptions(fanout, &error);
+        }
+        let has_caught_up =
+            saved.borrow().bytes_since(fanout.get_position()) < MAX_JOIN_GAP_BYTES / 4;
+        let has_full_queue =
+            fanout.iterate_targets().any(|target| target.sender.get_queued_bytes() > queue_limit);
+        if has_caught_up || has_full_queue || start_time.elapsed() >= STEP_DURATION {
+            break has_caught_up;
+        }
+        task::yield_now().await;
+    };
+    fanout.send_frames(true);
+    let mut subscribers = fanout.remove_subscribers(|_| true);
+    if has_caught_up {
+        let _ = join_sender.send(std::mem::take(&mut subscribers)).await;
+    }
+    subscribers
+}
+
+async fn push_next_batches(
+    handle: &LogHandle,
+    fanout: &mut Fanout<Target>,
+) -> Result<(), ServiceError> {
+    fanout.set_progress(handle.inspect_replica(|replica| replica.get_log().get_progress()));
+    let position = fanout.get_position();
+    match handle.read_entries(ReadStart::AfterPosition(position)).await {
+        Err(ReadError::Trimmed { log_start }) if handle.get_config().no_archive => {
+            Err(ServiceError::TooOld { requested: position, oldest_readable: log_start.position })
+        }
+        Err(ReadError::Trimmed { log_start }) => {
+            let push_batch = |batch: surgepage_archive::Batch| {
+                fanout.push_batch(batch.start, &batch.bytes).map_err(convert_split_error)
+            };
+            handle.0.archive.read_batches(position, log_start.position, push_batch).await
+        }
+        entries => fanout.push_entries(&entries?).map_err(convert_split_error),
+    }
+}
+
+/// Ends the subscriptions that needed the failed read, and returns those that are past it.
+fn end_failed_subscriptions(mut fanout: Fanout<Target>, error: &ServiceError) -> Subscribers {
+    if matches!(error, ServiceError::Corrupt { .. }) {
+        // A batch may have been routed in part.
+        end_subscriptions(&mut fanout, error);
+    }
+    fanout.send_frames(false);
+    let mut subscribers = fanout.remove_subscribers(|_| true);
+    let failed = subscribers
+        .extract_if(.., |subscriber| subscriber.get_sent_position() <= fanout.get_position());
+    failed.for_each(|subscriber| subscriber.target.send_error(error));
+    subscribers
+}
