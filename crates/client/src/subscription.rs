@@ -55,7 +55,7 @@ impl Client {
     pub fn subscribe(&self, start: Position) -> Subscription {
         Subscription {
             client: self.clone(),
-            request: Subscribe { start, shards: None },
+            request: Subscribe { start, shards: None, epoch: None },
             replica_index: fastrand::usize(..self.shared.log_service.replicas.len()),
             connection: None,
             unread_entries: Bytes::new(),
@@ -126,7 +126,7 @@ impl Subscription {
             None => {
                 let mut connection =
                     target.connector.connect(&target.address, target.endpoint).await?;
-                connection.call(&self.request).await?;
+                self.request.epoch = connection.call(&self.request).await?;
                 self.connection.insert(connection)
             }
         };

@@ -21,6 +21,7 @@ pub use surgepage_protocol::control::log::LogPoint;
 use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::{DecodeError, LeaseId, WriterId};
 
+use crate::epoch::Epoch;
 use crate::state::{EncodedShardMap, Lease};
 
 /// The size of an entry without commands.
@@ -48,6 +49,7 @@ pub(crate) enum ControlCommand {
     AdvanceHorizon(Position),
     SetShardMap(EncodedShardMap),
     SetOverrides(Vec<TimedOverride>),
+    StartEpoch(Epoch),
 }
 
 /// One writer's batch in an entry.

@@ -138,7 +138,8 @@ impl<Target: FrameTarget> Fanout<Target> {
         self.router.route_starts.clear();
     }
 
-    /// Removes the subscribers that match `predicate`. Call it only after [`Self::send_frames`].
+    /// Removes the subscribers that match `predicate`. They can continue elsewhere only after
+    /// [`Self::send_frames`].
     pub fn remove_subscribers(
         &mut self,
         mut predicate: impl FnMut(&Target) -> bool,

@@ -185,6 +185,28 @@ impl Replica {
         Err(ServiceError::unavailable(format!("log replica {} is recovering", self.consensus.id)))
     }
 
+    /// Returns the current epoch, if a subscriber that holds the log of `epoch` up to `start` may
+    /// continue here.
+    pub fn check_subscription(
+        &self,
+        epoch: Option<u64>,
+        start: Position,
+    ) -> Result<u64, ServiceError> {
+        self.check_proven()?;
+        let epochs = &self.get_log().get_state().epochs;
+        let is_continuous = start <= self.config.start_position
+            || epoch.is_none_or(|id| epochs.contains_history(id, start));
+        let is_settled =
+            self.is_current() && self.get_log().get_commit().term == self.consensus.get_vote().term;
+        match epochs.get_current_id() {
+            Some(current_id) if is_continuous => Ok(current_id),
+            Some(_) if is_settled => Err(ServiceError::Fenced {
+                reason: format!("the subscriber's records up to {start} are not part of this log"),
+            }),
+            _ => Err(ServiceError::unavailable("the log's current epoch is not known yet")),
+        }
+    }
+
     /// Returns the committed shard map as JSON.
     pub fn get_shard_map_json(&self) -> Result<Bytes, ServiceError> {
         self.check_proven()?;
@@ -252,7 +274,8 @@ impl Replica {
         }
         if leader_term.is_some() && self.service.is_none() {
             let (config, format) = (self.config.clone(), self.format.clone());
-            self.service = Some(LeaderService::new(config, format, self.limits, &self.consensus));
+            self.service =
+                Some(LeaderService::new(config, format, self.limits, &mut self.consensus));
         }
     }
 }

@@ -18,6 +18,7 @@ use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ServiceError, WriterId};
 
 use crate::entry::{Batch, Command, ControlCommand, Entry};
+use crate::epoch::Epochs;
 
 /// How many sessions the table holds. Opening another expires the least recently used one.
 pub const MAX_SESSIONS: usize = 4096;
@@ -83,6 +84,7 @@ pub struct LogState {
     pub(crate) leases: BTreeMap<LeaseId, Lease>,
     pub(crate) last_lease: LeaseId,
     pub(crate) overrides: Vec<TimedOverride>,
+    pub(crate) epochs: Epochs,
 }
 
 impl LogState {
@@ -99,12 +101,18 @@ impl LogState {
             leases: BTreeMap::new(),
             last_lease: LeaseId(0),
             overrides: Vec::new(),
+            epochs: Epochs::default(),
         }
     }
 
     /// Returns the live controls in force.
     pub fn get_overrides(&self) -> ActiveOverrides {
         self.overrides.iter().map(|entry| entry.setting).collect()
+    }
+
+    /// Returns the id of the log's current epoch, once its first entry is committed.
+    pub fn get_epoch(&self) -> Option<u64> {
+        self.epochs.get_current_id()
     }
 
     /// Returns the shard map.
@@ -192,6 +200,7 @@ impl LogState {
             ControlCommand::ReleaseLease(lease) => _ = self.leases.remove(&lease),
             ControlCommand::AdvanceHorizon(position) => self.horizon = self.horizon.max(position),
             ControlCommand::SetOverrides(overrides) => self.overrides = overrides,
+            ControlCommand::StartEpoch(epoch) => self.epochs.0.push(epoch),
             ControlCommand::SetShardMap(map) => self.shard_map = map,
         }
     }

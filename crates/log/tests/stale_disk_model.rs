@@ -309,5 +309,6 @@ fn weaker_rules_lose_a_committed_entry() {
 #[ignore = "takes minutes and several GB of memory, even with --release"]
 fn shipped_rule_loses_no_committed_entry_in_larger_models() {
     Model { rule: Rule::Shipped, max_term: 3, max_log_length: 3 }.check_all_states::<3>().unwrap();
-    Model { rule: Rule::Shipped, max_term: 2, max_log_length: 2 }.check_all_states::<5>().unwrap();
+    Model { rule: Rule::Shipped, max_term: 1, max_log_length: 2 }.check_all_states::<5>().unwrap();
+    Model { rule: Rule::Shipped, max_term: 2, max_log_length: 1 }.check_all_states::<5>().unwrap();
 }

@@ -128,7 +128,8 @@ impl Subscriber {
         let address = &config.log_replicas[replica.0 as usize].address;
         let connection =
             Connector::new(config)?.connect(address, Endpoint::LogReplica(replica)).await?;
-        let request = Subscribe { start: Position(0), shards: Some(map.list_shards(worker)) };
+        let request =
+            Subscribe { start: Position(0), shards: Some(map.list_shards(worker)), epoch: None };
         let received = watch::Sender::new(Position(0));
         tokio::spawn(report_progress(client.clone(), worker, received.subscribe()));
         Ok(Self { connection, request, received })

@@ -19,6 +19,7 @@ use tokio::task::{self, JoinSet};
 use super::live::MAX_JOIN_GAP_BYTES;
 use super::{
     Subscribers, Target, convert_split_error, create_fanout, end_subscriptions, get_queue_limit,
+    update_progress,
 };
 use crate::LogHandle;
 
@@ -134,9 +135,10 @@ async fn push_next_batches(
     handle: &LogHandle,
     fanout: &mut Fanout<Target>,
 ) -> Result<(), ServiceError> {
-    fanout.set_progress(handle.inspect_replica(|replica| replica.get_log().get_progress()));
     let position = fanout.get_position();
-    match handle.read_entries(ReadStart::AfterPosition(position)).await {
+    let entries = handle.read_entries(ReadStart::AfterPosition(position)).await;
+    update_progress(handle, fanout);
+    match entries {
         Err(ReadError::Trimmed { log_start }) if handle.get_config().no_archive => {
             Err(ServiceError::TooOld { requested: position, oldest_readable: log_start.position })
         }

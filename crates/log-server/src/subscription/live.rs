@@ -10,7 +10,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::{
     HEARTBEAT_INTERVAL, Subscribers, Target, convert_split_error, create_fanout, end_subscriptions,
-    get_queue_limit,
+    get_queue_limit, update_progress,
 };
 use crate::LogHandle;
 
@@ -101,10 +101,9 @@ impl LiveFanout {
 /// Pushes the next entries from memory. Returns `false` if they are no longer there.
 fn push_cached_entries(handle: &LogHandle, fanout: &mut Fanout<Target>, max_bytes: usize) -> bool {
     let start = ReadStart::AfterPosition(fanout.get_position());
-    let entries = handle.inspect_replica(|replica| {
-        fanout.set_progress(replica.get_log().get_progress());
-        replica.get_log().read_committed(start, max_bytes)
-    });
+    let entries =
+        handle.inspect_replica(|replica| replica.get_log().read_committed(start, max_bytes));
+    update_progress(handle, fanout);
     if let Err(error) = fanout.push_entries(entries.as_deref().unwrap_or_default()) {
         end_subscriptions(fanout, &convert_split_error(error));
     }

@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use surgepage_format::{Position, RecordError};
-use surgepage_log::Replica;
 use surgepage_log::fanout::{Fanout, FrameTarget, Subscriber};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::ControlRequest;
@@ -38,6 +37,7 @@ type Subscribers = Vec<Subscriber<Target>>;
 pub(crate) struct Target {
     sender: FrameSender,
     request_id: u64,
+    epoch: u64,
     is_cancelled: Arc<AtomicBool>,
 }
 
@@ -104,7 +104,7 @@ impl Subscriptions {
         &self,
         sender: &FrameSender,
         request_id: u64,
-        Subscribe { start, shards }: Subscribe,
+        Subscribe { start, shards, epoch }: Subscribe,
     ) -> Result<SubscriptionGuard, ServiceError> {
         let config = self.handle.get_config();
         let last_shard = shards.as_ref().and_then(|shards| shards.0.last());
@@ -113,12 +113,13 @@ impl Subscriptions {
                 format!("shard {} is not below shard_count {}", shard.0, config.shard_count);
             return Err(ServiceError::Invalid { reason });
         }
-        self.handle.inspect_replica(Replica::check_proven)?;
-        sender.send(|output| Subscribe::encode_reply(output, request_id, &Ok(())));
+        let epoch =
+            self.handle.inspect_replica(|replica| replica.check_subscription(epoch, start))?;
+        sender.send(|output| Subscribe::encode_reply(output, request_id, &Ok(Some(epoch))));
         self.handle.0.gauges.subscriber_count.fetch_add(1, Relaxed);
         let guard = SubscriptionGuard { handle: self.handle.clone(), is_cancelled: Arc::default() };
         let is_cancelled = guard.is_cancelled.clone();
-        let target = Target { sender: sender.clone(), request_id, is_cancelled };
+        let target = Target { sender: sender.clone(), request_id, epoch, is_cancelled };
         let _ = self.join_sender.send(vec![Subscriber::new(target, start, shards)]).await;
         Ok(guard)
     }
@@ -142,6 +143,18 @@ fn create_fanout(
         Fanout::new(handle.0.format.clone(), handle.get_config().shard_count, position);
     subscribers.into_iter().for_each(|subscriber| fanout.add_subscriber(subscriber));
     fanout
+}
+
+/// Updates the frames' header fields, and ends the subscriptions of earlier epochs. Call it between
+/// reading entries and pushing them.
+fn update_progress(handle: &LogHandle, fanout: &mut Fanout<Target>) {
+    let epoch = handle.inspect_replica(|replica| {
+        fanout.set_progress(replica.get_log().get_progress());
+        replica.get_log().get_state().get_epoch()
+    });
+    for subscriber in fanout.remove_subscribers(|target| Some(target.epoch) != epoch) {
+        subscriber.target.send_error(&ServiceError::unavailable("the log began a new epoch"));
+    }
 }
 
 fn convert_split_error(error: RecordError) -> ServiceError {

@@ -23,6 +23,7 @@ use self::leader::Leader;
 use self::message::Body;
 pub use self::message::Message;
 pub use self::peer::EntryRead;
+use crate::epoch::TERMS_PER_EPOCH;
 use crate::local_log::LocalLog;
 use crate::storage::{RecoveredLog, VoteRecord};
 use crate::{Limits, Output};
@@ -37,9 +38,6 @@ const ELECTION_JITTER: Duration = Duration::from_millis(150);
 
 /// A longer interval between ticks means that this process was not running.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(200);
-
-/// How far [`Consensus::force_trust`] advances the term, past any that a lost disk has used.
-const FORCED_TERM_INCREMENT: u64 = 1_000_000;
 
 enum Role {
     /// The replica knows no leader of its term.
@@ -186,7 +184,7 @@ impl Consensus {
 
     /// Declares this replica's disk current, on an operator's word.
     pub fn force_trust(&mut self) {
-        let term = self.vote.term + FORCED_TERM_INCREMENT;
+        let term = self.vote.term + TERMS_PER_EPOCH;
         self.save_vote(VoteRecord { term, voted_for: None, trust: DiskTrust::Proven });
         self.become_leaderless();
     }
@@ -244,7 +242,7 @@ impl Consensus {
         }
     }
 
-    fn draw_random(&mut self) -> u64 {
+    pub fn draw_random(&mut self) -> u64 {
         self.random_state = mix_bits(self.random_state.wrapping_add(1));
         self.random_state
     }

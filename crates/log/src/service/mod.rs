@@ -30,6 +30,7 @@ use self::retention::LeaseDeadlines;
 pub(crate) use self::retention::SavedHistory;
 use crate::consensus::Consensus;
 use crate::entry::ControlCommand;
+use crate::epoch::Epoch;
 use crate::{Limits, Reply, Request, RequestToken, Response};
 
 /// How often the horizon and the trim position advance.
@@ -58,9 +59,15 @@ impl LeaderService {
         config: Arc<ClusterConfig>,
         format: Arc<dyn RecordFormat>,
         limits: Limits,
-        consensus: &Consensus,
+        consensus: &mut Consensus,
     ) -> Self {
         let (now, mut proposer) = (consensus.get_time(), Proposer::new(consensus));
+        let first_term = consensus.get_vote().term;
+        if proposer.state.epochs.needs_new_epoch(first_term) {
+            // 53 bits survive every JSON parser.
+            let (id, start) = (consensus.draw_random() >> 11, proposer.get_log_end());
+            proposer.propose_control(ControlCommand::StartEpoch(Epoch { id, first_term, start }));
+        }
         if proposer.state.get_shard_map().version == 0 {
             let initial_map = ShardMap::build_initial(&config).into();
             proposer.propose_control(ControlCommand::SetShardMap(initial_map));

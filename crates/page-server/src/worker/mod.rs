@@ -6,6 +6,7 @@ mod connection;
 mod control;
 mod handle;
 mod hot_pages;
+mod log_epoch;
 mod polling;
 mod progress;
 mod readiness;

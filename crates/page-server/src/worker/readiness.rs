@@ -1,5 +1,5 @@
 //! Whether a worker answers reads. One that cannot answer quickly refuses at once, so that
-//! clients use the other copy. Every answer is right in any state.
+//! clients use the other copy. Only [`Readiness::Diverged`] is needed for right answers.
 
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,8 @@ pub(super) enum Readiness {
     },
     Serving,
     Stopping,
+    /// Its records are from a log that was lost, and whose positions are in use again.
+    Diverged,
 }
 
 impl Worker {
@@ -42,6 +44,7 @@ impl Worker {
             Readiness::CatchingUp => "is catching up with the log",
             Readiness::WarmingUp { .. } => "is warming up",
             Readiness::Stopping => "is stopping",
+            Readiness::Diverged => "holds records that are not part of this log",
         };
         Err(ServiceError::unavailable(format!("{} {reason}", self.id)))
     }

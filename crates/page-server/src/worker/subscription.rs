@@ -19,6 +19,7 @@ use surgepage_transport::{Connection, Endpoint, TransportError, parse_reply};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
+use super::log_epoch::write_log_epoch;
 use super::readiness::Readiness;
 use super::{Worker, WorkerCell};
 use crate::server::Server;
@@ -82,6 +83,7 @@ struct Subscription {
     cell: Rc<WorkerCell>,
     server: Arc<Server>,
     source: Option<Source>,
+    log_epoch: Option<u64>,
     /// The connection to a better source. The current one is used until it is open.
     handshake: JoinSet<(ReplicaId, Result<Connection, SourceError>)>,
     failures: BTreeMap<ReplicaId, Failure>,
@@ -91,11 +93,12 @@ struct Subscription {
     catch_up_burst_bytes: usize,
 }
 
-pub(super) async fn follow_log(cell: Rc<WorkerCell>) {
+pub(super) async fn follow_log(cell: Rc<WorkerCell>, log_epoch: Option<u64>) {
     let mut subscription = Subscription {
         server: cell.read_state(|worker| worker.server.clone()),
         cell: cell.clone(),
         source: None,
+        log_epoch,
         handshake: JoinSet::new(),
         failures: BTreeMap::new(),
         indexing_time: Duration::ZERO,
@@ -161,7 +164,7 @@ impl Subscription {
                 continue;
             }
             source.shard_epoch = Some(shard_epoch);
-            let request = Subscribe { start, shards: Some(shards) };
+            let request = Subscribe { start, shards: Some(shards), epoch: self.log_epoch };
             source.connection.sender.send(|output| request.encode(output, shard_epoch));
         }
     }
@@ -178,7 +181,7 @@ impl Subscription {
             return Ok(());
         }
         if frame.kind != FrameKind::Records {
-            return Ok(parse_reply::<()>(&frame)?);
+            return self.handle_reply(&frame);
         }
         let records = RecordsFrame::decode(&frame.body)?;
         source.saved = records.header.saved;
@@ -200,6 +203,28 @@ impl Subscription {
         let own_share = records.entries.len() as f64 / end.bytes_since(start).max(1) as f64;
         if unread_log_bytes as f64 * own_share < MAX_CATCH_UP_BURST_BYTES as f64 {
             self.catch_up_burst_bytes = 0;
+        }
+        Ok(())
+    }
+
+    fn handle_reply(&mut self, frame: &Frame) -> Result<(), SourceError> {
+        let worker_index = self.cell.read_state(|worker| worker.id.index);
+        let reply = parse_reply::<Option<u64>>(frame);
+        if let Err(TransportError::Service(ServiceError::Fenced { reason })) = &reply
+            && self.cell.update_state(|worker| {
+                std::mem::replace(&mut worker.readiness, Readiness::Diverged)
+            }) != Readiness::Diverged
+        {
+            tracing::error!(
+                worker = worker_index,
+                reason,
+                "refusing all reads; restart this page server on an empty directory"
+            );
+        }
+        if let Some(epoch) = reply?.filter(|epoch| Some(*epoch) != self.log_epoch) {
+            write_log_epoch(&self.server.directory, worker_index, epoch)
+                .map_err(TransportError::Io)?;
+            self.log_epoch = Some(epoch);
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ use tokio::task::{JoinSet, spawn_local};
 use super::commits::CommitPacer;
 use super::connection::serve_connection;
 use super::handle::{Mailbox, Message};
+use super::log_epoch::read_log_epoch;
 use super::progress::report_progress;
 use super::readiness::Readiness;
 use super::replay::ReplayDriver;
@@ -54,9 +55,10 @@ fn run_worker(server: Arc<Server>, mailbox: Mailbox) -> Result<(), ServerError> 
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     runtime.block_on(async {
         let client = Client::new(&server.config)?;
+        let log_epoch = read_log_epoch(&server.directory, mailbox.id.index)?;
         let cell = Rc::new(WorkerCell::new(open_worker(server, mailbox.id)?));
         let mut tasks = JoinSet::new();
-        tasks.spawn_local(follow_log(cell.clone()));
+        tasks.spawn_local(follow_log(cell.clone(), log_epoch));
         tasks.spawn_local(report_progress(cell.clone(), client));
         tasks.spawn_local(receive_messages(cell.clone(), mailbox));
         tokio::select! {

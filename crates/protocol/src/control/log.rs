@@ -65,8 +65,12 @@ pub struct Subscribe {
     /// The shards whose records to send. With `None`, each entry is instead a whole batch that
     /// ends after `start`, with the page id 0:0.
     pub shards: Option<ShardSet>,
+    /// The reply to the subscription that delivered the log up to `start`. If the log has since
+    /// been lost and rewritten before `start`, the request is refused as fenced.
+    #[serde(default)]
+    pub epoch: Option<u64>,
 }
-define_method!(Subscribe, "subscribe", Reader, ());
+define_method!(Subscribe, "subscribe", Reader, Option<u64>);
 
 /// Keeps a position and every later one readable.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

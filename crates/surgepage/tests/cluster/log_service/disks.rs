@@ -3,18 +3,21 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use bytesize::ByteSize;
-use surgepage_client::{ClientError, SavedBatch};
+use surgepage_client::{ClientError, PageId, SavedBatch};
 use surgepage_format::Position;
 use surgepage_local_cluster::NodeId;
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::{DiskTrust, Subscribe};
+use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::control::progress::Resource;
 use surgepage_protocol::message::{Append, Appended};
+use surgepage_protocol::{ReplicaId, ServerId, ServiceError, WorkerId};
 
 use super::requests::send_append;
 use super::{LogCluster, append_batch, append_megabytes, generate_batch};
+use crate::harness::{encode_write, wait_until};
 
 /// Commits on A and B, gives B an empty or older disk, and cuts off A.
 async fn check_stale_disk_loses_nothing(is_rolled_back: bool, keeps_mark: bool) {
@@ -46,7 +49,7 @@ async fn check_stale_disk_loses_nothing(is_rolled_back: bool, keeps_mark: bool) 
     cluster.wait_for_status(replica_c, "trusts its disk", |status| !status.is_recovering).await;
     cluster.wait_for_status(replica_b, "is recovering", |status| status.is_recovering).await;
     cluster.assert_no_leader().await;
-    let subscribe = Subscribe { start: Position(0), shards: None };
+    let subscribe = Subscribe { start: Position(0), shards: None, epoch: None };
     let refusal = cluster.connect_to_replica(replica_b).await.call(&subscribe).await.unwrap_err();
     assert!(refusal.to_string().contains("is recovering"), "{refusal}");
 
@@ -86,20 +89,20 @@ async fn full_disk_pushes_back_until_two_copies_allow_trimming() {
     let oldest_batch = append_batch(&idle_writer, generate_batch(1)).await;
     let writer = cluster.client.open_writer().await.unwrap();
     let free_space = async {
-        let leader = crate::harness::wait_until("the log's disk limits writers", async || {
+        let leader = wait_until("the log's disk limits writers", async || {
             let leader = cluster.client.get_cluster_status().await.find_leader()?.clone();
             (leader.pushback.as_ref()?.resource == Resource::LogSpace).then_some(leader)
         })
         .await;
         cluster.report_checkpoint(1, leader.saved).await;
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         assert_eq!(
             cluster.wait_for_status(leader.id, "answers", |_| true).await.trimmed,
             Position(0)
         );
         loop {
             cluster.report_checkpoint(2, leader.saved).await;
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
     let batches = tokio::select! {
@@ -171,4 +174,36 @@ async fn damaged_tail_is_not_mistaken_for_a_torn_write() {
     cluster.assert_no_leader().await;
     cluster.start_replica(replica_a);
     cluster.assert_replica_holds(replica_b, &[batch]).await;
+}
+
+#[tokio::test]
+async fn page_server_never_serves_the_history_of_a_lost_log() {
+    let cluster = LogCluster::start_with(1, |_| {}).await;
+    cluster.start_and_wait().await;
+    let (page_id, returning_server) = (PageId::new(1, 1), NodeId::PageServer(ServerId(0)));
+    let write_page = async |data| {
+        let writer = cluster.client.open_writer().await.unwrap();
+        let end = append_batch(&writer, encode_write(page_id, 0, data)).await.end;
+        writer.close().await.unwrap();
+        end
+    };
+    let position = write_page(b"old").await;
+    let worker = WorkerId { server: ServerId(0), index: 0 };
+    wait_until("page server 0 has the record", async || {
+        let status = cluster.client.call_worker(worker, &GetServerStatus {}).await.ok()?;
+        (status.workers[0].received == position).then_some(())
+    })
+    .await;
+    cluster.stop_all().await.unwrap();
+    cluster.wipe_replica(ReplicaId(0));
+    cluster.start_replica(ReplicaId(0));
+    assert_eq!(write_page(b"new").await, position);
+
+    cluster.cluster.start(returning_server).unwrap();
+    wait_until("page server 0 reports the divergence", async || {
+        cluster.read_log_tail(returning_server).contains("not part of this log").then_some(())
+    })
+    .await;
+    let client = cluster.client.with_timeout(Duration::from_secs(3));
+    assert!(client.get_page(page_id, position).await.is_err());
 }

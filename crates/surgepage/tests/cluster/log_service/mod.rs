@@ -135,7 +135,7 @@ impl LogCluster {
         })
         .await;
         let mut connection = self.connect_to_replica(id).await;
-        connection.call(&Subscribe { start, shards: None }).await.unwrap();
+        connection.call(&Subscribe { start, shards: None, epoch: None }).await.unwrap();
         let mut expected_batches = expected_batches.iter().peekable();
         while expected_batches.peek().is_some() {
             let frame = tokio::time::timeout(TIMEOUT, connection.reader.read_frame())
