@@ -1,0 +1,49 @@
+# Page faults on the worker thread
+
+## Problem
+
+The first reference run gave right answers, but 24 of 156 one-second windows had a read p99 above 4 ms, and the worst had 22 ms.
+
+## A wrong guess: the disk
+
+Two page servers, three log replicas and the archive share one disk in that run, so the first suspect was large writes.
+A trace of `block_rq_issue` and `block_rq_complete` over 40 s ruled it out: the device's read p99 stayed between 0.4 and 0.9 ms in every second, and its slowest request took 5 ms, while clients saw 35 ms.
+
+## Cause
+
+The slow windows ended when the process stopped growing. The cache and the journal grew in 2 MiB regions with `MADV_HUGEPAGE`.
+These VMs return free memory to their host, so a first touch also faults in the host:
+
+| First touch of 2 MiB | Memory that the host has | Memory that it has taken back |
+|---|---|---|
+| One huge page | 0.07 ms | 5.6-8 ms, in one stall |
+| 512 small pages | 0.8 ms | 7 ms, in steps of 13 us |
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Fault in the whole limit at start | About 3 s for each GB. It would break the 5 s recovery target, and an empty server would hold its whole limit. |
+| A helper thread | A server is usually confined to its workers' CPUs, and the host fault stalls the whole virtual CPU. |
+| Small pages only | A dependent load from a large array of small pages takes 195-410 ns here, because each TLB miss walks two levels of page tables. |
+| **Huge pages while no client reads, small pages otherwise** | Chosen. |
+
+A worker that has seen no read and no new connection for 1 s faults in huge pages, up to the size of its data or its limit.
+Any region that it needs beyond those has small pages.
+
+## Result
+
+Reference run, on a separate 32-core VM, one run each:
+
+| | Burst p99 | Burst p99.9 | Worst burst window |
+|---|---|---|---|
+| Before | 2.14 ms | 8.5 ms | 9.7 ms |
+| After | 1.27 ms | 1.9 ms | 1.5 ms |
+
+The first version prefaulted only when the worker had no other work. After a bulk load it was then still running when the first reads came, and the first window had a p99 of 20 ms.
+Now it takes up to half of a quiet worker's time, during the load too, and a new connection stops it.
+
+## What remains
+
+The first read on an old connection after a quiet second can wait for one fault, while the server is still growing.
+A server that restarts under load runs on small pages until its next restart.
