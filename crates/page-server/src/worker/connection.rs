@@ -129,7 +129,9 @@ impl Worker {
         now: Instant,
     ) -> Result<(), ServiceError> {
         let message = GetPages::decode(&frame.body)?;
-        self.last_client_activity = now;
+        if kind == ReadKind::Client {
+            self.last_client_activity = now;
+        }
         self.check_readiness(now)?;
         let request = PageRequest::new(frame.request_id, &message, kind, now);
         let received = self.store.get_positions().received;

@@ -106,9 +106,6 @@ impl Scheduler {
             self.last_background_turn = now;
         }
         worker.io.submit_requests(&mut worker.store);
-        if has_served {
-            worker.last_client_activity = start;
-        }
         Ok(self.prefault_memory(worker, start) || has_worked)
     }
 
