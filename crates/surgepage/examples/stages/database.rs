@@ -16,6 +16,9 @@ const BATCH_BYTES: usize = 256 << 10;
 const BATCHES_IN_FLIGHT: usize = 16;
 const SAMPLE_PAGE_COUNT: usize = 64;
 
+/// Multiplying by it permutes the pages.
+const SCATTER_PRIME: usize = 2_654_435_761;
+
 pub struct Database {
     /// The end of the log.
     pub end: Position,
@@ -69,12 +72,20 @@ impl Database {
         Ok(Self { end, checksums, sample_pages })
     }
 
-    /// Appends records for uniformly random pages, which is the worst case for the CPU cache.
-    pub async fn append_records(&mut self, client: &Client, record_count: u64) -> Result<()> {
+    /// Appends records for pages with the Zipf exponent `skew`, which must be below 1.
+    pub async fn append_records(
+        &mut self,
+        client: &Client,
+        record_count: u64,
+        skew: f64,
+    ) -> Result<()> {
+        let page_count = self.checksums.len();
+        let total_weight = (page_count as f64 + 1.0).powf(1.0 - skew) - 1.0;
         let (mut data, mut random) = ([0; DATA_BYTES], fastrand::Rng::new());
         self.end = append_all(client, record_count, |batch, _| {
+            let rank = (1.0 + random.f64() * total_weight).powf(1.0 / (1.0 - skew)) as usize;
             let (block, offset) =
-                (random.usize(..self.checksums.len()), random.usize(..PAGE_SIZE - DATA_BYTES));
+                (rank * SCATTER_PRIME % page_count, random.usize(..PAGE_SIZE - DATA_BYTES));
             random.fill(&mut data);
             if let Some(page) = self.sample_pages.get_mut(block) {
                 page[offset..][..DATA_BYTES].copy_from_slice(&data);

@@ -38,6 +38,9 @@ struct Arguments {
     /// The size of the records to index
     #[arg(long, default_value = "1GB")]
     backlog: ByteSize,
+    /// The Zipf exponent of the records' pages, below 1. 0 is the worst case for the CPU cache
+    #[arg(long, default_value_t = 0.9)]
+    write_skew: f64,
     /// The duration of each read pattern
     #[arg(long, default_value = "3s")]
     duration: humantime::Duration,
@@ -100,7 +103,9 @@ async fn main() -> Result<()> {
                 benchmark.measure_reads(stage, cached_page_count, *arguments.duration).await?
             }
             Stage::Disk => benchmark.measure_reads(stage, page_count, *arguments.duration).await?,
-            Stage::Index => benchmark.measure_indexing(arguments.backlog.as_u64()).await?,
+            Stage::Index => {
+                benchmark.measure_indexing(arguments.backlog.as_u64(), arguments.write_skew).await?
+            }
         }
     }
     Ok(())
@@ -160,11 +165,11 @@ impl Benchmark {
     }
 
     /// Builds up a backlog while the server is paused, and times how it is indexed and made durable.
-    async fn measure_indexing(&mut self, byte_count: u64) -> Result<()> {
+    async fn measure_indexing(&mut self, byte_count: u64, skew: f64) -> Result<()> {
         let before = self.get_status().await?;
         let record_count = byte_count / RECORD_BYTES as u64;
         self.cluster.pause(SERVER);
-        self.database.append_records(&self.client, record_count).await?;
+        self.database.append_records(&self.client, record_count, skew).await?;
         self.cluster.resume(SERVER);
         let start = Instant::now();
         let cpu_seconds =
