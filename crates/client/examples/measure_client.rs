@@ -29,7 +29,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     }
     let position = writer.append(images).await?.end;
 
-    let read_page = async || {
+    let read_page = async |client: &Client| {
         let page_id = PageId::new(FILE, fastrand::u32(..PAGE_COUNT));
         check_page(page_id, client.get_page(page_id, position).await?);
         Ok(1)
@@ -42,8 +42,13 @@ async fn main() -> Result<(), Box<dyn Error>> {
         page_ids.into_iter().zip(pages).for_each(|(page_id, page)| check_page(page_id, page));
         Ok(BATCH_PAGES)
     };
-    measure_step("get_page, 1 in flight", 1, read_page).await?;
-    measure_step("get_page, 64 in flight", 64, read_page).await?;
+    measure_step("get_page, 1 in flight", 1, async || read_page(&client).await).await?;
+    measure_step("get_page, 64 in flight", 64, async || read_page(&client).await).await?;
+    // Many connections with one request each get no batching, as in a real database.
+    let clients: Vec<_> =
+        (0..16).map(|_| Client::new(client.get_config())).collect::<Result<_, _>>()?;
+    let read_with_any_client = async || read_page(&clients[fastrand::usize(..clients.len())]).await;
+    measure_step("get_page, 32 over 16 clients", 32, read_with_any_client).await?;
     measure_step("get_pages of 64, for each page", 1, read_batch).await?;
 
     encode_record(

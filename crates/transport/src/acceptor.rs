@@ -18,8 +18,9 @@ use crate::peers::{Authentication, PeerSlot, PeerTable};
 use crate::preamble::{
     HANDSHAKE_TIMEOUT, MAGIC, PREAMBLE_BYTES, PROTOCOL_VERSION, decode_preamble,
 };
-use crate::stream::{Stream, buffer_socket, configure_socket};
+use crate::stream::{Stream, configure_socket};
 use crate::tls::{TlsContext, find_role};
+use crate::tls_socket::TlsSocket;
 use crate::{Connection, Endpoint, TransportError};
 
 /// Answers the handshakes that reach one node.
@@ -69,7 +70,7 @@ impl Acceptor {
             return Ok(Stream::Plain(socket));
         };
         let acceptor = TlsAcceptor::from(tls.get_settings().server_config.clone());
-        Ok(Stream::Tls(Box::new(acceptor.accept(buffer_socket(socket)).await?.into())))
+        Ok(Stream::Tls(Box::new(acceptor.accept(TlsSocket::new(socket)).await?.into())))
     }
 
     fn authenticate_peer(

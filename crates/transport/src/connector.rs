@@ -12,8 +12,9 @@ use tokio_rustls::TlsConnector;
 use uuid::Uuid;
 
 use crate::preamble::{HANDSHAKE_TIMEOUT, encode_preamble};
-use crate::stream::{Stream, buffer_socket, configure_socket};
+use crate::stream::{Stream, configure_socket};
 use crate::tls::{TlsContext, build_server_name, classify_handshake_error};
+use crate::tls_socket::TlsSocket;
 use crate::{Connection, Endpoint, TransportError, parse_reply};
 
 /// A connection fails when sent bytes stay unacknowledged for this long. A new connection then
@@ -60,6 +61,6 @@ impl Connector {
         let Some(tls) = &self.tls else { return Ok(Stream::Plain(socket)) };
         let name = build_server_name(endpoint.get_node().to_label(), self.cluster_id);
         let connector = TlsConnector::from(tls.get_settings().client_config.clone());
-        Ok(Stream::Tls(Box::new(connector.connect(name, buffer_socket(socket)).await?.into())))
+        Ok(Stream::Tls(Box::new(connector.connect(name, TlsSocket::new(socket)).await?.into())))
     }
 }

@@ -14,9 +14,11 @@ mod listener;
 mod peers;
 mod preamble;
 mod reader;
+mod receive_buffer;
 mod sender;
 mod stream;
 mod tls;
+mod tls_socket;
 
 pub use acceptor::IncomingConnection;
 pub use connection::{Connection, TransportError, parse_reply};

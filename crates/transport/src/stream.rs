@@ -4,18 +4,17 @@ use std::io;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
+
+use crate::tls_socket::TlsSocket;
 
 /// Keepalive probes free the connections of a machine that lost power.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(30))
     .with_interval(Duration::from_secs(5))
     .with_retries(3);
-
-/// rustls reads 4 KiB at a time. This buffer makes one system call of many such reads.
-const TLS_READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// How much ciphertext rustls prepares for one system call.
 const TLS_WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -25,7 +24,7 @@ pub(crate) type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
 
 pub(crate) enum Stream {
     Plain(TcpStream),
-    Tls(Box<TlsStream<BufReader<TcpStream>>>),
+    Tls(Box<TlsStream<TlsSocket>>),
 }
 
 pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
@@ -33,15 +32,11 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
 }
 
-pub(crate) fn buffer_socket(socket: TcpStream) -> BufReader<TcpStream> {
-    BufReader::with_capacity(TLS_READ_BUFFER_BYTES, socket)
-}
-
 impl Stream {
     fn get_socket(&mut self) -> &mut TcpStream {
         match self {
             Self::Plain(socket) => socket,
-            Self::Tls(stream) => stream.get_mut().0.get_mut(),
+            Self::Tls(stream) => &mut stream.get_mut().0.socket,
         }
     }
 
