@@ -104,12 +104,6 @@ impl Channel {
             waker: None,
         });
         match &state.sender {
-            // A lone request skips the sending task. Pipelined ones queue there, and so batch.
-            Some(sender) if state.requests.len() == 1 => {
-                encode(&mut state.unsent_frames, request_id);
-                sender.send_now(&state.unsent_frames);
-                state.unsent_frames.clear();
-            }
             Some(sender) => sender.send(|output| encode(output, request_id)),
             None => encode(&mut state.unsent_frames, request_id),
         }

@@ -223,8 +223,12 @@ impl<'a> Round<'a> {
                 self.read.client.shared.router.refresh_in_background(STALE_REFRESH_INTERVAL);
             }
             ClientError::Service(ServiceError::Unavailable { .. })
-            | ClientError::Connection { .. }
-            | ClientError::Handshake { .. } => worker.set_suspect(true),
+            | ClientError::Connection { .. } => worker.set_suspect(true),
+            // Another node may have taken the address of a server that moved.
+            ClientError::Handshake { .. } => {
+                worker.set_suspect(true);
+                self.read.client.shared.router.refresh_in_background(REPLY_TIMEOUT);
+            }
             _ => {}
         }
         self.failure.merge_error(error);
