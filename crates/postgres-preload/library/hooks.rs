@@ -8,7 +8,7 @@ use std::{io, slice};
 
 use crate::descriptor::{OpenFile, Segment, get_open_file, is_unlogged, set_open_file};
 use crate::libc::{self, IoVector, SparseFile};
-use crate::retention::{PAGE_BYTES, is_page_new};
+use crate::retention::PAGE_BYTES;
 use crate::{agent, overlay, postgres, redo};
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
@@ -243,19 +243,12 @@ unsafe fn write_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) ->
     });
     let total_bytes = vectors.iter().map(|vector| vector.length).sum();
     let result = get_first_index(vectors, offset).and_then(|first_index| {
-        let is_extension = offset as u64 >= segment.file.get_length()?;
-        if is_extension {
-            segment.file.extend_to(offset as u64 + total_bytes as u64)?;
+        if offset as u64 >= segment.file.get_length()? {
+            return overlay::append_pages(segment, first_index, pages);
         }
-        for (index, page) in (first_index..).zip(pages) {
-            if !is_extension {
-                overlay::write_page(segment, index, page)?;
-            } else if !is_page_new(page) {
-                overlay::write_page(segment, index, page)?;
-                overlay::log_late_extension(segment, index, page);
-            }
-        }
-        Ok(())
+        (first_index..)
+            .zip(pages)
+            .try_for_each(|(index, page)| overlay::write_page(segment, index, page))
     });
     convert_result(result.map(|()| total_bytes))
 }

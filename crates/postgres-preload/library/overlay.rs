@@ -6,12 +6,15 @@
 //! comes from the WAL, so nothing is retained.
 
 use std::io;
+use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use crate::agent::send_request;
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
-use crate::message::{PageRange, Request};
+use crate::message::{PAUSE_FILE_VARIABLE, PageRange, Request};
 use crate::postgres::{self, BufferTag, LockMode};
 use crate::retention::{
     BUILD_LSN, PAGE_BYTES, Page, Rule, find_retention_rule, get_page_lsn, is_page_new,
@@ -63,6 +66,26 @@ pub fn write_page(segment: &Segment, index: u64, page: &Page) -> io::Result<()> 
             }
             _ => Ok(()),
         }
+    })
+}
+
+/// Writes `pages` at or past the end of the file. Uninitialized ones remain a hole.
+pub fn append_pages<'a>(
+    segment: &Segment,
+    first_index: u64,
+    pages: impl Iterator<Item = &'a Page> + Clone,
+) -> io::Result<()> {
+    static PAUSE_FILE: LazyLock<Option<PathBuf>> =
+        LazyLock::new(|| std::env::var_os(PAUSE_FILE_VARIABLE).map(PathBuf::from));
+    let end_index = first_index + pages.clone().count() as u64;
+    let mut used_pages =
+        (first_index..).zip(pages).filter(|(_, page)| !is_page_new(page)).peekable();
+    while PAUSE_FILE.as_ref().is_some_and(|path| path.exists()) && used_pages.peek().is_some() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    segment.file.extend_to(get_offset(end_index))?;
+    used_pages.try_for_each(|(index, page)| {
+        write_page(segment, index, page).map(|()| log_late_extension(segment, index, page))
     })
 }
 

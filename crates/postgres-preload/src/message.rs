@@ -15,6 +15,10 @@ pub const CATCH_UP_END_VARIABLE: &str = "SURGEPAGE_CATCH_UP_END";
 /// The environment variable that names a retention rule to turn off, to show that a test needs it.
 pub const DISABLED_RULE_VARIABLE: &str = "SURGEPAGE_TEST_DISABLED_RULE";
 
+/// The environment variable that names a file. While a test keeps it in the data directory, bulk
+/// loads pause between logging a page and writing it.
+pub const PAUSE_FILE_VARIABLE: &str = "SURGEPAGE_TEST_PAUSE_FILE";
+
 /// The size of every request: its kind and seven fields, each a `u64`.
 pub const REQUEST_BYTES: usize = 64;
 

@@ -14,7 +14,7 @@ use nix::unistd::Pid;
 use surgepage_format::Position;
 use surgepage_postgres_preload::LIBRARY;
 use surgepage_postgres_preload::message::{
-    CATCH_UP_END_VARIABLE, DISABLED_RULE_VARIABLE, LIBRARY_PATH,
+    CATCH_UP_END_VARIABLE, DISABLED_RULE_VARIABLE, LIBRARY_PATH, PAUSE_FILE_VARIABLE,
 };
 use surgepage_postgres_preload::settings::RESTRICTED_SETTINGS;
 use surgepage_postgres_process::{Installation, run_command};
@@ -148,7 +148,7 @@ impl Launcher {
             .env("LD_PRELOAD", LIBRARY_PATH)
             .env(CATCH_UP_END_VARIABLE, catch_up_end.to_string());
         if !self.allows_test_features {
-            command.env_remove(DISABLED_RULE_VARIABLE);
+            command.env_remove(DISABLED_RULE_VARIABLE).env_remove(PAUSE_FILE_VARIABLE);
         }
         command
     }

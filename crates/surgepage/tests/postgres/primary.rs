@@ -4,9 +4,12 @@ use std::os::unix::fs::MetadataExt;
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
+use surgepage_postgres_compute::local::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 
-use crate::harness::{Session, TestDatabase, assert_error_contains, run_amcheck, wait_until};
+use crate::harness::{
+    Session, TestDatabase, assert_error_contains, run_amcheck, wait_until, wait_until_true,
+};
 
 const OPTIONS: [&str; 2] = ["--set=shared_buffers=1MB", "--set=max_prepared_transactions=4"];
 
@@ -151,5 +154,31 @@ fn nodes_start_on_a_log_that_ends_inside_the_padding_of_a_segment_switch() -> Re
     for node in [read_node, database.start_node(&[])?] {
         assert_eq!(node.endpoint.run_sql("select sum(n) from t")?, "3");
     }
+    Ok(())
+}
+
+#[test]
+fn rewrite_keeps_its_rows_if_a_checkpoint_passes_between_logging_and_writing() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut command = database.create_command("start");
+    command.env("SURGEPAGE_TEST_PAUSE_FILE", "pause").arg("-ccheckpoint_timeout=1h");
+    let primary = NodeProcess::start(command, &database.installation)?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    session.run_sql("create table t as select generate_series(1, 1000)")?;
+    let pause_path = primary.get_data_directory().join("pause");
+    std::fs::write(&pause_path, "")?;
+    let rewrite = std::thread::spawn(move || session.run_sql("vacuum full t"));
+    wait_until_true(
+        &primary.endpoint,
+        "select true from pg_stat_activity where wait_event = 'DataFileExtend'",
+    )?;
+    let checkpoint = primary
+        .endpoint
+        .run_sql("checkpoint; select checkpoint_lsn from pg_control_checkpoint()")?;
+    wait_until("the snapshot is published", || Ok(primary.read_log().contains(&checkpoint)))?;
+    std::fs::remove_file(pause_path)?;
+    rewrite.join().unwrap()?;
+    drop(primary);
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("select count(*) from t")?, "1000");
     Ok(())
 }

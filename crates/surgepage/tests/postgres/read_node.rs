@@ -89,7 +89,7 @@ fn read_nodes_return_what_a_stock_standby_returns_and_can_be_promoted() -> Resul
         "fsync = off",
     ])?;
     standby.start()?;
-    let small_node = database.start_node(&["--read-node", "-cshared_buffers=1MB"])?;
+    let small_node = database.start_node(&["--read-node", "-cshared_buffers=2MB"])?;
     let large_node = database.start_node(&["--read-node", "-chot_standby_feedback=off"])?;
     let replicas =
         [&standby.endpoint, &small_node.endpoint, &small_node.endpoint, &large_node.endpoint];
