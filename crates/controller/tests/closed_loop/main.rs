@@ -78,6 +78,16 @@ fn normal_load_writes_fewer_images_than_idle_replay() {
 }
 
 #[test]
+fn replay_still_combines_writes_just_after_an_overload() {
+    let settings = ReplaySettings { max_record_age: Duration::from_secs(300), ..SETTINGS };
+    let trace = run_simulation("feedback", settings, 40, |seconds| {
+        Conditions::with_rate(if seconds < 15.0 { OVERLOAD_RATE } else { NORMAL_RATE })
+    });
+    let lag = trace.summarize(15..40, |window| window.lag_fraction);
+    assert!(lag.min > 0.02, "{lag:?}");
+}
+
+#[test]
 fn pulses_of_any_period_delay_neither_readers_nor_writers() {
     for period_seconds in [0.1, 0.2, 0.42, 1.0, 3.0, 10.0] {
         let trace = run_simulation("feedback", SETTINGS, 60, |seconds| {

@@ -26,6 +26,9 @@ const SETPOINT: f64 = 0.5;
 /// The backlog at which replay is unlimited. It is below the start of writer throttling.
 const DEADLINE: f64 = 0.7;
 
+/// The factor on the gain after a recent peak at [`DEADLINE`]. It frees headroom between slow pulses.
+const MAX_PEAK_FACTOR: f64 = 4.0;
+
 /// The ingest filter's time constant, as a fraction of the bound or of the maximum record age.
 const INGEST_FILTER_FRACTION: f64 = 0.125;
 
@@ -51,7 +54,7 @@ pub(super) struct FeedbackPolicy {
     disk_operations_per_byte: SmoothedRatio,
     age_limit: AgeLimit,
     read_guard: ReadGuard,
-    /// The recent maximum of the backlog. Acting on it empties the backlog between slow pulses.
+    /// The recent maximum of the backlog.
     peak_backlog: f64,
     cursor: Position,
 }
@@ -65,6 +68,10 @@ impl ReplayPolicy for FeedbackPolicy {
     ) -> ReplayPlan {
         let delta = self.samples.compute_delta(now, sample);
         self.update_estimates(&delta, sample, settings);
+        if sample.applied == sample.received {
+            // A load that has ended, such as an import, predicts nothing about the next one.
+            (self.ingest_rate, self.peak_backlog) = Default::default();
+        }
         let lag_bytes = sample.get_requested_log_end().bytes_since(sample.replayed) as f64
             + self.undurable_bytes.get_ratio().unwrap_or(0.0);
         // Most pinned memory is the index, which replay cannot free, so only a shortage counts.
@@ -73,7 +80,9 @@ impl ReplayPolicy for FeedbackPolicy {
         self.peak_backlog = self.peak_backlog.max(backlog);
         self.read_guard.add_sample(&delta);
 
-        let gain = compute_gain(self.peak_backlog, self.read_guard.get_pace_factor());
+        let excess = ((self.peak_backlog - SETPOINT) / (DEADLINE - SETPOINT)).clamp(0.0, 1.0);
+        let peak_factor = 1.0 + (MAX_PEAK_FACTOR - 1.0) * excess;
+        let gain = peak_factor * compute_gain(backlog, self.read_guard.get_pace_factor());
         let age_pace = self.age_limit.compute_pace(now, sample, settings.max_record_age);
         if gain.is_infinite() {
             self.cursor = sample.replayed;
