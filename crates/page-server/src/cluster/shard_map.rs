@@ -42,9 +42,12 @@ pub(crate) async fn follow_shard_map(
         let announced_version = cluster.announced_map_version.swap(0, Relaxed);
         if !(1..=version).contains(&announced_version) {
             match client.get_shard_map().await {
-                Ok(map) if map.version > version && map.version >= metadata.shard_map_version => {
-                    install_map(&server, map, &mut metadata).await
-                }
+                Ok(map) if map.version < metadata.shard_map_version => tracing::warn!(
+                    map.version,
+                    metadata.shard_map_version,
+                    "ignoring a shard map that is older than the one in server.json"
+                ),
+                Ok(map) if map.version > version => install_map(&server, map, &mut metadata).await,
                 Ok(_) => {}
                 Err(error) => tracing::warn!(%error, "cannot fetch the shard map"),
             }

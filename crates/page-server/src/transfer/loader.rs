@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
@@ -100,9 +100,12 @@ fn drop_unassigned_shards(worker: &mut Worker) -> bool {
 }
 
 impl Loader {
+    /// The order is random, so that a shard that cannot be copied does not block the others.
     async fn list_missing_shards(&self, map: &ShardMap) -> Vec<ShardId> {
         let held_shards = self.worker.call(|worker| worker.store.list_shards()).await;
-        map.list_shards(self.worker.id).0.difference(&held_shards.0).copied().collect()
+        let mut shards = Vec::from_iter(&map.list_shards(self.worker.id).0 - &held_shards.0);
+        fastrand::shuffle(&mut shards);
+        shards
     }
 
     async fn get_leader_status(&self) -> Result<ReplicaStatus, TransferError> {
@@ -193,14 +196,14 @@ impl Loader {
             Ok(())
         };
         let chunks = shards.chunks(shards.len().div_ceil(CONNECTIONS_PER_BATCH));
-        let result: Result<_, TransferError> = tokio::select! {
-            result = try_join_all(chunks.map(copy_shards)) => result,
+        let result: Result<(), TransferError> = tokio::select! {
+            results = join_all(chunks.map(copy_shards)) => results.into_iter().collect(),
             never = self.sample_read_latencies(peer) => match never {},
         };
         let growth = TARGET_BATCH_DURATION.div_duration_f64(start.elapsed()).min(4.0);
         self.batch_shard_count = CONNECTIONS_PER_BATCH.max((shards.len() as f64 * growth) as usize);
         self.worker.end_loading().await;
-        result.map(drop)
+        result
     }
 
     async fn sample_read_latencies(&self, peer: WorkerId) -> Infallible {

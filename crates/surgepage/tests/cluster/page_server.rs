@@ -2,6 +2,7 @@
 //!
 //! The clusters have no archive, so a rebuild or a repair can only come from the other copy.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -12,9 +13,14 @@ use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::node::{InjectFault, InjectedFault};
 use surgepage_protocol::control::page_server::{GetServerStatus, WorkerStatus};
+use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::message::GetPages;
 use surgepage_protocol::{ServerId, WorkerId};
+use surgepage_transport::Endpoint;
+use tokio::time::timeout;
 
 use crate::harness::{TIMEOUT, TestCluster, encode_write, run_command, wait_until};
+use crate::invalid_input::open_connection;
 use crate::page_history::PageHistory;
 
 /// The server under test, and the one that holds the other copy.
@@ -122,6 +128,62 @@ async fn read_waits_for_its_position_without_blocking_others() {
         writer.append(batch).await.unwrap();
     });
     assert!(page.unwrap().unwrap().starts_with(b"new"));
+}
+
+#[tokio::test]
+async fn overloaded_worker_refuses_new_reads_at_once() {
+    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    scenario.append_records(2 * MAX_APPLY_LAG_BYTES).await;
+    // The restart empties the cache, so every read waits for the disk.
+    scenario.cluster.stop(SERVER).await.unwrap();
+    scenario.cluster.start_and_wait().await;
+    let delay_micros = LONG_HISTORY.as_micros() as u64;
+    scenario.inject_fault(InjectedFault::SlowDisk { delay_micros }, LONG_HISTORY).await;
+
+    let mut connection =
+        open_connection(scenario.cluster.get_config(), Endpoint::Worker(WORKER)).await;
+    let page_ids: Vec<_> = (0..64).map(|block| PageId::new(1, block).to_bytes()).collect();
+    let request =
+        GetPages { position: scenario.history.end, wait_timeout: TIMEOUT, page_ids: &page_ids };
+    let error: ServiceError = wait_until("a read is refused", async || {
+        connection.sender.send(|output| request.encode(output, 0));
+        loop {
+            let frame = timeout(Duration::from_millis(150), connection.reader.read_frame())
+                .await
+                .ok()?
+                .unwrap();
+            if frame.kind == FrameKind::Error {
+                return Some(frame.parse_json().unwrap());
+            }
+        }
+    })
+    .await;
+    assert!(error.is_retryable() && error.to_string().contains("overloaded"), "{error}");
+}
+
+#[tokio::test]
+async fn slow_client_gets_every_reply_intact() {
+    const REQUEST_COUNT: u64 = 16;
+    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    scenario.append_records(MAX_APPLY_LAG_BYTES).await;
+    let mut connection =
+        open_connection(scenario.cluster.get_config(), Endpoint::Worker(WORKER)).await;
+    let page_ids: Vec<_> = (0..256).map(|block| PageId::new(1, block).to_bytes()).collect();
+    let request =
+        GetPages { position: scenario.history.end, wait_timeout: TIMEOUT, page_ids: &page_ids };
+    // The 32 MiB of replies exceed the socket's buffers. Copies are never refused for overload.
+    for request_id in 0..REQUEST_COUNT {
+        connection
+            .sender
+            .send(|output| request.encode_as(FrameKind::CopyPages, output, request_id));
+    }
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    let mut answered_items = BTreeSet::new();
+    while answered_items.len() < REQUEST_COUNT as usize * page_ids.len() {
+        let frame = timeout(TIMEOUT, connection.reader.read_frame()).await.unwrap().unwrap();
+        assert_eq!(frame.kind, FrameKind::Page);
+        assert!(answered_items.insert((frame.request_id, frame.item_index)));
+    }
 }
 
 #[tokio::test]
