@@ -2,6 +2,7 @@
 
 mod arguments;
 mod commands;
+mod descriptor_table;
 mod exit_status;
 mod logging;
 mod record_format;
@@ -27,6 +28,7 @@ fn main() -> ExitCode {
     let command_line = CommandLine::parse();
     command_line.logging.install_subscriber();
     raise_open_file_limit();
+    descriptor_table::reserve_descriptors();
     match command_line.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_status::report_error(&error),
