@@ -59,16 +59,17 @@ impl Session {
     async fn save_all_batches(&mut self) {
         let log_service = self.client.shared.log_service.clone();
         loop {
-            while self.window.is_empty() {
-                let Some(submission) = self.submissions.recv().await else { return };
-                self.window.push_submission(submission);
-            }
             let leader_index = log_service.get_leader_index();
             let result = self.exchange_with_replica(&log_service, leader_index).await;
             self.window.handle_connection_loss();
             if let Err(error) = result {
                 tracing::debug!(writer = %self.writer, %error, "looking for the log leader");
                 log_service.redirect_after_error(leader_index, &error).await;
+            }
+            // An idle writer reconnects only when it has a batch.
+            while self.window.is_empty() {
+                let Some(submission) = self.submissions.recv().await else { return };
+                self.window.push_submission(submission);
             }
         }
     }

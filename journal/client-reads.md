@@ -1,0 +1,66 @@
+# How the client hides a failed copy, and what a read costs it
+
+## Problem
+
+A paused or partitioned page server gives no error, so only a timer finds it. The target is a worst
+one-second p99 under 8 ms. In the reference run, each of 48 clients sends about 100 reads a second,
+half of them to the failed server. If every client pays one slow read, that is already 1% of a
+second's reads. So the first slow read must be enough evidence, and must itself take under 8 ms.
+
+## Options
+
+These were rejected by arithmetic and not built.
+
+| Option | Why not |
+|---|---|
+| Hedges under a 5% budget alone | Half of all reads need a hedge during an outage. |
+| Hedges without a budget | An overloaded cluster gets twice the load. |
+| Heartbeats to each worker | Detection in 3 ms takes more heartbeats than there are reads. |
+| Failure notices from the log leader | They follow progress reports, and miss a partition between client and server. |
+
+## Design
+
+A copy that loses to a hedge is suspect at once, and its unanswered request becomes the probe. A
+server that was only slow for 3 ms is trusted again 3 ms later, so a false alarm costs almost nothing,
+and the threshold can be low. Later probes are copies of real reads. A ping would call a server
+healthy that is cut off from the log.
+
+The hedge delay tracks the 98th percentile, from 1.5 ms. With a fixed delay, a slow network would
+spend the whole budget before any failure. A copy that answers nothing at all is bypassed without
+budget, because a pipelining client may have hundreds of reads stuck there.
+
+`docs/clients.md` has the measured result. The parts were not measured apart.
+
+Three later changes came from reading the code for feedback loops, and have no measurement:
+
+- Retries backed off to only 50 ms, so each read of a 2 s outage made 45 rounds. Now it makes 15.
+- Every client fetched the whole shard map twice a second while a shard had no copy. It now asks for
+  the version first.
+- The map was parsed on the thread that runs reads. Large replies are now parsed on another thread.
+
+## CPU for each read
+
+Pipelined on two connections, a read costs the client 3.6 to 4.2 us, of which the kernel's copy and
+the checksum are the largest parts. In `bench`, two client threads were fully busy at 62,500 reads
+and 87 MB/s of appends a second, and the same load with TLS overloaded them. That profile was flat:
+53% kernel, and no function of the client above 1.5%. Each connection carries a few hundred requests
+a second, so nothing batches, and each read is one `send` and one `recv`.
+
+The guess was that cold receive buffers and the hop through the sending task mattered. The step
+"32 over 16 clients" of `measure_client` has the same shape, on 128 connections. Alternating runs
+differed by 20% on a shared 32-core VM, so the variants ran at the same time, four times, on rotating
+cores. Client CPU for each read, in us:
+
+| Variant | Plaintext | TLS |
+|---|---|---|
+| A receive buffer for each connection | 17.3, 17.6, 18.2, 19.5 | 34.4, 24.3, 32.5, 41.3 |
+| Buffers shared by a thread; `send` instead of `writev` for one TLS record | 18.4, 16.4, 17.5, 20.5 | 25.7, 30.1, 24.9, 35.0 |
+| Also, a lone request is written by its caller | 22.4, 16.2, 17.8, 20.1 | 25.1, 24.4, 30.1, 28.8 |
+| Also, huge pages for the heap | 23.3, 13.0, 19.5, 20.8 | 29.2, 30.7, 30.3, 25.1 |
+
+The guess was wrong for plaintext. Shared buffers stay: they won three of four runs with TLS, and an
+idle connection no longer holds 16 KiB (80 KiB with TLS), which counts with 1,000 servers. The direct
+write is in the history ("Share receive buffers, and send a lone request directly") and was removed.
+
+What is left is the kernel's cost for each message. One connection for each server instead of each
+worker would batch more, but would add a hop between threads in the server. It was not tried.
