@@ -75,7 +75,7 @@ pub(crate) fn validate_addresses(config: &ClusterConfig) -> Result<(), String> {
 /// Returns the host of `HOST:PORT`. An IPv6 host keeps its brackets.
 pub fn parse_host(address: &str) -> Option<&str> {
     let (host, port) = address.rsplit_once(':')?;
-    let is_name = !host.is_empty()
+    let is_name = host.starts_with(char::is_alphanumeric)
         && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
     let is_valid =
         port.parse::<NonZeroU16>().is_ok() && (is_name || address.parse::<SocketAddr>().is_ok());

@@ -7,8 +7,10 @@ use futures_util::stream::FuturesUnordered;
 use surgepage_format::{FileId, Position};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::GetFileSize;
+use tokio::time::timeout;
 
 use super::RoundFailure;
+use super::round::REPLY_TIMEOUT;
 use crate::client::retry_until_timeout;
 use crate::routing::{CopySet, Routes};
 use crate::{Client, ClientError};
@@ -25,7 +27,13 @@ impl Client {
         retry_until_timeout(self.timeout, || async {
             let routes = self.wait_for_routes(self.timeout).await?;
             let request = GetFileSize { file, position, shard_map_version: routes.version };
-            query_workers(&routes, request).await.inspect_err(|_| {
+            query_workers(
+                &routes,
+                request,
+                self.shared.config.position_wait_timeout + REPLY_TIMEOUT,
+            )
+            .await
+            .inspect_err(|_| {
                 self.shared.router.refresh_in_background(REFRESH_INTERVAL);
             })
         })
@@ -34,7 +42,11 @@ impl Client {
 }
 
 /// Asks every serving worker, and returns as soon as one copy of each shard has answered.
-async fn query_workers(routes: &Routes, request: GetFileSize) -> Result<u64, ClientError> {
+async fn query_workers(
+    routes: &Routes,
+    request: GetFileSize,
+    reply_timeout: Duration,
+) -> Result<u64, ClientError> {
     let mut replies = FuturesUnordered::new();
     for worker in routes.workers.values() {
         let channel = &worker.channel;
@@ -43,8 +55,20 @@ async fn query_workers(routes: &Routes, request: GetFileSize) -> Result<u64, Cli
     let mut unanswered_sets: Vec<&CopySet> = routes.copy_sets.iter().collect();
     let mut failure = RoundFailure { error: None, is_retryable: false };
     let mut block_count = 0;
-    while let Some((endpoint, reply)) = replies.next().await {
+    loop {
+        // A worker that failed is asked again, instead of waiting for a silent copy of its shards.
+        let limit = if failure.error.is_some() { reply_timeout } else { Duration::MAX };
+        let (endpoint, reply) = match timeout(limit, replies.next()).await {
+            Ok(Some(reply)) => reply,
+            Ok(None) => break,
+            Err(_) => return Err(ClientError::Timeout { timeout: limit }),
+        };
         match reply {
+            Err(error @ ClientError::Service(ServiceError::WrongServer { shard_map_version }))
+                if shard_map_version > routes.version =>
+            {
+                return Err(error);
+            }
             Ok(worker_block_count) => block_count = worker_block_count.max(block_count),
             Err(error) => {
                 failure.merge_error(error);

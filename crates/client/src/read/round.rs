@@ -27,7 +27,7 @@ const SILENCE_FACTOR: u32 = 2;
 
 /// How long a round lasts beyond the server's wait for the position. The next round may use a
 /// newer shard map.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often the shard map is fetched while workers report a newer one.
 const STALE_REFRESH_INTERVAL: Duration = Duration::from_millis(10);

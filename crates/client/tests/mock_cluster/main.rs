@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// An append or a page request that a mock node has received.
+/// An append, or any request to a mock worker.
 struct Request {
     endpoint: Endpoint,
     frame: Frame,
@@ -120,7 +120,7 @@ async fn serve_connection(
 ) {
     let Connection { mut reader, sender } = connection;
     while let Ok(frame) = reader.read_frame().await {
-        if frame.kind != FrameKind::Control {
+        if frame.kind != FrameKind::Control || matches!(endpoint, Endpoint::Worker(_)) {
             let _ = requests.send(Request { endpoint, frame, sender: sender.clone() });
             continue;
         }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use surgepage_client::{
     ClientError, Endpoint, PAGE_SIZE, PageId, Position, ReadOptions, ServiceError,
 };
+use surgepage_protocol::control::page_server::GetFileSize;
+use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_frame};
 use surgepage_protocol::message::GetPages;
 
@@ -187,5 +189,32 @@ async fn read_times_out_when_every_copy_is_silent() {
     assert_eq!(
         find_answering_server(&cluster.client.with_timeout(timeout)).await,
         Err(ClientError::Timeout { timeout })
+    );
+}
+
+#[tokio::test]
+async fn file_size_is_retried_while_the_other_copy_is_silent() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.client.clone();
+    client.get_shard_map().await.unwrap();
+    let shard_map_version = cluster.move_shard(&[0, 1]);
+    let mut first_error = Some(ServiceError::unavailable("recovering"));
+    let handle_request = |request: Request| {
+        let call: GetFileSize =
+            request.frame.parse_json::<ControlCall>().unwrap().parse_params().unwrap();
+        let reply = match request.get_server() {
+            0 => return,
+            _ if call.shard_map_version < shard_map_version => {
+                Err(ServiceError::WrongServer { shard_map_version })
+            }
+            _ => first_error.take().map_or(Ok(7), Err),
+        };
+        request
+            .sender
+            .send(|output| GetFileSize::encode_reply(output, request.frame.request_id, &reply));
+    };
+    assert_eq!(
+        cluster.run_with(client.get_file_size(PAGE.file, POSITION), handle_request).await,
+        Ok(7)
     );
 }
