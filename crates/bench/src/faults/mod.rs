@@ -223,7 +223,9 @@ impl FaultInjector<'_> {
 fn stop_node(cluster: &LocalCluster, node: NodeId, action: Action, reboot: bool) -> Result<()> {
     match action {
         Action::Pause => cluster.pause(node),
-        Action::Kill => cluster.kill(node),
+        // Nothing reads a destroyed node's files again. Deleting them would load the disk of the
+        // other nodes, which the loss of a machine does not.
+        Action::Kill | Action::Destroy => cluster.kill(node),
         _ => cluster.wipe(node)?,
     }
     if reboot || action == Action::Destroy {
