@@ -1,0 +1,30 @@
+# Moving shards
+
+## The planner
+
+It is a pure function from the shard map and the servers' state to the next map. A move is three map
+versions (load, swap, drop), so a new leader needs no other state. Consistent hashing was not used:
+at 1,000 servers a server has about eight copies, and random placement would overload some
+severalfold. Counting copies keeps workers within two of each other.
+
+`rereplication_timeout` is only 20 s because a repair is cancelled if the server returns. The
+replacement of a dead copy serves as soon as it is loaded: waiting for it to cover the horizon
+would leave a shard without a copy for as long as the longest lease.
+
+## Pacing
+
+Reference run, four servers, one zone of two destroyed at 48 s. One run each. The machines differ,
+so the pacer's own gain is not isolated.
+
+| Loader | Machine | Copying | Read p99 by second, while copying | Just before |
+|---|---|---|---|---|
+| Limited only by its disk backlog | Shared VM | 17 and 30 s | 2.2-9.5 ms | about 1.5 ms |
+| Paced by read latency, at most 100 MB/s | Separate VM | 33 s | 1.0-2.1 ms; 5.9 and 4.3 in the first and last second | about 0.8 ms |
+
+The loader runs on the main thread, which `bench` confines to the worker's core. A request that
+waits in its socket meanwhile is invisible to the worker's histogram, so feedback alone is not
+enough, and the rate also has a ceiling.
+
+On the separate VM the worst seconds were those of the loss itself: 12 ms for a server, 28 ms for a
+zone. `bench` deleted the destroyed nodes' gigabytes on the survivors' disk at that moment, and the
+slow reads were waiting for the disk. It now deletes them after the run.
