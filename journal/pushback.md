@@ -40,8 +40,15 @@ The first row was measured with that limit off, which it almost is on this workl
 moves the debt onto hot chains, where readers pay for it. The queue limit oscillates whenever it is
 the binding one. Both were removed before they were committed.
 
+## The rate law by itself
+
+With only the hard limit, `saved_rate_cv` was 1.41 against 0.11 on the same VM. That run saved 5%
+more, partly because it ends with a full bound.
+
 ## Other results
 
+- After 250 ms of silence a copy left the in-sync set and needed 19% headroom to rejoin, but
+  pushback leaves the slowest copy only 12.5%. Its first report after a silence now needs 3%.
 - One page written at 1.6 times what a core replays (60 us records, half of 7 MB/s): writers settled
   at 2.8 MB/s with a `saved_rate_cv` of 0.12, the lag stayed at 30% of the bound, and p99 of the
   other reads was 1.5 ms. A limit of 100 ms of urgent replay instead of 500 ms doubled the variation.
