@@ -105,6 +105,9 @@ impl ComputeNode {
         };
         snapshot.restore(&data_directory)?;
         // Bad options are refused before the current primary is fenced.
+        let library_listener = directory.bind_socket(SOCKET_NAME)?;
+        let receiver_listener = directory.bind_socket(follower::SOCKET_NAME)?;
+        let promotion_listener = directory.bind_socket(promotion::SOCKET_NAME)?;
         let mut launcher =
             Launcher::prepare(installation, &directory, options, config.enable_test_features)?;
 
@@ -126,21 +129,15 @@ impl ComputeNode {
         }
 
         let client = context.client.with_timeout(READ_TIMEOUT);
-        tasks.spawn(service::serve_library(
-            directory.bind_socket(SOCKET_NAME)?,
-            context.clone(),
-            client,
-        ));
+        tasks.spawn(service::serve_library(library_listener, context.clone(), client));
         if options.role == Role::ReadNode {
-            let listener = directory.bind_socket(follower::SOCKET_NAME)?;
             tasks.spawn(follower::serve_wal_receiver(
-                listener,
+                receiver_listener,
                 context.clone(),
                 target,
                 feedback.clone(),
             ));
         }
-        let promotion_listener = directory.bind_socket(promotion::SOCKET_NAME)?;
         let postmaster = launcher.spawn_postmaster(&directory, target)?;
         let promoter = promotion::Promoter {
             context: context.clone(),

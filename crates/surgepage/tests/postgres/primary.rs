@@ -116,6 +116,9 @@ fn unsafe_settings_and_statements_are_refused_without_fencing_the_primary() -> R
     assert_error_contains(start_in(primary.endpoint.socket_directory.clone()), "is running in");
     assert_error_contains(start_in(primary.get_data_directory()), "neither empty nor");
 
+    let long_path = primary.endpoint.socket_directory.join("x".repeat(100));
+    assert_error_contains(start_in(long_path), "must be shorter");
+
     let location = primary.endpoint.socket_directory.display();
     for statement in [
         "create database copied strategy FILE_COPY",
