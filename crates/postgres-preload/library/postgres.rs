@@ -61,7 +61,11 @@ pub struct BufferTag {
 pub struct DecodedBlock {
     pub is_in_use: bool,
     pub tag: BufferTag,
-    _image_and_data: [u8; 40],
+    _prefetched_buffer: c_int,
+    pub flags: u8,
+    _has_image: bool,
+    pub applies_image: bool,
+    _image_and_data: [u8; 33],
 }
 
 /// `DecodedXLogRecord`.
@@ -186,6 +190,7 @@ unsafe extern "C" {
     pub fn BackgroundWorkerUnblockSignals();
     pub fn BufTableLookup(tag: &BufferTag, hash: u32) -> c_int;
     pub fn DropRelationBuffers(relation: Opaque, forks: *mut c_int, count: c_int, first: *mut u32);
+    pub fn EvictUnpinnedBuffer(buffer: c_int, was_flushed: &mut bool) -> bool;
     pub fn GetConfigOption(name: *const c_char, missing_ok: bool, restrict: bool) -> *const c_char;
     pub fn GetNamedLWLockTranche(name: *const c_char) -> *mut PaddedLock;
     pub fn LWLockAcquire(lock: *mut PaddedLock, mode: LockMode) -> bool;

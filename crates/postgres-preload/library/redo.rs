@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::{Release, SeqCst};
 use crate::conflict::find_snapshot_conflict;
 use crate::postgres::{
     self, BUILTIN_RESOURCE_MANAGER_COUNT, BufferTag, DecodedBlock, Locator, LockMode, MAIN_FORK,
-    RedoFunction, VISIBILITY_MAP_FORK, WalReader,
+    PaddedLock, RedoFunction, VISIBILITY_MAP_FORK, WalReader,
 };
 use crate::shared::{get_catch_up_end, get_shared_state};
 
@@ -83,7 +83,10 @@ unsafe extern "C" fn redo_record(reader: *mut WalReader) {
             }
         }
         // An in-place update also carries cache invalidations.
-        if kind != HEAP_INPLACE && try_skip_record(tags, end) {
+        if kind != HEAP_INPLACE
+            && (try_skip_record(tags.clone(), end)
+                || (evict_to_avoid_fetch(blocks) && try_skip_record(tags, end)))
+        {
             return;
         }
     }
@@ -130,8 +133,7 @@ fn try_skip_record<'a>(mut tags: impl Iterator<Item = &'a BufferTag> + Clone, en
         let locks =
             std::iter::successors(Some(partition_set), |set| Some(set & set.wrapping_sub(1)))
                 .take_while(|&set| set != 0)
-                .map(|set| postgres::BUFFER_MAPPING_LOCK_INDEX + set.trailing_zeros() as usize)
-                .map(|index| postgres::MainLWLockArray.add(index));
+                .map(|set| get_mapping_lock(set.trailing_zeros()));
         for lock in locks.clone() {
             postgres::LWLockAcquire(lock, LockMode::Shared);
         }
@@ -143,6 +145,44 @@ fn try_skip_record<'a>(mut tags: impl Iterator<Item = &'a BufferTag> + Clone, en
         locks.for_each(|lock| postgres::LWLockRelease(lock));
         is_absent
     }
+}
+
+/// Evicts the present ones of `blocks` if redo would have to fetch another, and returns whether it
+/// evicted them all. Replay is serial, whereas queries fetch in parallel and only what they need.
+fn evict_to_avoid_fetch(blocks: &[DecodedBlock]) -> bool {
+    const BKPBLOCK_WILL_INIT: u8 = 0x40;
+    let blocks = blocks.iter().filter(|block| block.is_in_use);
+    let needs_fetch = |block: &DecodedBlock| {
+        block.flags & BKPBLOCK_WILL_INIT == 0
+            && !block.applies_image
+            && find_buffer(&block.tag).is_none()
+    };
+    // SAFETY: the number is that of a shared buffer. Evicting any unpinned page is correct, even if
+    // the buffer holds another one by now.
+    let evict_buffer = |buffer| unsafe { postgres::EvictUnpinnedBuffer(buffer, &mut false) };
+    blocks.clone().count() > 1
+        && blocks.clone().any(needs_fetch)
+        && blocks.filter_map(|block| find_buffer(&block.tag)).all(evict_buffer)
+}
+
+/// Returns the number of the buffer that held `tag` a moment ago.
+fn find_buffer(tag: &BufferTag) -> Option<c_int> {
+    let hash = postgres::BufTableHashCode(tag);
+    let lock = get_mapping_lock(hash % postgres::BUFFER_PARTITION_COUNT);
+    // SAFETY: the tag's mapping lock is held during the lookup.
+    let index = unsafe {
+        postgres::LWLockAcquire(lock, LockMode::Shared);
+        let index = postgres::BufTableLookup(tag, hash);
+        postgres::LWLockRelease(lock);
+        index
+    };
+    (index >= 0).then_some(index + 1)
+}
+
+fn get_mapping_lock(partition: u32) -> *mut PaddedLock {
+    // SAFETY: the variable is constant after shared memory has been created.
+    let locks = unsafe { postgres::MainLWLockArray };
+    locks.wrapping_add(postgres::BUFFER_MAPPING_LOCK_INDEX + partition as usize)
 }
 
 /// Redo of a truncation edits a visibility map page that the record does not name. During catch-up

@@ -16,7 +16,7 @@ use tokio_postgres::{Client, NoTls};
 const SCALE: u32 = 20;
 const MARKER_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Settles 1,000 accounts in about 150 KB of small records.
+/// Settles 1,000 accounts in about 330 KB of small records.
 const SCRIPT: &str = r"\set first random(0, 1999) * 1000
 with changed as (update pgbench_accounts set abalance = abalance + 1
                  where aid between :first + 1 and :first + 1000 returning aid, bid)
