@@ -39,10 +39,11 @@ impl MemoryBudget {
         }
         let worker_bytes = (limit_bytes - PROCESS_BYTES) / worker_count;
         let network_bytes = (worker_bytes / 6).clamp(MIN_NETWORK_BYTES, MAX_NETWORK_BYTES);
-        // A connection has two send buffers, and each may have spare capacity.
+        // A connection has two send buffers, each with up to twice the capacity that it uses, and a
+        // started read holds an image and records in the store.
         Ok(Self {
             store_bytes: worker_bytes - network_bytes - SNAPSHOT_BYTES,
-            reply_bytes: network_bytes as usize / 3,
+            reply_bytes: network_bytes as usize / 6,
         })
     }
 }
