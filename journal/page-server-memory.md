@@ -24,6 +24,12 @@ glibc is known to fragment under aligned allocations, and every I/O buffer is on
 Together they gave 131 of 151 MB and 103 of 134 MB on the same two fault schedules. They were not measured apart.
 The store has since also bounded what one replay task gathers.
 
+## Read overload
+
+With 140,000 reads a second offered to one busy core, the process reached 251 of 224 MB. Halving the reply memory did not help (230 and 253 MB).
+A page-fault profile named two other things: each backlogged connection's receive buffer grew to 512 KiB, and thousands of requests entered its queue at once when their position arrived.
+With both bounded, the peak is 209 and 211 MB.
+
 ## The budget
 
 `crates/page-server/src/memory.rs` divides `memory_limit`. Each connection gets an equal share of the reply memory, and its socket is not read while that share is full, so a client that never reads costs a fixed amount.

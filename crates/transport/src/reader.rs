@@ -42,6 +42,7 @@ impl FrameReader {
     /// Lowers the limit on a frame's body from [`MAX_BODY_BYTES`].
     pub fn set_max_body_bytes(&mut self, max_body_bytes: usize) {
         self.max_body_bytes = max_body_bytes.min(self.max_body_bytes);
+        self.buffer.set_max_body_bytes(self.max_body_bytes);
     }
 
     /// Waits for the next frame. It is cancel-safe. A closed connection is an `UnexpectedEof`.

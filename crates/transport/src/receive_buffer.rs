@@ -19,8 +19,8 @@ const MIN_ALLOCATION_BYTES: usize = 60 << 10;
 const MAX_SPARE_BUFFERS: usize = 2;
 
 thread_local! {
-    /// Buffers without contents.
-    static SPARE_BUFFERS: RefCell<Vec<BytesMut>> = const { RefCell::new(Vec::new()) };
+    /// Buffers without contents, indexed by `stays_small`.
+    static SPARE_BUFFERS: RefCell<[Vec<BytesMut>; 2]> = const { RefCell::new([Vec::new(), Vec::new()]) };
 }
 
 #[derive(Default)]
@@ -28,9 +28,15 @@ pub(crate) struct ReceiveBuffer {
     pub bytes: BytesMut,
     /// The size of the previous read, from which the space for the next one follows.
     last_read_bytes: usize,
+    /// Whether every frame is small, so that a backlog of them must not make the buffer grow.
+    stays_small: bool,
 }
 
 impl ReceiveBuffer {
+    pub fn set_max_body_bytes(&mut self, max_body_bytes: usize) {
+        self.stays_small = max_body_bytes <= MIN_READ_BYTES;
+    }
+
     /// Appends the bytes of one read from `stream`, and returns their count. `frame_length` is the
     /// full length of the incomplete frame in the buffer, if that is known.
     pub fn poll_fill(
@@ -40,7 +46,9 @@ impl ReceiveBuffer {
         context: &mut Context<'_>,
     ) -> Poll<io::Result<usize>> {
         if self.bytes.capacity() == 0 {
-            self.bytes = SPARE_BUFFERS.with_borrow_mut(Vec::pop).unwrap_or_default();
+            self.bytes = SPARE_BUFFERS
+                .with_borrow_mut(|pools| pools[usize::from(self.stays_small)].pop())
+                .unwrap_or_default();
         }
         let read_bytes = (2 * self.last_read_bytes).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         // Growing the buffer copies the incomplete frame, so a large one gets its space at once.
@@ -52,9 +60,12 @@ impl ReceiveBuffer {
         }
         let result = pin!(stream.read_buf(&mut self.bytes)).poll(context);
         match result {
-            Poll::Ready(Ok(_)) if large_frame_length.is_some() => self.last_read_bytes = 0,
+            Poll::Ready(Ok(_)) if large_frame_length.is_some() || self.stays_small => {
+                self.last_read_bytes = 0
+            }
             Poll::Ready(Ok(byte_count)) => self.last_read_bytes = byte_count,
-            Poll::Pending if self.bytes.is_empty() => SPARE_BUFFERS.with_borrow_mut(|buffers| {
+            Poll::Pending if self.bytes.is_empty() => SPARE_BUFFERS.with_borrow_mut(|pools| {
+                let buffers = &mut pools[usize::from(self.stays_small)];
                 buffers.truncate(MAX_SPARE_BUFFERS - 1);
                 buffers.push(std::mem::take(&mut self.bytes));
             }),

@@ -32,6 +32,9 @@ use crate::worker::AssignedShards;
 /// A client whose oldest ready request has waited this long gets its new requests refused.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
+/// The queue length at which a request whose position arrives is refused.
+const MAX_RELEASED_REQUESTS: usize = 1024;
+
 /// How many pages of one client are started before the next client's turn.
 const PAGES_PER_TURN: usize = 16;
 
@@ -187,13 +190,18 @@ impl ReadQueue {
         while let Some((client, mut request)) = self.waiting.pop_due_request(received, now) {
             let Some(state) = self.clients.get_client_mut(client) else { continue };
             state.waiting_page_count -= request.page_ids.len();
-            if request.position <= received {
+            let error = if request.position > received {
+                ServiceError::NotYetReceived { requested: request.position, received }
+            } else if state.requests.len() >= MAX_RELEASED_REQUESTS {
+                ServiceError::unavailable(
+                    "the worker is overloaded: the connection's queue is full",
+                )
+            } else {
                 request.ready_time = now;
                 self.clients.push_request(client, request);
-            } else {
-                let error = ServiceError::NotYetReceived { requested: request.position, received };
-                self.refuse_request(client, request.request_id, &error);
-            }
+                continue;
+            };
+            self.refuse_request(client, request.request_id, &error);
         }
     }
 

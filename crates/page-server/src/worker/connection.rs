@@ -21,7 +21,7 @@ use super::{Worker, WorkerCell};
 use crate::reads::{ClientId, PageRequest};
 
 /// No valid request is larger.
-const MAX_REQUEST_BYTES: usize = 64 << 10;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 const MAX_CONTROL_REQUESTS_IN_FLIGHT: usize = 256;
 
