@@ -13,6 +13,7 @@ mod error;
 mod hedging;
 mod log_service;
 mod read;
+mod retry_budget;
 mod routing;
 mod status;
 mod subscription;

@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout};
 use crate::ClientError;
 use crate::channel::{Channel, Target};
 use crate::log_service::LogService;
+use crate::retry_budget::RetryBudget;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -30,6 +31,8 @@ pub(crate) struct Worker {
     is_suspect: AtomicBool,
     /// Whether a probe of the worker is in flight or has just failed.
     pub is_probed: AtomicBool,
+    /// For the reads of the shards whose first copy it holds.
+    pub retry_budget: Arc<RetryBudget>,
 }
 
 impl Worker {
@@ -104,7 +107,12 @@ impl RouterState {
                     endpoint: Endpoint::Worker(id),
                     address: address.to_owned(),
                 });
-                let worker = Worker { channel, is_suspect: false.into(), is_probed: false.into() };
+                let worker = Worker {
+                    channel,
+                    is_suspect: false.into(),
+                    is_probed: false.into(),
+                    retry_budget: RetryBudget::new().into(),
+                };
                 self.workers.insert(id, Arc::new(worker));
             }
         }

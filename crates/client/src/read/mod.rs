@@ -4,20 +4,22 @@ mod file_size;
 mod probe;
 mod round;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use surgepage_format::{PageId, Position};
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::message::MAX_PAGES_PER_REQUEST;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::round::Round;
+use crate::retry_budget::RetryBudget;
 use crate::{Client, ClientError};
 
-/// The delay between rounds doubles, so that the reads of an outage do not become an overload.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// How often the shard map is fetched while every copy of a shard fails.
 const OUTAGE_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
@@ -158,19 +160,40 @@ impl<'a> Read<'a> {
     async fn fill_slots(&self, slots: &mut [PageSlot]) -> Result<(), ClientError> {
         let mut round_start = self.start_time;
         let mut retry_delay = MIN_RETRY_DELAY;
+        let mut retry_budget: Option<Arc<RetryBudget>> = None;
         let mut last_error = None;
         loop {
             let routes = self.client.wait_for_routes(self.timeout).await?;
             let result = Round::new(self, &routes, slots).run(round_start).await;
+            if let Some(budget) = retry_budget.take()
+                && !matches!(result, Err(RoundFailure { is_retryable: true, .. }))
+            {
+                budget.record_successful_retry();
+            }
+            let Some(missing_slot) = slots.iter().find(|slot| slot.body.is_none()) else {
+                return Ok(());
+            };
             match result {
-                Ok(()) if slots.iter().all(|slot| slot.body.is_some()) => return Ok(()),
                 // A newer shard map has split the slots over several copy sets.
                 Ok(()) => {}
                 Err(RoundFailure { error: Some(error), is_retryable: false }) => return Err(error),
                 Err(RoundFailure { error, .. }) => {
+                    // The server's wait for a position already paces those retries.
+                    let has_waited = matches!(
+                        error,
+                        Some(ClientError::Service(ServiceError::NotYetReceived { .. }))
+                    );
+                    let copies = &routes.copy_sets[routes.get_copy_set_index(missing_slot.page_id)];
+                    retry_budget = copies
+                        .first()
+                        .filter(|_| !has_waited)
+                        .map(|copy| copy.retry_budget.clone());
                     last_error = error.or(last_error);
-                    self.client.shared.router.refresh_in_background(OUTAGE_REFRESH_INTERVAL);
-                    sleep_until(self.get_deadline().min(Instant::now() + retry_delay)).await;
+                    let _ = timeout_at(
+                        self.get_deadline(),
+                        self.wait_for_retry(retry_delay, retry_budget.as_deref()),
+                    )
+                    .await;
                     retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
                 }
             }
@@ -178,6 +201,14 @@ impl<'a> Read<'a> {
             if round_start >= self.get_deadline() {
                 return Err(last_error.unwrap_or(ClientError::Timeout { timeout: self.timeout }));
             }
+        }
+    }
+
+    async fn wait_for_retry(&self, delay: Duration, budget: Option<&RetryBudget>) {
+        self.client.shared.router.refresh_in_background(OUTAGE_REFRESH_INTERVAL);
+        sleep(delay).await;
+        if let Some(budget) = budget {
+            budget.acquire_token().await;
         }
     }
 }

@@ -218,3 +218,25 @@ async fn file_size_is_retried_while_the_other_copy_is_silent() {
         Ok(7)
     );
 }
+
+#[tokio::test]
+async fn outage_causes_few_retries_and_fails_no_read() {
+    let mut cluster = MockCluster::start().await;
+    cluster.move_shard(&[0]);
+    let client = cluster.client.clone();
+    let (is_down, refusal_count) = (Cell::new(true), Cell::new(0));
+    let reads =
+        futures_util::future::try_join_all((0..2000).map(|_| find_answering_server(&client)));
+    let end_outage = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        is_down.set(false);
+    };
+    let handle_request = |request: Request| {
+        refusal_count.update(|count| count + usize::from(is_down.get()));
+        request.send_pages(|_| is_down.get().then(|| ServiceError::unavailable("overloaded")));
+    };
+    let (servers, ()) =
+        cluster.run_with(futures_util::future::join(reads, end_outage), handle_request).await;
+    assert_eq!(servers, Ok(vec![0; 2000]));
+    assert!(refusal_count.get() < 3000, "{refusal_count:?}");
+}
