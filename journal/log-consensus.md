@@ -1,0 +1,78 @@
+# Consensus: our own Raft core, and the stale-disk rule
+
+## The `raft` crate or our own core
+
+| | `raft` 0.7.0 | Own core |
+|---|---|---|
+| Quorums that depend on each voter's disk | Not offered. We would filter its messages and override its commit rule from outside. | One function, `has_quorum`. |
+| Forgetting a restarted follower's acknowledgements | Its follower panics on a heartbeat past its log. | Part of the reply handler. |
+| Flow control | Counts messages. | Counts bytes. |
+| Entry bytes | Protobuf structs, converted to our wire and disk formats. | The same bytes in memory, on the wire and on disk. |
+| Dependencies | Protobuf 2.28 with an open advisory, and no release since 2023. | None. |
+| Maturity | Years in production. | New. |
+
+The stale-disk rule changes the two things that the crate's maturity vouches for, elections and commits. Membership is
+fixed, which removes the hardest part of Raft. We wrote our own, and paid for it with a model check and a simulator. We
+did not build a version on the crate, so there is no measured comparison.
+
+## What counts as proof
+
+The first plan let a restarted replica trust its disk after catching up from a leader that the others confirm. That is
+not enough. B votes for E in term 3 and loses its disk. L, C and D confirm that L still leads term 2, and B catches up.
+Then D votes for E, who wins with B's forgotten vote, while L commits with B and C.
+
+The shipped proof is an entry that is created after the leader has seen the new process, and committed without counting
+it. A candidate that holds a forgotten vote lacks that entry, and a majority refuses it. The same discount then serves
+votes, commits and check-quorum, so a cold start needs no special case.
+
+`crates/log/tests/stale_disk_model.rs` explores every state, with the shipped quorum function:
+
+| Rule | Replicas, terms, entries | Result |
+|---|---|---|
+| Plain Raft | 3, 2, 2 | Loses a committed entry. |
+| Proof by catching up, without a new entry or a confirmation | 3, 2, 2 | Loses a committed entry. |
+| Shipped | 3, 2, 2 | Safe; this size runs in CI. |
+| Shipped | 3, 3, 3 | Safe in 4,560,175 states. |
+| Shipped | 5, 1, 2 | Safe in 1,592,517 states. |
+| Shipped | 5, 2, 2 | Unfinished: out of memory at 9 GB, with no violation until then. |
+
+The first five-replica model did find a violation. It allowed a second rollback as soon as the first replica had
+recovered, and one election that stayed open throughout collected a forgotten vote from each. No rule that accepts four
+votes of five can outvote two older disks. So the model now assumes one for each election, the documentation states
+that limit, and a candidate that was paused abandons its votes, which keeps an election under 5 s.
+
+The model takes a request and its reply as one step, and an older disk as a prefix of the current log. Delayed messages
+and real backups are the simulator's job.
+
+Replicas that are known to be stale count for nothing, even when all three vote. Continuing unaided from one survivor
+could reuse positions that page servers have already seen, so that case needs `log force-recover`.
+
+## Failover
+
+The election timeout is 450 to 600 ms, with heartbeats every 50 ms and a pre-vote. When the leader's connections close,
+the followers start after 5 ms instead, in id order. The pre-vote keeps this safe from one broken connection, because
+the other follower still refuses. A process that finds that it was not running for 200 ms reads its sockets before it
+acts on a timeout.
+
+Write outages in one `bench` run of month-end.toml at `--scale 0.02`, with three faults of each kind, on a machine with a
+load average of 60: SIGKILL 0.04 to 0.08 s, pause 0.45 to 0.53 s, partition 0.45 to 0.49 s. The nine faults caused
+exactly nine elections.
+
+## Reused positions
+
+The first guard only refused appends while a worker reported more log than the leader had. A model-labelled review found
+the gap: a page server that is down during a forced recovery resumes once the new log has passed it. Epochs close that
+gap. Refusing its subscription was not enough, because a worker without a log source serves what it has, so a fenced
+worker now refuses reads too.
+
+## What the simulator found
+
+All five were in the first 10,000 seeds. None lost a saved record from the cluster.
+
+| Finding | Fix |
+|---|---|
+| A single replica led a term before its vote was durable, and could lead it again. | A candidate counts its own vote only when it is durable. |
+| A replica that voted in the first election, but received nothing, stayed stale. One more bad disk stopped the cluster. | Voting for a log without records makes a replica unproven. |
+| Status showed a replica as recovered before that was durable, which invites the next disk replacement too early. | Status follows the durable record. |
+| Bit rot in an entry that the others had trimmed could not be repaired, and blocked the rest of its segment. | Readers find the next intact entry, and a replica adopts a peer's log start. |
+| A segment with both header copies damaged cut off all older log on that replica. | The next segment holds a third copy. |
