@@ -154,14 +154,6 @@ impl LogDisk for FileDisk {
         }
         let handle = DiskFile::open(&self.get_path(file))?;
         handle.run_operation(Operation::Allocate(byte_count as u64), 0, &mut [])?;
-        if let Some(memory_file) = handle.as_memory_file().filter(|_| file != LogFile::Vote) {
-            // In a virtual machine the first touch of a page is slow, so no commit should wait for it.
-            write_parts(
-                memory_file,
-                0,
-                std::iter::repeat_n(&ZERO_BLOCK[..], byte_count / BLOCK_BYTES),
-            )?;
-        }
         handle.run_operation(Operation::Sync, 0, &mut [])
     }
 

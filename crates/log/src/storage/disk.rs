@@ -22,7 +22,7 @@ pub trait LogDisk: Send + Sync {
     /// Returns the numbers of the segment files.
     fn list_segment_files(&self) -> io::Result<Vec<u32>>;
 
-    /// Durably creates `file` with `byte_count` reserved bytes. A vote file keeps its contents.
+    /// Durably creates `file` with `byte_count` reserved bytes, keeping any existing contents.
     fn allocate_file(&self, file: LogFile, byte_count: usize) -> io::Result<()>;
 
     /// Removes `file`.

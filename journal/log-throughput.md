@@ -1,0 +1,64 @@
+# Log throughput and fan-out
+
+The target is 700 MB/s of 130-byte records on two cores for each replica. All figures are from the `log_throughput`
+example on a separate 32-core VM; docs/log.md has the current ones.
+
+## Roofline
+
+The leader must receive each byte, checksum it, put it into an entry, checksum that, send it twice and write it: five
+copies and two checksums. At the profile's cost of about 0.15 cores for a copy and 0.05 for a checksum, that is 0.85
+cores at 700 MB/s. Validation takes 0.05. The rest of the measured 1.55 cores is TCP processing and wake-ups for 24,000
+appends a second. So two full cores would carry about 900 MB/s, and an overloaded leader reached 863.
+
+## What each change gains
+
+The first version saved 480 to 520 MB/s with 128-record batches, and user-space copies were the top of its profile. Each
+row below turns off one change in the final version, with 224-record batches. The three rounds ran one after another.
+
+| Turned off | MB/s | Median |
+|---|---|---|
+| Nothing | 846, 785, 738 | 785 |
+| Sending entries from their own bytes, with the frame's checksum combined from the entry's | 642, 705, 609 | 642 |
+| `pwritev` to files in memory, without the aligned copy | 708, 802, 709 | 709 |
+| Reserving a large frame's whole buffer at once | 774, 754, 692 | 754 |
+| Yielding after 64 KiB of one connection's appends | 817, 825, 733 | 817 |
+| Touching new segment files in advance | 802, 838, 756 | 802 |
+| All of them | 668, 600, 582 | 600 |
+
+- Yielding gains no throughput. We kept it for overload: at an offered 1,500 MB/s the log saved 863 MB/s with it, and
+  without it a follower lost touch with the leader for over 0.9 s (one run each).
+- Touching files in advance was a wrong guess, and is removed (the manual's rows after the first were measured with it).
+  It did not help a cold start at 350 MB/s either: commit
+  p99 was 121 ms with it and 94 ms without, against 4.9 ms when warm. We suspect first-touch page faults in the VM.
+- Writing small messages from the thread that produced them takes a lone writer from 0.38 to 0.33 ms a commit.
+- Raising glibc's trim and mmap thresholds made no consistent difference. One network thread instead of two saved 320 to
+  430 MB/s in the first version.
+- Not measured by themselves: inlining the record decoder, and reusing the leader's entry buffers.
+
+## Group commit
+
+Sealing an entry as soon as the previous one commits gives the lowest commit latency, but each commit costs three syncs
+and a frame for every worker. At 7 MB/s on a real disk, one run each:
+
+| Minimum interval | Frames a second for each worker | Commit p50 and p99, ms | Cores of all replicas |
+|---|---|---|---|
+| None | 1,362 | 2.3, 4.1 | 1.69 |
+| 1 ms (chosen) | 724 | 3.0, 5.1 | 1.04 |
+| 2 ms | 424 | 3.9, 6.4 | 0.73 |
+
+Pacing only the frames would make reads at the newest position wait. Pacing commits holds back the acknowledgement too.
+A follower also commits as soon as its own sync completes the quorum, so its frames leave about when the writer's
+acknowledgement does: 0.2 ms later at the median, at 350 MB/s.
+
+## Many subscribers
+
+- A commit every 5 ms swamped the slow links of a 900-server test, where read p99 rose to 291 ms. Now one entry is in
+  flight at a time in large clusters, so the commit rate follows what the followers can send.
+- With 100 servers, each catching up by itself, every one got 20 MB/s and could never rejoin. Nearby subscribers now
+  share one read and one split. On one busy machine, 900 subscribers that started 2 to 4 s late at 40 MB/s had a delivery
+  delay of 3.5 s at p99.9, which is their own late start.
+- We did not build progress on demand. At 350 MB/s each of 1,000 workers has records in every commit, so there are no
+  empty frames to save.
+
+What limits it next: one send for each subscriber and commit, about 5 µs. Commit p99 is above 10 ms at 1,000
+subscribers. A relay tier, or one connection for each server instead of each worker, would lower that.
