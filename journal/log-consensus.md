@@ -31,15 +31,17 @@ votes, commits and check-quorum, so a cold start needs no special case.
 |---|---|---|
 | Plain Raft | 3, 2, 2 | Loses a committed entry. |
 | Proof by catching up, without a new entry or a confirmation | 3, 2, 2 | Loses a committed entry. |
-| Shipped | 3, 2, 2 | Safe; this size runs in CI. |
-| Shipped | 3, 3, 3 | Safe in 4,560,175 states. |
-| Shipped | 5, 1, 2 | Safe in 1,592,517 states. |
-| Shipped | 5, 2, 2 | Unfinished: out of memory at 9 GB, with no violation until then. |
+| Shipped | 3, 2, 2 | Safe in 0.2 million states. This size runs in CI. |
+| Shipped | 3, 3, 3 | Safe in 5.5 million states. |
+| Shipped | 5, 1, 2 | Safe in 2.0 million states. |
+| Shipped | 5, 2, 1 | Unfinished. |
 
-The first five-replica model did find a violation. It allowed a second rollback as soon as the first replica had
-recovered, and one election that stayed open throughout collected a forgotten vote from each. No rule that accepts four
-votes of five can outvote two older disks. So the model now assumes one for each election, the documentation states
-that limit, and a candidate that was paused abandons its votes, which keeps an election under 5 s.
+The five-replica model first found two violations. It allowed a second rollback as soon as the first replica had
+recovered. A candidate that stayed open throughout then collected a forgotten vote from each, and in the second case a
+deposed leader collected an acknowledgement from each. No rule that accepts four of five can outvote two older disks, so
+the fix bounds how long such support lasts: a paused candidate abandons its votes, and a leader forgets what a silent,
+unproven follower has acknowledged. The model has no clock, so it now assumes that bound, which makes it weaker than
+before. The documentation states the limit: two such rollbacks must be 5 s apart.
 
 The model takes a request and its reply as one step, and an older disk as a prefix of the current log. Delayed messages
 and real backups are the simulator's job.

@@ -4,15 +4,19 @@
 //! acknowledgements that they have collected, also after the sender has forgotten them. A leader
 //! hears of a restart only when it next contacts that replica. Any replica may lose its high-water
 //! mark at any time. One replica at a time may also go back to any earlier term, vote and prefix
-//! of its log, without knowing it. The next may do so once the first is proven again, and no open
-//! election holds a vote from its older disk: four votes of five cannot outvote two such disks.
+//! of its log, without knowing it. The next may do so once the first is proven again, and nobody
+//! still counts support from its older disk: four of five cannot outvote two such disks. The
+//! replicas enforce that with timeouts.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
 
+use rayon::prelude::*;
 use surgepage_log::has_quorum;
 use surgepage_protocol::control::log::DiskTrust;
 
 const MAX_LOG_LENGTH: usize = 3;
+const PARALLEL_STATE_COUNT: usize = 50_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -54,6 +58,8 @@ struct Support {
     log_length: u8,
     /// The leader's proof index for the supporter's current process, or 0 if it has none.
     proof_index: u8,
+    /// The supporter's [`Node::is_rolled_back`].
+    is_rolled_back: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -73,15 +79,17 @@ struct Node<const COUNT: usize> {
     supporters: [Option<Support>; COUNT],
     /// Whether it has lost data, and is not proven yet. The replica itself cannot see this.
     is_rolled_back: bool,
-    /// Whether it is a candidate with a vote from a rolled-back replica. It cannot see this either.
-    has_stale_vote: bool,
 }
 
 impl<const COUNT: usize> Node<COUNT> {
     fn become_follower(&mut self, term: u8) {
         self.has_voted &= term == self.term;
-        self.has_stale_vote = false;
         (self.term, self.role, self.supporters) = (term, Role::Follower, [None; COUNT]);
+    }
+
+    fn depends_on_rollback(&self) -> bool {
+        self.is_rolled_back
+            || self.supporters.iter().flatten().any(|support| support.is_rolled_back)
     }
 
     fn has_quorum_at(&self, log_length: u8) -> bool {
@@ -135,14 +143,17 @@ impl<const COUNT: usize> State<COUNT> {
             return;
         }
         voter.has_voted = true;
-        let support = Support { trust: voter.trust, log_length: 0, proof_index: 0 };
-        let (is_stale_vote, candidate) = (voter.is_rolled_back, &mut self.nodes[candidate_index]);
-        candidate.has_stale_vote |= is_stale_vote;
+        let support = Support {
+            trust: voter.trust,
+            log_length: 0,
+            proof_index: 0,
+            is_rolled_back: voter.is_rolled_back,
+        };
+        let candidate = &mut self.nodes[candidate_index];
         candidate.supporters[voter_index] = Some(support);
         if candidate.has_quorum_at(0) {
             (candidate.role, candidate.supporters) =
                 (Role::Leader { commit_index: 0 }, [None; COUNT]);
-            candidate.has_stale_vote = false;
             // Raft's leader completeness.
             self.is_violated |=
                 term >= self.committed.get_rank().0 && !log.starts_with(self.committed);
@@ -177,7 +188,12 @@ impl<const COUNT: usize> State<COUNT> {
         if commit_index >= proof_index || is_caught_up || follower.trust == DiskTrust::Proven {
             (follower.trust, follower.is_rolled_back, proof_index) = (DiskTrust::Proven, false, 0);
         }
-        let support = Support { trust: follower.trust, log_length, proof_index };
+        let support = Support {
+            trust: follower.trust,
+            log_length,
+            proof_index,
+            is_rolled_back: follower.is_rolled_back,
+        };
         self.nodes[leader_index].supporters[follower_index] = Some(support);
         self.advance_commit(leader_index, commit_index);
     }
@@ -246,9 +262,7 @@ impl Model {
                 take_step(&|state| state.append_entry(index, self.rule));
             }
             take_step(&|state| state.reboot_node(index, self.rule));
-            if !node.is_rolled_back
-                && state.nodes.iter().any(|node| node.is_rolled_back || node.has_stale_vote)
-            {
+            if !node.is_rolled_back && state.nodes.iter().any(Node::depends_on_rollback) {
                 continue;
             }
             for log in (0..=node.log.get_length()).map(|length| node.log.get_prefix(length)) {
@@ -273,19 +287,25 @@ impl Model {
             role: Role::Follower,
             supporters: [None; COUNT],
             is_rolled_back: false,
-            has_stale_vote: false,
         };
         let initial_state =
             State { nodes: [node; COUNT], committed: Log::default(), is_violated: false };
-        let (mut seen_states, mut queue) =
-            (HashSet::from([initial_state]), VecDeque::from([initial_state]));
-        while let Some(state) = queue.pop_front() {
-            if state.is_violated {
-                return Err(state.into());
-            }
-            self.visit_successors(state, |next| {
-                queue.extend(seen_states.insert(next).then_some(next))
+        // States are remembered by 64-bit fingerprints, as in TLC.
+        let hasher = RandomState::new();
+        let (mut seen_states, mut stack) = (HashSet::new(), vec![initial_state]);
+        while !stack.is_empty() {
+            let states = stack.split_off(stack.len().saturating_sub(PARALLEL_STATE_COUNT));
+            let successors = states.into_par_iter().flat_map_iter(|state| {
+                let mut successors = Vec::new();
+                self.visit_successors(state, |next| successors.push((hasher.hash_one(next), next)));
+                successors.into_iter().filter(|(fingerprint, _)| !seen_states.contains(fingerprint))
             });
+            for (fingerprint, state) in successors.collect::<Vec<_>>() {
+                if state.is_violated {
+                    return Err(state.into());
+                }
+                stack.extend(seen_states.insert(fingerprint).then_some(state));
+            }
         }
         println!("{COUNT} replicas: {} states", seen_states.len());
         Ok(seen_states.len())

@@ -58,6 +58,17 @@ impl Consensus {
         (self.election_deadline, self.vote_count) = (self.now + 2 * ELECTION_TIMEOUT, 0);
     }
 
+    /// Forgets what silent, unproven followers have acknowledged. A quorum outvotes one older disk,
+    /// so such an acknowledgement must not last until there is another.
+    pub(super) fn expire_unproven_acknowledgements(&mut self) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        for peer in leader.peers.iter_mut().filter(|peer| peer.trust != DiskTrust::Proven) {
+            if self.now - peer.last_reply_time >= ELECTION_TIMEOUT {
+                peer.durable_index = 0;
+            }
+        }
+    }
+
     /// Steps down without a live quorum, and abandons a transfer that has timed out.
     pub(super) fn check_leadership(&mut self) {
         let Role::Leader(leader) = &mut self.role else { return };

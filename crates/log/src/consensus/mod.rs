@@ -141,6 +141,7 @@ impl Consensus {
             }
         }
         self.now = now;
+        self.expire_unproven_acknowledgements();
     }
 
     pub fn handle_tick(&mut self) {
