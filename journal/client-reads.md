@@ -31,12 +31,26 @@ budget, because a pipelining client may have hundreds of reads stuck there.
 
 `docs/clients.md` has the measured result. The parts were not measured apart.
 
-Three later changes came from reading the code for feedback loops, and have no measurement:
+Two later changes came from reading the code for feedback loops, and have no measurement:
 
-- Retries backed off to only 50 ms, so each read of a 2 s outage made 45 rounds. Now it makes 15.
 - Every client fetched the whole shard map twice a second while a shard had no copy. It now asks for
   the version first.
 - The map was parsed on the thread that runs reads. Large replies are now parsed on another thread.
+
+## Retries in an overload
+
+Exponential backoff was not enough. With 140,000 reads a second offered to one core, each read made
+eight attempts, and refusing them took CPU from replay, so writers were pushed back. Now a retry costs
+a token and a successful retry earns two. The usual budget, a tenth of a token for each success, was
+not used: after a restart of a shard's only copy, the waiting reads would time out for lack of tokens.
+
+| Three alternating runs | Refusals for each failed read (one run) | Log saved, of 7 MB/s | Failed reads, of 1.09 million |
+|---|---|---|---|
+| Backoff up to 250 ms | 8 | 5.5, 5.3, 4.9 | 1.01, 0.98, 0.98 million |
+| Retry budget | 1.0 | 6.6, 7.0, 7.0 | 1.02, 0.95, 1.01 million |
+
+The guess that more reads would succeed was wrong: the freed CPU went to replay. With one copy and a
+0.7 s crash, no read fails.
 
 ## CPU for each read
 
