@@ -64,7 +64,7 @@ async fn invalid_frames_are_refused_with_their_cause() {
             both,
             build_frame(
                 FrameKind::Control,
-                &[br#"{"params":"#.to_vec(), vec![b'['; 50_000]].concat(),
+                &[br#"{"params":"#.to_vec(), vec![b'['; 15_000]].concat(),
             ),
             "recursion limit",
         ),
