@@ -123,3 +123,18 @@ fn process_usage_is_positive() {
     let usage = get_process_usage();
     assert!(usage.cpu_seconds > 0.0 && usage.memory_bytes > 0 && usage.peak_memory_bytes > 0);
 }
+
+#[test]
+fn gradually_removed_file_is_unlinked_at_once_and_then_freed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("file");
+    let file = DiskFile::open(&path).unwrap();
+    file.run_operation(Operation::Allocate(3 << 20), 0, &mut []).unwrap();
+    remove_file_gradually(&path).unwrap();
+    assert!(!path.exists());
+    let start = Instant::now();
+    while file.get_length().unwrap() > 0 {
+        assert!(start.elapsed() < Duration::from_secs(60), "the file was not freed");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}

@@ -160,7 +160,7 @@ impl LogDisk for FileDisk {
     fn remove_file(&self, file: LogFile) -> io::Result<()> {
         // An open handle would keep the file's space allocated.
         self.written_file.lock().expect("cloning a handle does not panic").take();
-        fs::remove_file(self.get_path(file))
+        surgepage_disk::remove_file_gradually(&self.get_path(file))
     }
 
     fn read_bytes(&self, file: LogFile, offset: usize, byte_count: usize) -> io::Result<Bytes> {
