@@ -34,7 +34,9 @@ votes, commits and check-quorum, so a cold start needs no special case.
 | Shipped | 3, 2, 2 | Safe in 0.2 million states. This size runs in CI. |
 | Shipped | 3, 3, 3 | Safe in 5.5 million states. |
 | Shipped | 5, 1, 2 | Safe in 2.0 million states. |
-| Shipped | 5, 2, 1 | Unfinished. |
+| Shipped | 5, 2, 1 | Safe in 66 million states. |
+
+Five replicas with two terms and two entries did not fit in 9 GB.
 
 The five-replica model first found two violations. It allowed a second rollback as soon as the first replica had
 recovered. A candidate that stayed open throughout then collected a forgotten vote from each, and in the second case a

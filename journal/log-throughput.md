@@ -25,6 +25,10 @@ row below turns off one change in the final version, with 224-record batches. Th
 | Touching new segment files in advance | 802, 838, 756 | 802 |
 | All of them | 668, 600, 582 | 600 |
 
+On a busier machine with a newer CPU, the same rounds gave medians of 773, 647, 814, 790, 822, 808 and 737. Only the
+first change is clear on both machines. An offered 700 MB/s was saved in all three runs there, at commit p99 of 4.9 to
+9.1 ms.
+
 - Yielding gains no throughput. We kept it for overload: at an offered 1,500 MB/s the log saved 863 MB/s with it, and
   without it a follower lost touch with the leader for over 0.9 s (one run each).
 - Touching files in advance was a wrong guess, and is removed (the manual's rows after the first were measured with it).

@@ -63,7 +63,8 @@ impl LogChecker {
             for write in &output.writes {
                 let StorageWrite::Entry(entry) = write else { continue };
                 let key = (entry.end.term, entry.end.index);
-                let duplicate = self.created_entries.insert(key, (entry.clone(), previous_term));
+                let duplicate =
+                    self.created_entries.insert(key, (copy_entry(entry), previous_term));
                 assert!(duplicate.is_none(), "two entries have the term and index {key:?}");
                 previous_term = entry.end.term;
             }
@@ -95,4 +96,11 @@ impl LogChecker {
             self.committed_entries.push(entry);
         }
     }
+}
+
+/// A clone would keep the leader's whole buffer allocated, megabytes for each term.
+fn copy_entry(entry: &Entry) -> Entry {
+    let mut bytes = Vec::new();
+    entry.encode(&mut bytes);
+    Entry::decode(&mut bytes.into(), 0).expect("an encoded entry decodes")
 }
