@@ -67,3 +67,22 @@ pushback and the disks here rarely queued; a quiet machine with a saturated disk
 | One of two page servers about 35% slower | It was pinned to the CPU that takes the disk's interrupts. |
 | One disk write for each image | Reserved blocks made the file system look full, so the store kept no spare slots. |
 | 10 to 35 ms in the first window of most runs | New connections grew the descriptor table, which waits for an RCU grace period. |
+
+## Open: a slow disk with a backlog larger than memory
+
+A 20-minute run on real machines had 365 s of pushback from one server with a slow disk, whose
+oldest-first replay got almost no time. A local run shows the same symptom: 10 MB/s on 100,000
+pages, a bound larger than memory, and 3 ms added to each disk operation. Replay of pages whose
+records leave memory holds all 32 task slots, and each image costs about 5 disk reads.
+
+| Change | Saved MB/s | Read p99, ms |
+|---|--:|--:|
+| None | 7.7, 8.0 | 20, 16 |
+| Separate task slots for oldest-first replay | 7.4 | 338 |
+| A floor of 20 background disk requests above 70% of the bound | 8.1 | 15 |
+| Both | 7.4 | over 1% time out |
+
+Neither was kept. The first takes the disk from the replay that keeps chains in memory, so readers
+then fetch records one by one. The second gained 1% here, where latency is constant; it is untested
+on a disk whose latency varies. The next step is to treat records that are about to leave memory as
+backlog, and to limit writers by them.
