@@ -1,0 +1,25 @@
+# Keeping background I/O out of the way of reads
+
+## Problem
+
+Replay, the journal and snapshots do most of a page server's I/O. A read that queues behind them at the device cannot be reordered any more.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fixed queue depth | Right for one device only. A depth of 32 is 0.4 ms on this disk, and 10 ms on a 3,000 IOPS volume. |
+| A rate from a probe at start | Wrong as soon as other processes share the device, as five do in the reference run. |
+| **A delay-based window** | Chosen. It grows while latency is within 0.5 ms of the smallest recent latency, and shrinks otherwise. Processes that share a device share the target. |
+
+The first two were rejected by reasoning, not built.
+A standing queue would become the new minimum, so the window drops to a quarter once a second. Its unit test runs four simulated devices, from 80 us to 3 ms of latency, and requires over 90% utilization with a mean queue under 0.75 ms.
+In a block trace of the reference run, the device's read p99 was 0.4-0.9 ms in every second.
+
+On tmpfs, io_uring hands every operation to a kernel thread, so the worker copies inline there: 2.8 us for a page.
+
+## Removing files
+
+The first seconds of the reference run had windows of 11-38 ms, long after the page faults were fixed.
+The test file system is mounted with `discard`, and unlinking one 16 MiB file took 3.4-3.8 ms. Truncating it in steps of 1 MiB took 0.3-0.5 ms a step.
+When the archive catches up after a bulk load, every log replica removes its surplus segments at once, so they now go through `remove_file_gradually`.
