@@ -28,3 +28,14 @@ enough, and the rate also has a ceiling.
 On the separate VM the worst seconds were those of the loss itself: 12 ms for a server, 28 ms for a
 zone. `bench` deleted the destroyed nodes' gigabytes on the survivors' disk at that moment, and the
 slow reads were waiting for the disk. It now deletes them after the run.
+
+| Run | Burst p99 | Second of the loss | Seconds over 4 ms |
+|---|---|---|---|
+| Server, files deleted, separate VM | 1.29 ms | 12.4 ms | 2 |
+| Server, files kept, shared VM | 1.71 ms | 2.4 ms | 4, two before the loss |
+| Zone, files deleted, separate VM | 1.44 ms | 28.4 ms | 4 |
+| Zone, files kept, shared VM | 1.47 ms | 2.4 ms | 3, two before the loss |
+
+Two spikes remain, and neither was profiled. All four runs have 3.8 to 5.9 ms in a second at the
+start of re-replication; the suspect is parsing the new shard map on the worker's core. Both server
+runs have about 5 ms two seconds after the loss.
