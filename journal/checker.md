@@ -35,4 +35,4 @@ implementations on damaged pages.
 - Every history file stated which share of the pages its machine had read back. A machine that received another one's
   appends then expected that read-back among its own reads, and reported lost records. Only the file of reads states it now.
 - Checking refusals looked like a formality. It is the only check that has failed on the real system: see
-  `fault-runs.md`.
+  [shard-loading.md](shard-loading.md#history).
