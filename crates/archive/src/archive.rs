@@ -62,7 +62,10 @@ impl Archive {
 
     /// Like [`Self::open`], but first claims an unused prefix for an empty database.
     pub async fn open_or_create(config: &ClusterConfig) -> Result<Self, ArchiveError> {
-        Self::claim_prefix(config, None).await?;
+        // A new archive would pass for complete although it lacks the imported pages.
+        if !config.is_imported {
+            Self::claim_prefix(config, None).await?;
+        }
         Self::open(config).await
     }
 

@@ -71,6 +71,7 @@ pub fn update_config_file(path: &Path, config: &ClusterConfig) -> anyhow::Result
     let mut document: toml_edit::DocumentMut = std::fs::read_to_string(path)?.parse()?;
     document["record_format"] = toml_edit::value(&config.record_format);
     document["start_position"] = toml_edit::value(i64::try_from(config.start_position.0)?);
+    document["is_imported"] = toml_edit::value(true);
     let staged_path = path.with_added_extension("tmp");
     std::fs::write(&staged_path, document.to_string())?;
     Ok(std::fs::rename(staged_path, path)?)

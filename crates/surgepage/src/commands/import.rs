@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use surgepage_archive::{Extent, PageDirectory, PageSource, TransferSummary, import_pages};
 use surgepage_client::Client;
 use surgepage_format::native::{Operation, encode_record};
@@ -13,7 +14,7 @@ use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::exit_status::UsageError;
-use crate::transfer::format_summary;
+use crate::transfer::{format_summary, update_config_file};
 
 const MAX_APPENDS_IN_FLIGHT: usize = 32;
 
@@ -47,7 +48,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let summary = if arguments.online {
         append_images(&config, &source).await?
     } else {
-        import_pages(&config, Arc::new(source)).await?
+        let summary = import_pages(&config, Arc::new(source)).await?;
+        let path = &arguments.cluster.path;
+        update_config_file(path, &config)
+            .with_context(|| format!("cannot set is_imported = true in {}", path.display()))?;
+        summary
     };
     arguments.output.print(&summary, |summary| format_summary("imported", summary, start_time))
 }

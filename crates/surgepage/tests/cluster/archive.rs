@@ -186,6 +186,10 @@ async fn pages_survive_export_import_and_restore() {
     imported.run_command(&["import", export_directory]).expect_success();
     imported.start_and_wait().await;
     history.assert_copy_matches(&imported.connect(), Position(0), history.end).await;
+    let mut moved = ClusterConfig::load(&imported.get_config_path()).unwrap();
+    moved.archive.as_mut().unwrap().url += "-moved";
+    let error = Archive::open_or_create(&moved).await.err().unwrap();
+    assert!(error.to_string().contains("there is no archive at"), "{error}");
     drop(imported);
 
     let restored = TestCluster::create(ClusterLayout::default(), shorten_intervals);
