@@ -24,3 +24,11 @@ reads of the same run. "Quarter" is a quarter of the full-rate run on 4 page-ser
 Mapping tmpfs files instead of calling `pread` and `pwrite` would save roughly a tenth of a core for each
 worker. I did not build it: only a benchmark stores pages on tmpfs, and a real disk costs more CPU for each
 operation than these system calls do.
+
+## Where it stands
+
+On e887f43 the whole full-rate run saved 205 of 350 MB/s, and 70% of it was just past the limit. A worker did
+25,000 rewrites a second there, against 31,000 in the quarter run, so per-core speed falls when all 32 virtual
+CPUs are busy; I did not establish whether that is shared hardware threads or memory bandwidth. Half of a
+worker's time is now in the kernel. The next steps would be fewer socket calls for each read (each connection
+carries only 325 requests a second, so nothing batches) and one copy rewriting a page for both.
