@@ -21,6 +21,9 @@ The digest is CRC-32C, because a harness needs that function for the protocol an
 probability 2^-32. The Zipf tables use `libm` rather than the platform's `pow`, so that a history replays the same on
 another machine.
 
+Measured: the reference run's history is 80 MB (22 bytes a read), and its 7.4 million records and 2.3 million reads are
+checked in 1.1 s on 20 cores (8.5 s of CPU). 324 million records took under 110 s on a 4-core VM with 16 GB.
+
 ## Independence
 
 The crate depends on no other surgepage crate. Its replay follows `docs/record-format.md`, but its author had read the
