@@ -23,3 +23,4 @@ On tmpfs, io_uring hands every operation to a kernel thread, so the worker copie
 The first seconds of the reference run had windows of 11-38 ms, long after the page faults were fixed.
 The test file system is mounted with `discard`, and unlinking one 16 MiB file took 3.4-3.8 ms. Truncating it in steps of 1 MiB took 0.3-0.5 ms a step.
 When the archive catches up after a bulk load, every log replica removes its surplus segments at once, so they now go through `remove_file_gradually`.
+Afterwards the worst second of the first phase was 0.6 ms. That is one run, and the slow ones had other work beside them, so the gain is not isolated.

@@ -39,6 +39,6 @@ It is limited to pinned workers whose idle periods average under 75 us, where a 
 
 ## Indexing misses its target
 
-The target is 500 MB/s for a core, and it reaches 240-320. Half of the time is in `Store::ingest`, and nearly all of that is stalls on each page's state and on the stripe table. The kernel takes another 30%, for the socket and the journal.
+The target is 500 MB/s for a core, and it reaches 240-320 beside other work and 389 alone. Half of the time is in `Store::ingest`, and nearly all of that is stalls on each page's state and on the stripe table. The kernel takes another 30%, for the socket and the journal.
 Prefetching 12 records ahead, instead of a whole frame at once, only moved the stall to the prefetch instruction (306 and 320 MB for each CPU second, against 300 and 266; no gain on the development machine), so it was not kept.
 That points at TLB misses under nested paging. The next step is a smaller per-page state, which now spans three cache lines.
