@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use crate::{Options, Workload};
+use crate::{Options, Scales, Workload};
 
 /// Shortens the 26 minutes of the workload to 39 s.
 const TIME_SCALE: f64 = 0.025;
@@ -16,5 +16,6 @@ pub fn plan_demo(cpu_count: usize, output: PathBuf) -> (Workload, Options) {
     let workload =
         Workload::parse(include_str!("../month-end.toml")).expect("the workload is valid");
     let scale = MAX_SCALE * (cpu_count as f64 / CPUS_FOR_MAX_SCALE).clamp(0.25, 1.0);
-    (workload, Options { output, scale, time_scale: TIME_SCALE, ..Options::default() })
+    let scales = Scales { scale, time_scale: TIME_SCALE, data_scale: None };
+    (workload, Options { output, scales, ..Options::default() })
 }

@@ -26,7 +26,7 @@ pub use cpus::CpuLayout;
 pub use demo::plan_demo;
 pub use error::BenchError;
 pub use faults::Action;
-pub use options::{Options, parse_factor};
+pub use options::{Options, Scales};
 pub use report::Report;
 pub use run::run_workload;
 pub use temporary_cluster::configure_cluster;

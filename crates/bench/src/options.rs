@@ -9,12 +9,9 @@ use surgepage_checker::history::Part;
 const LOCAL_CLUSTER: &str = "Local cluster";
 const EXISTING_CLUSTER: &str = "Existing cluster";
 
-/// How to run a workload.
-#[derive(Clone, Debug, clap::Parser, Serialize)]
-pub struct Options {
-    /// The directory for report.json, report.html, the history and the nodes' logs
-    #[arg(long, value_name = "DIR", default_value = "surgepage-report")]
-    pub output: PathBuf,
+/// The factors that scale a full-size workload down.
+#[derive(Clone, Copy, Debug, clap::Args, Serialize)]
+pub struct Scales {
     /// Multiplies log_rate and read_rate
     #[arg(long, value_name = "S", default_value_t = 1.0, value_parser = parse_factor)]
     pub scale: f64,
@@ -24,6 +21,25 @@ pub struct Options {
     /// Multiplies pages, max_apply_lag and memory. The default is S x T
     #[arg(long, value_name = "D", value_parser = parse_factor)]
     pub data_scale: Option<f64>,
+}
+
+impl Scales {
+    /// Returns `--data-scale` or its default.
+    pub fn get_data_scale(&self) -> f64 {
+        self.data_scale.unwrap_or(self.scale * self.time_scale)
+    }
+}
+
+/// How to run a workload.
+#[derive(Clone, Debug, clap::Parser, Serialize)]
+pub struct Options {
+    /// The directory for report.json, report.html, the history and the nodes' logs
+    #[arg(long, value_name = "DIR", default_value = "surgepage-report")]
+    pub output: PathBuf,
+    /// The factors on the workload.
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub scales: Scales,
     /// Replaces the workload's seed
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
@@ -95,11 +111,6 @@ impl Default for Options {
 }
 
 impl Options {
-    /// Returns `--data-scale` or its default.
-    pub fn get_data_scale(&self) -> f64 {
-        self.data_scale.unwrap_or(self.scale * self.time_scale)
-    }
-
     /// Returns `--copies` or its default.
     pub fn get_copies(&self) -> u32 {
         self.copies.unwrap_or(self.page_servers.min(2))
@@ -111,8 +122,7 @@ impl Options {
     }
 }
 
-/// Parses the value of a scale option.
-pub fn parse_factor(text: &str) -> Result<f64, String> {
+fn parse_factor(text: &str) -> Result<f64, String> {
     let factor = text.parse().ok().filter(|factor| *factor > 0.0 && *factor <= 1e6);
     factor.ok_or_else(|| "expected a number above 0 and at most 1000000".to_owned())
 }

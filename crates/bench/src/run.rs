@@ -41,7 +41,8 @@ const LOCAL_FILE: u128 = 1;
 ///
 /// `binary` is the `surgepage` program. On a machine other than machine 0, the report has no
 /// figures from the nodes' status and is not written. SIGINT and SIGTERM end the run cleanly.
-pub fn run_workload(binary: &Path, workload: Workload, options: &Options) -> Result<Report> {
+pub fn run_workload(binary: &Path, mut workload: Workload, options: &Options) -> Result<Report> {
+    workload.seed = options.seed.unwrap_or(workload.seed);
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })
         .name_operation("raise the limit on open files")?;
@@ -50,7 +51,7 @@ pub fn run_workload(binary: &Path, workload: Workload, options: &Options) -> Res
     let result = runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt()).name_operation("handle SIGINT")?;
         let mut terminate = signal(SignalKind::terminate()).name_operation("handle SIGTERM")?;
-        let mut run = Run::prepare(binary, workload.scale(options)?, options)?;
+        let mut run = Run::prepare(binary, workload.scale(options.scales)?, options)?;
         let result = tokio::select! {
             result = run.execute() => result,
             _ = interrupt.recv() => Err(BenchError::Interrupted),

@@ -85,7 +85,12 @@ impl TemporaryCluster {
             config.copies = options.get_copies();
             config.policy = options.policy.clone();
             config.no_archive = options.no_archive;
-            configure_cluster(config, workload, options.time_scale, options.faults.is_some());
+            configure_cluster(
+                config,
+                workload,
+                options.scales.time_scale,
+                options.faults.is_some(),
+            );
             for server in &mut config.page_servers {
                 server.zone =
                     options.zones.map(|zone_count| (server.id.0 % zone_count).to_string());

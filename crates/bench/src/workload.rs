@@ -9,7 +9,7 @@ use surgepage_checker::generator::RecordMix;
 use surgepage_format::native::COMPUTE_ROUNDS_PER_MICROSECOND;
 
 use crate::error::Result;
-use crate::{BenchError, Options};
+use crate::{BenchError, Scales};
 
 /// A shorter read lag is not scaled.
 const MIN_SCALED_LAG: Duration = Duration::from_secs(10);
@@ -166,20 +166,19 @@ impl Workload {
         Ok(workload)
     }
 
-    /// Applies the scales and the seed of `options`.
-    pub fn scale(mut self, options: &Options) -> Result<Self> {
+    /// Multiplies the rates, durations and sizes by `scales`.
+    pub fn scale(mut self, scales: Scales) -> Result<Self> {
         let scale_size =
-            |size: u64| ((size as f64 * options.get_data_scale()).round() as u64).max(1);
-        self.seed = options.seed.unwrap_or(self.seed);
+            |size: u64| ((size as f64 * scales.get_data_scale()).round() as u64).max(1);
         self.pages = scale_size(self.pages);
         self.max_apply_lag = ByteSize(scale_size(self.max_apply_lag.as_u64()));
         for phase in &mut self.phases {
-            phase.log_rate *= options.scale;
-            phase.read_rate *= options.scale;
+            phase.log_rate *= scales.scale;
+            phase.read_rate *= scales.scale;
             let lags = phase.read_lag.iter_mut().map(|entry| &mut entry.lag);
             let long_lags = lags.filter(|lag| **lag >= MIN_SCALED_LAG);
             for duration in [&mut phase.duration, &mut phase.ramp].into_iter().chain(long_lags) {
-                *duration = scale_duration(*duration, options.time_scale);
+                *duration = scale_duration(*duration, scales.time_scale);
             }
         }
         self.check_scaled_limits()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surgepage_bench::{Options, Workload};
+use surgepage_bench::{Scales, Workload};
 
 const WORKLOAD: &str = r#"seed = 1
 clients = 4
@@ -35,9 +35,9 @@ fn byte_order_mark_line_endings_and_spaces_change_nothing() {
 fn scaling_leaves_short_lags_and_pulses() {
     let keys = "ramp = '1m'\npulse = { period = '20s', duty = 0.5 }\n\
         read_lag = [{ lag = '9s', weight = 1 }, { lag = '10s', weight = 1 }]";
-    let options = Options { scale: 0.02, time_scale: 0.1, seed: Some(9), ..Options::default() };
-    let workload = Workload::parse(&format!("{WORKLOAD}{keys}")).unwrap().scale(&options).unwrap();
-    assert_eq!((workload.seed, workload.pages, workload.max_apply_lag.0), (9, 2000, 210_000_000));
+    let scales = Scales { scale: 0.02, time_scale: 0.1, data_scale: None };
+    let workload = Workload::parse(&format!("{WORKLOAD}{keys}")).unwrap().scale(scales).unwrap();
+    assert_eq!((workload.pages, workload.max_apply_lag.0), (2000, 210_000_000));
     let phase = &workload.phases[0];
     assert_eq!((phase.log_rate, phase.read_rate), (7e6, 5000.0));
     assert_eq!(

@@ -119,7 +119,7 @@ pub(crate) fn load_schedule(
     let ScheduleFile { fault: mut faults } =
         toml::from_str(&text).map_err(|error| BenchError::invalid_file(path, error))?;
     for (number, fault) in (1..).zip(&mut faults) {
-        fault.at = scale_duration(fault.at, options.time_scale);
+        fault.at = scale_duration(fault.at, options.scales.time_scale);
         fault.validate(options, workload, config).map_err(|reason| {
             BenchError::invalid_file(path, format!("fault {number}: {reason}"))
         })?;

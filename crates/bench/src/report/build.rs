@@ -10,7 +10,7 @@ use super::{FaultReport, PhaseReport, Report, WindowReport, holds};
 use crate::load::Batching;
 use crate::monitor::{Counter, Observations, Sample};
 use crate::statistics::{INTERVAL_SECONDS, Interval, LoadStatistics, Window};
-use crate::{CpuLayout, Options, Workload};
+use crate::{CpuLayout, Options, Scales, Workload};
 
 /// `saved_rate_cv` uses windows of this many intervals, which is 100 ms.
 const INTERVALS_PER_RATE_WINDOW: usize = 10;
@@ -70,7 +70,10 @@ impl Measurements {
                 .flat_map(|index| self.list_windows(workload, index))
                 .collect(),
             options: Options {
-                data_scale: Some(options.get_data_scale()),
+                scales: Scales {
+                    data_scale: Some(options.scales.get_data_scale()),
+                    ..options.scales
+                },
                 seed: Some(workload.seed),
                 copies: Some(config.copies),
                 page_servers: config.page_servers.len() as u32,

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use surgepage_bench::{Options, Workload, configure_cluster, parse_factor};
+use surgepage_bench::{Scales, Workload, configure_cluster};
 use surgepage_protocol::NodeId;
 use surgepage_protocol::config::{ClusterConfig, TlsConfig, parse_host};
 
@@ -33,15 +33,8 @@ pub struct Arguments {
     /// The machines that generate load, separated by commas. The first one writes the report
     #[arg(long, value_name = "HOST", value_delimiter = ',', required = true, value_parser = parse_client)]
     clients: Vec<String>,
-    /// Multiplies log_rate and read_rate
-    #[arg(long, value_name = "S", default_value_t = 1.0, value_parser = parse_factor)]
-    scale: f64,
-    /// Multiplies durations
-    #[arg(long, value_name = "T", default_value_t = 1.0, value_parser = parse_factor)]
-    time_scale: f64,
-    /// Multiplies pages, max_apply_lag and memory. The default is S x T
-    #[arg(long, value_name = "D", value_parser = parse_factor)]
-    data_scale: Option<f64>,
+    #[command(flatten)]
+    scales: Scales,
     #[command(flatten)]
     cluster: init::Arguments,
 }
@@ -52,21 +45,20 @@ fn parse_client(text: &str) -> Result<String, &'static str> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { scale, time_scale, data_scale, ref clients, ref cluster, .. } = arguments;
-    let options = Options { scale, time_scale, data_scale, ..Options::default() };
-    let workload =
-        Workload::load(&arguments.workload).and_then(|workload| workload.scale(&options));
+    let Arguments { scales, ref clients, ref cluster, .. } = arguments;
+    let workload = Workload::load(&arguments.workload).and_then(|workload| workload.scale(scales));
     let workload = workload.map_err(convert_error)?;
     ensure!(
         BTreeSet::from_iter(clients).len() == clients.len(),
         UsageError("--clients names a host twice".to_owned())
     );
-    let config =
-        write_cluster(cluster, |config| configure_cluster(config, &workload, time_scale, true))?;
+    let config = write_cluster(cluster, |config| {
+        configure_cluster(config, &workload, scales.time_scale, true)
+    })?;
     let hosts = cluster.directory.join("hosts");
     arguments
         .write_node_scripts(&config)
-        .and_then(|()| arguments.write_client_files(&config, &options))
+        .and_then(|()| arguments.write_client_files(&config))
         .with_context(|| format!("cannot write to {}", hosts.display()))?;
     cluster.output.print(&json!({"hosts": hosts, "report_host": clients[0]}), |_| {
         format!(
@@ -97,7 +89,7 @@ impl Arguments {
         })
     }
 
-    fn write_client_files(&self, config: &ClusterConfig, options: &Options) -> std::io::Result<()> {
+    fn write_client_files(&self, config: &ClusterConfig) -> std::io::Result<()> {
         let directory = &self.cluster.directory;
         for (index, host) in self.clients.iter().enumerate() {
             link_credential_files(directory, config, host, &TlsConfig::default().credential)?;
@@ -106,9 +98,9 @@ impl Arguments {
                 "exec surgepage bench \"$directory/workload.toml\" --cluster \"$directory/cluster.toml\" \\\n  \
                  --scale {} --time-scale {} --data-scale {} --only-writer \\\n  \
                  --machine {index}/{} --coordinator '{}:{COORDINATOR_PORT}' \"$@\"",
-                options.scale,
-                options.time_scale,
-                options.get_data_scale(),
+                self.scales.scale,
+                self.scales.time_scale,
+                self.scales.get_data_scale(),
                 self.clients.len(),
                 self.clients[0]
             );

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::value_parser;
 use serde::Serialize;
-use surgepage_bench::{Options, Workload, parse_factor};
+use surgepage_bench::{Scales, Workload};
 use surgepage_probe::{MachineLimits, ProbeOptions, probe_machine};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_sizing::{Plan, SizingOptions, compute_plan, predict_load_factor};
@@ -37,15 +37,8 @@ pub struct Arguments {
     #[arg(long, value_name = "N", requires = "cores_per_server")]
     #[arg(value_parser = value_parser!(u32).range(1..=1000))]
     page_servers: Option<u32>,
-    /// Multiplies log_rate and read_rate
-    #[arg(long, value_name = "S", default_value_t = 1.0, value_parser = parse_factor)]
-    scale: f64,
-    /// Multiplies durations
-    #[arg(long, value_name = "T", default_value_t = 1.0, value_parser = parse_factor)]
-    time_scale: f64,
-    /// Multiplies pages and max_apply_lag [default: S x T]
-    #[arg(long, value_name = "D", value_parser = parse_factor)]
-    data_scale: Option<f64>,
+    #[command(flatten)]
+    scales: Scales,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -59,10 +52,9 @@ struct Output {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { scale, time_scale, data_scale, .. } = arguments;
-    let scales = Options { scale, time_scale, data_scale, ..Options::default() };
+    let scales = arguments.scales;
     let workload = Workload::load(&arguments.workload)
-        .and_then(|workload| workload.scale(&scales))
+        .and_then(|workload| workload.scale(scales))
         .map_err(|error| UsageError(error.to_string()))?;
     let probe_options = ProbeOptions::new(arguments.data_directory);
     let machine = probe_machine(&probe_options).with_context(|| {
@@ -74,12 +66,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         zone_count: arguments.zones,
         copies: arguments.copies,
         max_cores_per_server: arguments.cores_per_server.unwrap_or(machine.core_count as u32),
-        max_record_age: defaults.max_record_age.mul_f64(time_scale),
+        max_record_age: defaults.max_record_age.mul_f64(scales.time_scale),
         history: defaults.history,
     };
     let max_bench_scale = arguments.page_servers.map(|server_count| {
         let core_count = server_count * options.max_cores_per_server;
-        scale * predict_load_factor(&workload, &machine, options, core_count)
+        scales.scale * predict_load_factor(&workload, &machine, options, core_count)
     });
     let plan = compute_plan(&workload, &machine, options);
     arguments.output.print(&Output { plan, max_bench_scale, machine }, format_output)

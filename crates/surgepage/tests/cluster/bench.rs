@@ -9,7 +9,8 @@ use surgepage_local_cluster::{LocalCluster, PortReservation};
 use tempfile::TempDir;
 
 use crate::harness::{
-    BINARY, CommandOutput, TestCluster, create_directory, encode_write, run_command,
+    BINARY, CommandOutput, TestCluster, create_directory, encode_write, remove_metrics_addresses,
+    run_command,
 };
 
 /// It uses every key.
@@ -114,8 +115,10 @@ fn assert_faults_are_survived(faults: &[(u32, &str, &str)], options: &[&str]) {
 #[test]
 fn run_writes_a_report_and_a_history_that_check_accepts() {
     let directory = BenchDirectory::new();
-    let report = directory.run_bench(&["--time-scale", "0.5", "--data-scale", "1"]).expect_json();
+    let report =
+        directory.run_bench(&["--time-scale=0.5", "--data-scale=1", "--seed=9"]).expect_json();
     assert_answers_are_right(&report);
+    assert_eq!(report["scaled_workload"]["seed"], 9);
     let burst = &report["phases"][1];
     assert!(burst["offered_log_bytes"].as_u64().unwrap().abs_diff(3_000_000) < 400_000, "{burst}");
     assert!(burst["reads"].as_u64().unwrap().abs_diff(1425) < 200, "{burst}");
@@ -241,6 +244,10 @@ fn scripts_of_init_bench_run_a_checked_load_over_tls() {
         "--data-scale=2",
     ])
     .expect_success();
+    // Dropping it removes the high-water mark.
+    let mut cluster =
+        LocalCluster::open(BINARY.as_ref(), directory.get_path("test").as_ref()).unwrap();
+    remove_metrics_addresses(&mut cluster);
     let create_command = |script: &str| {
         let mut command =
             Command::new(directory.get_path(&format!("test/hosts/127.0.0.1/{script}")));
@@ -252,8 +259,6 @@ fn scripts_of_init_bench_run_a_checked_load_over_tls() {
     let output = create_command("run-clients.sh").arg("--json").output().unwrap();
     send_signal("TERM", nodes.id());
     nodes.wait().unwrap();
-    // Dropping it removes the high-water mark.
-    LocalCluster::open(BINARY.as_ref(), directory.get_path("test").as_ref()).unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert_answers_are_right(&serde_json::from_slice(&output.stdout).unwrap());
 }

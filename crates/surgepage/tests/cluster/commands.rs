@@ -6,7 +6,9 @@ use std::path::Path;
 
 use surgepage_local_cluster::{LocalCluster, PortReservation};
 
-use crate::harness::{BINARY, TIMEOUT, TestCluster, create_directory, run_command};
+use crate::harness::{
+    BINARY, TIMEOUT, TestCluster, create_directory, remove_metrics_addresses, run_command,
+};
 
 /// Kills the detached nodes of a directory, also when the test fails.
 struct DetachedNodes<'a>(&'a Path);
@@ -109,13 +111,7 @@ async fn init_writes_a_working_cluster_with_private_keys_for_each_host() {
     assert_eq!(key_mode & 0o777, 0o600);
 
     let mut cluster = LocalCluster::open(Path::new(BINARY), directory.path()).unwrap();
-    // The metrics ports of `init` are fixed, so they may be in use on this machine.
-    cluster
-        .update_config(|config| {
-            config.log_replicas[0].metrics_address = None;
-            config.page_servers[0].metrics_address = None;
-        })
-        .unwrap();
+    remove_metrics_addresses(&mut cluster);
     cluster.start_all().unwrap();
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     let config_path = format!("{path}/cluster.toml");

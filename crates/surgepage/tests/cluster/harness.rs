@@ -104,6 +104,15 @@ pub fn create_directory() -> TempDir {
     tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
 }
 
+/// The metrics ports that `init` writes are fixed, so they may be in use on this machine.
+pub fn remove_metrics_addresses(cluster: &mut LocalCluster) {
+    let edit_config = |config: &mut ClusterConfig| {
+        config.log_replicas.iter_mut().for_each(|replica| replica.metrics_address = None);
+        config.page_servers.iter_mut().for_each(|server| server.metrics_address = None);
+    };
+    cluster.update_config(edit_config).unwrap();
+}
+
 /// Polls until `poll` returns a value. It panics with `condition` after [`TIMEOUT`].
 pub async fn wait_until<T>(condition: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
     let start_time = Instant::now();
