@@ -1,0 +1,232 @@
+//! Measures the CPU time of one store, without sockets or a controller.
+//!
+//! The load is a sixteenth of the full-rate run's burst, in simulated time, with blocking file I/O.
+//!
+//! ```sh
+//! TMPDIR=/dev/shm cargo run --release -p surgepage-store --example measure_store
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::hint::black_box;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use surgepage_checker::generator::{
+    BatchSeed, Generator, GeneratorConfig, Permutation, Random, RecordMix, Zipf,
+};
+use surgepage_format::native::NativeFormat;
+use surgepage_format::{PageId, Position, compute_checksum};
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
+use surgepage_protocol::shard::ShardId;
+use surgepage_store::{IoKind, ReadKind, ReadReply, ReadRequest, Store, StoreConfig, StoreFile};
+
+const PAGE_COUNT: u32 = 1_830_000;
+/// The store has the first shard.
+const SHARD_COUNT: u32 = 8;
+const MEMORY_LIMIT_BYTES: u64 = 260_000_000;
+
+const TICKS_PER_SECOND: u64 = 2000;
+const RECORDS_PER_TICK: u16 = 1346;
+const READS_PER_TICK: usize = 8;
+const TICKS_PER_COMMIT: u64 = 94;
+const LOG_BYTES_PER_SECOND: u64 = 350_000_000;
+const LAG_BYTES: u64 = LOG_BYTES_PER_SECOND * 7 / 10;
+const HISTORY_BYTES: u64 = LOG_BYTES_PER_SECOND * 11 / 2;
+
+const WARM_UP_SECONDS: u64 = 8;
+const MEASURED_SECONDS: u64 = 12;
+
+struct Driver {
+    store: Store,
+    files: [File; StoreFile::ALL.len()],
+    generator: Generator,
+    entries: Vec<u8>,
+    /// The time that each stage has taken, and when the last one ended.
+    stage_times: BTreeMap<&'static str, Duration>,
+    stage_start: Instant,
+}
+
+impl Driver {
+    fn new() -> Self {
+        let config = StoreConfig::new(SHARD_COUNT, Position(0), MEMORY_LIMIT_BYTES);
+        let mut store = Store::open(config, Arc::new(NativeFormat::default()), |_, _, buffer| {
+            buffer.fill(0);
+            Ok(())
+        })
+        .unwrap();
+        store.set_spare_slot_fraction(0.02);
+        store.add_shards([ShardId(0)]);
+        store.finish_loading(ShardId(0));
+        let mix = RecordMix {
+            record_bytes: [60, 200],
+            image_fraction: 0.0,
+            append_fraction: 0.4,
+            write_skew: 0.99,
+            hot_set_seed: 0,
+            hot_pages: 32,
+            hot_page_write_fraction: 0.02,
+            round_count: None,
+            hot_page_round_count: None,
+        };
+        let generator = Generator::new(GeneratorConfig {
+            seed: 1,
+            file: 1,
+            page_count: PAGE_COUNT,
+            writer_count: 48,
+            phases: vec![mix],
+        });
+        Self {
+            store,
+            files: std::array::from_fn(|_| tempfile::tempfile().unwrap()),
+            generator: generator.unwrap(),
+            entries: Vec::new(),
+            stage_times: BTreeMap::new(),
+            stage_start: Instant::now(),
+        }
+    }
+
+    fn finish_stage(&mut self, name: &'static str) {
+        let start = std::mem::replace(&mut self.stage_start, Instant::now());
+        *self.stage_times.entry(name).or_default() += self.stage_start - start;
+    }
+
+    fn get_position_before(&self, byte_count: u64) -> Position {
+        Position(self.store.get_positions().received.0.saturating_sub(byte_count))
+    }
+
+    fn index_batch(&mut self, batch: BatchSeed) {
+        let start = self.get_position_before(0);
+        let (mut end, mut payload) = (start, Vec::new());
+        self.entries.clear();
+        self.generator.visit_records(batch, |block, record| {
+            end = end + u64::from(record.length);
+            if let Some(page_id) = find_own_page(block) {
+                payload.clear();
+                payload.push(record.opcode);
+                record.encode_operands(&mut payload);
+                encode_record_entry(&mut self.entries, page_id, end, &[&payload]);
+            }
+        });
+        let header = RecordsHeader {
+            start,
+            end,
+            horizon: self.get_position_before(HISTORY_BYTES),
+            shard_set_digest: self.store.list_shards().compute_digest(),
+            ..RecordsHeader::default()
+        };
+        self.stage_start = Instant::now();
+        self.store.ingest(&RecordsFrame { header, entries: &self.entries }).unwrap();
+        self.finish_stage("indexing");
+    }
+
+    /// Returns whether there was a request.
+    fn run_io(&mut self) -> bool {
+        let mut has_worked = false;
+        while let Some(mut request) = self.store.poll_io() {
+            let file = &self.files[request.file as usize];
+            match request.kind {
+                IoKind::Read => drop(file.read_at(&mut request.buffer, request.offset).unwrap()),
+                IoKind::Write => file.write_all_at(&request.buffer, request.offset).unwrap(),
+                IoKind::Sync => {}
+            }
+            let is_read = request.kind == IoKind::Read;
+            self.finish_stage(if is_read { "file reads" } else { "file writes" });
+            self.store.complete_io(request.tag, request.buffer, true);
+            self.finish_stage("completions");
+            has_worked = true;
+        }
+        has_worked
+    }
+
+    fn read_pages(&mut self, requests: [ReadRequest; READS_PER_TICK]) {
+        let take_reply = |reply: ReadReply<'_>| {
+            black_box(reply.result.unwrap().map(|page| compute_checksum(page)));
+        };
+        self.stage_start = Instant::now();
+        requests.into_iter().for_each(|request| self.store.start_read(request, take_reply));
+        loop {
+            while self.store.run_read_step(take_reply) {}
+            self.finish_stage("reads");
+            if !self.run_io() {
+                return;
+            }
+        }
+    }
+
+    fn run_background_work(&mut self, tick: u64) {
+        if tick.is_multiple_of(TICKS_PER_COMMIT) {
+            self.store.start_commit();
+        }
+        let max_position = self.get_position_before(LAG_BYTES);
+        loop {
+            while self.store.run_maintenance_step() {}
+            self.finish_stage("maintenance");
+            while self.store.run_urgent_step() || self.store.run_oldest_step(max_position) {}
+            self.finish_stage("replay");
+            if !self.run_io() {
+                return;
+            }
+        }
+    }
+}
+
+fn find_own_page(block: u32) -> Option<PageId> {
+    Some(PageId::new(1, block)).filter(|page_id| ShardId::for_page(*page_id, SHARD_COUNT).0 == 0)
+}
+
+fn main() {
+    let mut driver = Driver::new();
+    for (tick, first_block) in (0..).zip((0..PAGE_COUNT).step_by(1000)) {
+        driver.index_batch(BatchSeed::Preload { first_block, record_count: 1000 });
+        driver.run_background_work(tick);
+    }
+    while driver.store.prefault_region() {}
+    let mut random = Random::new(1);
+    let read_zipf = Zipf::new(PAGE_COUNT, 0.8);
+    let rankings = [
+        driver.generator.get_write_ranking(0).clone(),
+        Permutation::new(PAGE_COUNT, Random::new(2)),
+    ];
+    let mut fill_offsets = [0; 48];
+    let mut earlier_image_count = 0;
+    for tick in 0..(WARM_UP_SECONDS + MEASURED_SECONDS) * TICKS_PER_SECOND {
+        if tick == WARM_UP_SECONDS * TICKS_PER_SECOND {
+            eprintln!("Measuring {MEASURED_SECONDS} simulated seconds");
+            driver.stage_times.clear();
+            earlier_image_count = driver.store.get_counters().images_written;
+        }
+        let writer_index = random.draw_below(48);
+        let fill_offset = &mut fill_offsets[writer_index as usize];
+        let batch = BatchSeed::Phase {
+            phase_index: 0,
+            writer_index,
+            fill_offset: *fill_offset,
+            seed: random.draw_u64(),
+            record_count: RECORDS_PER_TICK,
+        };
+        *fill_offset = driver.generator.visit_records(batch, |_, _| {});
+        driver.index_batch(batch);
+        let requests = std::array::from_fn(|index| {
+            let ranking = &rankings[index % 2];
+            let mut blocks =
+                std::iter::repeat_with(|| ranking.get_block(read_zipf.draw_rank(&mut random)));
+            let page_id = blocks.find_map(find_own_page).unwrap();
+            let position = driver.get_position_before(match random.draw_below(20) {
+                0 => 5 * LOG_BYTES_PER_SECOND,
+                1..=3 => LOG_BYTES_PER_SECOND / 10,
+                _ => 0,
+            });
+            ReadRequest { token: 0, page_id, position, kind: ReadKind::Client }
+        });
+        driver.read_pages(requests);
+        driver.run_background_work(tick);
+    }
+    let image_count = driver.store.get_counters().images_written - earlier_image_count;
+    println!("{} images a second. Milliseconds of CPU a second:", image_count / MEASURED_SECONDS);
+    let total_time = driver.stage_times.values().sum();
+    for (name, time) in driver.stage_times.into_iter().chain([("total", total_time)]) {
+        println!("{name:>12} {:4}", time.as_millis() as u64 / MEASURED_SECONDS);
+    }
+}
