@@ -145,6 +145,7 @@ impl Driver {
             black_box(reply.result.unwrap().map(|page| compute_checksum(page)));
         };
         self.stage_start = Instant::now();
+        self.store.prefetch_reads(requests.map(|request| request.page_id));
         requests.into_iter().for_each(|request| self.store.start_read(request, take_reply));
         loop {
             while self.store.run_read_step(take_reply) {}

@@ -5,8 +5,10 @@
 
 use surgepage_format::{PAGE_SIZE, Page};
 
+use crate::BLOCK_BYTES;
 use crate::catalog::{Ordinal, PageTable, Stamp};
 use crate::memory::{Region, RegionPool};
+use crate::prefetch::prefetch;
 
 const MAX_USE_COUNT: u8 = 3;
 
@@ -79,6 +81,22 @@ impl PageCache {
         let stamp = Some(frame.stamp).filter(|stamp| is_usable(*stamp))?;
         frame.use_count = (frame.use_count + 1).min(MAX_USE_COUNT);
         Some((stamp, self.get_frame_bytes(index)))
+    }
+
+    /// Returns the stamp of a page's cached state, or the default without one.
+    pub fn get_stamp(&self, handle: CacheHandle) -> Stamp {
+        handle.get_frame_index().map(|index| self.frames[index].stamp).unwrap_or_default()
+    }
+
+    /// Starts to load a frame's metadata, and the address translations of its bytes.
+    #[inline]
+    pub fn prefetch_frame(&self, handle: CacheHandle) {
+        if let Some(index) = handle.get_frame_index() {
+            prefetch(&self.frames[index]);
+            let offset = index % self.frames_per_slab * PAGE_SIZE;
+            let bytes = &self.slabs[index / self.frames_per_slab][offset..][..PAGE_SIZE];
+            bytes.iter().step_by(BLOCK_BYTES).for_each(prefetch);
+        }
     }
 
     /// Caches a state of a page, unless a newer one is cached or `admission` refuses it.

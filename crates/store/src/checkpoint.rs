@@ -121,7 +121,8 @@ impl Store {
         if table.is_stripe_empty(writer.next_stripe) {
             self.directory.release_stripe(table, writer.next_stripe);
         }
-        list_ordinals(writer.next_stripe).for_each(|ordinal| table.prefetch_active(ordinal));
+        table.prefetch_pages(list_ordinals(writer.next_stripe));
+        table.prefetch_versions(list_ordinals(writer.next_stripe));
         let first_ordinal = writer.next_stripe * STRIPE_PAGES;
         let snapshot = StripeSnapshot {
             journal_end: self.journal.end,

@@ -4,7 +4,7 @@ use crate::Store;
 use crate::catalog::Stamp;
 use crate::history::HISTORY_START;
 use crate::io::{AlignedBuffer, BLOCK_BYTES, IoPurpose, TRANSFER_BYTES};
-use crate::journal::{Address, Entry, MAX_ENTRY_BYTES, Record, decode_entry, get_stated_length};
+use crate::journal::{Address, MAX_ENTRY_BYTES, Record, decode_record, get_stated_length};
 use crate::reconstruction::{MAX_REREAD_COUNT, TaskId, TaskPurpose};
 
 /// The most bytes before a record that one disk read includes.
@@ -31,25 +31,20 @@ impl Store {
         let state = &mut task.state;
         let address = state.next_record;
         let journal = if address < HISTORY_START { &self.journal } else { &self.history };
-        let bytes = journal.get_resident_bytes(address).or_else(|| state.window.get_bytes(address));
-        let Some((Entry::Record(record), _)) = bytes.and_then(|bytes| decode_entry(bytes, address))
-        else {
+        let get_loaded_record = || decode_record(state.window.get_bytes(address)?, address);
+        let Some(record) = journal.get_resident_record(address).or_else(get_loaded_record) else {
             if address < HISTORY_START && state.group.last_record != 0 {
                 state.next_record = state.group.last_record;
                 return state.records.clear();
             }
             return self.load_record(task_id);
         };
-        let Record { position, previous, ordinal, prefetch_distance, payload } = record;
+        let Record { position, previous, ordinal, payload, .. } = record;
         assert!(
             ordinal == task.ordinal && previous < address,
             "the record chain is broken at address {address}"
         );
         state.next_record = previous;
-        if previous > state.floor.last_record {
-            journal.prefetch_entry(previous);
-            journal.prefetch_entry(previous - u64::from(prefetch_distance));
-        }
         if position <= state.floor.position {
             state.next_record = 0;
         } else if position <= state.target {

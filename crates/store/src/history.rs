@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 use crate::Store;
-use crate::journal::{Address, NewEntry, Record};
+use crate::journal::{Address, NO_ANCHOR, NewEntry, Record};
 use crate::reconstruction::TaskId;
 
 /// The first address of the history journal, far above those of the main journal.
@@ -47,7 +47,7 @@ impl Store {
                 position: record_position,
                 previous: group.last_record,
                 ordinal,
-                prefetch_distance: 0,
+                anchor_distance: NO_ANCHOR,
                 payload,
             };
             group.last_record =

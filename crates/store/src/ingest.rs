@@ -19,14 +19,17 @@ pub(crate) const MAX_UNFINISHED_WRITE_BYTES: usize = 8 << 20;
 /// An initializing record of this size becomes an image at once, so it is written only once.
 const MIN_DIRECT_IMAGE_BYTES: usize = PAGE_SIZE * 3 / 4;
 
+/// The records whose pages are looked up together.
+const BATCH_RECORDS: usize = 128;
+
 pub(crate) struct IngestState {
     pub shard_set_digest: u64,
     pub present_page_count: u64,
     /// Every truncation after `truncations_start`, oldest first.
     pub truncations: VecDeque<(Position, Truncation)>,
     pub truncations_start: Position,
-    /// The ordinal of each record of the current frame, where its stripe exists.
-    ordinals: Vec<Option<Ordinal>>,
+    /// The page of each record of the current frame.
+    page_ids: Vec<PageId>,
 }
 
 impl IngestState {
@@ -39,7 +42,7 @@ impl IngestState {
                 .count() as u64,
             truncations: VecDeque::new(),
             truncations_start: received,
-            ordinals: Vec::new(),
+            page_ids: Vec::new(),
         }
     }
 }
@@ -55,10 +58,14 @@ impl Store {
         self.prepare_frame(frame)?;
         let mut entries = frame.entries;
         let mut record_index = 0;
+        let mut ordinals = [None; BATCH_RECORDS];
         while !entries.is_empty() {
             match decode_entry(&mut entries).expect("the frame was validated") {
                 (position, Change::Record(page_id, payload)) => {
-                    let ordinal = self.ingest.ordinals[record_index]
+                    if record_index % BATCH_RECORDS == 0 {
+                        self.look_up_batch(record_index, &mut ordinals);
+                    }
+                    let ordinal = ordinals[record_index % BATCH_RECORDS]
                         .unwrap_or_else(|| self.find_or_add_page(page_id));
                     record_index += 1;
                     self.index_record(ordinal, position, payload);
@@ -93,7 +100,17 @@ impl Store {
         }
     }
 
-    /// Validates `frame` and looks up its pages, whose cache misses overlap here.
+    /// Finds the pages of the records from `first_index` on, whose cache misses overlap here.
+    fn look_up_batch(&self, first_index: usize, ordinals: &mut [Option<Ordinal>; BATCH_RECORDS]) {
+        let page_ids = &self.ingest.page_ids[first_index..];
+        let ordinals = &mut ordinals[..page_ids.len().min(BATCH_RECORDS)];
+        self.directory.find_pages(page_ids, ordinals);
+        let (table, ordinals) = (&self.catalog.pages, ordinals.iter().flatten().copied());
+        table.prefetch_pages(ordinals.clone());
+        table.prefetch_unused_pages(ordinals.filter(|ordinal| !table.is_active(*ordinal)).count());
+    }
+
+    /// Validates `frame` and lists its pages.
     fn prepare_frame(&mut self, frame: &RecordsFrame<'_>) -> Result<(), IngestError> {
         let header = frame.header;
         if header.start != self.received || header.end < header.start {
@@ -109,16 +126,14 @@ impl Store {
                 store_digest: self.ingest.shard_set_digest,
             });
         }
-        self.ingest.ordinals.clear();
+        self.ingest.page_ids.clear();
         let mut entries = frame.entries;
         let mut min_position = header.start + 1;
         while !entries.is_empty() {
             let (position, change) = decode_entry(&mut entries)?;
             let is_well_formed = match change {
                 Change::Record(page_id, payload) => {
-                    let ordinal = self.find_page(page_id);
-                    ordinal.inspect(|ordinal| self.catalog.pages.prefetch_entry(*ordinal));
-                    self.ingest.ordinals.push(ordinal);
+                    self.ingest.page_ids.push(page_id);
                     payload.len() <= MAX_PAGE_RECORD_BYTES
                 }
                 Change::Truncation(truncation) => truncation.first_file <= truncation.last_file,
@@ -132,9 +147,6 @@ impl Store {
             }
             min_position = position;
         }
-        for ordinal in self.ingest.ordinals.iter().flatten() {
-            self.catalog.pages.prefetch_active(*ordinal);
-        }
         Ok(())
     }
 
@@ -145,7 +157,7 @@ impl Store {
             // An installed image already includes the record.
             return;
         }
-        let (previous, prefetch_distance) = (page.head.last_record, page.prefetch_distance);
+        let (previous, anchor_distance) = (page.head.last_record, page.anchor_distance);
         let has_short_chain = page.pending.length.record_count < MIN_GROUP_RECORDS as u64;
         if !page.is_present() {
             self.count_new_page(ordinal, position);
@@ -156,7 +168,7 @@ impl Store {
         if traits.initializes_page && payload.len() >= MIN_DIRECT_IMAGE_BYTES && has_short_chain {
             return self.write_record_as_image(ordinal, position, payload);
         }
-        let record = Record { position, previous, ordinal, prefetch_distance, payload };
+        let record = Record { position, previous, ordinal, anchor_distance, payload };
         let address = NewEntry::with_record(&record, |entry| self.append_to_journal(entry));
         self.journal.get_last_segment_mut().info.last_position = position;
         let page = self.catalog.pages.activate_page(ordinal);

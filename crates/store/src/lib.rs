@@ -32,6 +32,7 @@ mod listing;
 mod maintenance;
 mod manifest;
 mod memory;
+mod prefetch;
 mod read;
 mod reconstruction;
 mod recovery;

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use smallvec::SmallVec;
 use surgepage_format::Position;
 
 use crate::Store;
@@ -118,17 +119,18 @@ impl Store {
         }
         let horizon = self.maintenance.reclaim_horizon;
         let table = &mut self.catalog.pages;
-        for index in 0..ITEMS_PER_STEP {
-            let Some(ordinal) = table.pop_expired_page(horizon) else {
-                return index > 0;
-            };
+        let ordinals: SmallVec<[_; ITEMS_PER_STEP]> =
+            std::iter::from_fn(|| table.pop_expired_page(horizon)).take(ITEMS_PER_STEP).collect();
+        table.prefetch_pages(ordinals.iter().copied());
+        table.prefetch_versions(ordinals.iter().copied());
+        for &ordinal in &ordinals {
             if let Some(position) =
                 table.expire_page(ordinal, horizon, &mut self.images.retired_slots)
             {
                 self.cache.remove_page(ordinal, table, |stamp| stamp.position < position);
             }
         }
-        true
+        !ordinals.is_empty()
     }
 
     fn reclaim_journal(&mut self) -> bool {

@@ -1,4 +1,4 @@
-//! The equal-sized memory regions that the journal and the page cache share, and prefetching.
+//! The equal-sized memory regions that the journal and the page cache share.
 
 use memmap2::{Advice, MmapMut};
 use surgepage_format::PAGE_SIZE;
@@ -71,21 +71,5 @@ impl Store {
         region.iter_mut().step_by(BLOCK_BYTES).for_each(|byte| *byte = 0);
         regions.return_region(region);
         true
-    }
-}
-
-/// Starts to load `value` into the CPU cache. It does nothing on architectures other than x86-64.
-#[inline]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
-    const CACHE_LINE_BYTES: usize = 64;
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    let last_offset = size_of_val(value).saturating_sub(1);
-    for offset in (0..last_offset).step_by(CACHE_LINE_BYTES).chain([last_offset]) {
-        let _address = start.wrapping_add(offset);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: every x86-64 CPU has SSE, and a prefetch has no effect on memory.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch(_address, std::arch::x86_64::_MM_HINT_T0);
-        }
     }
 }

@@ -12,6 +12,7 @@ use crate::history::RecordGroup;
 use crate::images::get_slot_offset;
 use crate::io::{AlignedBuffer, IoPriority, IoPurpose, StoreFile};
 use crate::journal::Address;
+use crate::prefetch::ChainPart;
 use crate::read::{ReadKind, ReadTask};
 use crate::replay::ReplayTask;
 
@@ -19,7 +20,10 @@ slotmap::new_key_type! {
     pub(crate) struct TaskId;
 }
 
-const MAX_GATHERED_RECORDS_PER_STEP: usize = 256;
+/// A chain that goes on after this many records is probably long.
+const MIN_PREFETCHED_CHAIN_RECORDS: usize = 8;
+
+const MAX_GATHERED_RECORDS_PER_STEP: usize = 320;
 const MAX_APPLY_NANOS_PER_STEP: u64 = 40_000;
 
 /// How often a task reads data again that failed its checksum, before it calls the page damaged.
@@ -101,7 +105,6 @@ impl Store {
         target: Position,
         uses_cache: bool,
     ) -> Reconstruction {
-        self.journal.prefetch_entry(plan.newest_record);
         let usable_positions = plan.base.stamp.position..=target;
         let handle = self.catalog.pages.get_cache_handle(ordinal);
         let (stamp, data) = match self
@@ -125,10 +128,14 @@ impl Store {
 
     /// Does one step of gathering the task's records and loading its base.
     pub(crate) fn prepare_task(&mut self, task_id: TaskId) -> Preparation {
-        for _ in 0..MAX_GATHERED_RECORDS_PER_STEP {
+        for index in 0..MAX_GATHERED_RECORDS_PER_STEP {
             let state = &self.tasks[task_id].state;
             if state.next_record <= state.floor.last_record {
                 return self.load_base(task_id);
+            }
+            if index == MIN_PREFETCHED_CHAIN_RECORDS {
+                let (address, floor) = (state.next_record, state.floor.last_record);
+                self.journal.prefetch_chains([ChainPart { address, floor }]);
             }
             self.defer_full_piece(task_id);
             self.gather_record(task_id);

@@ -123,10 +123,8 @@ impl Store {
         if !self.is_shard_ready(ordinal) {
             self.replay.block_oldest_page();
         } else if self.can_start_replay() && !self.replay.tasks.contains_key(&ordinal) {
-            if let Some(next_page) =
-                self.replay.peek_second_page().and_then(|next| self.catalog.pages.get_active(next))
-            {
-                self.journal.prefetch_entry(next_page.head.last_record);
+            if let Some(ordinals) = self.replay.take_prefetch_batch(max_position) {
+                self.prefetch_replays(&ordinals);
             }
             let task_id = self.start_replay(ordinal, false);
             self.continue_replay(task_id);

@@ -3,10 +3,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use smallvec::SmallVec;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::catalog::{ActivePage, ChainLength, Ordinal, PageTable};
+use crate::prefetch::BATCH_PAGES;
 use crate::reconstruction::TaskId;
 
 /// The count limit bounds the cache misses of walking a chain, whatever its records cost to apply.
@@ -19,6 +21,8 @@ pub(crate) struct ReplayQueue {
     pub chain_limit: Option<ChainLength>,
     /// In position order. An entry is stale unless it equals its page's `queued_position`.
     oldest_pages: VecDeque<(Position, Ordinal)>,
+    /// How many leading entries of `oldest_pages` have been prefetched.
+    prefetched_count: usize,
     /// The entries that left the front of `oldest_pages` while their shards were loading.
     blocked_pages: Vec<(Position, Ordinal)>,
     /// An entry is stale unless its page `is_urgent` and has no task.
@@ -40,6 +44,7 @@ impl ReplayQueue {
         let mut queue = Self {
             chain_limit: Some(DEFAULT_CHAIN_LIMIT),
             oldest_pages: VecDeque::new(),
+            prefetched_count: 0,
             blocked_pages: Vec::new(),
             urgent_pages: VecDeque::new(),
             tasks: BTreeMap::new(),
@@ -101,14 +106,23 @@ impl ReplayQueue {
             table.get_active(*ordinal).is_none_or(|page| page.queued_position != *position)
         };
         while self.oldest_pages.pop_front_if(is_stale).is_some() {
-            table.prefetch_queue(&self.oldest_pages);
+            self.prefetched_count = self.prefetched_count.saturating_sub(1);
         }
         self.oldest_pages.front().copied()
     }
 
-    /// Returns the page that oldest-first replay will probably take after the first one.
-    pub fn peek_second_page(&self) -> Option<Ordinal> {
-        self.oldest_pages.get(1).map(|(_, ordinal)| *ordinal)
+    /// Returns the next pages up to `max_position`, once the previous batch has left the queue.
+    pub fn take_prefetch_batch(
+        &mut self,
+        max_position: Position,
+    ) -> Option<SmallVec<[Ordinal; BATCH_PAGES]>> {
+        (self.prefetched_count == 0).then(|| {
+            let entries = self.oldest_pages.iter().take(BATCH_PAGES);
+            let ordinals: SmallVec<_> =
+                entries.take_while(|entry| entry.0 <= max_position).map(|entry| entry.1).collect();
+            self.prefetched_count = ordinals.len();
+            ordinals
+        })
     }
 
     /// Returns a position that no pending record without a task precedes.

@@ -2,12 +2,14 @@
 //! derives it from the table.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
 
 use hashbrown::HashTable;
 use surgepage_format::{FileId, PageId};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, hash_stripe};
 
 use super::table::{Ordinal, PageTable};
+use crate::prefetch::{BATCH_PAGES, prefetch};
 
 /// The memory of one stripe in the two ordered sets.
 const SET_BYTES_PER_STRIPE: usize = 24;
@@ -55,8 +57,29 @@ impl StripeDirectory {
 
     #[inline]
     pub fn find_page(&self, page_id: PageId) -> Option<Ordinal> {
+        self.find_hashed_page(page_id, hash_page(page_id))
+    }
+
+    /// Fills `ordinals` for the first of `page_ids`. Hashing comes first, so that lookups overlap.
+    pub fn find_pages(&self, page_ids: &[PageId], ordinals: &mut [Option<Ordinal>]) {
+        for (page_ids, ordinals) in
+            zip(page_ids.chunks(BATCH_PAGES), ordinals.chunks_mut(BATCH_PAGES))
+        {
+            let mut hashes = [0; BATCH_PAGES];
+            zip(page_ids, &mut hashes).for_each(|(page_id, hash)| *hash = hash_page(*page_id));
+            for hash in &hashes[..page_ids.len()] {
+                self.by_page.find(*hash, |_| true).inspect(|entry| prefetch(*entry));
+            }
+            for ((page_id, hash), ordinal) in zip(page_ids, hashes).zip(ordinals) {
+                *ordinal = self.find_hashed_page(*page_id, hash);
+            }
+        }
+    }
+
+    #[inline]
+    fn find_hashed_page(&self, page_id: PageId, hash: u64) -> Option<Ordinal> {
         let key = get_first_page(page_id).to_bytes();
-        let (_, stripe_index) = self.by_page.find(hash_page(page_id), |entry| entry.0 == key)?;
+        let (_, stripe_index) = self.by_page.find(hash, |entry| entry.0 == key)?;
         Some(stripe_index * STRIPE_PAGES + page_id.block % STRIPE_PAGES)
     }
 

@@ -5,7 +5,8 @@ use smallvec::SmallVec;
 use surgepage_format::Position;
 
 use crate::history::RecordGroup;
-use crate::journal::Address;
+use crate::journal::{Address, NO_ANCHOR};
+use crate::prefetch::ANCHOR_INTERVAL;
 
 /// A page with two older versions usually gets more, so its list skips the small capacities.
 const MIN_SPILLED_VERSION_CAPACITY: usize = 4;
@@ -113,9 +114,9 @@ pub(crate) struct ActivePage {
     /// The position of the page's entry in the oldest-first queue, or 0 without one.
     #[serde(skip)]
     pub queued_position: Position,
-    /// The `prefetch_distance` of the page's next record.
+    /// The distance from `head` back to the last anchor, while records are pending.
     #[serde(skip)]
-    pub prefetch_distance: u32,
+    pub anchor_distance: u32,
     /// Whether the page is in the urgent queue or has an urgent replay task.
     #[serde(skip)]
     pub is_urgent: bool,
@@ -161,11 +162,11 @@ impl ActivePage {
     }
 
     pub fn add_record(&mut self, stamp: Stamp, cost_nanos: u32) {
-        self.prefetch_distance =
-            (stamp.last_record - self.head.last_record).try_into().unwrap_or(0);
+        let distance = stamp.last_record - self.head.last_record + u64::from(self.anchor_distance);
+        let is_anchor = self.pending.length.record_count.is_multiple_of(ANCHOR_INTERVAL);
+        self.anchor_distance = if is_anchor { 0 } else { distance.min(NO_ANCHOR.into()) as u32 };
         if self.pending.is_empty() {
             self.pending.oldest = stamp.position;
-            self.prefetch_distance = 0;
         }
         self.pending.length.add_record(cost_nanos);
         self.head = stamp;

@@ -1,6 +1,7 @@
 //! The dense table of pages: 12 bytes for each page, plus an [`ActivePage`] for recent ones.
 
 use std::collections::VecDeque;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use surgepage_format::{PageId, Position};
@@ -8,7 +9,7 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 
 use super::page::{ActivePage, Content, Pending, ReadPlan, Version};
 use crate::cache::CacheHandle;
-use crate::memory::prefetch;
+use crate::prefetch::prefetch;
 
 /// A page's index in the table: its stripe's index times [`STRIPE_PAGES`], plus its offset.
 pub(crate) type Ordinal = u32;
@@ -24,9 +25,6 @@ const ACTIVE: u32 = u32::MAX - 3;
 
 /// The memory of an older version and its expiry entry, with spare capacity.
 const VERSION_MEMORY_BYTES: usize = 96;
-
-/// How many pages ahead of its use a page's state is prefetched.
-const PREFETCH_DISTANCE: usize = 6;
 
 #[derive(Clone, Copy)]
 struct Entry {
@@ -173,6 +171,11 @@ impl PageTable {
         }
     }
 
+    #[inline]
+    pub fn is_active(&self, ordinal: Ordinal) -> bool {
+        self.entries[ordinal as usize].slot_or_tag == ACTIVE
+    }
+
     pub fn get_active_mut(&mut self, ordinal: Ordinal) -> Option<&mut ActivePage> {
         let entry = self.entries[ordinal as usize];
         (entry.slot_or_tag == ACTIVE).then(|| &mut self.active_pages[entry.value as usize])
@@ -191,9 +194,6 @@ impl PageTable {
                 self.active_pages.len() as u32 - 1
             });
             self.active_pages[index as usize] = page;
-            if let Some(next_index) = self.unused_active_indexes.last() {
-                prefetch(&self.active_pages[*next_index as usize]);
-            }
             let entry = &mut self.entries[ordinal as usize];
             (entry.slot_or_tag, entry.value) = (ACTIVE, index);
         }
@@ -230,9 +230,7 @@ impl PageTable {
     /// Takes the next page that has a version to expire at `horizon`.
     pub fn pop_expired_page(&mut self, horizon: Position) -> Option<Ordinal> {
         self.expired_position = horizon;
-        let (_, ordinal) = self.expiry_queue.pop_front_if(|entry| entry.0 <= horizon)?;
-        self.prefetch_queue(&self.expiry_queue);
-        Some(ordinal)
+        self.expiry_queue.pop_front_if(|entry| entry.0 <= horizon).map(|(_, ordinal)| ordinal)
     }
 
     /// Makes [`Self::pop_expired_page`] find every version that is due.
@@ -240,27 +238,36 @@ impl PageTable {
         self.expiry_queue.make_contiguous().sort_unstable();
     }
 
-    /// Starts to load the state of the pages that a consumer of `queue` will soon take.
+    /// Starts to load the state of the pages at `ordinals` into the CPU cache.
     #[inline]
-    pub fn prefetch_queue(&self, queue: &VecDeque<(Position, Ordinal)>) {
-        if let Some((_, ordinal)) = queue.get(2 * PREFETCH_DISTANCE) {
-            self.prefetch_entry(*ordinal);
-            self.prefetch_active(queue[PREFETCH_DISTANCE].1);
+    pub fn prefetch_pages(&self, ordinals: impl Iterator<Item = Ordinal> + Clone) {
+        ordinals.clone().for_each(|ordinal| prefetch(&self.entries[ordinal as usize].value));
+        let Some(first_page) = self.active_pages.first() else { return };
+        for ordinal in ordinals {
+            let entry = self.entries[ordinal as usize];
+            let index = select_unpredictable(entry.slot_or_tag == ACTIVE, entry.value, 0);
+            prefetch(self.active_pages.get(index as usize).unwrap_or(first_page));
+        }
+    }
+
+    /// Starts to load the memory of the next `page_count` pages that become active.
+    pub fn prefetch_unused_pages(&self, page_count: usize) {
+        for index in self.unused_active_indexes.iter().rev().take(page_count) {
+            prefetch(&self.active_pages[*index as usize]);
+        }
+    }
+
+    /// Starts to load both ends of each page's older versions. It follows [`Self::prefetch_pages`].
+    pub fn prefetch_versions(&self, ordinals: impl Iterator<Item = Ordinal>) {
+        for page in ordinals.filter_map(|ordinal| self.get_active(ordinal)) {
+            page.older_versions.first().inspect(|version| prefetch(*version));
+            page.older_versions.last().inspect(|version| prefetch(*version));
         }
     }
 
     #[inline]
-    pub fn prefetch_entry(&self, ordinal: Ordinal) {
-        prefetch(&self.entries[ordinal as usize]);
-    }
-
-    /// Call it some time after [`Self::prefetch_entry`], since it reads the entry.
-    #[inline]
-    pub fn prefetch_active(&self, ordinal: Ordinal) {
+    pub fn prefetch_page_id(&self, ordinal: Ordinal) {
         prefetch(&self.first_pages[(ordinal / STRIPE_PAGES) as usize]);
-        if let Some(page) = self.get_active(ordinal) {
-            prefetch(page);
-        }
     }
 
     /// Removes what no read at or after `horizon` needs. If that settles the page, returns the

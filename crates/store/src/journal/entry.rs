@@ -8,7 +8,7 @@
 //!
 //! The address in the checksum rejects stale entries in a reused segment. A record's body is its
 //! position (`u64`), the address of its page's previous record (`u64`), its page's ordinal (`u32`),
-//! a prefetch distance (`u32`) and its payload.
+//! an anchor distance (`u32`) and its payload.
 
 use surgepage_format::Position;
 
@@ -26,13 +26,15 @@ pub(super) const UPDATE: u8 = 3;
 pub(super) const RECORD: u8 = 4;
 pub(super) const HISTORY_SEGMENT: u8 = 5;
 
+pub(crate) const NO_ANCHOR: u32 = u32::MAX;
+
 #[derive(Clone, Copy)]
 pub(crate) struct Record<'a> {
     pub position: Position,
     pub previous: Address,
     pub ordinal: Ordinal,
-    /// The distance from `previous` back to its own previous record, for prefetching, or 0.
-    pub prefetch_distance: u32,
+    /// The distance from `previous` back to the page's last anchor, or [`NO_ANCHOR`].
+    pub anchor_distance: u32,
     pub payload: &'a [u8],
 }
 
@@ -42,20 +44,21 @@ impl<'a> Record<'a> {
         prefix[..8].copy_from_slice(&self.position.0.to_le_bytes());
         prefix[8..16].copy_from_slice(&self.previous.to_le_bytes());
         prefix[16..20].copy_from_slice(&self.ordinal.to_le_bytes());
-        prefix[20..].copy_from_slice(&self.prefetch_distance.to_le_bytes());
+        prefix[20..].copy_from_slice(&self.anchor_distance.to_le_bytes());
         prefix
     }
 
+    #[inline]
     fn decode(body: &'a [u8]) -> Option<Self> {
         let (position, body) = body.split_first_chunk()?;
         let (previous, body) = body.split_first_chunk()?;
         let (ordinal, body) = body.split_first_chunk()?;
-        let (prefetch_distance, payload) = body.split_first_chunk()?;
+        let (anchor_distance, payload) = body.split_first_chunk()?;
         Some(Self {
             position: Position(u64::from_le_bytes(*position)),
             previous: u64::from_le_bytes(*previous),
             ordinal: u32::from_le_bytes(*ordinal),
-            prefetch_distance: u32::from_le_bytes(*prefetch_distance),
+            anchor_distance: u32::from_le_bytes(*anchor_distance),
             payload,
         })
     }
@@ -103,6 +106,26 @@ pub(crate) fn get_stated_length(bytes: &[u8]) -> Option<usize> {
     Some(u32::from_le_bytes([low, middle, high, 0]) as usize)
 }
 
+/// Returns the record at the start of `bytes`, which must never have left memory.
+#[inline]
+pub(super) fn decode_unverified_record(bytes: &[u8]) -> Option<Record<'_>> {
+    let (header, body) = bytes.get(..get_stated_length(bytes)?)?.split_at_checked(HEADER_BYTES)?;
+    Record::decode(body).filter(|_| header[4] == RECORD)
+}
+
+/// Returns the unverified addresses of the previous record and the anchor of the record at the
+/// start of `bytes`. A missing link is 0.
+#[inline]
+pub(crate) fn peek_links(bytes: &[u8]) -> (Address, Address) {
+    match bytes.get(HEADER_BYTES..).and_then(Record::decode) {
+        None => (0, 0),
+        Some(Record { previous, anchor_distance: NO_ANCHOR, .. }) => (previous, 0),
+        Some(Record { previous, anchor_distance, .. }) => {
+            (previous, previous.saturating_sub(anchor_distance.into()))
+        }
+    }
+}
+
 /// Returns the entry at the start of `bytes` and the address after it, or `None` if it is damaged.
 #[inline]
 pub(crate) fn decode_entry(bytes: &[u8], address: Address) -> Option<(Entry<'_>, Address)> {
@@ -124,4 +147,10 @@ pub(crate) fn decode_entry(bytes: &[u8], address: Address) -> Option<(Entry<'_>,
         _ => return None,
     };
     Some((entry, address + bytes.len().next_multiple_of(ALIGNMENT) as u64))
+}
+
+/// Returns the record at the start of `bytes`, or `None` if there is no undamaged one.
+pub(crate) fn decode_record(bytes: &[u8], address: Address) -> Option<Record<'_>> {
+    let (Entry::Record(record), _) = decode_entry(bytes, address)? else { return None };
+    Some(record)
 }

@@ -13,8 +13,11 @@ use surgepage_format::{MAX_PAGE_RECORD_BYTES, Position};
 
 use crate::catalog::Update;
 use crate::io::{BLOCK_BYTES, IoPurpose, IoQueue, StoreFile, TRANSFER_BYTES, WriteBarrier};
-use crate::memory::{Region, prefetch};
-pub(crate) use entry::{Entry, Record, decode_entry, get_stated_length};
+use crate::memory::Region;
+use crate::prefetch::prefetch;
+pub(crate) use entry::{
+    Entry, NO_ANCHOR, Record, decode_entry, decode_record, get_stated_length, peek_links,
+};
 
 /// An offset in the journal's address space. No record has the address 0.
 pub(crate) type Address = u64;
@@ -22,7 +25,7 @@ pub(crate) type Address = u64;
 /// An upper bound on the length of any entry.
 pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_RECORD_BYTES + 32;
 
-const TYPICAL_ENTRY_BYTES: usize = 160;
+const TYPICAL_ENTRY_BYTES: usize = 128;
 
 /// What a checkpoint stores about a segment.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -35,13 +38,15 @@ pub(crate) struct SegmentInfo {
 pub(crate) struct Segment {
     pub info: SegmentInfo,
     pub memory: Option<Region>,
+    /// Whether `memory` was filled by appending alone, and so needs no verification.
+    is_original: bool,
     /// The segment is on disk once this barrier has passed. Unset on the last segment.
     pub write_barrier: WriteBarrier,
 }
 
 impl Segment {
     pub fn new(info: SegmentInfo) -> Self {
-        Self { info, memory: None, write_barrier: WriteBarrier::default() }
+        Self { info, memory: None, is_original: false, write_barrier: WriteBarrier::default() }
     }
 }
 
@@ -183,14 +188,23 @@ impl Journal {
         Some(&self.get_segment(address)?.memory.as_ref()?[self.get_segment_offset(address)..])
     }
 
-    /// Starts to load a typical entry at `address` into the CPU cache.
+    /// Returns the record at `address`, if it is in memory and undamaged.
     #[inline]
-    pub fn prefetch_entry(&self, address: Address) {
-        if let Some(bytes) =
-            self.get_resident_bytes(address).and_then(<[u8]>::first_chunk::<TYPICAL_ENTRY_BYTES>)
-        {
-            prefetch(bytes);
+    pub fn get_resident_record(&self, address: Address) -> Option<Record<'_>> {
+        let bytes = self.get_resident_bytes(address)?;
+        if self.get_segment(address)?.is_original {
+            entry::decode_unverified_record(bytes)
+        } else {
+            decode_record(bytes, address)
         }
+    }
+
+    /// Starts to load a typical entry at `address` into the CPU cache. Returns those bytes.
+    #[inline]
+    pub fn prefetch_entry(&self, address: Address) -> Option<&[u8]> {
+        let bytes = self.get_resident_bytes(address)?.first_chunk::<TYPICAL_ENTRY_BYTES>()?;
+        prefetch(bytes);
+        Some(bytes)
     }
 
     /// Returns the offset of `address` in the journal file, unless it was reclaimed.
@@ -209,7 +223,7 @@ impl Journal {
     /// Appends `entry`, for which the last segment must have room. Returns its address.
     #[inline]
     pub fn append_entry(&mut self, entry: NewEntry<'_>, io: &mut IoQueue) -> Address {
-        self.prefetch_entry(self.end + 8 * TYPICAL_ENTRY_BYTES as u64);
+        self.prefetch_entry(self.end + 12 * TYPICAL_ENTRY_BYTES as u64);
         let address = self.encode_at_end(entry.kind, entry.body_parts);
         if self.end - self.flushed >= TRANSFER_BYTES as u64 {
             self.write_bytes(TRANSFER_BYTES, io);
@@ -240,7 +254,11 @@ impl Journal {
         let last_segment = self.get_last_segment_mut();
         last_segment.write_barrier = io.create_barrier();
         let info = SegmentInfo { file_index, ..last_segment.info };
-        self.segments.push_back(Segment { memory: Some(memory), ..Segment::new(info) });
+        self.segments.push_back(Segment {
+            memory: Some(memory),
+            is_original: true,
+            ..Segment::new(info)
+        });
         self.resident_count += 1;
         file_index
     }
@@ -274,6 +292,7 @@ impl Journal {
             return None;
         }
         self.resident_count -= 1;
+        self.segments[index].is_original = false;
         self.segments[index].memory.take()
     }
 
