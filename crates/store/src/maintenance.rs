@@ -11,6 +11,7 @@ use crate::ingest::MAX_UNFINISHED_WRITE_BYTES;
 use crate::io::{IoPriority, IoPurpose, StoreFile, TRANSFER_BYTES};
 use crate::journal::{Address, Entry, decode_entry};
 use crate::memory::Region;
+use crate::replay::ReplayCause;
 
 const ITEMS_PER_STEP: usize = 128;
 
@@ -192,7 +193,7 @@ impl Store {
         self.maintenance.spill_cursor = self.maintenance.spill_cursor.max(first_resident);
         if self.maintenance.spill_cursor >= end
             || self.replay.chain_limit.is_none()
-            || !self.can_start_replay()
+            || !self.can_start_replay(ReplayCause::Spill)
         {
             return false;
         }
@@ -232,7 +233,7 @@ impl Store {
             && !self.replay.tasks.contains_key(&ordinal)
             && self.is_shard_ready(ordinal);
         if needs_replay {
-            let task_id = self.start_replay(ordinal, true);
+            let task_id = self.start_replay(ordinal, ReplayCause::Spill);
             self.continue_replay(task_id);
         }
         needs_replay

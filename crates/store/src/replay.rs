@@ -15,13 +15,13 @@ use crate::reconstruction::{PageData, Preparation, Task, TaskId, TaskPurpose};
 use crate::replay_queue::{DEFAULT_CHAIN_LIMIT, ReplayQueue};
 use crate::{ShardState, Store};
 
-/// Non-urgent replay starts no task while this many run. Urgent replay may start twice as many.
+/// The most running tasks for each [`ReplayCause`], so that no cause can starve another.
 const MAX_TASK_COUNT: usize = 32;
 
-/// Oldest-first replay starts its next batch once no more than this many tasks run.
+/// Oldest-first replay starts its next batch once no more than this many of its tasks run.
 const BATCH_START_TASK_COUNT: usize = 12;
 
-/// Urgent replay starts no task while this many can run, so it leaves task slots to other replay.
+/// Urgent replay starts no task while this many can run, which bounds its gathered records.
 const MAX_RUNNABLE_URGENT_TASKS: usize = 8;
 
 /// Non-urgent replay starts no task while this many bytes wait to be written.
@@ -30,10 +30,20 @@ const MAX_UNFINISHED_WRITE_BYTES: usize = 1 << 20;
 /// A read shares the page's replay instead of doing its own from this share of the chain limit.
 const SHARED_REPLAY_PERCENT: u64 = 200;
 
+/// Why a task started.
+#[derive(Clone, Copy)]
+pub(crate) enum ReplayCause {
+    /// The page's chain is above the limit, or a read waits for it.
+    LongChain,
+    /// The page's records are leaving memory. The task runs as maintenance.
+    Spill,
+    /// The page has the oldest pending record.
+    Age,
+}
+
 pub(crate) struct ReplayTask {
     pub is_urgent: bool,
-    /// Whether the task runs as maintenance, because the page's records are leaving memory.
-    is_spill: bool,
+    cause: ReplayCause,
     /// The task's last record.
     head: Stamp,
     /// The task's records that are in no version yet, and those of them that are applied.
@@ -47,11 +57,11 @@ pub(crate) struct ReplayTask {
 
 impl ReplayQueue {
     pub(crate) fn push_runnable_task(&mut self, task_id: TaskId, task: &ReplayTask) {
-        match (task.is_urgent, task.is_spill) {
+        match (task.is_urgent, task.cause) {
             _ if !task.waiting_reads.is_empty() => self.awaited_tasks.push_back(task_id),
             (true, _) => self.urgent_tasks.push_back(task_id),
-            (false, true) => self.spill_tasks.push_back(task_id),
-            (false, false) => self.oldest_tasks.push_back(task_id),
+            (false, ReplayCause::Spill) => self.spill_tasks.push_back(task_id),
+            (false, _) => self.oldest_tasks.push_back(task_id),
         }
     }
 }
@@ -74,7 +84,7 @@ impl Store {
         if self.run_awaited_step() {
             return true;
         }
-        while self.replay.tasks.len() < 2 * MAX_TASK_COUNT
+        while self.replay.task_counts[ReplayCause::LongChain as usize] < MAX_TASK_COUNT
             && self.replay.urgent_tasks.len() < MAX_RUNNABLE_URGENT_TASKS
             && let Some(ordinal) = self.replay.urgent_pages.pop_front()
         {
@@ -108,7 +118,7 @@ impl Store {
     pub fn run_oldest_step(&mut self, max_position: Position) -> bool {
         // Tasks start in batches, because submitting one disk read costs as much as several.
         self.replay.is_starting_batch = (self.replay.is_starting_batch
-            || self.replay.tasks.len() <= BATCH_START_TASK_COUNT)
+            || self.replay.task_counts[ReplayCause::Age as usize] <= BATCH_START_TASK_COUNT)
             && self.start_oldest_task(max_position);
         self.replay.is_starting_batch || self.continue_first_task(|replay| &mut replay.oldest_tasks)
     }
@@ -122,11 +132,13 @@ impl Store {
         };
         if !self.is_shard_ready(ordinal) {
             self.replay.block_oldest_page();
-        } else if self.can_start_replay() && !self.replay.tasks.contains_key(&ordinal) {
+        } else if self.can_start_replay(ReplayCause::Age)
+            && !self.replay.tasks.contains_key(&ordinal)
+        {
             if let Some(ordinals) = self.replay.take_prefetch_batch(max_position) {
                 self.prefetch_replays(&ordinals);
             }
-            let task_id = self.start_replay(ordinal, false);
+            let task_id = self.start_replay(ordinal, ReplayCause::Age);
             self.continue_replay(task_id);
         } else {
             return false;
@@ -148,8 +160,8 @@ impl Store {
         oldest_pending.map_or(self.received, |position| Position(position.0 - 1))
     }
 
-    pub(crate) fn can_start_replay(&self) -> bool {
-        self.replay.tasks.len() < MAX_TASK_COUNT
+    pub(crate) fn can_start_replay(&self, cause: ReplayCause) -> bool {
+        self.replay.task_counts[cause as usize] < MAX_TASK_COUNT
             && self.io.unfinished_write_bytes < MAX_UNFINISHED_WRITE_BYTES
     }
 
@@ -194,7 +206,7 @@ impl Store {
             .tasks
             .get(&ordinal)
             .copied()
-            .unwrap_or_else(|| self.start_replay(ordinal, false));
+            .unwrap_or_else(|| self.start_replay(ordinal, ReplayCause::LongChain));
         self.catalog.pages.activate_page(ordinal).is_urgent = true;
         if !std::mem::replace(&mut self.get_replay_task(task_id).is_urgent, true) {
             self.replay.urgent_tasks.push_back(task_id);
@@ -204,7 +216,7 @@ impl Store {
     }
 
     /// Creates the task of a page that has pending records. The caller continues or queues it.
-    pub(crate) fn start_replay(&mut self, ordinal: Ordinal, is_spill: bool) -> TaskId {
+    pub(crate) fn start_replay(&mut self, ordinal: Ordinal, cause: ReplayCause) -> TaskId {
         let page = self.catalog.pages.activate_page(ordinal);
         assert!(!page.pending.is_empty(), "page ordinal {ordinal} has nothing to replay");
         page.queued_position = Position(0);
@@ -212,7 +224,7 @@ impl Store {
         let plan = page.plan_read(head.position).expect("the latest version precedes the head");
         let replay = ReplayTask {
             is_urgent: false,
-            is_spill,
+            cause,
             head,
             remaining,
             applied: ChainLength::default(),
@@ -229,6 +241,7 @@ impl Store {
             state,
         });
         self.replay.tasks.insert(ordinal, task_id);
+        self.replay.task_counts[cause as usize] += 1;
         task_id
     }
 
@@ -384,6 +397,8 @@ impl Store {
     /// Separates the page from its task, and wakes the reads that wait for the task.
     fn detach_task(&mut self, ordinal: Ordinal) -> Option<TaskId> {
         let task_id = self.replay.tasks.remove(&ordinal)?;
+        let cause = self.get_replay_task(task_id).cause;
+        self.replay.task_counts[cause as usize] -= 1;
         let waiting_reads = std::mem::take(&mut self.get_replay_task(task_id).waiting_reads);
         self.runnable_reads.extend(waiting_reads.into_iter().map(|(_, read_id)| read_id));
         self.catalog.pages.activate_page(ordinal).is_urgent = false;

@@ -28,6 +28,8 @@ pub(crate) struct ReplayQueue {
     /// An entry is stale unless its page `is_urgent` and has no task.
     pub urgent_pages: VecDeque<Ordinal>,
     pub tasks: BTreeMap<Ordinal, TaskId>,
+    /// How many of `tasks` have each [`crate::replay::ReplayCause`].
+    pub task_counts: [usize; 3],
     /// The tasks that may be able to continue. Entries may be stale or repeated.
     pub awaited_tasks: VecDeque<TaskId>,
     pub urgent_tasks: VecDeque<TaskId>,
@@ -48,6 +50,7 @@ impl ReplayQueue {
             blocked_pages: Vec::new(),
             urgent_pages: VecDeque::new(),
             tasks: BTreeMap::new(),
+            task_counts: [0; 3],
             awaited_tasks: VecDeque::new(),
             urgent_tasks: VecDeque::new(),
             spill_tasks: VecDeque::new(),

@@ -100,6 +100,7 @@ impl Harness {
     pub fn start_read(&mut self, page_id: PageId, position: Position, kind: ReadKind) {
         self.replies.unanswered_count += 1;
         let request = ReadRequest { token: 0, page_id, position, kind };
+        self.store.prefetch_reads([page_id]);
         self.store.start_read(request, |reply| self.replies.check_reply(&self.log, reply));
     }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use surgepage_format::native::Operation;
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
-use surgepage_store::{IngestError, OpenError, ReadError, ReadKind, StoreConfig, StoreFile};
+use surgepage_store::{
+    IngestError, OpenError, ReadError, ReadKind, Store, StoreConfig, StoreCounters, StoreFile,
+};
 
 use crate::harness::Harness;
 use crate::model::{ExpectedPage, FAILING_KEY, TestFormat};
@@ -51,6 +53,24 @@ fn a_backlog_larger_than_memory_costs_a_read_at_most_two_journal_reads() {
         assert!(harness.store.get_counters().journal_reads - previous_count <= 2);
     }
     assert!(harness.store.get_counters().journal_reads > reads_at_start);
+}
+
+#[test]
+fn replay_ahead_of_eviction_does_not_starve_oldest_first_replay() {
+    let mut harness = Harness::new(11, 4 << 20);
+    append_uniform_records(&mut harness, 2000, 8000);
+    harness.apply_everything();
+    append_uniform_records(&mut harness, 2000, 30_000);
+    harness.ingest_frame(usize::MAX);
+    harness.commit();
+    let count_new_reads = |store: &mut Store, run_step: fn(&mut Store) -> bool| {
+        let count_reads = |counters: &StoreCounters| counters.images_read + counters.journal_reads;
+        let earlier_count = count_reads(store.get_counters());
+        while run_step(store) {}
+        count_reads(store.get_counters()) - earlier_count
+    };
+    assert_eq!(count_new_reads(&mut harness.store, Store::run_maintenance_step), 32);
+    assert!(count_new_reads(&mut harness.store, |store| store.run_oldest_step(Position::MAX)) > 0);
 }
 
 #[test]
