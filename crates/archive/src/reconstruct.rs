@@ -4,15 +4,18 @@
 //! inside its futures, so it must not share a thread with latency-sensitive work.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use surgepage_format::{PAGE_SIZE, Page, PageId, Position, RecordFormat, Truncation};
+use surgepage_format::{PageId, Position, RecordFormat};
+use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::records::{Change, decode_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::catalog::ShardSnapshot;
+use crate::page_window::{PageHistory, PageWindow};
 use crate::record_spill::RecordSpill;
 use crate::{Archive, ArchiveError, SEGMENT_BYTES, StoredPage};
 
@@ -30,12 +33,13 @@ pub struct ReconstructOptions {
     pub memory_limit_bytes: usize,
 }
 
-/// Shards whose pages can be read at one position. Reads may run in parallel.
+/// Shards whose pages can be read over a range of positions. Reads may run in parallel.
 pub struct Reconstruction {
     archive: Archive,
     options: ReconstructOptions,
     snapshots: BTreeMap<ShardId, ShardSnapshot>,
     spill: RecordSpill,
+    history_start: Position,
 }
 
 impl Archive {
@@ -46,11 +50,22 @@ impl Archive {
         position: Position,
         options: ReconstructOptions,
     ) -> Result<Reconstruction, ArchiveError> {
-        self.check_archived(position).await?;
-        let snapshots = self.find_snapshots(shards, position).await?;
+        self.reconstruct_history(shards, position..=position, options).await
+    }
+
+    /// Like [`Self::reconstruct_pages`], for all of `positions`.
+    pub async fn reconstruct_history(
+        &self,
+        shards: &ShardSet,
+        positions: RangeInclusive<Position>,
+        options: ReconstructOptions,
+    ) -> Result<Reconstruction, ArchiveError> {
+        let (history_start, position) = positions.into_inner();
+        self.check_archived(history_start).await?;
+        let snapshots = self.find_snapshots(shards, history_start).await?;
         // Only a database that started empty can do without a snapshot.
         if !self.identity.starts_empty() && snapshots.len() < shards.0.len() {
-            return Err(ArchiveError::Expired { requested: position });
+            return Err(ArchiveError::Expired { requested: history_start });
         }
         let mut spill = RecordSpill::create(&options.scratch_directory, self.identity.shard_count)
             .map_err(ArchiveError::for_file(&options.scratch_directory))?;
@@ -61,7 +76,7 @@ impl Archive {
             log_start = log_start.min(replay_start);
         }
         let mut reconstruction =
-            Reconstruction { archive: self.clone(), options, snapshots, spill };
+            Reconstruction { archive: self.clone(), options, snapshots, spill, history_start };
         reconstruction.download_log(log_start, position).await?;
         Ok(reconstruction)
     }
@@ -115,33 +130,51 @@ impl Reconstruction {
         spill.flush_above(0).map_err(to_scratch_error)
     }
 
-    /// Returns the pages of `shard` from `first_page` on, in id order, as many as fit in memory.
-    /// If more may follow, it also returns the `first_page` of the next call.
+    /// Returns the pages of `shard` at the first position, from `first_page` on, in id order, as many
+    /// as fit in memory. If more may follow, it also returns the `first_page` of the next call.
     pub async fn read_pages(
         &self,
         shard: ShardId,
         first_page: PageId,
     ) -> Result<(Vec<StoredPage>, Option<PageId>), ArchiveError> {
-        let max_page_count = (self.options.memory_limit_bytes / PAGE_SIZE).max(1);
+        let (histories, next_page) = self.read_histories(shard, first_page).await?;
+        let pages = histories.into_iter().filter_map(|(page_id, intervals)| {
+            match intervals.into_iter().next()?.content {
+                PageContent::Absent => None,
+                PageContent::RedoFailed => Some(StoredPage { page_id, image: None }),
+                PageContent::Image(image) => Some(StoredPage { page_id, image: Some(image) }),
+            }
+        });
+        Ok((pages.collect(), next_page))
+    }
+
+    /// Like [`Self::read_pages`], but returns each page over all of the reconstruction's positions.
+    pub async fn read_histories(
+        &self,
+        shard: ShardId,
+        first_page: PageId,
+    ) -> Result<(Vec<PageHistory>, Option<PageId>), ArchiveError> {
+        let ReconstructOptions { format, scratch_directory, memory_limit_bytes } = &self.options;
         let mut window =
-            PageWindow { pages: BTreeMap::new(), first_page, end_page: None, max_page_count };
+            PageWindow::new(&**format, self.history_start, first_page, *memory_limit_bytes);
         if let Some(snapshot) = self.snapshots.get(&shard) {
             let reads = (snapshot.blocks.clone().into_iter())
                 .map(|location| self.archive.read_block(snapshot.name, shard, location));
             let mut blocks = stream::iter(reads).buffered(MAX_BLOCK_READS_IN_FLIGHT);
             while let Some((position, pages)) = blocks.try_next().await? {
                 for StoredPage { page_id, image } in pages {
-                    window.insert_page(page_id, PageVersion { position, image });
+                    let content = image.map_or(PageContent::RedoFailed, PageContent::Image);
+                    window.insert_page(page_id, position, content);
                 }
             }
         }
         for run in self.spill.read_runs(shard) {
-            let run = run.map_err(ArchiveError::for_file(&self.options.scratch_directory))?;
+            let run = run.map_err(ArchiveError::for_file(scratch_directory))?;
             let mut entries = &run[..];
             while !entries.is_empty() {
                 match decode_entry(&mut entries).expect("the run has passed its checksum") {
                     (position, Change::Record(page_id, payload)) => {
-                        window.apply_record(&*self.options.format, page_id, position, payload)
+                        window.apply_record(page_id, position, payload)
                     }
                     (position, Change::Truncation(truncation)) => {
                         window.apply_truncation(position, truncation)
@@ -149,69 +182,6 @@ impl Reconstruction {
                 }
             }
         }
-        let pages = window.pages.into_iter();
-        let pages = pages.map(|(page_id, version)| StoredPage { page_id, image: version.image });
-        Ok((pages.collect(), window.end_page))
-    }
-}
-
-struct PageVersion {
-    /// The snapshot's image already holds the changes up to this position.
-    position: Position,
-    image: Option<Box<Page>>,
-}
-
-/// The pages from `first_page` to before `end_page`. `end_page` drops when they exceed the limit.
-struct PageWindow {
-    pages: BTreeMap<PageId, PageVersion>,
-    first_page: PageId,
-    end_page: Option<PageId>,
-    max_page_count: usize,
-}
-
-impl PageWindow {
-    fn covers_page(&self, page_id: PageId) -> bool {
-        page_id >= self.first_page && self.end_page.is_none_or(|end_page| page_id < end_page)
-    }
-
-    fn insert_page(&mut self, page_id: PageId, version: PageVersion) {
-        if self.covers_page(page_id) {
-            self.pages.insert(page_id, version);
-        }
-        if self.pages.len() > self.max_page_count {
-            self.end_page = self.pages.pop_last().map(|(page_id, _)| page_id);
-        }
-    }
-
-    fn apply_record(
-        &mut self,
-        format: &dyn RecordFormat,
-        page_id: PageId,
-        position: Position,
-        payload: &[u8],
-    ) {
-        if self.covers_page(page_id) && !self.pages.contains_key(&page_id) {
-            let image = Some(Box::new([0; PAGE_SIZE]));
-            self.insert_page(page_id, PageVersion { position: Position(0), image });
-        }
-        let Some(version) = self.pages.get_mut(&page_id) else { return };
-        if position <= version.position {
-            return;
-        }
-        if version.image.is_none() && format.describe_record(payload).initializes_page {
-            version.image = Some(Box::new([0; PAGE_SIZE]));
-        }
-        version
-            .image
-            .take_if(|image| format.apply_record(page_id, position, payload, image).is_err());
-    }
-
-    fn apply_truncation(&mut self, position: Position, truncation: Truncation) {
-        let first_page = PageId { file: truncation.first_file, block: truncation.block_count };
-        let last_page = PageId { file: truncation.last_file, block: u32::MAX };
-        let removed_pages = self.pages.extract_if(first_page..=last_page, |&page_id, version| {
-            truncation.removes_page(page_id) && position > version.position
-        });
-        removed_pages.for_each(drop);
+        Ok(window.into_histories())
     }
 }

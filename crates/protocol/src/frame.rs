@@ -48,6 +48,8 @@ pub enum FrameKind {
     Replication = 9,
     /// A [`crate::message::GetPages`] for stored images at background priority, to make a copy.
     CopyPages = 10,
+    /// Like [`Self::CopyPages`], but each reply holds a [`crate::page_interval::PageInterval`].
+    CopyHistory = 11,
 }
 
 impl TryFrom<u16> for FrameKind {
@@ -65,6 +67,7 @@ impl TryFrom<u16> for FrameKind {
             8 => Self::Records,
             9 => Self::Replication,
             10 => Self::CopyPages,
+            11 => Self::CopyHistory,
             _ => return Err(DecodeError(format!("frame kind {code} is unknown"))),
         })
     }

@@ -12,6 +12,7 @@ pub mod frame;
 mod ids;
 pub mod message;
 mod node_config;
+pub mod page_interval;
 pub mod placement;
 #[doc(hidden)]
 pub mod planted_bug;

@@ -58,7 +58,7 @@ impl Driver {
         .unwrap();
         store.set_spare_slot_fraction(0.02);
         store.add_shards([ShardId(0)]);
-        store.finish_loading(ShardId(0));
+        store.finish_loading(ShardId(0), Position(0));
         let mix = RecordMix {
             record_bytes: [60, 200],
             image_fraction: 0.0,

@@ -55,4 +55,6 @@ pub enum InstallError {
     ShardAbsent,
     #[error("the image must be from position {oldest_accepted} or later")]
     TooOld { oldest_accepted: Position },
+    #[error("the page's history does not start right after position {position}")]
+    NotAdjacent { position: Position },
 }

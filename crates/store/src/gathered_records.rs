@@ -40,6 +40,11 @@ impl GatheredRecords {
         self.records[..self.unapplied_count].last()
     }
 
+    /// Returns the size of the unapplied records' payloads.
+    pub fn get_unapplied_bytes(&self) -> usize {
+        self.peek_unapplied().map_or(0, |record| record.payload_range.end)
+    }
+
     /// Returns the oldest unapplied record and its payload, and counts it as applied.
     #[inline]
     pub fn pop_unapplied(&mut self) -> Option<(&GatheredRecord, &[u8])> {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 use crate::Store;
+use crate::catalog::Ordinal;
 use crate::journal::{Address, NO_ANCHOR, NewEntry, Record};
 use crate::reconstruction::TaskId;
 
@@ -32,17 +33,27 @@ impl Store {
         let task = &mut self.tasks[task_id];
         let (ordinal, mut records) = (task.ordinal, std::mem::take(&mut task.state.records));
         let position = task.state.stamp.position;
-        let mut group = RecordGroup::default();
         let applied_records = records.take_applied();
         // A read at the last record's position starts from the new version.
         let record_count = applied_records.len().saturating_sub(1);
         let is_needed = record_count >= MIN_GROUP_RECORDS
             && position > self.horizon
             && !task.state.is_chain_broken;
-        let mut first_record = None;
-        for (record_position, payload) in
-            applied_records.take(if is_needed { record_count } else { 0 })
-        {
+        let needed_records = applied_records.take(if is_needed { record_count } else { 0 });
+        let group = self.append_record_group(ordinal, needed_records, position);
+        self.tasks[task_id].state.records = records;
+        group
+    }
+
+    /// Writes the `records` that precede the page's version at `position`, oldest first.
+    pub(crate) fn append_record_group<'a>(
+        &mut self,
+        ordinal: Ordinal,
+        records: impl Iterator<Item = (Position, &'a [u8])>,
+        position: Position,
+    ) -> RecordGroup {
+        let (mut group, mut first_record) = (RecordGroup::default(), None);
+        for (record_position, payload) in records {
             let record = Record {
                 position: record_position,
                 previous: group.last_record,
@@ -55,7 +66,6 @@ impl Store {
             let span_bytes = group.last_record - *first_record.get_or_insert(group.last_record);
             group.span_bytes = span_bytes.try_into().unwrap_or(u32::MAX);
         }
-        self.tasks[task_id].state.records = records;
         group
     }
 

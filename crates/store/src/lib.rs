@@ -26,6 +26,8 @@ mod gathered_records;
 mod history;
 mod images;
 mod ingest;
+mod install;
+mod interval_read;
 mod io;
 mod journal;
 mod listing;

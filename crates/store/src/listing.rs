@@ -18,6 +18,10 @@ impl Store {
             page_mask: (list_ordinals(index).filter(|ordinal| table.has_history(*ordinal)))
                 .fold(0, |mask, ordinal| mask | 1 << (ordinal % STRIPE_PAGES)),
         });
-        PageList { stripes: stripes.collect(), next_cursor: indexes.next() }
+        PageList {
+            stripes: stripes.collect(),
+            next_cursor: indexes.next(),
+            oldest_readable: self.get_oldest_readable(shard),
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Reading a page at a position.
 
 use surgepage_format::{FileId, Page, PageId, Position};
+use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardId;
 
@@ -14,8 +15,10 @@ use crate::{ReadError, ShardState, Store};
 pub enum ReadKind {
     /// A client. The read's I/O has priority, and its page may enter the cache.
     Client,
-    /// A snapshot or a shard transfer.
+    /// A snapshot.
     Background,
+    /// A transfer to another copy: a background read whose reply has an `interval`.
+    History,
     /// A scrub: a background read that bypasses the cache, so that it verifies the disk.
     Scrub,
 }
@@ -48,6 +51,8 @@ pub struct ReadReply<'a> {
     pub request: ReadRequest,
     /// The page before [`surgepage_format::RecordFormat::finish_page`], or `None` if it is absent.
     pub result: Result<Option<&'a Page>, ReadError>,
+    /// For [`ReadKind::History`], the interval that ends at the position. `result` then has no page.
+    pub interval: Option<&'a PageInterval>,
     /// The first thing that the read waited for.
     pub wait_cause: Option<WaitCause>,
 }
@@ -55,7 +60,7 @@ pub struct ReadReply<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct ReadTask {
     pub request: ReadRequest,
-    wait_cause: Option<WaitCause>,
+    pub wait_cause: Option<WaitCause>,
     /// Whether the task's reconstruction has yet to be planned.
     needs_plan: bool,
 }
@@ -68,7 +73,9 @@ impl Store {
             Ok(()) => {
                 self.plan_read(ReadTask { request, wait_cause: None, needs_plan: true }, reply)
             }
-            Err(error) => reply(ReadReply { request, result: Err(error), wait_cause: None }),
+            Err(error) => {
+                reply(ReadReply { request, result: Err(error), wait_cause: None, interval: None })
+            }
         }
     }
 
@@ -87,7 +94,9 @@ impl Store {
                 request.position,
             ) {
                 Ok(()) => self.plan_read(read, reply),
-                Err(error) => reply(ReadReply { request, result: Err(error), wait_cause }),
+                Err(error) => {
+                    reply(ReadReply { request, result: Err(error), wait_cause, interval: None })
+                }
             }
         } else {
             self.continue_read(task_id, reply);
@@ -127,8 +136,10 @@ impl Store {
     fn check_shard(&self, shard: ShardId, position: Position) -> Result<(), ReadError> {
         match self.get_shard_state(shard) {
             ShardState::Absent => Err(ReadError::ShardAbsent),
-            ShardState::Loading { .. } => Err(ReadError::ShardLoading),
-            ShardState::Ready { complete_from } if position < complete_from => {
+            ShardState::Loading { .. } | ShardState::Backfilling { .. } => {
+                Err(ReadError::ShardLoading)
+            }
+            ShardState::Ready { complete_from, .. } if position < complete_from => {
                 Err(ReadError::TooOld { oldest_readable: complete_from.max(self.horizon) })
             }
             ShardState::Ready { .. } => Ok(()),
@@ -138,12 +149,16 @@ impl Store {
     fn plan_read(&mut self, mut read: ReadTask, reply: impl FnOnce(ReadReply<'_>)) {
         let ReadTask { request, wait_cause, .. } = read;
         let Some(ordinal) = self.find_page(request.page_id) else {
-            return reply(ReadReply { request, result: Ok(None), wait_cause });
+            if request.kind == ReadKind::History {
+                return self.send_interval(read, &mut Reconstruction::default(), reply);
+            }
+            return reply(ReadReply { request, result: Ok(None), wait_cause, interval: None });
         };
         let Some(plan) = self.catalog.pages.plan_read(ordinal, request.position) else {
-            return reply(ReadReply { request, result: Err(ReadError::Damaged), wait_cause });
+            let result = Err(self.explain_missing_history(&request));
+            return reply(ReadReply { request, result, wait_cause, interval: None });
         };
-        let uses_cache = request.kind != ReadKind::Scrub;
+        let uses_cache = !matches!(request.kind, ReadKind::Scrub | ReadKind::History);
         let exact_page =
             self.cache.get_page(self.catalog.pages.get_cache_handle(ordinal), |stamp| {
                 uses_cache
@@ -153,7 +168,12 @@ impl Store {
                     && stamp.last_record >= plan.newest_record
             });
         if let Some((_, page)) = exact_page {
-            return reply(ReadReply { request, result: Ok(Some(page)), wait_cause });
+            return reply(ReadReply {
+                request,
+                result: Ok(Some(page)),
+                wait_cause,
+                interval: None,
+            });
         }
         read.needs_plan = self.is_behind_long_chain(ordinal, request.position);
         let state = if read.needs_plan {
@@ -186,6 +206,11 @@ impl Store {
                 return;
             }
             Preparation::Unfinished => {}
+            Preparation::Ready if self.prepare_interval(task_id) => {
+                let read = *self.get_read_task(task_id);
+                let mut task = self.tasks.remove(task_id).expect("the task exists");
+                return self.send_interval(read, &mut task.state, reply);
+            }
             Preparation::Ready => {
                 self.counters.read_cost_nanos += self.apply_records(task_id, |_| false).cost_nanos;
                 if self.tasks[task_id].state.records.peek_unapplied().is_none() {
@@ -213,13 +238,13 @@ impl Store {
                 unreachable!("a ready task has loaded its base")
             }
         };
-        reply(ReadReply { request, result, wait_cause });
+        reply(ReadReply { request, result, wait_cause, interval: None });
         if let PageData::Loaded(page) = data {
             self.io.recycle_buffer(page);
         }
     }
 
-    fn get_read_task(&mut self, task_id: TaskId) -> &mut ReadTask {
+    pub(crate) fn get_read_task(&mut self, task_id: TaskId) -> &mut ReadTask {
         match &mut self.tasks[task_id].purpose {
             TaskPurpose::Read(read) => read,
             TaskPurpose::Replay(_) => unreachable!("{task_id:?} is not a read"),

@@ -193,8 +193,9 @@ impl Recovery {
             }
             Entry::Update(Update::ResetStripe { stripe_index, .. })
                 if is_in_snapshot(stripe_index) => {}
-            Entry::Update(Update::AddVersion { ordinal, .. })
-                if is_in_snapshot(ordinal / STRIPE_PAGES) => {}
+            Entry::Update(
+                Update::AddVersion { ordinal, .. } | Update::PrependVersion { ordinal, .. },
+            ) if is_in_snapshot(ordinal / STRIPE_PAGES) => {}
             Entry::Update(update) => self.catalog.apply_update(update, &mut Vec::new()),
             Entry::HistorySegment { file_index } => {
                 let info = SegmentInfo { file_index, last_position: self.manifest.received };

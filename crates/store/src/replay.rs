@@ -168,7 +168,10 @@ impl Store {
     pub(crate) fn is_shard_ready(&self, ordinal: Ordinal) -> bool {
         let shard =
             ShardId::for_page(self.catalog.pages.get_page_id(ordinal), self.config.shard_count);
-        matches!(self.get_shard_state(shard), ShardState::Ready { .. })
+        matches!(
+            self.get_shard_state(shard),
+            ShardState::Ready { .. } | ShardState::Backfilling { .. }
+        )
     }
 
     pub(crate) fn is_behind_long_chain(&self, ordinal: Ordinal, position: Position) -> bool {

@@ -1,16 +1,16 @@
-//! Adding and dropping shards, and installing page images from another copy or a snapshot.
+//! Adding and dropping shards.
 //!
-//! To load a shard: [`Store::add_shards`] and subscribe again with the new set, then
-//! [`Store::install_page`] for every page that exists, each from any position since the shard was
-//! added, then [`Store::finish_loading`].
+//! To load a shard: [`Store::add_shards`] and subscribe again with the new set;
+//! [`Store::install_page`] for every page, each at any position since the shard was added;
+//! [`Store::start_backfill`] and [`Store::prepend_interval`]; and [`Store::finish_loading`].
 
 use std::collections::BTreeSet;
 
-use surgepage_format::{Page, PageId, Position};
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
-use crate::catalog::{Content, Ordinal, Stamp, Update, Version, list_ordinals};
-use crate::{InstallError, ShardState, Store};
+use crate::catalog::{Ordinal, Update, list_ordinals};
+use crate::{ShardState, Store};
 
 impl Store {
     /// Returns what the store holds of `shard`.
@@ -40,11 +40,18 @@ impl Store {
         self.directory.list_shard_stripes(shard).flat_map(list_ordinals)
     }
 
-    /// Moves the received position of a store without shards forward to `position`.
-    pub fn skip_to_position(&mut self, position: Position) {
+    /// Returns the oldest position at which a ready `shard` can be read.
+    pub(crate) fn get_oldest_readable(&self, shard: ShardId) -> Position {
+        match self.get_shard_state(shard) {
+            ShardState::Ready { complete_from, .. } => complete_from.max(self.horizon),
+            _ => self.received,
+        }
+    }
+
+    /// Moves the received position of a store without shards forward to `position`, and its horizon
+    /// as close to `horizon` as that allows.
+    pub fn skip_to_position(&mut self, position: Position, horizon: Position) {
         assert!(self.list_shards().0.is_empty(), "a store with shards cannot skip records");
-        self.received = self.received.max(position);
-        self.advance_horizon(self.received);
         // The skipped log may truncate any file.
         for file in self.catalog.summary.file_sizes.list_files(..) {
             self.update_catalog(Update::SetFileSize {
@@ -53,6 +60,8 @@ impl Store {
                 block_count: 0,
             });
         }
+        self.received = self.received.max(position);
+        self.advance_horizon(horizon.min(self.received));
     }
 
     /// Starts to load those of `shards` that are absent.
@@ -68,24 +77,28 @@ impl Store {
         self.ingest.shard_set_digest = self.list_shards().compute_digest();
     }
 
-    /// Makes a loading shard readable, from the received position or its newest installed image.
-    /// A shard that was added at the start of the log needs no pages.
-    pub fn finish_loading(&mut self, shard: ShardId) {
-        if !matches!(self.get_shard_state(shard), ShardState::Loading { .. }) {
-            return;
-        }
-        let mut complete_from = self.received;
+    /// Lets replay start on a loading shard, all of whose pages are installed. A shard that was
+    /// added at the start of the log needs no pages.
+    pub fn start_backfill(&mut self, shard: ShardId) {
+        let ShardState::Loading { start } = self.get_shard_state(shard) else { return };
         for ordinal in self.directory.list_shard_stripes(shard).flat_map(list_ordinals) {
             if let Some(page) = self.catalog.pages.get_active_mut(ordinal) {
-                complete_from = complete_from.max(page.head.position);
                 self.replay.check_chain_length(ordinal, page);
             }
         }
-        self.update_catalog(Update::SetShardState {
-            shard,
-            state: ShardState::Ready { complete_from },
-        });
+        let state = ShardState::Backfilling { start };
+        self.update_catalog(Update::SetShardState { shard, state });
         self.replay.unblock_pages();
+    }
+
+    /// Makes a shard readable. Every page's history must be installed back to `complete_from`, or
+    /// else to the horizon.
+    pub fn finish_loading(&mut self, shard: ShardId, complete_from: Position) {
+        self.start_backfill(shard);
+        if let ShardState::Backfilling { start } = self.get_shard_state(shard) {
+            let state = ShardState::Ready { start, complete_from };
+            self.update_catalog(Update::SetShardState { shard, state });
+        }
     }
 
     /// Deletes `shards` and their pages. It takes time in proportion to the pages.
@@ -108,103 +121,5 @@ impl Store {
         }
         self.replay.unblock_pages();
         self.ingest.shard_set_digest = self.list_shards().compute_digest();
-    }
-
-    /// Replaces a page's history up to `position` with `image`, the page's exact state there. The
-    /// position may be ahead of the received one. Call it only while [`Self::can_ingest`].
-    ///
-    /// In a ready shard this is a repair: reads of the page before `position` fail from now on.
-    pub fn install_page(
-        &mut self,
-        page_id: PageId,
-        position: Position,
-        image: &Page,
-    ) -> Result<(), InstallError> {
-        self.install_state(page_id, position, Some(image))
-    }
-
-    /// Like [`Self::install_page`], for a page whose read at `position` gives
-    /// [`crate::ReadError::RedoFailed`]. Skipping such a page would make it read as absent.
-    pub fn install_redo_failure(
-        &mut self,
-        page_id: PageId,
-        position: Position,
-    ) -> Result<(), InstallError> {
-        self.install_state(page_id, position, None)
-    }
-
-    /// Installs `image`, or the marker of a redo failure without one.
-    fn install_state(
-        &mut self,
-        page_id: PageId,
-        position: Position,
-        image: Option<&Page>,
-    ) -> Result<(), InstallError> {
-        let shard_start =
-            match self.get_shard_state(ShardId::for_page(page_id, self.config.shard_count)) {
-                ShardState::Absent => return Err(InstallError::ShardAbsent),
-                ShardState::Loading { start } => start,
-                ShardState::Ready { complete_from } => complete_from,
-            };
-        let oldest_accepted = shard_start.max(self.ingest.truncations_start);
-        if position < oldest_accepted {
-            return Err(InstallError::TooOld { oldest_accepted });
-        }
-        let mut later_truncations = self
-            .ingest
-            .truncations
-            .iter()
-            .rev()
-            .take_while(|(truncated_at, _)| *truncated_at > position);
-        if later_truncations.any(|(_, truncation)| truncation.removes_page(page_id)) {
-            return Ok(());
-        }
-        let ordinal = self.find_or_add_page(page_id);
-        match self
-            .catalog
-            .pages
-            .get_active(ordinal)
-            .map(|page| page.latest)
-            .filter(|latest| latest.stamp.position > position)
-        {
-            None => self.install_version(ordinal, position, image),
-            Some(Version { stamp, content: Content::Damaged, .. }) => {
-                return Err(InstallError::TooOld { oldest_accepted: stamp.position });
-            }
-            // The newer version does not depend on the image.
-            Some(_) => {}
-        }
-        Ok(())
-    }
-
-    fn install_version(&mut self, ordinal: Ordinal, position: Position, image: Option<&Page>) {
-        self.restart_reads(|other, _| other == ordinal);
-        self.cache.remove_page(ordinal, &mut self.catalog.pages, |_| true);
-        if !self.catalog.pages.is_present(ordinal) {
-            self.count_new_page(ordinal, self.received);
-        }
-        let image = image.map(|image| self.io.copy_to_buffer(image));
-        let content = image.map_or(Content::RedoFailed, |image| self.write_image(image));
-        let page = self.catalog.pages.activate_page(ordinal);
-        if page.head.position <= position {
-            return self.supersede_page(ordinal, position, content, true);
-        }
-        // The last included record's address is unknown, so chains end by position. The records
-        // that the image includes stay pending, which keeps that record in the journal.
-        let (version, pending) = (
-            Version {
-                stamp: Stamp { position, ..page.latest.stamp },
-                content,
-                ..Version::default()
-            },
-            page.pending,
-        );
-        self.cancel_replay(ordinal);
-        self.update_catalog(Update::AddVersion {
-            ordinal,
-            version,
-            pending,
-            replaces_history: true,
-        });
     }
 }

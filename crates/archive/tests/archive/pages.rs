@@ -4,9 +4,12 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use surgepage_format::Position;
+use surgepage_format::native::NativeFormat;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::page_interval::PageContent;
+use surgepage_protocol::shard::{ShardId, ShardSet};
 
-use crate::fixture::{Fixture, RECORD_COUNT, SHARD_COUNT, assert_error};
+use crate::fixture::{Fixture, Pages, RECORD_COUNT, SHARD_COUNT, assert_error};
 
 /// Uploads the log, and snapshots by workers whose shards change between the generations.
 pub async fn fill_archive(fixture: &Fixture) -> Result<()> {
@@ -82,4 +85,39 @@ async fn damaged_objects_give_errors() -> Result<()> {
         fs::write(&path, original)?;
     }
     fixture.assert_pages_match(200).await
+}
+
+#[tokio::test]
+async fn histories_are_exact_across_truncations_and_newer_snapshots() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fill_archive(&fixture).await?;
+    let shards = ShardSet((0..SHARD_COUNT).map(ShardId).collect());
+    let positions = fixture.get_position(800)..=fixture.get_position(RECORD_COUNT);
+    let reconstruction =
+        fixture.archive.reconstruct_history(&shards, positions, fixture.build_options()).await?;
+    let mut histories = Vec::new();
+    for shard in shards.0 {
+        let mut next_page = Some(PageId::default());
+        while let Some(first_page) = next_page {
+            let window;
+            (window, next_page) = reconstruction.read_histories(shard, first_page).await?;
+            histories.extend(window);
+        }
+    }
+    for record_count in (800..RECORD_COUNT).step_by(37).chain([RECORD_COUNT]) {
+        let position = fixture.get_position(record_count);
+        let mut pages = Pages::new();
+        for (page_id, intervals) in &histories {
+            let interval = intervals.iter().rfind(|interval| interval.start <= position).unwrap();
+            let mut content = interval.content.clone();
+            for record in interval.iter_records().take_while(|record| record.0 <= position) {
+                content.apply_record(&NativeFormat::default(), *page_id, record.0, record.1);
+            }
+            if let PageContent::Image(image) = content {
+                pages.insert(*page_id, image);
+            }
+        }
+        assert!(pages == fixture.compute_pages(record_count), "after {record_count} records");
+    }
+    Ok(())
 }

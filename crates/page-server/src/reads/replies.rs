@@ -66,7 +66,9 @@ impl ReadQueue {
         state.started_page_count -= 1;
         let encode_reply = |output: &mut BytesMut| match reply.result {
             Ok(page) => encode_frame(output, FrameKind::Page, request_id, item_index, |body| {
-                let Some(page) = page else { return };
+                let Some(page) = page else {
+                    return reply.interval.map_or((), |interval| interval.encode(body));
+                };
                 body.put_slice(page);
                 if kind == ReadKind::Client {
                     let copy = body.last_chunk_mut().expect("the body ends with the page");

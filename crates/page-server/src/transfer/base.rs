@@ -1,15 +1,18 @@
 //! Loads shards that no other copy provides: from the archive, or empty at the start of the log.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use surgepage_archive::{Archive, ReconstructOptions};
-use surgepage_format::PageId;
+use surgepage_archive::{Archive, PageHistory, ReconstructOptions};
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_store::{InstallError, Store};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
 use super::TransferError;
+use super::target::IntervalId;
 use crate::server::Server;
 use crate::worker::WorkerHandle;
 
@@ -32,11 +35,11 @@ pub(super) async fn load_base_shards(
     if log.trimmed > log_start
         || worker.get_received_position().await > log_start
         // A frame may have arrived since that check.
-        || worker.start_loading(shards, log_start, true).await > log_start
+        || worker.start_loading(shards, log_start, log_start, true).await > log_start
     {
         return Err(TransferError::NoSource);
     }
-    worker.finish_shards(shards).await;
+    worker.finish_shards(shards, log_start).await;
     Ok(())
 }
 
@@ -59,28 +62,50 @@ async fn load_from_archive(
     log: &ReplicaStatus,
 ) -> Result<(), TransferError> {
     let archive = Archive::open(&server.config).await?;
-    // An empty store starts at or before the horizon, so history and leases survive the rebuild.
+    // An empty store replays its history from the log, so it need not wait for the archive.
     let empty_store_position = log.horizon.min(archive.find_log_end().await?);
-    let position = worker.start_loading(shards, empty_store_position, true).await;
+    let position = worker.start_loading(shards, empty_store_position, log.horizon, true).await;
+    let history_start = log.horizon.min(position);
     let shard_count = shards.len();
     tracing::info!(worker = worker.id.index, shard_count, %position, "loading from the archive");
     archive.wait_until_archived(position).await?;
     let shard_set = ShardSet(shards.iter().copied().collect());
+    let options = build_reconstruct_options(server);
     let reconstruction =
-        archive.reconstruct_pages(&shard_set, position, build_reconstruct_options(server)).await?;
+        archive.reconstruct_history(&shard_set, history_start..=position, options).await?;
     for &shard in shards {
         let mut next_page = Some(PageId::default());
         while let Some(first_page) = next_page {
             let pages;
-            (pages, next_page) = reconstruction.read_pages(shard, first_page).await?;
-            worker.install_pages(pages, position).await?;
+            (pages, next_page) = reconstruction.read_histories(shard, first_page).await?;
+            install_histories(worker, pages, position).await?;
         }
-        worker.finish_shards(&[shard]).await;
+        worker.finish_shards(&[shard], history_start).await;
     }
     Ok(())
 }
 
-pub(super) fn build_reconstruct_options(server: &Server) -> ReconstructOptions {
+/// Installs `histories`, which end at `end`.
+async fn install_histories(
+    worker: &WorkerHandle,
+    histories: Vec<PageHistory>,
+    end: Position,
+) -> Result<(), InstallError> {
+    let mut histories = BTreeMap::from_iter(histories);
+    let newest_ids = histories.keys().map(|&page_id| IntervalId { page_id, end }).collect();
+    let mut take_intervals = |ids: Vec<IntervalId>| -> Vec<_> {
+        ids.into_iter()
+            .filter_map(|id| Some((id, histories.get_mut(&id.page_id)?.pop()?)))
+            .collect()
+    };
+    let mut ids = worker.install_intervals(take_intervals(newest_ids), Store::install_page).await?;
+    while !ids.is_empty() {
+        ids = worker.install_intervals(take_intervals(ids), Store::prepend_interval).await?;
+    }
+    Ok(())
+}
+
+fn build_reconstruct_options(server: &Server) -> ReconstructOptions {
     ReconstructOptions {
         format: server.format.clone(),
         scratch_directory: server.directory.get_path().to_owned(),

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::TransferError;
 use super::base::load_base_shards;
+use super::copy::PageCopier;
 use super::pacer::TransferPacer;
 use super::peer::{Peer, list_peers};
 use crate::server::Server;
@@ -31,7 +32,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const TARGET_BATCH_DURATION: Duration = Duration::from_millis(400);
 const LATENCY_SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
 const CONNECTIONS_PER_BATCH: usize = 8;
-const PAGES_PER_REQUEST: usize = 32;
 
 /// How long one call may drop shards, and the pause in which the subscription then recovers.
 const DROP_QUANTUM: Duration = Duration::from_micros(500);
@@ -125,7 +125,7 @@ impl Loader {
                 return Ok(());
             }
             let log = self.get_leader_status().await?;
-            // A copy has no history, so a new store of a new cluster replays the log instead.
+            // A new store of a new cluster replays the log, which needs no peer to be ready.
             let position =
                 log.horizon.max(log.trimmed).max(self.worker.get_received_position().await);
             let is_new_cluster = position <= self.server.config.start_position;
@@ -140,7 +140,7 @@ impl Loader {
                     failed_peers.insert(peer);
                 } else {
                     self.peer_outage_start = None;
-                    self.copy_batch(map, peer, &shards, log.saved).await?;
+                    self.copy_batch(map, peer, &shards, &log).await?;
                 }
             } else {
                 self.check_archive_delay().await?;
@@ -184,16 +184,13 @@ impl Loader {
         map: &ShardMap,
         peer: WorkerId,
         shards: &[ShardId],
-        saved: Position,
+        log: &ReplicaStatus,
     ) -> Result<(), TransferError> {
         let start = Instant::now();
-        self.worker.start_loading(shards, saved, false).await;
+        self.worker.start_loading(shards, log.saved, log.horizon, false).await;
         let copy_shards = async |shards: &[ShardId]| {
-            let mut peer = Peer::connect(&self.server.connector, map, peer).await?;
-            for shard in shards {
-                self.copy_shard(&mut peer, *shard).await?;
-            }
-            Ok(())
+            let peer = Peer::connect(&self.server.connector, map, peer).await?;
+            PageCopier::new(peer, &self.worker, &self.pacer).copy_shards(shards).await
         };
         let chunks = shards.chunks(shards.len().div_ceil(CONNECTIONS_PER_BATCH));
         let result: Result<(), TransferError> = tokio::select! {
@@ -217,24 +214,5 @@ impl Loader {
                 self.pacer.adjust_rate((self.worker.id, own), (peer, status.reads.latency));
             }
         }
-    }
-
-    /// Every request is for the worker's own received position, which is never older than the
-    /// shard's first record here, and never newer than the position from which the shard is served.
-    async fn copy_shard(&self, peer: &mut Peer, shard: ShardId) -> Result<(), TransferError> {
-        let mut next_cursor = Some(0);
-        while let Some(cursor) = next_cursor {
-            let list =
-                peer.list_pages(shard, self.worker.get_received_position().await, cursor).await?;
-            for page_ids in list.iter_pages().collect::<Vec<_>>().chunks(PAGES_PER_REQUEST) {
-                self.pacer.wait_for_pages(page_ids.len()).await;
-                let position = self.worker.get_received_position().await;
-                let pages = peer.copy_pages(page_ids, position).await?;
-                self.worker.install_pages(pages, position).await?;
-            }
-            next_cursor = list.next_cursor;
-        }
-        self.worker.finish_shards(&[shard]).await;
-        Ok(())
     }
 }

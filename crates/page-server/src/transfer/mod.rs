@@ -3,6 +3,7 @@
 //! These tasks run on the main thread, so the workers spend time only on installing pages.
 
 mod base;
+mod copy;
 mod loader;
 mod pacer;
 mod peer;

@@ -38,14 +38,19 @@ impl TransferPacer {
         }
     }
 
-    /// Waits until the rate allows a request for `page_count` pages.
-    pub async fn wait_for_pages(&self, page_count: usize) {
-        let now = Instant::now();
-        let request_time = self.next_request_time.get().max(now);
+    /// Takes `page_count` pages from the rate. Returns when their turn starts.
+    pub fn reserve_pages(&self, page_count: usize) -> Instant {
+        let request_time = self.next_request_time.get().max(Instant::now());
         let seconds = (page_count * PAGE_SIZE) as f64 / self.bytes_per_second.get();
         self.next_request_time.set(request_time + Duration::from_secs_f64(seconds));
+        request_time
+    }
+
+    /// Waits until the rate allows a request for `page_count` pages.
+    pub async fn wait_for_pages(&self, page_count: usize) {
+        let request_time = self.reserve_pages(page_count);
         // The timer's grain would limit a fast copy.
-        if request_time - now >= Duration::from_millis(1) {
+        if request_time - Instant::now() >= Duration::from_millis(1) {
             tokio::time::sleep_until(request_time.into()).await;
         }
     }

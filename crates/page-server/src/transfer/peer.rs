@@ -7,11 +7,13 @@ use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::message::{GetPages, REDO_FAILURE_BODY};
+use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::shard::{ShardId, ShardMap};
 use surgepage_protocol::{DecodeError, ServiceError, WorkerId};
 use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
 
 use super::TransferError;
+use super::target::IntervalId;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -60,6 +62,36 @@ impl Peer {
         cursor: u32,
     ) -> Result<PageList, TransferError> {
         run_with_timeout(REQUEST_TIMEOUT, self.0.call(&ListPages { shard, position, cursor })).await
+    }
+
+    /// Returns the reply for each of `ids`.
+    pub async fn copy_intervals(
+        &mut self,
+        ids: &[IntervalId],
+    ) -> Result<Vec<Result<PageInterval, ServiceError>>, TransferError> {
+        self.0.sender.send(|output| {
+            for (request_id, id) in (0..).zip(ids) {
+                let page_ids = &[id.page_id.to_bytes()];
+                let request =
+                    GetPages { position: id.end, wait_timeout: REQUEST_TIMEOUT, page_ids };
+                request.encode_as(FrameKind::CopyHistory, output, request_id);
+            }
+        });
+        run_with_timeout(REQUEST_TIMEOUT, async {
+            let mut replies = vec![None; ids.len()];
+            for _ in ids {
+                let frame = self.0.reader.read_frame().await?;
+                let index = frame.request_id as usize;
+                let reply = (replies.get_mut(index).filter(|reply| reply.is_none()))
+                    .ok_or_else(|| DecodeError(format!("request {index} expects no reply")))?;
+                *reply = Some(match frame.kind {
+                    FrameKind::Page => Ok(PageInterval::decode(&frame.body, ids[index].end)?),
+                    _ => Err(frame.parse_json()?),
+                });
+            }
+            Ok(replies.into_iter().flatten().collect())
+        })
+        .await
     }
 
     /// Returns those of at most 256 `page_ids` that exist at `position`, in id order.

@@ -1,4 +1,4 @@
-//! Replaces pages that failed their checksums with images from another copy.
+//! Replaces pages that failed their checksums with another copy's, history included.
 //!
 //! A page that cannot be repaired now is reported again by its next read or scrub.
 
@@ -12,6 +12,8 @@ use surgepage_protocol::WorkerId;
 use surgepage_protocol::shard::{ShardId, ShardMap};
 
 use super::TransferError;
+use super::copy::PageCopier;
+use super::pacer::TransferPacer;
 use super::peer::{Peer, list_peers};
 use crate::server::Server;
 use crate::worker::{Worker, WorkerHandle};
@@ -20,10 +22,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) async fn repair_damaged_pages(server: Arc<Server>, worker: WorkerHandle) {
     let _ = server.cluster.shard_map.subscribe().wait_for(|map| map.version > 0).await;
+    let (server, worker, pacer) = (&*server, &worker, &TransferPacer::new());
     loop {
-        let map = server.cluster.shard_map.borrow().clone();
-        let mut repairer =
-            Repairer { server: &server, worker: &worker, map: &map, peers: BTreeMap::new() };
+        let map = &server.cluster.shard_map.borrow().clone();
+        let mut repairer = Repairer { server, worker, map, pacer, copiers: BTreeMap::new() };
         while let Some(page_id) = worker.call(|worker| worker.store.poll_damaged_page()).await {
             if !repairer.repair_page(page_id).await {
                 tracing::error!(%page_id, "a page failed its checksum, and no other copy provides it");
@@ -39,7 +41,8 @@ struct Repairer<'a> {
     server: &'a Server,
     worker: &'a WorkerHandle,
     map: &'a ShardMap,
-    peers: BTreeMap<WorkerId, Peer>,
+    pacer: &'a TransferPacer,
+    copiers: BTreeMap<WorkerId, PageCopier<'a>>,
 }
 
 impl Repairer<'_> {
@@ -55,7 +58,7 @@ impl Repairer<'_> {
                 }
                 Err(error) => {
                     tracing::warn!(%page_id, %peer, %error, "cannot copy a page");
-                    self.peers.remove(&peer);
+                    self.copiers.remove(&peer);
                 }
             }
         }
@@ -63,14 +66,14 @@ impl Repairer<'_> {
     }
 
     async fn copy_page(&mut self, page_id: PageId, peer: WorkerId) -> Result<(), TransferError> {
-        let peer = match self.peers.entry(peer) {
+        let copier = match self.copiers.entry(peer) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                entry.insert(Peer::connect(&self.server.connector, self.map, peer).await?)
+                let peer = Peer::connect(&self.server.connector, self.map, peer).await?;
+                entry.insert(PageCopier::new(peer, self.worker, self.pacer))
             }
         };
-        let position = self.worker.get_received_position().await;
-        let pages = peer.copy_pages(&[page_id], position).await?;
-        Ok(self.worker.install_pages(pages, position).await?)
+        copier.copy_newest_intervals(&[page_id]).await?;
+        copier.copy_missing_intervals().await
     }
 }

@@ -1,19 +1,34 @@
 //! The worker's side of a transfer, which every source of pages shares.
 //!
-//! A load is [`WorkerHandle::start_loading`], then [`WorkerHandle::install_pages`] and
+//! A load is [`WorkerHandle::start_loading`], then [`WorkerHandle::install_intervals`] and
 //! [`WorkerHandle::finish_shards`] any number of times, then [`WorkerHandle::end_loading`]. The
 //! worker indexes the shards' records from the start, so a page may come from any later position.
 
-use surgepage_archive::StoredPage;
-use surgepage_format::Position;
-use surgepage_protocol::shard::ShardId;
-use surgepage_store::{InstallError, ShardState};
+use std::time::{Duration, Instant};
 
-use crate::worker::WorkerHandle;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::page_interval::PageInterval;
+use surgepage_protocol::shard::ShardId;
+use surgepage_store::{InstallError, ShardState, Store};
+
+use crate::worker::{Worker, WorkerHandle};
 
 /// The work of one call, during which the worker answers no read.
-const PAGES_PER_CALL: usize = 16;
+const INSTALL_QUANTUM: Duration = Duration::from_micros(100);
 const SHARDS_PER_CALL: usize = 64;
+
+/// Names the interval of a page that ends at a position.
+#[derive(Clone, Copy)]
+pub(crate) struct IntervalId {
+    pub page_id: PageId,
+    pub end: Position,
+}
+
+pub(super) type CopiedInterval = (IntervalId, PageInterval);
+
+/// [`Store::install_page`] or [`Store::prepend_interval`].
+type InstallFunction =
+    fn(&mut Store, PageId, Position, &PageInterval) -> Result<Option<Position>, InstallError>;
 
 impl WorkerHandle {
     pub async fn get_received_position(&self) -> Position {
@@ -24,17 +39,18 @@ impl WorkerHandle {
     /// Images from that position can be installed until [`Self::end_loading`].
     ///
     /// A store without shards first skips to `empty_store_position`. With `is_paused`, such a
-    /// store stays there during the load, so that its shards get their history from there.
+    /// store stays there during the load, and then gets its shards' history from the log.
     pub async fn start_loading(
         &self,
         shards: &[ShardId],
         empty_store_position: Position,
+        horizon: Position,
         is_paused: bool,
     ) -> Position {
         let shards = shards.to_vec();
         self.call(move |worker| {
             if worker.store.list_shards().0.is_empty() {
-                worker.store.skip_to_position(empty_store_position);
+                worker.store.skip_to_position(empty_store_position, horizon);
                 worker.log.is_paused = is_paused;
             }
             worker.store.add_shards(shards);
@@ -45,33 +61,39 @@ impl WorkerHandle {
         .await
     }
 
-    /// Installs `pages`, which are exact at `position`. It waits for the disk, which paces the
-    /// transfer.
-    pub async fn install_pages(
+    /// Passes each of `intervals` to `install`, and returns the ids of those that must follow. It
+    /// waits for the disk, which paces the transfer.
+    pub(super) async fn install_intervals(
         &self,
-        pages: Vec<StoredPage>,
-        position: Position,
-    ) -> Result<(), InstallError> {
-        let mut pages = pages.into_iter();
-        while pages.len() > 0 {
-            let chunk: Vec<_> = pages.by_ref().take(PAGES_PER_CALL).collect();
+        intervals: Vec<CopiedInterval>,
+        install: InstallFunction,
+    ) -> Result<Vec<IntervalId>, InstallError> {
+        let (mut intervals, mut missing_ids) = (intervals.into_iter(), Vec::new());
+        while intervals.len() > 0 {
             self.wait_until(|worker| worker.can_install_pages()).await;
-            self.call(move |worker| {
-                chunk.iter().try_for_each(|page| match &page.image {
-                    Some(image) => worker.store.install_page(page.page_id, position, image),
-                    None => worker.store.install_redo_failure(page.page_id, position),
-                })
-            })
-            .await?;
+            let install_quantum = move |worker: &mut Worker| {
+                let start = Instant::now();
+                for (IntervalId { page_id, end }, interval) in intervals.by_ref() {
+                    let previous_end = install(&mut worker.store, page_id, end, &interval)?;
+                    missing_ids.extend(previous_end.map(|end| IntervalId { page_id, end }));
+                    if start.elapsed() > INSTALL_QUANTUM {
+                        break;
+                    }
+                }
+                Ok((intervals, missing_ids))
+            };
+            (intervals, missing_ids) = self.call(install_quantum).await?;
         }
-        Ok(())
+        Ok(missing_ids)
     }
 
-    /// Makes `shards` readable. All their pages must have been installed.
-    pub async fn finish_shards(&self, shards: &[ShardId]) {
+    /// Makes `shards` readable. Their history must have been installed back to `complete_from`.
+    pub async fn finish_shards(&self, shards: &[ShardId], complete_from: Position) {
         for chunk in shards.chunks(SHARDS_PER_CALL).map(<[_]>::to_vec) {
-            self.call(|worker| {
-                chunk.into_iter().for_each(|shard| worker.store.finish_loading(shard))
+            self.call(move |worker| {
+                chunk
+                    .into_iter()
+                    .for_each(|shard| worker.store.finish_loading(shard, complete_from))
             })
             .await;
         }

@@ -60,7 +60,7 @@ impl Assignment {
         self.complete_from = Position(0);
         self.durable_shards = store.list_shards().0;
         self.durable_shards.retain(|shard| {
-            let ShardState::Ready { complete_from } = store.get_shard_state(*shard) else {
+            let ShardState::Ready { complete_from, .. } = store.get_shard_state(*shard) else {
                 return false;
             };
             self.complete_from = self.complete_from.max(complete_from);

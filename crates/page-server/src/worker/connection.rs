@@ -76,6 +76,9 @@ async fn read_requests(
                     FrameKind::CopyPages => {
                         worker.accept_read(client, &frame, ReadKind::Background, now)
                     }
+                    FrameKind::CopyHistory => {
+                        worker.accept_read(client, &frame, ReadKind::History, now)
+                    }
                     FrameKind::Control => {
                         spawn_control_task(&mut control_tasks, cell, sender, frame)
                     }

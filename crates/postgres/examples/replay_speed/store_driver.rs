@@ -11,6 +11,7 @@ use anyhow::Result;
 use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat, RecordSink, Truncation};
 use surgepage_postgres::PostgresFormat;
 use surgepage_postgres::capture::PageSet;
+use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::records::{
     RecordsFrame, RecordsHeader, encode_record_entry, encode_truncation_entry,
 };
@@ -59,10 +60,11 @@ impl StoreDriver {
             Self { store, files, entries: EntryBuffer::default(), times: Times::default() };
         driver.store.add_shards([ShardId(0)]);
         for (&page_id, page) in &backup.pages {
-            driver.store.install_page(page_id, start, page)?;
+            let interval = PageInterval::new(start, true, PageContent::Image(page.clone()));
+            driver.store.install_page(page_id, start, &interval)?;
             driver.run_until_idle(Position(0))?;
         }
-        driver.store.finish_loading(ShardId(0));
+        driver.store.finish_loading(ShardId(0), start);
         // A page server does this too, before it serves.
         while driver.store.prefault_region() {}
         Ok(driver)

@@ -43,6 +43,8 @@ pub struct PageList {
     pub stripes: Vec<StripePages>,
     /// The cursor of the next part, if there is one.
     pub next_cursor: Option<u32>,
+    /// The part has every page of its stripes that exists at some position from here on.
+    pub oldest_readable: Position,
 }
 
 /// Some pages of one stripe.

@@ -6,6 +6,7 @@ use surgepage_format::native::NativeFormat;
 use surgepage_format::{
     PAGE_SIZE, Page, PageId, Position, RecordFormat, RecordSink, Truncation, compute_checksum,
 };
+use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::shard::ShardId;
 
 use crate::log::checker::LogChecker;
@@ -46,21 +47,44 @@ impl PageModel {
         self.list_versions(page_id, position).last()?.record.as_ref().map(|(_, checksum)| *checksum)
     }
 
-    /// Returns the page at `position`, if it exists there.
-    pub fn compute_page(&self, page_id: PageId, position: Position) -> Option<Page> {
+    /// Returns the interval of the page that ends at `position`, with at most `max_record_count`.
+    pub fn compute_interval(
+        &self,
+        page_id: PageId,
+        position: Position,
+        max_record_count: usize,
+    ) -> PageInterval {
         let versions = self.list_versions(page_id, position);
-        let versions = versions.rsplit(|version| version.record.is_none()).next()?;
-        let mut image = [0; PAGE_SIZE];
-        for version in versions {
-            apply_record(page_id, version.position, &version.record.as_ref()?.0, &mut image);
+        let truncation_index = versions.iter().rposition(|version| version.record.is_none());
+        let versions = &versions[truncation_index.unwrap_or(0)..];
+        let mut interval = PageInterval::new(Position(0), true, PageContent::Absent);
+        for (index, Version { position, record }) in versions.iter().enumerate() {
+            if let Some((payload, _)) = record {
+                if versions.len() - index <= max_record_count {
+                    interval.push_record(*position, payload);
+                    continue;
+                }
+                interval.content.apply_record(
+                    &NativeFormat::default(),
+                    page_id,
+                    *position,
+                    payload,
+                );
+            }
+            (interval.start, interval.is_oldest) = (*position, false);
         }
-        (!versions.is_empty()).then_some(image)
+        interval
+    }
+
+    /// Returns the pages of `shard` that have ever existed.
+    pub fn list_all_pages(&self, shard: ShardId, shard_count: u32) -> impl Iterator<Item = PageId> {
+        self.pages.keys().copied().filter(move |id| ShardId::for_page(*id, shard_count) == shard)
     }
 
     /// Returns the pages of `shard` that exist at `position`.
     pub fn list_pages(&self, shard: ShardId, shard_count: u32, position: Position) -> Vec<PageId> {
-        let page_ids = self.pages.keys().filter(|id| ShardId::for_page(**id, shard_count) == shard);
-        page_ids.copied().filter(|id| self.find_checksum(*id, position).is_some()).collect()
+        let page_ids = self.list_all_pages(shard, shard_count);
+        page_ids.filter(|id| self.find_checksum(*id, position).is_some()).collect()
     }
 
     fn list_versions(&self, page_id: PageId, position: Position) -> &[Version] {

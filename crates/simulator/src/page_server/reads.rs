@@ -55,10 +55,8 @@ impl ReadChecker {
         let page_id = PageId::new(random.u128(..FILE_COUNT), random.u32(..=max_block));
         let kind = [ReadKind::Client, ReadKind::Background, ReadKind::Scrub][random.usize(..3)];
         let shard = ShardId::for_page(page_id, world.config.shard_count);
-        let is_retained = matches!(
-            store.get_shard_state(shard),
-            ShardState::Ready { complete_from } if position >= complete_from.max(horizon)
-        );
+        let is_retained =
+            matches!(store.get_shard_state(shard), ShardState::Ready { .. }) && position >= horizon;
         let token = if is_retained { self.retained_token } else { 0 };
         self.start_read(store, ReadRequest { token, page_id, position, kind }, model, world);
         if world.draw_bool(0.02) && store.check_readable(shard, position).is_ok() {

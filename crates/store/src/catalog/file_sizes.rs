@@ -1,26 +1,43 @@
 //! The history of each file's size: 1 + its highest block that is present in this store.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeBounds;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeBounds};
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, Position};
 
-/// The changes of each file's size, oldest first. A file has the size 0 before its first change.
+/// A file has the size 0 before its first change.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct FileSizes(BTreeMap<FileId, VecDeque<(Position, u64)>>);
+struct SizeHistory {
+    changes: BTreeMap<Position, u64>,
+    /// Includes every position at which the size falls.
+    shrink_positions: BTreeSet<Position>,
+}
+
+impl SizeHistory {
+    fn get_size(&self, position: Position) -> u64 {
+        self.changes.range(..=position).next_back().map_or(0, |(_, size)| *size)
+    }
+
+    fn set_size(&mut self, position: Position, block_count: u64) {
+        if block_count < self.get_size(position) {
+            self.shrink_positions.insert(position);
+        }
+        self.changes.insert(position, block_count);
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct FileSizes(BTreeMap<FileId, SizeHistory>);
 
 impl FileSizes {
     pub fn get_size(&self, file: FileId, position: Position) -> u64 {
-        let find_size = || {
-            let changes = self.0.get(&file)?;
-            Some(changes[changes.partition_point(|change| change.0 <= position).checked_sub(1)?].1)
-        };
-        find_size().unwrap_or(0)
+        self.0.get(&file).map_or(0, |history| history.get_size(position))
     }
 
     pub fn get_newest_size(&self, file: FileId) -> u64 {
-        self.0.get(&file).and_then(VecDeque::back).map_or(0, |change| change.1)
+        let newest_change = self.0.get(&file).and_then(|history| history.changes.last_key_value());
+        newest_change.map_or(0, |(_, size)| *size)
     }
 
     /// Returns those of `files` that may have a size. Their pages may have left with their shards.
@@ -28,20 +45,54 @@ impl FileSizes {
         self.0.range(files).map(|(file, _)| *file).collect()
     }
 
+    /// Sets the size from `position` on. No change may be newer.
     pub fn set_size(&mut self, file: FileId, position: Position, block_count: u64) {
-        let changes = self.0.entry(file).or_default();
-        changes.pop_back_if(|change| change.0 == position);
-        changes.push_back((position, block_count));
+        self.0.entry(file).or_default().set_size(position, block_count);
+    }
+
+    /// Returns the first of `positions` at which the size is below `block_count`.
+    pub fn find_smaller(
+        &self,
+        file: FileId,
+        positions: Range<Position>,
+        block_count: u64,
+    ) -> Option<Position> {
+        let start = (!positions.is_empty()).then_some(positions.start)?;
+        let Some(history) = self.0.get(&file) else { return Some(start) };
+        let shrink_positions = history.shrink_positions.range(positions).copied();
+        let mut candidates = [start].into_iter().chain(shrink_positions);
+        candidates.find(|position| history.get_size(*position) < block_count)
+    }
+
+    /// Makes the size at least `block_count` at `positions`. An end of [`Position::MAX`] is open.
+    pub fn raise_size(&mut self, file: FileId, mut positions: Range<Position>, block_count: u64) {
+        while let Some(start) = self.find_smaller(file, positions.clone(), block_count) {
+            positions.start = start;
+            let history = self.0.entry(file).or_default();
+            let end_size = history.get_size(positions.end);
+            while let Some((&position, &size)) = history.changes.range(positions.clone()).next()
+                && size < block_count
+            {
+                history.changes.remove(&position);
+            }
+            history.changes.insert(start, block_count);
+            if positions.end < Position::MAX && end_size != history.get_size(positions.end) {
+                history.changes.insert(positions.end, end_size);
+            }
+            if positions.end < Position::MAX && end_size < block_count {
+                history.shrink_positions.insert(positions.end);
+            }
+        }
     }
 
     /// Removes the changes that no query at or after `horizon` needs.
     pub fn expire_changes(&mut self, horizon: Position) {
-        self.0.retain(|_, changes| {
-            let expired_count =
-                changes.partition_point(|change| change.0 <= horizon).saturating_sub(1);
-            changes.drain(..expired_count);
-            changes.pop_front_if(|change| change.1 == 0);
-            !changes.is_empty()
+        self.0.retain(|_, history| {
+            let size = history.get_size(horizon);
+            history.changes.retain(|position, _| *position > horizon);
+            history.changes.extend((size > 0).then_some((horizon, size)));
+            history.shrink_positions.retain(|position| *position > horizon);
+            !history.changes.is_empty()
         });
     }
 }

@@ -15,6 +15,8 @@ use file_sizes::FileSizes;
 pub(crate) use page::{ActivePage, ChainLength, Content, Pending, ReadPlan, Stamp, Version};
 pub(crate) use table::{Ordinal, PageState, PageTable, list_ordinals};
 
+use crate::history::RecordGroup;
+
 /// What a store holds of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShardState {
@@ -25,9 +27,16 @@ pub enum ShardState {
         /// The received position when the shard was added.
         start: Position,
     },
+    /// Every page, but not yet its history. Records are replayed, and reads are refused.
+    Backfilling {
+        /// The received position when the shard was added.
+        start: Position,
+    },
     /// Every page.
     Ready {
-        /// The oldest position at which the store ever had every page.
+        /// The received position when the shard was added.
+        start: Position,
+        /// The position back to which history was copied, unless the horizon is newer.
         complete_from: Position,
     },
 }
@@ -39,6 +48,8 @@ pub(crate) enum Update {
     AddVersion { ordinal: Ordinal, version: Version, pending: Pending, replaces_history: bool },
     SetFileSize { file: FileId, position: Position, block_count: u64 },
     SetShardState { shard: ShardId, state: ShardState },
+    PrependVersion { ordinal: Ordinal, version: Version, group: RecordGroup },
+    RaiseFileSize { file: FileId, start: Position, end: Position, block_count: u64 },
 }
 
 /// The part of the catalog that is not about single pages.
@@ -76,13 +87,21 @@ impl Catalog {
                 self.pages.reset_stripe(stripe_index, first_page, retired_slots)
             }
             Update::AddVersion { ordinal, version, pending, replaces_history } => {
-                let page = self.pages.add_version(ordinal, version, pending);
+                let page = self.pages.schedule_expiry(ordinal, version.stamp.position);
+                page.add_version(version, pending);
                 if replaces_history {
                     page.expire_versions(Position::MAX, retired_slots);
                 }
             }
             Update::SetFileSize { file, position, block_count } => {
                 self.summary.file_sizes.set_size(file, position, block_count)
+            }
+            Update::PrependVersion { ordinal, version, group } => {
+                let page = self.pages.schedule_expiry(ordinal, version.stamp.position);
+                page.prepend_version(version, group, retired_slots)
+            }
+            Update::RaiseFileSize { file, start, end, block_count } => {
+                self.summary.file_sizes.raise_size(file, start..end, block_count)
             }
             Update::SetShardState { shard, state } => {
                 self.summary.shard_states[shard.0 as usize] = state

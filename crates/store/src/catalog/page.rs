@@ -154,11 +154,12 @@ impl ActivePage {
         let successor_index =
             versions.partition_point(|version| version.stamp.position <= position);
         let successor = versions.get(successor_index).unwrap_or(&self.latest);
-        Some(ReadPlan {
-            base: versions[successor_index.checked_sub(1)?],
-            newest_record: successor.stamp.last_record,
-            group: successor.group,
-        })
+        let (base, group) = (versions[successor_index.checked_sub(1)?], successor.group);
+        // The records between installed versions were never in the main journal.
+        let is_installed = successor.stamp.last_record == base.stamp.last_record;
+        let newest_record =
+            if is_installed { group.last_record } else { successor.stamp.last_record };
+        Some(ReadPlan { base, newest_record, group })
     }
 
     pub fn add_record(&mut self, stamp: Stamp, cost_nanos: u32) {
@@ -189,6 +190,24 @@ impl ActivePage {
         self.spilled_count = 0;
     }
 
+    /// Makes `version`, which precedes `latest`, the oldest one. `group` has the records after it.
+    pub fn prepend_version(
+        &mut self,
+        version: Version,
+        group: RecordGroup,
+        retired_slots: &mut Vec<u32>,
+    ) {
+        let versions = &mut self.older_versions;
+        let count = versions.partition_point(|old| old.stamp.position <= version.stamp.position);
+        retired_slots.extend(versions.drain(..count).filter_map(|old| old.content.get_slot()));
+        versions.first_mut().unwrap_or(&mut self.latest).group = group;
+        versions.insert(0, version);
+    }
+
+    pub fn get_oldest_version(&self) -> &Version {
+        self.older_versions.first().unwrap_or(&self.latest)
+    }
+
     /// Removes the versions that no read at or after `horizon` needs.
     pub fn expire_versions(&mut self, horizon: Position, retired_slots: &mut Vec<u32>) {
         let versions = &mut self.older_versions;
@@ -202,7 +221,7 @@ impl ActivePage {
         );
     }
 
-    pub fn list_versions(&self) -> impl Iterator<Item = &Version> {
+    pub fn list_versions(&self) -> impl DoubleEndedIterator<Item = &Version> {
         self.older_versions.iter().chain([&self.latest])
     }
 }

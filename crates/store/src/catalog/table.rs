@@ -7,7 +7,7 @@ use std::ops::Range;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use super::page::{ActivePage, Content, Pending, ReadPlan, Version};
+use super::page::{ActivePage, Content, ReadPlan, Version};
 use crate::cache::CacheHandle;
 use crate::prefetch::prefetch;
 
@@ -210,21 +210,15 @@ impl PageTable {
         }
     }
 
-    pub fn add_version(
-        &mut self,
-        ordinal: Ordinal,
-        version: Version,
-        pending: Pending,
-    ) -> &mut ActivePage {
-        let entry = (version.stamp.position, ordinal);
+    /// Returns the page, to which the caller must add a version at `position`.
+    pub fn schedule_expiry(&mut self, ordinal: Ordinal, position: Position) -> &mut ActivePage {
+        let entry = (position, ordinal);
         if entry.0 <= self.expired_position {
             self.expiry_queue.push_front(entry);
         } else {
             self.expiry_queue.push_back(entry);
         }
-        let page = self.activate_page(ordinal);
-        page.add_version(version, pending);
-        page
+        self.activate_page(ordinal)
     }
 
     /// Takes the next page that has a version to expire at `horizon`.

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use fastrand::Rng;
 use surgepage_format::native::Operation;
 use surgepage_format::{PageId, Position};
+use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::simulated_disk::SimulatedDisk;
 use surgepage_store::{IoRequest, ReadError, ReadKind, ReadReply, ReadRequest, Store, StoreConfig};
 
-use crate::model::{ExpectedPage, ModelLog, TestFormat};
+use crate::model::{ModelLog, TestFormat};
 
 pub const SHARD_COUNT: u32 = 4;
 
@@ -28,14 +29,23 @@ pub struct Replies {
 impl Replies {
     fn check_reply(&mut self, log: &ModelLog, reply: ReadReply<'_>) {
         self.unanswered_count -= 1;
+        let ReadRequest { page_id, position, .. } = reply.request;
+        if let Some(interval) = reply.interval {
+            let mut content = interval.content.clone();
+            assert!(content == log.get_page(page_id, interval.start), "{:?}", reply.request);
+            for (position, payload) in interval.iter_records() {
+                content.apply_record(&TestFormat, page_id, position, payload);
+            }
+            return assert!(content == log.get_page(page_id, position), "{:?}", reply.request);
+        }
         let actual = match reply.result {
-            Ok(None) => ExpectedPage::Absent,
-            Ok(Some(page)) => ExpectedPage::Present(Box::new(*page)),
-            Err(ReadError::RedoFailed) => ExpectedPage::RedoFailed,
+            Ok(None) => PageContent::Absent,
+            Ok(Some(page)) => PageContent::Image(Box::new(*page)),
+            Err(ReadError::RedoFailed) => PageContent::RedoFailed,
             Err(error) => return self.errors.push((reply.request, error)),
         };
         self.checked_count += 1;
-        let expected = log.get_page(reply.request.page_id, reply.request.position);
+        let expected = log.get_page(page_id, position);
         assert!(actual == expected, "wrong page for {:?}", reply.request);
     }
 }
@@ -60,7 +70,7 @@ impl Harness {
         let mut disk = SimulatedDisk::default();
         let mut store = disk.open_store(config, Arc::new(TestFormat)).unwrap();
         store.add_shards(list_all_shards());
-        list_all_shards().for_each(|shard| store.finish_loading(shard));
+        list_all_shards().for_each(|shard| store.finish_loading(shard, Position(0)));
         let mut harness = Self {
             store,
             config,

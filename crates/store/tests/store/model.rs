@@ -7,6 +7,7 @@ use surgepage_format::{
     FileId, PAGE_SIZE, Page, PageId, Position, RecordError, RecordFormat, RecordSink, RecordTraits,
     RedoError, Truncation,
 };
+use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::records::{encode_record_entry, encode_truncation_entry};
 
 /// The key of the delete operation on which [`TestFormat`] fails.
@@ -43,13 +44,6 @@ impl RecordFormat for TestFormat {
         }
         NATIVE.apply_record(page_id, position, payload, page)
     }
-}
-
-#[derive(Debug, PartialEq)]
-pub enum ExpectedPage {
-    Absent,
-    Present(Box<Page>),
-    RedoFailed,
 }
 
 #[derive(Default)]
@@ -112,24 +106,44 @@ impl ModelLog {
         indexes[..count].iter().map(|index| &self.records[*index].2[..])
     }
 
-    pub fn get_page(&self, page_id: PageId, position: Position) -> ExpectedPage {
-        let mut state = ExpectedPage::Absent;
+    pub fn get_page(&self, page_id: PageId, position: Position) -> PageContent {
+        let mut state = PageContent::Absent;
         for payload in self.list_page_records(page_id, position) {
             let mut page = match (Operation::decode(payload).unwrap(), state) {
                 (Operation::Truncate, _) => {
-                    state = ExpectedPage::Absent;
+                    state = PageContent::Absent;
                     continue;
                 }
-                (Operation::Image(_), _) | (_, ExpectedPage::Absent) => {
+                (Operation::Image(_), _) | (_, PageContent::Absent) => {
                     Some(Box::new([0; PAGE_SIZE]))
                 }
-                (_, ExpectedPage::Present(page)) => Some(page),
-                (_, ExpectedPage::RedoFailed) => None,
+                (_, PageContent::Image(page)) => Some(page),
+                (_, PageContent::RedoFailed) => None,
             };
             page.take_if(|page| TestFormat.apply_record(page_id, position, payload, page).is_err());
-            state = page.map_or(ExpectedPage::RedoFailed, ExpectedPage::Present);
+            state = page.map_or(PageContent::RedoFailed, PageContent::Image);
         }
         state
+    }
+
+    /// Returns the interval of the page that ends at `position`, with at most `max_record_count`.
+    pub fn get_interval(
+        &self,
+        page_id: PageId,
+        position: Position,
+        max_record_count: usize,
+    ) -> PageInterval {
+        let indexes = self.pages.get(&page_id).map_or(&[][..], Vec::as_slice);
+        let records = indexes.iter().map(|index| &self.records[*index]);
+        let mut records: Vec<_> = records.filter(|record| record.0 <= position).collect();
+        let is_truncation = |payload: &[u8]| Operation::decode(payload) == Ok(Operation::Truncate);
+        let newest = records.iter().rev().take_while(|record| !is_truncation(&record.2));
+        let tail = records.split_off(records.len() - newest.take(max_record_count).count());
+        let start = records.last().map_or(Position(0), |record| record.0);
+        let mut interval =
+            PageInterval::new(start, records.is_empty(), self.get_page(page_id, start));
+        tail.iter().for_each(|(position, _, payload)| interval.push_record(*position, payload));
+        interval
     }
 
     pub fn is_present(&self, page_id: PageId, position: Position) -> bool {

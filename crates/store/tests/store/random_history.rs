@@ -8,15 +8,15 @@ use surgepage_protocol::shard::ShardId;
 use surgepage_store::{InstallError, ReadError, ReadKind, ShardState};
 
 use crate::harness::{Harness, SHARD_COUNT, list_all_shards};
-use crate::model::{ExpectedPage, FAILING_KEY};
+use crate::model::FAILING_KEY;
 
 struct RandomRun {
     harness: Harness,
     block_count: u32,
     /// The pages that each loading shard still needs.
     missing_pages: BTreeMap<ShardId, Vec<PageId>>,
-    /// The newest position from which each page was installed.
-    install_positions: BTreeMap<PageId, Position>,
+    /// The end of the next interval of each page whose history is incomplete.
+    missing_intervals: BTreeMap<PageId, Position>,
 }
 
 impl RandomRun {
@@ -55,32 +55,63 @@ impl RandomRun {
         }
     }
 
-    /// Returns whether the store accepted the page's state at a random position.
+    /// Returns whether the store accepted the page's newest interval at a random position.
     fn install_page(&mut self, page_id: PageId, min_position: Position) -> bool {
-        let position = if self.harness.random.u8(..8) == 0 {
-            self.harness.log.end
-        } else {
-            self.choose_position().max(min_position)
+        let position = self.choose_position().max(min_position);
+        let Harness { log, store, random, .. } = &mut self.harness;
+        let interval = log.get_interval(page_id, position, random.usize(..3));
+        match store.install_page(page_id, position, &interval) {
+            Err(InstallError::TooOld { .. }) => return false,
+            result => self.set_missing_interval(page_id, result.unwrap()),
+        }
+        true
+    }
+
+    fn set_missing_interval(&mut self, page_id: PageId, end: Option<Position>) {
+        self.missing_intervals.remove(&page_id);
+        self.missing_intervals.extend(end.map(|end| (page_id, end)));
+    }
+
+    /// Installs one missing interval of `shard`. Returns whether there was one.
+    fn continue_backfill(&mut self, shard: ShardId) -> bool {
+        let mut intervals = self.missing_intervals.iter();
+        let Some((&page_id, &end)) =
+            intervals.find(|(page_id, _)| ShardId::for_page(**page_id, SHARD_COUNT) == shard)
+        else {
+            return false;
         };
-        let image = match self.harness.log.get_page(page_id, position) {
-            ExpectedPage::Absent => return true,
-            ExpectedPage::Present(page) => Some(page),
-            ExpectedPage::RedoFailed => None,
-        };
-        let newest_install = self.install_positions.entry(page_id).or_default();
-        *newest_install = position.max(*newest_install);
-        let result = match image {
-            Some(image) => self.harness.store.install_page(page_id, position, &image),
-            None => self.harness.store.install_redo_failure(page_id, position),
-        };
-        !matches!(result, Err(InstallError::TooOld { .. }))
+        let Harness { log, store, random, .. } = &mut self.harness;
+        let max_record_count = [0, 2, 200, 200][random.usize(..4)];
+        let result =
+            store.prepend_interval(page_id, end, &log.get_interval(page_id, end, max_record_count));
+        self.set_missing_interval(page_id, result.unwrap());
+        true
+    }
+
+    /// Replaces a page of a ready shard, with its history.
+    fn repair_page(&mut self, page_id: PageId) {
+        let shard = ShardId::for_page(page_id, SHARD_COUNT);
+        if matches!(self.harness.store.get_shard_state(shard), ShardState::Ready { .. }) {
+            self.install_page(page_id, Position(0));
+            while self.continue_backfill(shard) {}
+        }
+    }
+
+    fn reload_shard(&mut self, shard: ShardId) {
+        self.harness.store.drop_shards([shard]);
+        self.harness.store.add_shards([shard]);
+        self.missing_pages.remove(&shard);
+        self.missing_intervals
+            .retain(|page_id, _| ShardId::for_page(*page_id, SHARD_COUNT) != shard);
     }
 
     /// Returns whether a shard was loading.
     fn continue_loading(&mut self) -> bool {
         let loading_shard =
             list_all_shards().find_map(|shard| match self.harness.store.get_shard_state(shard) {
-                ShardState::Loading { start } => Some((shard, start)),
+                ShardState::Loading { start } | ShardState::Backfilling { start } => {
+                    Some((shard, start))
+                }
                 _ => None,
             });
         let Some((shard, start)) = loading_shard else {
@@ -97,18 +128,18 @@ impl RandomRun {
             pages.pop_if(|page_id| self.install_page(*page_id, start));
         }
         if pages.is_empty() {
-            self.harness.store.finish_loading(shard);
-        } else {
-            self.missing_pages.insert(shard, pages);
+            self.harness.store.start_backfill(shard);
+            if !(0..16).all(|_| self.continue_backfill(shard)) {
+                self.harness.store.finish_loading(shard, Position(0));
+            }
         }
+        self.missing_pages.insert(shard, pages);
         true
     }
 
     fn check_file_size(&mut self) {
         let (file, position) = (self.choose_page().file, self.choose_position());
-        if let Ok(size) = self.harness.store.get_file_size(file, position, list_all_shards())
-            && self.install_positions.values().all(|installed_at| *installed_at <= position)
-        {
+        if let Ok(size) = self.harness.store.get_file_size(file, position, list_all_shards()) {
             assert_eq!(size, self.harness.log.get_file_size(file, position));
         }
     }
@@ -120,15 +151,18 @@ impl RandomRun {
             0 => {
                 let loses_power = harness.random.bool();
                 harness.restart(loses_power);
-                self.missing_pages.clear();
+                self.missing_intervals.clear();
+                for shard in list_all_shards() {
+                    if !matches!(
+                        self.harness.store.get_shard_state(shard),
+                        ShardState::Ready { .. }
+                    ) {
+                        self.reload_shard(shard);
+                    }
+                }
             }
-            1 => {
-                let shard = ShardId(harness.random.u32(..SHARD_COUNT));
-                harness.store.drop_shards([shard]);
-                harness.store.add_shards([shard]);
-                self.missing_pages.remove(&shard);
-            }
-            2..6 => _ = self.install_page(page_id, Position(0)),
+            1 => self.reload_shard(ShardId::for_page(page_id, SHARD_COUNT)),
+            2..6 => self.repair_page(page_id),
             6..12 => harness.horizon = position,
             12..20 => self.check_file_size(),
             20..50 => _ = harness.store.start_commit(),
@@ -136,7 +170,8 @@ impl RandomRun {
             150..250 => self.append_records(),
             250..350 => harness.ingest_frame(1000),
             350..380 => harness.start_read(page_id, position, ReadKind::Scrub),
-            380..500 => harness.start_read(page_id, position, ReadKind::Client),
+            380..400 => harness.start_read(page_id, position, ReadKind::History),
+            400..500 => harness.start_read(page_id, position, ReadKind::Client),
             500..900 => _ = harness.run_read_step(),
             900..1000 => _ = harness.store.run_urgent_step(),
             1000..1200 => _ = harness.store.run_maintenance_step(),
@@ -152,13 +187,10 @@ impl RandomRun {
         for (request, error) in self.harness.replies.errors.drain(..) {
             let state =
                 self.harness.store.get_shard_state(ShardId::for_page(request.page_id, SHARD_COUNT));
-            let is_expected = match (&error, state) {
-                (ReadError::ShardLoading, ShardState::Loading { .. }) => true,
-                (ReadError::TooOld { .. }, ShardState::Ready { complete_from }) => {
-                    request.position < complete_from
-                }
-                (ReadError::Damaged, _) => {
-                    self.install_positions.get(&request.page_id) > Some(&request.position)
+            let is_expected = match error {
+                ReadError::ShardLoading => !matches!(state, ShardState::Ready { .. }),
+                ReadError::TooOld { .. } => {
+                    request.position < self.harness.store.get_positions().horizon
                 }
                 _ => false,
             };
@@ -174,7 +206,7 @@ fn run_seed(seed: u64) {
         harness,
         block_count,
         missing_pages: BTreeMap::new(),
-        install_positions: BTreeMap::new(),
+        missing_intervals: BTreeMap::new(),
     };
     for _ in 0..10 {
         let replay_share = run.harness.random.u32(..400);

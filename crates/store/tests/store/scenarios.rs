@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use surgepage_format::native::Operation;
 use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
 use surgepage_store::{
     IngestError, OpenError, ReadError, ReadKind, Store, StoreConfig, StoreCounters, StoreFile,
 };
 
 use crate::harness::Harness;
-use crate::model::{ExpectedPage, FAILING_KEY, TestFormat};
+use crate::model::{FAILING_KEY, TestFormat};
 
 const PAGE: PageId = PageId::new(1, 7);
 
@@ -155,7 +156,7 @@ fn a_redo_failure_marks_only_its_page_and_counts_as_applied() {
     append_uniform_records(&mut harness, 10, 100);
     harness.apply_everything();
     harness.restart(true);
-    assert_eq!(harness.log.get_page(PAGE, harness.log.end), ExpectedPage::RedoFailed);
+    assert_eq!(harness.log.get_page(PAGE, harness.log.end), PageContent::RedoFailed);
     assert_eq!(harness.read_page(PAGE, harness.log.end), Ok(()));
     assert_eq!(harness.read_page(PAGE, before_failure), Ok(()));
     assert_eq!(harness.read_page(PageId::new(1, 8), harness.log.end), Ok(()));
@@ -197,10 +198,8 @@ fn bit_rot_is_never_served_and_an_installed_page_repairs_it() {
                     (error, harness.store.poll_damaged_page()),
                     (ReadError::Damaged, Some(page_id))
                 );
-                let ExpectedPage::Present(image) = harness.log.get_page(page_id, end) else {
-                    unreachable!()
-                };
-                harness.store.install_page(page_id, end, &image).unwrap();
+                let interval = harness.log.get_interval(page_id, end, 0);
+                harness.store.install_page(page_id, end, &interval).unwrap();
                 assert_eq!(harness.read_page(page_id, end), Ok(()));
                 repair_count += 1;
             }

@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use surgepage_client::{Client, ClientError, PAGE_SIZE, PageId, ReadOptions, ServiceError, Writer};
+use surgepage_client::{
+    Client, ClientError, PAGE_SIZE, PageId, Position, ReadOptions, ServiceError, Writer,
+};
 use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::node::{InjectFault, InjectedFault};
@@ -37,6 +39,8 @@ struct Scenario {
     client: Client,
     writer: Writer,
     history: PageHistory,
+    /// The old positions that a lease retains.
+    leased_positions: Vec<Position>,
 }
 
 impl Scenario {
@@ -53,11 +57,19 @@ impl Scenario {
         .await;
         let client = cluster.connect();
         let writer = client.open_writer().await.unwrap();
-        Self { cluster, client, writer, history: PageHistory::new() }
+        Self { cluster, client, writer, history: PageHistory::new(), leased_positions: Vec::new() }
     }
 
     async fn append_records(&mut self, byte_count: u64) {
         self.history.append_records(&self.writer, byte_count).await;
+    }
+
+    /// Takes a lease at the end of the log, and then appends `byte_count` bytes.
+    async fn append_leased_records(&mut self, byte_count: u64) {
+        let start = self.history.end;
+        self.client.acquire_lease(start, 10 * TIMEOUT).await.unwrap();
+        self.leased_positions.extend([start, start + byte_count / 2]);
+        self.append_records(byte_count).await;
     }
 
     fn get_data_directory(&self) -> PathBuf {
@@ -97,7 +109,9 @@ impl Scenario {
         self.cluster.kill(OTHER_SERVER);
         self.cluster.kill(SERVER);
         self.cluster.start(SERVER).unwrap();
-        self.history.assert_pages_match(&self.client, self.history.end).await;
+        for position in self.leased_positions.iter().chain([&self.history.end]) {
+            self.history.assert_pages_match(&self.client, *position).await;
+        }
     }
 }
 
@@ -246,6 +260,26 @@ async fn wiped_or_corrupt_store_is_copied_from_its_peer_under_load() {
 }
 
 #[tokio::test]
+async fn rebuilding_both_copies_in_turn_keeps_leased_positions() {
+    let mut scenario = Scenario::start(2, SHORT_HISTORY).await;
+    scenario.append_records(1 << 20).await;
+    scenario.wait_until_history_expires().await;
+    scenario.append_leased_records(8 << 20).await;
+    let leased_end = scenario.history.end;
+    wait_until("only the page servers have the leased records", async || {
+        scenario.append_records(4 << 20).await;
+        let status = scenario.client.call_leader(&GetReplicaStatus {}).await.unwrap();
+        (status.trimmed > leased_end).then_some(())
+    })
+    .await;
+    for node in [OTHER_SERVER, SERVER] {
+        scenario.cluster.wipe(node).unwrap();
+        scenario.cluster.start_and_wait().await;
+    }
+    scenario.assert_server_is_complete().await;
+}
+
+#[tokio::test]
 async fn store_that_is_older_than_the_trimmed_log_is_rebuilt() {
     let mut scenario = Scenario::start(2, SHORT_HISTORY).await;
     scenario.append_records(1 << 20).await;
@@ -273,7 +307,7 @@ async fn scrub_finds_and_repairs_bit_rot() {
     scenario.cluster.update_config(|config| config.policy = "idle".to_owned()).unwrap();
     scenario.cluster.kill(SERVER);
     scenario.cluster.start_and_wait().await;
-    scenario.append_records(40_000).await;
+    scenario.append_leased_records(40_000).await;
     let end = scenario.history.end;
     let page_count =
         (scenario.wait_for_status("the log is applied", |status| status.applied == end).await)

@@ -54,30 +54,20 @@ async fn cluster_grows_and_drains_without_losing_a_leased_position() {
     cluster.run_command(&["servers", "drain", "0", "1", "2"]).expect_error(1, "add a server first");
 
     let leased_position = history.end;
-    let lease = client.acquire_lease(leased_position, 10 * TIMEOUT).await.unwrap();
+    client.acquire_lease(leased_position, 10 * TIMEOUT).await.unwrap();
     history.append_records(&writer, 100_000).await;
     client.call_leader(&ChangeServers::Drain(ServerId(0))).await.unwrap();
     run_load_until(&client, &mut history, "the drain starts", |status| {
         status.moving_shard_count > 0
     })
     .await;
-    tokio::time::sleep(3 * cluster.get_config().history).await;
-    assert!(
-        client
-            .get_shard_map()
-            .await
-            .unwrap()
-            .shards
-            .iter()
-            .any(|copies| !copies.loading.is_empty())
-    );
     history.assert_pages_match(&client, leased_position).await;
 
-    client.release_lease(lease).await.unwrap();
     cluster.run_command(&["servers", "drain", "0", "1"]).expect_success();
     cluster.run_command(&["servers", "remove", "0", "1"]).expect_success();
     (0..2).for_each(|id| cluster.wipe(NodeId::PageServer(ServerId(id))).unwrap());
     history.assert_pages_match(&client, history.end).await;
+    history.assert_pages_match(&client, leased_position).await;
 }
 
 #[tokio::test]
@@ -85,7 +75,11 @@ async fn lost_servers_are_replaced_from_peers_and_from_the_archive() {
     let layout = ClusterLayout { page_server_count: 4, ..ClusterLayout::default() };
     let cluster = TestCluster::start_with(layout, shorten_intervals).await;
     let (client, mut history) = (cluster.connect(), PageHistory::new());
-    history.append_records(&client.open_writer().await.unwrap(), 4 << 20).await;
+    let writer = client.open_writer().await.unwrap();
+    history.append_records(&writer, 2 << 20).await;
+    let leased_position = history.end;
+    client.acquire_lease(leased_position, 10 * TIMEOUT).await.unwrap();
+    history.append_records(&writer, 2 << 20).await;
     (0..2).for_each(|id| cluster.wipe(NodeId::PageServer(ServerId(id))).unwrap());
     wait_until("status shows the lost copies", async || {
         let status = client.get_cluster_status().await.find_leader()?.placement.clone()?;
@@ -100,5 +94,7 @@ async fn lost_servers_are_replaced_from_peers_and_from_the_archive() {
     })
     .await;
     cluster.kill(NodeId::PageServer(ServerId(2)));
-    history.assert_pages_match(&client, history.end).await;
+    for position in [leased_position, leased_position + (1 << 20), history.end] {
+        history.assert_pages_match(&client, position).await;
+    }
 }

@@ -1,0 +1,163 @@
+//! The pages of one range of a shard, and their history, while a reconstruction applies the log.
+
+use std::collections::BTreeMap;
+
+use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat, Truncation};
+use surgepage_protocol::page_interval::{MAX_INTERVAL_RECORD_BYTES, PageContent, PageInterval};
+
+/// The limits on one interval, which bound the redo of a read at an old position.
+const MAX_INTERVAL_RECORD_COUNT: u32 = 256;
+const MAX_INTERVAL_COST_NANOS: u64 = 200_000;
+
+#[derive(Default)]
+struct PageState {
+    /// The snapshot's image already holds the changes up to this position.
+    snapshot_position: Position,
+    content: PageContent,
+    /// Oldest first. Empty until the page changes after `history_start`.
+    intervals: Vec<PageInterval>,
+    /// The record count and the cost of the last interval.
+    chain_length: (u32, u64),
+    memory_bytes: usize,
+}
+
+impl PageState {
+    /// Starts an interval at the current content. Returns the memory that it adds.
+    fn start_interval(&mut self, start: Position) -> usize {
+        let is_oldest = self.intervals.is_empty();
+        self.intervals.push(PageInterval::new(start, is_oldest, self.content.clone()));
+        self.chain_length = (0, 0);
+        PAGE_SIZE
+    }
+
+    /// Applies a record, or a truncation without `payload`. Returns the memory that it adds.
+    fn apply_change(
+        &mut self,
+        format: &dyn RecordFormat,
+        history_start: Position,
+        (page_id, position, payload): (PageId, Position, Option<&[u8]>),
+    ) -> usize {
+        if position <= self.snapshot_position {
+            return 0;
+        }
+        let mut added_bytes = 0;
+        if position > history_start && self.intervals.is_empty() {
+            added_bytes += self.start_interval(history_start);
+        }
+        match payload {
+            Some(payload) => self.content.apply_record(format, page_id, position, payload),
+            None => self.content = PageContent::Absent,
+        }
+        if let Some(interval) = self.intervals.last_mut() {
+            let (record_count, cost_nanos) = &mut self.chain_length;
+            let has_room = *record_count < MAX_INTERVAL_RECORD_COUNT
+                && *cost_nanos < MAX_INTERVAL_COST_NANOS
+                && interval.get_record_bytes() < MAX_INTERVAL_RECORD_BYTES;
+            if let Some(payload) = payload.filter(|_| has_room) {
+                interval.push_record(position, payload);
+                *record_count += 1;
+                *cost_nanos += u64::from(format.describe_record(payload).cost_nanos);
+                // The list of records has spare capacity.
+                added_bytes += 2 * payload.len();
+            } else {
+                added_bytes += self.start_interval(position);
+            }
+        }
+        self.memory_bytes += added_bytes;
+        added_bytes
+    }
+}
+
+/// The pages from `first_page` to before `end_page`. `end_page` drops when they exceed the memory
+/// limit, but one page always remains.
+pub(crate) struct PageWindow<'a> {
+    format: &'a dyn RecordFormat,
+    history_start: Position,
+    pages: BTreeMap<PageId, PageState>,
+    first_page: PageId,
+    end_page: Option<PageId>,
+    memory_bytes: usize,
+    memory_limit_bytes: usize,
+}
+
+/// A page and its intervals, oldest first. There is at least one.
+pub type PageHistory = (PageId, Vec<PageInterval>);
+
+impl<'a> PageWindow<'a> {
+    pub fn new(
+        format: &'a dyn RecordFormat,
+        history_start: Position,
+        first_page: PageId,
+        memory_limit_bytes: usize,
+    ) -> Self {
+        let (pages, end_page, memory_bytes) = Default::default();
+        Self {
+            format,
+            history_start,
+            pages,
+            first_page,
+            end_page,
+            memory_bytes,
+            memory_limit_bytes,
+        }
+    }
+
+    /// Adds the page's state at `snapshot_position`, which is at or before `history_start`.
+    pub fn insert_page(
+        &mut self,
+        page_id: PageId,
+        snapshot_position: Position,
+        content: PageContent,
+    ) {
+        if page_id >= self.first_page && self.end_page.is_none_or(|end_page| page_id < end_page) {
+            let memory_bytes = PAGE_SIZE;
+            let page = PageState { snapshot_position, content, memory_bytes, ..Default::default() };
+            self.pages.insert(page_id, page);
+            self.add_memory(memory_bytes);
+        }
+    }
+
+    pub fn apply_record(&mut self, page_id: PageId, position: Position, payload: &[u8]) {
+        if !self.pages.contains_key(&page_id) {
+            self.insert_page(page_id, Position(0), PageContent::Absent);
+        }
+        let Some(page) = self.pages.get_mut(&page_id) else { return };
+        let change = (page_id, position, Some(payload));
+        let added_bytes = page.apply_change(self.format, self.history_start, change);
+        self.add_memory(added_bytes);
+    }
+
+    pub fn apply_truncation(&mut self, position: Position, truncation: Truncation) {
+        let first_page = PageId { file: truncation.first_file, block: truncation.block_count };
+        let last_page = PageId { file: truncation.last_file, block: u32::MAX };
+        let mut added_bytes = 0;
+        for (&page_id, page) in self.pages.range_mut(first_page..=last_page) {
+            if truncation.removes_page(page_id) && page.content != PageContent::Absent {
+                let change = (page_id, position, None);
+                added_bytes += page.apply_change(self.format, self.history_start, change);
+            }
+        }
+        self.add_memory(added_bytes);
+    }
+
+    fn add_memory(&mut self, byte_count: usize) {
+        self.memory_bytes += byte_count;
+        while self.memory_bytes > self.memory_limit_bytes
+            && self.pages.len() > 1
+            && let Some((page_id, page)) = self.pages.pop_last()
+        {
+            self.memory_bytes -= page.memory_bytes;
+            self.end_page = Some(page_id);
+        }
+    }
+
+    /// Returns the pages that exist at some position from `history_start` on, and `end_page`.
+    pub fn into_histories(self) -> (Vec<PageHistory>, Option<PageId>) {
+        let histories = self.pages.into_iter().filter_map(|(page_id, page)| match page.content {
+            _ if !page.intervals.is_empty() => Some((page_id, page.intervals)),
+            PageContent::Absent => None,
+            content => Some((page_id, vec![PageInterval::new(self.history_start, true, content)])),
+        });
+        (histories.collect(), self.end_page)
+    }
+}
