@@ -101,6 +101,7 @@ impl Store {
             file_offset,
             byte_count,
         );
+        task.state.journal_read_count += 1;
         self.counters.journal_reads += 1;
     }
 

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use smallvec::SmallVec;
+use arrayvec::ArrayVec;
 use surgepage_format::Position;
 
 use crate::Store;
@@ -21,7 +21,7 @@ const IO_MEMORY_BYTES: u64 = 3 * MAX_UNFINISHED_WRITE_BYTES as u64;
 const MIN_REGION_COUNT: usize = 4;
 
 /// A page is replayed early if more of its pending records than this would have to be read from disk.
-const MAX_SPILLED_RECORDS: u8 = 2;
+pub(crate) const MAX_SPILLED_RECORDS: u8 = 2;
 
 /// The segments that are examined ahead of their eviction.
 const SPILL_LOOKAHEAD_SEGMENTS: usize = 2;
@@ -120,7 +120,7 @@ impl Store {
         }
         let horizon = self.maintenance.reclaim_horizon;
         let table = &mut self.catalog.pages;
-        let ordinals: SmallVec<[_; ITEMS_PER_STEP]> =
+        let ordinals: ArrayVec<_, ITEMS_PER_STEP> =
             std::iter::from_fn(|| table.pop_expired_page(horizon)).take(ITEMS_PER_STEP).collect();
         table.prefetch_pages(ordinals.iter().copied());
         table.prefetch_versions(ordinals.iter().copied());

@@ -23,7 +23,8 @@ const ENVELOPE_HEADER_BYTES: usize = 8;
 pub(crate) fn encode_envelope(output: &mut Vec<u8>, salt: u64, value: &impl Serialize) {
     let start = output.len();
     output.extend_from_slice(&[0; ENVELOPE_HEADER_BYTES]);
-    postcard::to_io(value, &mut *output).expect("store metadata is serializable");
+    *output =
+        postcard::to_extend(value, std::mem::take(output)).expect("store metadata is serializable");
     let envelope = &mut output[start..];
     let length = u32::try_from(envelope.len()).expect("an envelope is under 4 GiB");
     envelope[4..ENVELOPE_HEADER_BYTES].copy_from_slice(&length.to_le_bytes());

@@ -4,12 +4,12 @@
 //! are a few hundred instructions away. So each level of pointers gets a tight loop of its own over
 //! a batch of pages. Nothing here affects a result.
 
-use smallvec::SmallVec;
+use arrayvec::ArrayVec;
 use surgepage_format::PageId;
 
 use crate::Store;
 use crate::catalog::Ordinal;
-use crate::journal::{Address, Journal, peek_links};
+use crate::journal::{Address, Journal, get_stated_length, peek_links};
 
 /// The most pages in a batch.
 pub(crate) const BATCH_PAGES: usize = 32;
@@ -47,19 +47,30 @@ pub(crate) fn prefetch<T>(value: &T) {
 impl Journal {
     /// Loads the resident records of `chains`, breadth first.
     pub fn prefetch_chains(&self, chains: impl IntoIterator<Item = ChainPart>) {
-        let mut parts = SmallVec::<[(ChainPart, &[u8]); MAX_RECORD_COUNT + 2]>::new();
-        let add_part = |parts: &mut SmallVec<_>, part: ChainPart| {
-            if part.address > part.floor {
-                parts.extend(self.prefetch_entry(part.address).map(|bytes| (part, bytes)));
+        let mut parts = ArrayVec::<(Address, &[u8]), { MAX_RECORD_COUNT + 2 }>::new();
+        let add_part = |parts: &mut ArrayVec<_, _>, address: Address, floor: Address| {
+            if address > floor
+                && let Some(bytes) = self.get_resident_bytes(address)
+            {
+                bytes.first_chunk::<CACHE_LINE_BYTES>().inspect(|line| prefetch(*line));
+                parts.push((floor, bytes));
             }
         };
-        chains.into_iter().for_each(|chain| add_part(&mut parts, chain));
+        chains.into_iter().for_each(|chain| add_part(&mut parts, chain.address, chain.floor));
         let mut index = 0;
         while index < parts.len() && parts.len() <= MAX_RECORD_COUNT {
-            let (ChainPart { floor, .. }, bytes) = parts[index];
+            let (floor, bytes) = parts[index];
             let (previous, anchor) = peek_links(bytes);
-            add_part(&mut parts, ChainPart { address: anchor, floor });
-            add_part(&mut parts, ChainPart { address: previous, floor: floor.max(anchor) });
+            let last_offset = get_stated_length(bytes).unwrap_or(0).saturating_sub(1);
+            for offset in [
+                last_offset.min(2 * CACHE_LINE_BYTES),
+                last_offset.min(3 * CACHE_LINE_BYTES),
+                last_offset,
+            ] {
+                bytes.get(offset).inspect(|byte| prefetch(*byte));
+            }
+            add_part(&mut parts, anchor, floor);
+            add_part(&mut parts, previous, floor.max(anchor));
             index += 1;
         }
     }
@@ -69,7 +80,7 @@ impl Store {
     /// Makes the reads of `page_ids` that follow cheaper. Only the first 32 pages count.
     pub fn prefetch_reads(&self, page_ids: impl IntoIterator<Item = PageId>) {
         let page_ids = page_ids.into_iter().take(BATCH_PAGES);
-        let ordinals: SmallVec<[Ordinal; BATCH_PAGES]> =
+        let ordinals: ArrayVec<Ordinal, BATCH_PAGES> =
             page_ids.filter_map(|page_id| self.find_page(page_id)).collect();
         self.prefetch_bases(&ordinals);
         self.journal.prefetch_chains(ordinals.iter().filter_map(|ordinal| {

@@ -7,6 +7,7 @@ use surgepage_protocol::shard::ShardId;
 
 use crate::cache::Admission;
 use crate::catalog::{Content, Ordinal};
+use crate::maintenance::MAX_SPILLED_RECORDS;
 use crate::reconstruction::{PageData, Preparation, Reconstruction, Task, TaskId, TaskPurpose};
 use crate::{ReadError, ShardState, Store};
 
@@ -221,10 +222,23 @@ impl Store {
         self.runnable_reads.push_back(task_id);
     }
 
+    /// Makes a page urgent whose pending records left memory before replay could get to them.
+    fn request_replay_if_scattered(&mut self, task_id: TaskId) {
+        let Task { ordinal, state, .. } = &self.tasks[task_id];
+        if state.journal_read_count > MAX_SPILLED_RECORDS.into()
+            && self.replay.chain_limit.is_some()
+            && let Some(page) = self.catalog.pages.get_active_mut(*ordinal)
+            && state.target >= page.pending.oldest
+        {
+            self.replay.make_urgent(*ordinal, page);
+        }
+    }
+
     fn finish_read(&mut self, task_id: TaskId, reply: impl FnOnce(ReadReply<'_>)) {
         let ReadTask { request, wait_cause, .. } = *self.get_read_task(task_id);
         let admission =
             if request.kind == ReadKind::Client { Admission::OnReuse } else { Admission::Never };
+        self.request_replay_if_scattered(task_id);
         let data = self.finish_task(task_id, admission);
         let result = match &data {
             PageData::Loaded(page) => Ok(Some(page.as_page())),

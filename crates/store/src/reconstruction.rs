@@ -86,6 +86,8 @@ pub(crate) struct Reconstruction {
     pub group: RecordGroup,
     pub window: JournalWindow,
     pub reread_count: u8,
+    /// How many disk reads of records there have been.
+    pub journal_read_count: u32,
 }
 
 /// The outcome of [`Store::prepare_task`].

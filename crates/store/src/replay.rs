@@ -10,7 +10,7 @@ use surgepage_protocol::shard::ShardId;
 use crate::cache::Admission;
 use crate::catalog::{ChainLength, Content, Ordinal, Pending, Stamp, Update, Version};
 use crate::history::RecordGroup;
-use crate::io::AlignedBuffer;
+use crate::io::{AlignedBuffer, IoPriority};
 use crate::reconstruction::{PageData, Preparation, Task, TaskId, TaskPurpose};
 use crate::replay_queue::{DEFAULT_CHAIN_LIMIT, ReplayQueue};
 use crate::{ShardState, Store};
@@ -204,6 +204,13 @@ impl Store {
 
     /// Starts an urgent task for the page, or makes its running task urgent.
     fn start_urgent_replay(&mut self, ordinal: Ordinal) -> TaskId {
+        // A background read may be queued behind every unfinished write.
+        if let Some(task) = self.replay.tasks.get(&ordinal).map(|task_id| &self.tasks[*task_id])
+            && task.is_waiting_for_disk
+            && task.get_io_priority() == IoPriority::Background
+        {
+            self.cancel_replay(ordinal);
+        }
         let task_id = self
             .replay
             .tasks

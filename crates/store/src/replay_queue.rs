@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use smallvec::SmallVec;
+use arrayvec::ArrayVec;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
@@ -86,10 +86,13 @@ impl ReplayQueue {
 
     #[inline]
     pub fn check_chain_length(&mut self, ordinal: Ordinal, page: &mut ActivePage) {
-        if !page.is_urgent
-            && self.chain_limit.is_some_and(|limit| page.pending.length.reaches_percent(limit, 100))
-        {
-            page.is_urgent = true;
+        if self.chain_limit.is_some_and(|limit| page.pending.length.reaches_percent(limit, 100)) {
+            self.make_urgent(ordinal, page);
+        }
+    }
+
+    pub fn make_urgent(&mut self, ordinal: Ordinal, page: &mut ActivePage) {
+        if !std::mem::replace(&mut page.is_urgent, true) {
             self.urgent_pages.push_back(ordinal);
         }
     }
@@ -118,10 +121,10 @@ impl ReplayQueue {
     pub fn take_prefetch_batch(
         &mut self,
         max_position: Position,
-    ) -> Option<SmallVec<[Ordinal; BATCH_PAGES]>> {
+    ) -> Option<ArrayVec<Ordinal, BATCH_PAGES>> {
         (self.prefetched_count == 0).then(|| {
             let entries = self.oldest_pages.iter().take(BATCH_PAGES);
-            let ordinals: SmallVec<_> =
+            let ordinals: ArrayVec<_, _> =
                 entries.take_while(|entry| entry.0 <= max_position).map(|entry| entry.1).collect();
             self.prefetched_count = ordinals.len();
             ordinals

@@ -82,21 +82,23 @@ pub(super) fn get_entry_bytes(body_parts: [&[u8]; 2]) -> usize {
     (HEADER_BYTES + body_parts[0].len() + body_parts[1].len()).next_multiple_of(ALIGNMENT)
 }
 
-/// Writes an entry at the start of `output`.
-#[inline]
-pub(super) fn encode_entry(
-    output: &mut [u8],
-    address: Address,
-    kind: u8,
-    [prefix, suffix]: [&[u8]; 2],
-) {
+/// Writes an entry without its checksum at the start of `output`.
+#[inline(always)]
+pub(super) fn encode_entry(output: &mut [u8], kind: u8, [prefix, suffix]: [&[u8]; 2]) {
     let length = HEADER_BYTES + prefix.len() + suffix.len();
     let entry = &mut output[..length];
     entry[4..HEADER_BYTES].copy_from_slice(&((length as u32) << 8 | u32::from(kind)).to_le_bytes());
     entry[HEADER_BYTES..][..prefix.len()].copy_from_slice(prefix);
     entry[HEADER_BYTES + prefix.len()..].copy_from_slice(suffix);
-    let checksum = compute_salted_checksum(entry, address);
-    entry[..4].copy_from_slice(&checksum);
+}
+
+/// Fills in the checksum of the entry at the start of `bytes`. Returns the address after it.
+#[inline]
+pub(super) fn seal_entry(bytes: &mut [u8], address: Address) -> Address {
+    let length = get_stated_length(bytes).expect("the entry is encoded");
+    let checksum = compute_salted_checksum(&bytes[..length], address);
+    bytes[..4].copy_from_slice(&checksum);
+    address + length.next_multiple_of(ALIGNMENT) as u64
 }
 
 /// Returns the unverified length of the entry at the start of `bytes`.

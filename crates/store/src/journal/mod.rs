@@ -25,7 +25,11 @@ pub(crate) type Address = u64;
 /// An upper bound on the length of any entry.
 pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_RECORD_BYTES + 32;
 
-const TYPICAL_ENTRY_BYTES: usize = 128;
+/// Each append prefetches this many bytes, that far ahead.
+const PREFETCHED_BYTES: usize = 129;
+const PREFETCH_DISTANCE_BYTES: usize = 1536;
+
+const SEAL_BATCH_BYTES: u64 = 8 << 10;
 
 /// What a checkpoint stores about a segment.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -83,6 +87,8 @@ pub(crate) struct Journal {
     pub resident_count: usize,
     /// The address of the next entry, in the last segment.
     pub end: Address,
+    /// The entries before this address have their checksums.
+    sealed: Address,
     /// Writes have been issued up to this multiple of the block size.
     pub flushed: Address,
     pub space: SegmentSpace,
@@ -130,6 +136,7 @@ impl Journal {
             segments,
             resident_count: 1,
             end: start,
+            sealed: start,
             flushed: start,
             space,
         }
@@ -138,7 +145,8 @@ impl Journal {
     /// Cuts the journal to the committed `range`. `memory` holds its last segment.
     pub fn finish_recovery(&mut self, range: JournalRange, memory: Region) {
         self.segments.drain(..(range.start - self.start) as usize / self.segment_bytes);
-        (self.start, self.end, self.flushed) = (range.start, range.end, range.end);
+        self.start = range.start;
+        (self.end, self.sealed, self.flushed) = (range.end, range.end, range.end);
         self.get_last_segment_mut().memory = Some(memory);
         let used_indexes: BTreeSet<u32> =
             self.segments.iter().map(|segment| segment.info.file_index).collect();
@@ -192,19 +200,11 @@ impl Journal {
     #[inline]
     pub fn get_resident_record(&self, address: Address) -> Option<Record<'_>> {
         let bytes = self.get_resident_bytes(address)?;
-        if self.get_segment(address)?.is_original {
+        if self.get_segment(address)?.is_original || address >= self.sealed {
             entry::decode_unverified_record(bytes)
         } else {
             decode_record(bytes, address)
         }
-    }
-
-    /// Starts to load a typical entry at `address` into the CPU cache. Returns those bytes.
-    #[inline]
-    pub fn prefetch_entry(&self, address: Address) -> Option<&[u8]> {
-        let bytes = self.get_resident_bytes(address)?.first_chunk::<TYPICAL_ENTRY_BYTES>()?;
-        prefetch(bytes);
-        Some(bytes)
     }
 
     /// Returns the offset of `address` in the journal file, unless it was reclaimed.
@@ -221,22 +221,41 @@ impl Journal {
     }
 
     /// Appends `entry`, for which the last segment must have room. Returns its address.
-    #[inline]
+    #[inline(always)]
     pub fn append_entry(&mut self, entry: NewEntry<'_>, io: &mut IoQueue) -> Address {
-        self.prefetch_entry(self.end + 12 * TYPICAL_ENTRY_BYTES as u64);
         let address = self.encode_at_end(entry.kind, entry.body_parts);
-        if self.end - self.flushed >= TRANSFER_BYTES as u64 {
-            self.write_bytes(TRANSFER_BYTES, io);
+        if self.end - self.sealed >= SEAL_BATCH_BYTES {
+            self.seal_entries();
+            if self.end - self.flushed >= TRANSFER_BYTES as u64 {
+                self.write_bytes(TRANSFER_BYTES, io);
+            }
         }
         address
     }
 
+    /// Computes checksums in batches, since reading bytes that were just written stalls the CPU.
+    fn seal_entries(&mut self) {
+        let (mut address, end, offset_mask) = (self.sealed, self.end, self.segment_bytes - 1);
+        let memory = self.get_last_memory_mut();
+        while address < end {
+            address = entry::seal_entry(&mut memory[address as usize & offset_mask..], address);
+        }
+        self.sealed = end;
+    }
+
     #[inline]
+    fn get_last_memory_mut(&mut self) -> &mut [u8] {
+        self.get_last_segment_mut().memory.as_mut().expect("the last segment is resident")
+    }
+
+    #[inline(always)]
     fn encode_at_end(&mut self, kind: u8, body_parts: [&[u8]; 2]) -> Address {
         let (address, offset) = (self.end, self.get_segment_offset(self.end));
-        let memory =
-            self.get_last_segment_mut().memory.as_mut().expect("the last segment is resident");
-        entry::encode_entry(&mut memory[offset..], address, kind, body_parts);
+        let memory = self.get_last_memory_mut();
+        if let Some(bytes) = memory.get(offset + PREFETCH_DISTANCE_BYTES..) {
+            bytes.first_chunk::<PREFETCHED_BYTES>().inspect(|lines| prefetch(*lines));
+        }
+        entry::encode_entry(&mut memory[offset..], kind, body_parts);
         self.end += entry::get_entry_bytes(body_parts) as u64;
         address
     }
@@ -248,8 +267,10 @@ impl Journal {
             self.space.file_segment_count - 1
         });
         self.encode_at_end(entry::NEXT_SEGMENT, [&file_index.to_le_bytes(), &[]]);
+        self.seal_entries();
         // The unused tail is written too, so that the file has no holes and no read is short.
         self.end = self.end.next_multiple_of(self.segment_bytes as u64);
+        self.sealed = self.end;
         self.flush_entries(io);
         let last_segment = self.get_last_segment_mut();
         last_segment.write_barrier = io.create_barrier();
@@ -272,6 +293,7 @@ impl Journal {
                 [&[0; BLOCK_BYTES][entry::HEADER_BYTES..padding_bytes], &[]],
             );
         }
+        self.seal_entries();
         while self.flushed < self.end {
             self.write_bytes(((self.end - self.flushed) as usize).min(TRANSFER_BYTES), io);
         }
