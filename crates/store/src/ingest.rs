@@ -237,12 +237,7 @@ impl Store {
                 if !self.catalog.pages.is_present(ordinal) {
                     continue;
                 }
-                let has_newer_image = self
-                    .catalog
-                    .pages
-                    .get_active(ordinal)
-                    .is_some_and(|page| page.latest.stamp.position > position);
-                if block < kept_block_count || has_newer_image {
+                if block < kept_block_count {
                     block_count = block_count.max(u64::from(block) + 1);
                 } else {
                     self.ingest.present_page_count -= 1;
