@@ -21,7 +21,7 @@ or two copies, three or five replicas, with and without an archive) and about 14
 | A copy that was catching up passed `max_apply_lag` by up to one frame. | Fixed |
 | Memory reached 208 of 134 MB after a restart with very hot pages. | Fixed: replay copied a whole chain |
 | Memory passed its limit after a partition healed, and while catching up an image-heavy log. | The same seeds pass now |
-| Just after a wipe, a status sample can show received - applied above the bound (5.5 of 4 MB, with one copy). | Open |
+| Just after a wipe, a status sample can show received - applied above the bound (5.5 of 4 MB, with one copy). | A worker with nothing pending took its next frame whatever it spanned, and with few shards loaded a frame spans megabytes. Frames are now indexed in parts of a quarter of the bound. |
 
 Wrong guess: restarted page servers failed with "Address already in use", and io_uring's teardown was blamed. Those
 VMs' ephemeral ports start at 16384, inside the range from which local clusters picked ports. Ports now come from below

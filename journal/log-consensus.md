@@ -40,10 +40,14 @@ Five replicas with two terms and two entries did not fit in 9 GB.
 
 The five-replica model first found two violations. It allowed a second rollback as soon as the first replica had
 recovered. A candidate that stayed open throughout then collected a forgotten vote from each, and in the second case a
-deposed leader collected an acknowledgement from each. No rule that accepts four of five can outvote two older disks, so
-the fix bounds how long such support lasts: a paused candidate abandons its votes, and a leader forgets what a silent,
-unproven follower has acknowledged. The model has no clock, so it now assumes that bound, which makes it weaker than
-before. The documentation states the limit: two such rollbacks must be 5 s apart.
+deposed leader collected an acknowledgement from each. No rule that accepts four of five can outvote two older disks.
+
+| Fix | Outcome |
+|---|---|
+| Timeouts on votes and acknowledgements | Shipped first. The model has no clock, so it was weakened to assume them, and rollbacks had to be 5 s apart. |
+| Discount two unproven replicas | A cold start would need all five. |
+| Pass on what each replica knows of the others' restarts | The second rollback erases that knowledge from the only quorum member that had it. |
+| **Count an unproven replica only for an election or an entry that began after its process was known** | Chosen. All counted processes were then running at one moment, when at most one had an older disk. The pre-vote makes them known and the proof entry exists anyway, so it adds no message. The timeouts are deleted, and the original model is restored. |
 
 The model takes a request and its reply as one step, and an older disk as a prefix of the current log. Delayed messages
 and real backups are the simulator's job.
@@ -68,6 +72,16 @@ The first guard only refused appends while a worker reported more log than the l
 the gap: a page server that is down during a forced recovery resumes once the new log has passed it. Epochs close that
 gap. Refusing its subscription was not enough, because a worker without a log source serves what it has, so a fenced
 worker now refuses reads too.
+
+Two gaps remained, which only the runbook covered:
+
+- A page server that reached no replica never learned of the epoch. Reads now name the client's epoch, which costs 8
+  bytes and one comparison. Copies between page servers name it too.
+- An epoch began at the survivor's log end, although the survivor's uncommitted tail may differ from what was saved.
+  Starting it at the survivor's commit position would be safe, but a restarted replica knows only an old commit position,
+  so that would fence every correct page server, and without an archive they hold the only copy of the trimmed log.
+  Comparing the term that wrote a position is exact, by Raft's log matching. It costs each worker one small synced
+  file for each election, written off its thread.
 
 ## What the simulator found
 

@@ -20,12 +20,28 @@ A worker reports a shard as loaded only after a commit, because the leader may t
 
 ## History
 
-A copy from a peer has no history before the moment it finished. The first version answered "too old" for such positions, which clients treat as final.
-A run with random faults caught it: the other copy was briefly down, and reads inside `history` failed for good. At or after the cluster's horizon the answer is now "unavailable".
+At first a copy had no history before the moment it finished. A move then waited for `history` and for every older
+lease, and rebuilding both copies in turn lost a leased position. It showed as a rare test failure: of two wiped
+servers, the slower one copied from the faster instead of from the archive.
 
-A new cluster replays the log from its start instead of copying, so that a server that starts a moment late has the whole history.
+| Option | Problem |
+|---|---|
+| Copy the pages at the horizon, and replay the log from there | A store has one received position, so only an empty one can do it, and not a move or a repair. It needs a lease for the whole copy, and without an archive up to `max_lease_lag` (500 GB) of log on every replica. |
+| Forward old reads to the other copy | The history is still lost with that copy. |
+| Put the peer's old records into the journal | They would be pending, and move the applied position back. |
+| **Copy each page's versions and the records between them** | Chosen. They go where replayed history already lives: images, and record groups in the history file. One path serves rebuilds, moves and repairs, and the archive produces the same intervals. |
 
-Limit: without an archive, if both copies of a shard are rebuilt one after the other while a lease holds an old position, that position is lost.
+A page is copied newest interval first, so memory does not grow with its history. A page that has not changed since
+the horizon still costs one read. Older intervals follow once all of a shard's newest ones are in, because replay can
+start then: a hot page's history takes thousands of round trips, and would otherwise hold the applied position back.
+
+File sizes have a history too. Raising it for each installed page must not scan the file's changes, which a long lease
+makes many, so the positions at which a file shrank are kept apart.
+
+The store's random test and the simulator no longer excuse any refusal of a retained position on a reloaded shard. That
+found one bug: a read that was behind the horizon when a repair restarted it reported damage instead of "too old".
+
+A new cluster replays the log from its start instead of copying, which needs no peer to be ready.
 
 ## Refusing until caught up
 

@@ -89,7 +89,9 @@ impl Client {
 
     /// Returns a position at or past every append that was acknowledged before the call.
     pub async fn get_saved_position(&self) -> Result<Position, ClientError> {
-        self.call_leader(&GetSavedPosition {}).await
+        let saved = self.call_leader(&GetSavedPosition {}).await?;
+        self.shared.log_service.set_epoch(saved.epoch);
+        Ok(saved.position)
     }
 
     /// Fetches the shard map from a log replica.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::select_ok;
@@ -10,6 +10,7 @@ use surgepage_protocol::ServiceError;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_transport::{Connector, Endpoint};
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +27,8 @@ pub(crate) struct LogService {
     pub replicas: Vec<Arc<Channel>>,
     /// The index in `replicas` of the presumed leader.
     leader_index: AtomicUsize,
+    /// The epoch that reads name, so that no page server answers from a lost log.
+    epoch: AtomicU64,
 }
 
 impl LogService {
@@ -37,7 +40,25 @@ impl LogService {
                 address: replica.address.clone(),
             })
         });
-        Self { replicas: replicas.collect(), leader_index: AtomicUsize::new(0) }
+        Self {
+            replicas: replicas.collect(),
+            leader_index: AtomicUsize::new(0),
+            epoch: ANY_EPOCH.into(),
+        }
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.epoch.load(Relaxed)
+    }
+
+    /// Takes the epoch of a reply that a quorum has confirmed.
+    pub fn set_epoch(&self, epoch: u64) {
+        self.epoch.store(epoch, Relaxed);
+    }
+
+    /// Takes the epoch of a replica that may be behind, unless one is known.
+    pub fn initialize_epoch(&self, epoch: u64) {
+        let _ = self.epoch.compare_exchange(ANY_EPOCH, epoch, Relaxed, Relaxed);
     }
 
     pub fn get_leader_index(&self) -> usize {

@@ -190,6 +190,7 @@ impl Router {
         if map.shards.is_empty() {
             return Err(ServiceError::unavailable("the shard map has no shards").into());
         }
+        self.log_service.initialize_epoch(map.epoch);
         let mut state = self.state.write().expect("building routes does not panic");
         if state.routes.as_ref().is_none_or(|routes| routes.version < map.version) {
             for server in &map.servers {

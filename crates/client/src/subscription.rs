@@ -6,6 +6,7 @@ use bytes::Bytes;
 use surgepage_format::Position;
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::records::{Change, RecordsFrame, RecordsHeader, decode_entry};
 use surgepage_protocol::shard::ShardSet;
 use surgepage_protocol::{DecodeError, ServiceError};
@@ -44,6 +45,7 @@ pub struct Subscription {
     client: Client,
     /// Its `start` is the end of the last range returned.
     request: Subscribe,
+    lineage: Lineage,
     replica_index: usize,
     connection: Option<Connection>,
     /// The entries that [`Self::read_batch`] has yet to return.
@@ -55,8 +57,9 @@ impl Client {
     pub fn subscribe(&self, start: Position) -> Subscription {
         Subscription {
             client: self.clone(),
-            request: Subscribe { start, shards: None, epoch: None },
+            request: Subscribe { start, shards: None, origin: None },
             replica_index: fastrand::usize(..self.shared.log_service.replicas.len()),
+            lineage: Lineage::default(),
             connection: None,
             unread_entries: Bytes::new(),
         }
@@ -126,11 +129,16 @@ impl Subscription {
             None => {
                 let mut connection =
                     target.connector.connect(&target.address, target.endpoint).await?;
-                self.request.epoch = connection.call(&self.request).await?;
+                self.request.origin = self.lineage.find_origin(self.request.start);
+                self.lineage = connection.call(&self.request).await?;
                 self.connection.insert(connection)
             }
         };
-        let frame = connection.reader.read_frame().await?;
+        let mut frame = connection.reader.read_frame().await?;
+        while frame.kind == FrameKind::ControlReply {
+            self.lineage = frame.parse_json()?;
+            frame = connection.reader.read_frame().await?;
+        }
         let RecordsFrame { header, entries } = match frame.kind {
             FrameKind::Records => RecordsFrame::decode(&frame.body)?,
             _ => return Err(frame.parse_json::<ServiceError>()?.into()),

@@ -5,7 +5,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use surgepage_format::compute_checksum;
 use uuid::Uuid;
 
 const IDENTITY_FILE: &str = "identity.toml";
@@ -60,8 +62,7 @@ impl DataDirectory {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(to_error)?;
         let directory = Self::open_existing(path)?;
         if !fs::exists(path.join(IDENTITY_FILE)).map_err(to_error)? {
-            let text = toml::to_string(identity).expect("an identity serializes to TOML");
-            directory.replace_file(IDENTITY_FILE, text.as_bytes()).map_err(to_error)?;
+            directory.write_metadata(IDENTITY_FILE, identity).map_err(to_error)?;
             sync_directory(&path.join("..")).map_err(to_error)?;
         }
         let found = directory.read_identity()?;
@@ -94,12 +95,10 @@ impl DataDirectory {
 
     /// Reads the identity file.
     pub fn read_identity(&self) -> Result<Identity, DirectoryError> {
-        fs::read_to_string(self.path.join(IDENTITY_FILE))
-            .and_then(|text| toml::from_str(&text).map_err(io::Error::other))
-            .map_err(|error| DirectoryError::Io {
-                path: self.path.clone(),
-                error: io::Error::new(error.kind(), format!("{IDENTITY_FILE}: {error}")),
-            })
+        let missing_error =
+            || io::Error::new(io::ErrorKind::NotFound, format!("no {IDENTITY_FILE}"));
+        (self.read_metadata(IDENTITY_FILE).and_then(|identity| identity.ok_or_else(missing_error)))
+            .map_err(|error| DirectoryError::Io { path: self.path.clone(), error })
     }
 
     /// Returns the directory's path.
@@ -118,15 +117,40 @@ impl DataDirectory {
         })
     }
 
-    /// Replaces the small file `name` with `contents`, atomically and durably. It blocks.
-    pub fn replace_file(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+    /// Reads the file `name` of [`Self::write_metadata`], if it exists.
+    pub fn read_metadata<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+        let path = self.path.join(name);
+        let parse_file = |bytes: Vec<u8>| {
+            let text = &bytes[..bytes.len().saturating_sub(format_checksum_line(&[]).len())];
+            if !bytes.ends_with(format_checksum_line(text).as_bytes()) {
+                return Err(io::Error::other("it fails its checksum"));
+            }
+            toml::from_slice(text).map_err(io::Error::other)
+        };
+        match fs::read(&path).and_then(parse_file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).map_err(|error| {
+                io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
+            }),
+        }
+    }
+
+    /// Replaces the small file `name` with `value` as TOML and a checksum, atomically and durably.
+    /// It blocks.
+    pub fn write_metadata(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        let mut text = toml::to_string(value).map_err(io::Error::other)?;
+        text += &format_checksum_line(text.as_bytes());
         let temporary_path = self.path.join(format!("{name}.tmp"));
         let mut file = File::create(&temporary_path)?;
-        file.write_all(contents)?;
+        file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(temporary_path, self.path.join(name))?;
         self.locked_directory.sync_all()
     }
+}
+
+fn format_checksum_line(text: &[u8]) -> String {
+    format!("# crc32c {:08x}\n", compute_checksum(text))
 }
 
 /// Makes the creation, renaming and removal of the files in `directory` durable. It blocks.

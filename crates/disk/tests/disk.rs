@@ -116,6 +116,18 @@ fn data_directory_refuses_a_second_process_and_another_identity() {
         assert!(message.contains(key), "{message}");
     }
     DataDirectory::open(&path, &identity).unwrap();
+
+    let file_path = path.join("identity.toml");
+    let bytes = std::fs::read(&file_path).unwrap();
+    for index in 0..bytes.len() {
+        let mut flipped_bytes = bytes.clone();
+        flipped_bytes[index] ^= 1;
+        for damaged_bytes in [&flipped_bytes[..], &bytes[..index]] {
+            std::fs::write(&file_path, damaged_bytes).unwrap();
+            let message = DataDirectory::open(&path, &identity).unwrap_err().to_string();
+            assert!(message.contains("identity.toml: it fails its checksum"), "{message}");
+        }
+    }
 }
 
 #[test]

@@ -4,9 +4,9 @@ use surgepage_log::storage::ReadError;
 use surgepage_log::{Message, Replica, Request};
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetMinimumLeaseTag, GetReplicaStatus,
-    GetSavedPosition, GetShardMap, GetShardMapVersion, OpenWriter, ReleaseLease, SetReplicaAddress,
-    Subscribe,
+    AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetLineage, GetMinimumLeaseTag,
+    GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion, OpenWriter, ReleaseLease,
+    SetReplicaAddress, Subscribe,
 };
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::overrides::ChangeOverrides;
@@ -169,6 +169,9 @@ impl Session {
                 let reply = peer::set_peer_address(handle, call.parse_params()?).await;
                 self.answer_call(request_id, call, |_: SetReplicaAddress| reply)
             }
+            GetLineage::METHOD => self.answer_call(request_id, call, |GetLineage {}| {
+                Ok(handle.inspect_replica(Replica::compute_end_lineage))
+            }),
             ForceTrust::METHOD => self.answer_call(request_id, call, |ForceTrust {}| {
                 tracing::warn!("an operator forces trust in this replica's disk");
                 handle.step_replica(|driver| driver.replica.force_trust());

@@ -1,7 +1,7 @@
 //! Refuses a configuration that changes what a data directory was created with. Fewer replicas
 //! would let one that lacks saved records lead, and other shards would misroute records.
 
-use std::{fs, io};
+use std::collections::BTreeMap;
 
 use surgepage_disk::DataDirectory;
 use surgepage_protocol::config::ClusterConfig;
@@ -17,25 +17,23 @@ pub(crate) fn check_fixed_settings(
     let ClusterConfig { record_format, shard_count, start_position, .. } = config;
     let mut replica_ids: Vec<_> = config.log_replicas.iter().map(|replica| replica.id.0).collect();
     replica_ids.sort_unstable();
-    let settings = format!(
-        "log_replica_ids = {replica_ids:?}\nrecord_format = {record_format:?}\n\
-         shard_count = {shard_count}\nstart_position = {start_position}\n"
-    );
-    let stored_settings = match fs::read_to_string(directory.get_path().join(SETTINGS_FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            return Ok(directory.replace_file(SETTINGS_FILE, settings.as_bytes())?);
-        }
-        result => result?,
+    let settings = BTreeMap::from([
+        ("log_replica_ids".to_owned(), format!("{replica_ids:?}")),
+        ("record_format".to_owned(), record_format.clone()),
+        ("shard_count".to_owned(), shard_count.to_string()),
+        ("start_position".to_owned(), start_position.to_string()),
+    ]);
+    let Some(mut stored_settings) =
+        directory.read_metadata::<BTreeMap<String, String>>(SETTINGS_FILE)?
+    else {
+        return Ok(directory.write_metadata(SETTINGS_FILE, &settings)?);
     };
-    match stored_settings
-        .lines()
-        .zip(settings.lines())
-        .find(|(stored, configured)| stored != configured)
-    {
-        Some((stored, configured)) => Err(LogServerError::ChangedSetting {
-            stored: stored.to_owned(),
-            configured: configured.to_owned(),
-        }),
-        None => Ok(()),
+    for (key, configured) in settings {
+        let stored = stored_settings.remove(&key).unwrap_or_default();
+        if stored != configured {
+            let [stored, configured] = [stored, configured].map(|value| format!("{key} = {value}"));
+            return Err(LogServerError::ChangedSetting { stored, configured });
+        }
     }
+    Ok(())
 }

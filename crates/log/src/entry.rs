@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, compute_checksum};
 pub use surgepage_protocol::control::log::LogPoint;
 use surgepage_protocol::control::overrides::TimedOverride;
+use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::{DecodeError, LeaseId, WriterId};
 
-use crate::epoch::Epoch;
 use crate::state::{EncodedShardMap, Lease};
 
 /// The size of an entry without commands.
@@ -49,7 +49,7 @@ pub(crate) enum ControlCommand {
     AdvanceHorizon(Position),
     SetShardMap(EncodedShardMap),
     SetOverrides(Vec<TimedOverride>),
-    StartEpoch(Epoch),
+    StartTerm(Position, Origin),
 }
 
 /// One writer's batch in an entry.

@@ -6,7 +6,6 @@
 
 mod consensus;
 pub mod entry;
-mod epoch;
 pub mod fanout;
 mod local_log;
 mod replica;

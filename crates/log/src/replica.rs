@@ -10,6 +10,7 @@ use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::{DiskTrust, ReplicaStatus};
 use surgepage_protocol::control::progress::ReportProgress;
+use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::{ReplicaId, ServiceError};
 
 use crate::consensus::Consensus;
@@ -185,26 +186,39 @@ impl Replica {
         Err(ServiceError::unavailable(format!("log replica {} is recovering", self.consensus.id)))
     }
 
-    /// Returns the current epoch, if a subscriber that holds the log of `epoch` up to `start` may
-    /// continue here.
+    /// Returns the lineage, if a subscriber whose log `origin` wrote at `start` may continue here.
     pub fn check_subscription(
         &self,
-        epoch: Option<u64>,
+        origin: Option<Origin>,
         start: Position,
-    ) -> Result<u64, ServiceError> {
+    ) -> Result<Lineage, ServiceError> {
         self.check_proven()?;
-        let epochs = &self.get_log().get_state().epochs;
-        let is_continuous = start <= self.config.start_position
-            || epoch.is_none_or(|id| epochs.contains_history(id, start));
+        let lineage = self.get_log().get_state().get_lineage();
         let is_settled =
             self.is_current() && self.get_log().get_commit().term == self.consensus.get_vote().term;
-        match epochs.get_current_id() {
-            Some(current_id) if is_continuous => Ok(current_id),
-            Some(_) if is_settled => Err(ServiceError::Fenced {
-                reason: format!("the subscriber's records up to {start} are not part of this log"),
-            }),
-            _ => Err(ServiceError::unavailable("the log's current epoch is not known yet")),
+        let unknown_origin = origin.filter(|origin| !lineage.contains_history(start, *origin));
+        match (lineage.get_newest_origin(), unknown_origin) {
+            (Some(_), None) => Ok(lineage.clone()),
+            // Saved records never differ within an epoch.
+            (Some(newest), Some(origin))
+                if origin.epoch == newest.epoch && origin.term <= newest.term =>
+            {
+                Ok(lineage.clone())
+            }
+            (Some(newest), Some(origin)) if is_settled && origin.epoch != newest.epoch => {
+                Err(ServiceError::Fenced {
+                    reason: format!(
+                        "the subscriber's records up to {start} are not part of this log"
+                    ),
+                })
+            }
+            _ => Err(ServiceError::unavailable("this replica does not know the newest term yet")),
         }
+    }
+
+    /// Returns the lineage of the whole log, uncommitted entries included.
+    pub fn compute_end_lineage(&self) -> Lineage {
+        self.get_log().compute_end_state().get_lineage().clone()
     }
 
     /// Returns the committed shard map as JSON.

@@ -1,9 +1,8 @@
 //! The requests that only the leader answers, and their replies.
 
 use serde::Serialize;
-use surgepage_format::Position;
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, OpenWriter, OpenedWriter, ReleaseLease,
+    AcquireLease, CloseWriter, OpenWriter, OpenedWriter, ReleaseLease, SavedPosition,
 };
 use surgepage_protocol::control::overrides::ChangeOverrides;
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
@@ -39,7 +38,7 @@ pub enum Request {
 pub enum Response {
     Appended(Appended),
     OpenedWriter(OpenedWriter),
-    SavedPosition(Position),
+    SavedPosition(SavedPosition),
     Lease(LeaseId),
     LeaseTag(Option<u64>),
     Progress(ProgressReply),

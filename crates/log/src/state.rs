@@ -12,13 +12,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 use surgepage_protocol::control::overrides::{ActiveOverrides, TimedOverride};
+use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ServiceError, WriterId};
 
 use crate::entry::{Batch, Command, ControlCommand, Entry};
-use crate::epoch::Epochs;
 
 /// How many sessions the table holds. Opening another expires the least recently used one.
 pub const MAX_SESSIONS: usize = 4096;
@@ -84,7 +84,7 @@ pub struct LogState {
     pub(crate) leases: BTreeMap<LeaseId, Lease>,
     pub(crate) last_lease: LeaseId,
     pub(crate) overrides: Vec<TimedOverride>,
-    pub(crate) epochs: Epochs,
+    lineage: Lineage,
 }
 
 impl LogState {
@@ -101,7 +101,7 @@ impl LogState {
             leases: BTreeMap::new(),
             last_lease: LeaseId(0),
             overrides: Vec::new(),
-            epochs: Epochs::default(),
+            lineage: Lineage::default(),
         }
     }
 
@@ -110,9 +110,9 @@ impl LogState {
         self.overrides.iter().map(|entry| entry.setting).collect()
     }
 
-    /// Returns the id of the log's current epoch, once its first entry is committed.
-    pub fn get_epoch(&self) -> Option<u64> {
-        self.epochs.get_current_id()
+    /// Returns the epochs and the leaders of the log.
+    pub fn get_lineage(&self) -> &Lineage {
+        &self.lineage
     }
 
     /// Returns the shard map.
@@ -200,7 +200,13 @@ impl LogState {
             ControlCommand::ReleaseLease(lease) => _ = self.leases.remove(&lease),
             ControlCommand::AdvanceHorizon(position) => self.horizon = self.horizon.max(position),
             ControlCommand::SetOverrides(overrides) => self.overrides = overrides,
-            ControlCommand::StartEpoch(epoch) => self.epochs.0.push(epoch),
+            ControlCommand::StartTerm(start, origin) => {
+                if !self.lineage.includes_epoch(origin.epoch) {
+                    // Their acknowledged appends may be lost.
+                    self.sessions.clear();
+                }
+                self.lineage.start_term(start, origin)
+            }
             ControlCommand::SetShardMap(map) => self.shard_map = map,
         }
     }

@@ -1,4 +1,4 @@
-//! The contents of a page server's data directory: `server.json` and one store for each worker.
+//! The contents of a page server's data directory: `server.toml` and one store for each worker.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,9 +13,9 @@ use surgepage_store::{OpenError, Store, StoreConfig, StoreFile};
 use crate::ServerError;
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
-const METADATA_FILE: &str = "server.json";
+const METADATA_FILE: &str = "server.toml";
 
-/// The contents of `server.json`.
+/// The contents of `server.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ServerMetadata {
     pub record_format: String,
@@ -28,14 +28,14 @@ pub(crate) struct ServerMetadata {
 
 impl ServerMetadata {
     pub fn load(directory: &DataDirectory) -> io::Result<Self> {
-        let path = directory.get_path().join(METADATA_FILE);
-        fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
+        directory.read_metadata(METADATA_FILE)?.ok_or_else(|| {
+            let path = directory.get_path().display();
+            io::Error::new(io::ErrorKind::NotFound, format!("{path} has no {METADATA_FILE}"))
         })
     }
 
     pub fn save(&self, directory: &DataDirectory) -> io::Result<()> {
-        directory.replace_file(METADATA_FILE, &serde_json::to_vec_pretty(self)?)
+        directory.write_metadata(METADATA_FILE, self)
     }
 }
 

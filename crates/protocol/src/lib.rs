@@ -10,6 +10,7 @@ pub mod control;
 mod error;
 pub mod frame;
 mod ids;
+pub mod lineage;
 pub mod message;
 mod node_config;
 pub mod page_interval;

@@ -97,6 +97,8 @@ impl Appended {
 pub struct GetPages<'a> {
     /// The pages hold exactly the records up to this position.
     pub position: Position,
+    /// The epoch of the log that `position` belongs to, or [`crate::lineage::ANY_EPOCH`].
+    pub epoch: u64,
     /// How long to wait for `position`, at most the cluster's `position_wait_timeout`. It is
     /// encoded as `u32` microseconds, saturating.
     pub wait_timeout: Duration,
@@ -110,10 +112,11 @@ impl<'a> GetPages<'a> {
         self.encode_as(FrameKind::GetPages, output, request_id);
     }
 
-    /// Like [`Self::encode`], where `kind` may also be [`FrameKind::CopyPages`].
+    /// Like [`Self::encode`], where `kind` may also be that of a copy request.
     pub fn encode_as(&self, kind: FrameKind, output: &mut BytesMut, request_id: u64) {
         encode_frame(output, kind, request_id, WHOLE_REQUEST, |body| {
             body.put_u64_le(self.position.0);
+            body.put_u64_le(self.epoch);
             body.put_u32_le(self.wait_timeout.as_micros().try_into().unwrap_or(u32::MAX));
             body.put_slice(self.page_ids.as_flattened());
         });
@@ -122,6 +125,7 @@ impl<'a> GetPages<'a> {
     /// Decodes a frame's body.
     pub fn decode(mut body: &'a [u8]) -> Result<Self, DecodeError> {
         let position = Position(body.try_get_u64_le()?);
+        let epoch = body.try_get_u64_le()?;
         let wait_timeout = Duration::from_micros(body.try_get_u32_le()?.into());
         let (page_ids, remainder) = body.as_chunks();
         if !remainder.is_empty() || !(1..=MAX_PAGES_PER_REQUEST).contains(&page_ids.len()) {
@@ -131,6 +135,6 @@ impl<'a> GetPages<'a> {
                 PageId::ENCODED_BYTES
             )));
         }
-        Ok(Self { position, wait_timeout, page_ids })
+        Ok(Self { position, epoch, wait_timeout, page_ids })
     }
 }

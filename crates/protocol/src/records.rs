@@ -65,6 +65,21 @@ impl<'a> RecordsFrame<'a> {
         };
         Ok(Self { header, entries: body })
     }
+
+    /// Returns the part of the frame up to `position`, and the rest if there is any.
+    pub fn split_at(self, position: Position) -> Result<(Self, Option<Self>), DecodeError> {
+        if self.header.end <= position {
+            return Ok((self, None));
+        }
+        let (mut later_entries, mut cursor) = (self.entries, self.entries);
+        while !cursor.is_empty() && decode_entry(&mut cursor)?.0 <= position {
+            later_entries = cursor;
+        }
+        let entries = &self.entries[..self.entries.len() - later_entries.len()];
+        let first = Self { header: RecordsHeader { end: position, ..self.header }, entries };
+        let header = RecordsHeader { start: position, ..self.header };
+        Ok((first, Some(Self { header, entries: later_entries })))
+    }
 }
 
 /// The change that one entry makes.

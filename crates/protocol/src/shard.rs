@@ -76,6 +76,9 @@ pub struct ShardCopies {
 pub struct ShardMap {
     /// Increases with every change, from 1.
     pub version: u64,
+    /// The log's epoch, for clients that never ask the leader for a position.
+    #[serde(default)]
+    pub epoch: u64,
     /// The page servers, in id order.
     pub servers: Vec<ServerEntry>,
     /// The copies of each shard, indexed by [`ShardId`].

@@ -11,6 +11,7 @@ use surgepage_format::{FileId, PageId, Position, Truncation};
 use surgepage_protocol::WriterId;
 use surgepage_protocol::control::Role;
 use surgepage_protocol::frame::{Frame, FrameKind, MAX_BODY_BYTES, encode_frame};
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::message::{Append, Appended, GetPages};
 use surgepage_protocol::records::{
     Change, RecordsFrame, decode_entry, encode_record_entry, encode_truncation_entry,
@@ -91,7 +92,7 @@ proptest! {
     fn get_pages_round_trips(position: u64, micros: u32, pages in vec(generate_page_id(), 1..=256)) {
         let request = GetPages {
             position: Position(position),
-            wait_timeout: Duration::from_micros(micros.into()),
+            epoch: ANY_EPOCH, wait_timeout: Duration::from_micros(micros.into()),
             page_ids: &pages.into_iter().map(PageId::to_bytes).collect::<Vec<_>>(),
         };
         let body = extract_body(|output| request.encode(output, 1));
@@ -117,7 +118,7 @@ proptest! {
         let length = body.len();
         prop_assert_eq!(Append::decode(body.clone().into()).is_ok(), length > 24);
         prop_assert_eq!(Appended::decode(&body).is_ok(), length >= 16);
-        prop_assert_eq!(GetPages::decode(&body).is_ok(), length > 12 && length % 20 == 12);
+        prop_assert_eq!(GetPages::decode(&body).is_ok(), length > 20 && length % 20 == 0);
         prop_assert_eq!(RecordsFrame::decode(&body).is_ok(), length >= 48);
         let frame =
             Frame { kind: FrameKind::Control, request_id: 0, item_index: 0, body: body.into() };
@@ -140,11 +141,16 @@ fn documented_examples_hold() {
     }
     let page_ids = &[PageId::new(1, 2).to_bytes()];
     let mut frame = BytesMut::new();
-    GetPages { position: Position(30), wait_timeout: Duration::from_secs(1), page_ids }
-        .encode(&mut frame, 7);
-    assert_eq!(hex::encode(&frame[..20]), "f875f0b32000000007000000000000000600ffff");
+    GetPages {
+        position: Position(30),
+        epoch: ANY_EPOCH,
+        wait_timeout: Duration::from_secs(1),
+        page_ids,
+    }
+    .encode(&mut frame, 7);
+    assert_eq!(hex::encode(&frame[..20]), "fdae3d832800000007000000000000000600ffff");
     assert_eq!(
         hex::encode(&frame[20..]),
-        "1e0000000000000040420f000100000000000000000000000000000002000000"
+        "1e00000000000000000000000000000040420f000100000000000000000000000000000002000000"
     );
 }

@@ -177,11 +177,15 @@ async fn check_cluster(
 /// Returns the checksum of every page that exists at `position`, in id order.
 async fn read_checksums(client: &Client, position: Position) -> Result<Vec<(PageId, u32)>> {
     let mut checksums = Vec::new();
-    for (shard, copies) in (0..).map(ShardId).zip(client.get_shard_map().await?.shards) {
+    let map = client.get_shard_map().await?;
+    for (shard, copies) in (0..).map(ShardId).zip(map.shards) {
         let mut next_cursor = Some(0);
         while let Some(cursor) = next_cursor {
             let list = client
-                .call_worker(copies.serving[0], &ListPages { shard, position, cursor })
+                .call_worker(
+                    copies.serving[0],
+                    &ListPages { shard, epoch: map.epoch, position, cursor },
+                )
                 .await?;
             let page_ids: Vec<_> = list.iter_pages().collect();
             let pages = client.get_pages(&page_ids, position).await?.into_iter().zip(page_ids);

@@ -134,8 +134,12 @@ impl CopyReader<'_> {
             }
         };
         let page_ids: Vec<_> = unread_pages.iter().flatten().map(|id| id.to_bytes()).collect();
-        let request =
-            GetPages { position: self.position, wait_timeout: RETRY_TIMEOUT, page_ids: &page_ids };
+        let request = GetPages {
+            position: self.position,
+            epoch: self.shard_map.epoch,
+            wait_timeout: RETRY_TIMEOUT,
+            page_ids: &page_ids,
+        };
         connection.sender.send(|output| request.encode(output, 0));
         let mut result = Ok(());
         for _ in &page_ids {

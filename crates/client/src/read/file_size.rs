@@ -26,7 +26,8 @@ impl Client {
     ) -> Result<u64, ClientError> {
         retry_until_timeout(self.timeout, || async {
             let routes = self.wait_for_routes(self.timeout).await?;
-            let request = GetFileSize { file, position, shard_map_version: routes.version };
+            let epoch = self.shared.log_service.get_epoch();
+            let request = GetFileSize { file, position, epoch, shard_map_version: routes.version };
             query_workers(
                 &routes,
                 request,

@@ -174,6 +174,7 @@ impl<'a> Round<'a> {
             .collect();
         let message = GetPages {
             position: self.read.position,
+            epoch: self.read.client.shared.log_service.get_epoch(),
             // Half of the timeout leaves time for the refusal to arrive.
             wait_timeout: self.read.position_wait_timeout.unwrap_or(self.read.timeout / 2),
             page_ids: &page_ids,

@@ -76,6 +76,7 @@ impl Client {
 impl Writer {
     async fn open(client: &Client, request: OpenWriter) -> Result<Self, ClientError> {
         let opened = client.call_leader(&request).await?;
+        client.shared.log_service.set_epoch(opened.epoch);
         let (submissions, receiver) = mpsc::unbounded_channel();
         let counters = Arc::new(Counters::default());
         let session = Session::new(client.clone(), opened.writer, receiver, counters.clone());

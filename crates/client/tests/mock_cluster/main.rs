@@ -125,7 +125,8 @@ async fn serve_connection(
             continue;
         }
         let (map, id) = (shard_map.lock().unwrap().clone(), frame.request_id);
-        let opened = OpenedWriter { writer: Default::default(), log_end: Default::default() };
+        let opened =
+            OpenedWriter { writer: Default::default(), log_end: Default::default(), epoch: 1 };
         sender.send(|output| match &*frame.parse_json::<ControlCall>().unwrap().method {
             GetShardMap::METHOD => GetShardMap::encode_reply(output, id, &Ok(map)),
             GetShardMapVersion::METHOD => {

@@ -129,7 +129,7 @@ impl Subscriber {
         let connection =
             Connector::new(config)?.connect(address, Endpoint::LogReplica(replica)).await?;
         let request =
-            Subscribe { start: Position(0), shards: Some(map.list_shards(worker)), epoch: None };
+            Subscribe { start: Position(0), shards: Some(map.list_shards(worker)), origin: None };
         let received = watch::Sender::new(Position(0));
         tokio::spawn(report_progress(client.clone(), worker, received.subscribe()));
         Ok(Self { connection, request, received })

@@ -5,7 +5,7 @@ mod catch_up;
 mod live;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use surgepage_format::{Position, RecordError};
@@ -14,6 +14,7 @@ use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
+use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::records::RecordsFrame;
 use surgepage_transport::FrameSender;
 use tokio::sync::mpsc;
@@ -38,12 +39,31 @@ pub(crate) struct Target {
     sender: FrameSender,
     request_id: u64,
     epoch: u64,
+    /// The newest term that the subscriber has been told of.
+    term: AtomicU64,
     is_cancelled: Arc<AtomicBool>,
 }
 
 impl Target {
     fn is_closed(&self) -> bool {
         self.is_cancelled.load(Relaxed)
+    }
+
+    /// Sends the lineage again if `origin` has a new term. Returns whether the epoch is the same.
+    fn follow_origin(&self, handle: &LogHandle, origin: Origin) -> bool {
+        if self.term.swap(origin.term, Relaxed) == origin.term {
+            return origin.epoch == self.epoch;
+        }
+        let lineage =
+            handle.inspect_replica(|replica| replica.get_log().get_state().get_lineage().clone());
+        let is_same_epoch =
+            lineage.get_epoch_start().is_some_and(|first| first.epoch == self.epoch);
+        self.sender.send(|output| {
+            if is_same_epoch && !self.is_closed() {
+                Subscribe::encode_reply(output, self.request_id, &Ok(lineage));
+            }
+        });
+        is_same_epoch
     }
 
     fn send_error(&self, error: &ServiceError) {
@@ -104,7 +124,7 @@ impl Subscriptions {
         &self,
         sender: &FrameSender,
         request_id: u64,
-        Subscribe { start, shards, epoch }: Subscribe,
+        Subscribe { start, shards, origin }: Subscribe,
     ) -> Result<SubscriptionGuard, ServiceError> {
         let config = self.handle.get_config();
         let last_shard = shards.as_ref().and_then(|shards| shards.0.last());
@@ -113,13 +133,15 @@ impl Subscriptions {
                 format!("shard {} is not below shard_count {}", shard.0, config.shard_count);
             return Err(ServiceError::Invalid { reason });
         }
-        let epoch =
-            self.handle.inspect_replica(|replica| replica.check_subscription(epoch, start))?;
-        sender.send(|output| Subscribe::encode_reply(output, request_id, &Ok(Some(epoch))));
+        let lineage =
+            self.handle.inspect_replica(|replica| replica.check_subscription(origin, start))?;
         self.handle.0.gauges.subscriber_count.fetch_add(1, Relaxed);
         let guard = SubscriptionGuard { handle: self.handle.clone(), is_cancelled: Arc::default() };
         let is_cancelled = guard.is_cancelled.clone();
-        let target = Target { sender: sender.clone(), request_id, epoch, is_cancelled };
+        let Origin { epoch, term } = lineage.get_newest_origin().unwrap_or_default();
+        let target =
+            Target { sender: sender.clone(), request_id, epoch, term: term.into(), is_cancelled };
+        sender.send(|output| Subscribe::encode_reply(output, request_id, &Ok(lineage)));
         let _ = self.join_sender.send(vec![Subscriber::new(target, start, shards)]).await;
         Ok(guard)
     }
@@ -145,14 +167,14 @@ fn create_fanout(
     fanout
 }
 
-/// Updates the frames' header fields, and ends the subscriptions of earlier epochs. Call it between
-/// reading entries and pushing them.
+/// Updates the frames' header fields, announces a new term, and ends the subscriptions of earlier
+/// epochs. Call it between reading entries and pushing them.
 fn update_progress(handle: &LogHandle, fanout: &mut Fanout<Target>) {
-    let epoch = handle.inspect_replica(|replica| {
+    let origin = handle.inspect_replica(|replica| {
         fanout.set_progress(replica.get_log().get_progress());
-        replica.get_log().get_state().get_epoch()
+        replica.get_log().get_state().get_lineage().get_newest_origin().unwrap_or_default()
     });
-    for subscriber in fanout.remove_subscribers(|target| Some(target.epoch) != epoch) {
+    for subscriber in fanout.remove_subscribers(|target| !target.follow_origin(handle, origin)) {
         subscriber.target.send_error(&ServiceError::unavailable("the log began a new epoch"));
     }
 }

@@ -23,7 +23,6 @@ use self::leader::Leader;
 use self::message::Body;
 pub use self::message::Message;
 pub use self::peer::EntryRead;
-use crate::epoch::TERMS_PER_EPOCH;
 use crate::local_log::LocalLog;
 use crate::storage::{RecoveredLog, VoteRecord};
 use crate::{Limits, Output};
@@ -38,6 +37,9 @@ const ELECTION_JITTER: Duration = Duration::from_millis(150);
 
 /// A longer interval between ticks means that this process was not running.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How far a forced recovery advances the term, past any that a lost disk has used.
+pub(crate) const TERMS_PER_EPOCH: u64 = 1_000_000;
 
 enum Role {
     /// The replica knows no leader of its term.

@@ -14,11 +14,12 @@ use std::time::Duration;
 use surgepage_controller::pushback::WriteLimiter;
 use surgepage_format::RecordFormat;
 use surgepage_protocol::config::ClusterConfig;
-use surgepage_protocol::control::log::OpenedWriter;
+use surgepage_protocol::control::log::{OpenedWriter, SavedPosition};
 use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::control::progress::{
     PushbackStatus, ReportProgress, Resource, ResourceLimit,
 };
+use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ServiceError, WorkerId, WriterId};
 
@@ -28,9 +29,8 @@ use self::proposer::Proposer;
 use self::reports::WorkerReports;
 use self::retention::LeaseDeadlines;
 pub(crate) use self::retention::SavedHistory;
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::ControlCommand;
-use crate::epoch::Epoch;
 use crate::{Limits, Reply, Request, RequestToken, Response};
 
 /// How often the horizon and the trim position advance.
@@ -41,6 +41,7 @@ const MAX_WAITING_REPLIES: usize = 1 << 18;
 
 pub(crate) struct LeaderService {
     pub term: u64,
+    epoch: u64,
     config: Arc<ClusterConfig>,
     proposer: Proposer,
     admission: AppendAdmission,
@@ -54,6 +55,30 @@ pub(crate) struct LeaderService {
     diverged_workers: BTreeMap<WorkerId, ServiceError>,
 }
 
+/// Proposes a new leader's first commands. Returns the log's epoch.
+fn propose_term_start(
+    config: &ClusterConfig,
+    proposer: &mut Proposer,
+    consensus: &mut Consensus,
+) -> u64 {
+    let term = consensus.get_vote().term;
+    let epoch = match proposer.state.get_lineage().get_epoch_start() {
+        Some(first) if term - first.term < TERMS_PER_EPOCH => first.epoch,
+        // 53 bits survive every JSON parser.
+        _ => consensus.draw_random() >> 11 | 1,
+    };
+    let start = proposer.get_log_end();
+    proposer.propose_control(ControlCommand::StartTerm(start, Origin { epoch, term }));
+    let map = proposer.state.get_shard_map();
+    if map.epoch != epoch {
+        let version = map.version + 1;
+        let map = if version == 1 { ShardMap::build_initial(config) } else { ShardMap::clone(map) };
+        let map = ShardMap { version, epoch, ..map };
+        proposer.propose_control(ControlCommand::SetShardMap(map.into()));
+    }
+    epoch
+}
+
 impl LeaderService {
     pub fn new(
         config: Arc<ClusterConfig>,
@@ -62,21 +87,13 @@ impl LeaderService {
         consensus: &mut Consensus,
     ) -> Self {
         let (now, mut proposer) = (consensus.get_time(), Proposer::new(consensus));
-        let first_term = consensus.get_vote().term;
-        if proposer.state.epochs.needs_new_epoch(first_term) {
-            // 53 bits survive every JSON parser.
-            let (id, start) = (consensus.draw_random() >> 11, proposer.get_log_end());
-            proposer.propose_control(ControlCommand::StartEpoch(Epoch { id, first_term, start }));
-        }
-        if proposer.state.get_shard_map().version == 0 {
-            let initial_map = ShardMap::build_initial(&config).into();
-            proposer.propose_control(ControlCommand::SetShardMap(initial_map));
-        }
+        let epoch = propose_term_start(&config, &mut proposer, consensus);
         let map = consensus.log.get_state().get_shard_map();
         let limiter =
             WriteLimiter::new(now, proposer.get_log_end(), config.max_apply_lag.as_u64(), map);
         Self {
             term: consensus.get_vote().term,
+            epoch,
             config,
             proposer,
             admission: AppendAdmission::new(format, limits.window_bytes, limiter),
@@ -122,7 +139,10 @@ impl LeaderService {
                 return None;
             }
             Request::ReportProgress(report) => return Some(self.handle_report(report, consensus)),
-            Request::GetSavedPosition => Ok(Response::SavedPosition(self.proposer.get_log_end())),
+            Request::GetSavedPosition => Ok(Response::SavedPosition(SavedPosition {
+                position: self.proposer.get_log_end(),
+                epoch: self.epoch,
+            })),
             Request::OpenWriter(request) => self.open_writer(request.is_exclusive),
             Request::CloseWriter(request) => {
                 self.propose_command(ControlCommand::CloseWriter(request.writer))
@@ -221,7 +241,11 @@ impl LeaderService {
         // A forced recovery skips many terms, so no session of the lost log shares an id with a new one.
         let writer = WriterId((state.last_writer.0 + 1).max(self.term << 20));
         self.proposer.propose_control(ControlCommand::OpenWriter { writer, is_exclusive });
-        Ok(Response::OpenedWriter(OpenedWriter { writer, log_end: self.proposer.get_log_end() }))
+        Ok(Response::OpenedWriter(OpenedWriter {
+            writer,
+            log_end: self.proposer.get_log_end(),
+            epoch: self.epoch,
+        }))
     }
 
     fn replace_shard_map(&mut self, map: ShardMap) -> Reply {

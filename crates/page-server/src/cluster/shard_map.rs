@@ -45,7 +45,7 @@ pub(crate) async fn follow_shard_map(
                 Ok(map) if map.version < metadata.shard_map_version => tracing::warn!(
                     map.version,
                     metadata.shard_map_version,
-                    "ignoring a shard map that is older than the one in server.json"
+                    "ignoring a shard map that is older than the one in server.toml"
                 ),
                 Ok(map) if map.version > version => install_map(&server, map, &mut metadata).await,
                 Ok(_) => {}

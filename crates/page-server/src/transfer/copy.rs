@@ -19,6 +19,7 @@ const PAGES_PER_REQUEST: usize = 32;
 
 pub(super) struct PageCopier<'a> {
     peer: Peer,
+    epoch: u64,
     worker: &'a WorkerHandle,
     pacer: &'a TransferPacer,
     /// The next interval of each copied page whose history is incomplete.
@@ -28,8 +29,16 @@ pub(super) struct PageCopier<'a> {
 }
 
 impl<'a> PageCopier<'a> {
-    pub fn new(peer: Peer, worker: &'a WorkerHandle, pacer: &'a TransferPacer) -> Self {
-        Self { peer, worker, pacer, missing_intervals: Vec::new(), complete_from: Position(0) }
+    pub async fn new(peer: Peer, worker: &'a WorkerHandle, pacer: &'a TransferPacer) -> Self {
+        let epoch = worker.wait_for_epoch().await;
+        Self {
+            peer,
+            epoch,
+            worker,
+            pacer,
+            missing_intervals: Vec::new(),
+            complete_from: Position(0),
+        }
     }
 
     /// Copies `shards`, which are loading, and makes them readable.
@@ -38,7 +47,7 @@ impl<'a> PageCopier<'a> {
             let mut next_cursor = Some(0);
             while let Some(cursor) = next_cursor {
                 let position = self.worker.get_received_position().await;
-                let list = self.peer.list_pages(shard, position, cursor).await?;
+                let list = self.peer.list_pages(shard, position, self.epoch, cursor).await?;
                 self.complete_from = self.complete_from.max(list.oldest_readable);
                 for page_ids in list.iter_pages().collect::<Vec<_>>().chunks(PAGES_PER_REQUEST) {
                     self.copy_newest_intervals(page_ids).await?;
@@ -62,7 +71,7 @@ impl<'a> PageCopier<'a> {
         let end = self.worker.get_received_position().await;
         let ids: Vec<_> = page_ids.iter().map(|&page_id| IntervalId { page_id, end }).collect();
         let mut intervals = Vec::new();
-        for (id, reply) in ids.iter().zip(self.peer.copy_intervals(&ids).await?) {
+        for (id, reply) in ids.iter().zip(self.peer.copy_intervals(&ids, self.epoch).await?) {
             intervals.push((*id, reply.map_err(TransportError::from)?));
         }
         self.account_for_intervals(&intervals);
@@ -78,7 +87,7 @@ impl<'a> PageCopier<'a> {
             let ids = self.missing_intervals.split_off(first_index);
             self.pacer.wait_for_pages(ids.len()).await;
             let mut intervals = Vec::new();
-            for (id, reply) in ids.iter().zip(self.peer.copy_intervals(&ids).await?) {
+            for (id, reply) in ids.iter().zip(self.peer.copy_intervals(&ids, self.epoch).await?) {
                 match reply {
                     Ok(interval) => intervals.push((*id, interval)),
                     Err(ServiceError::TooOld { .. }) => {

@@ -14,6 +14,7 @@ use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::page_server::GetServerStatus;
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::shard::{ShardId, ShardMap};
 use tokio::time::{sleep, timeout};
 
@@ -176,7 +177,7 @@ impl Loader {
         saved: Position,
     ) -> Result<(), TransferError> {
         let mut peer = Peer::connect(&self.server.connector, map, peer).await?;
-        peer.list_pages(shard, saved, u32::MAX).await.map(drop)
+        peer.list_pages(shard, saved, ANY_EPOCH, u32::MAX).await.map(drop)
     }
 
     async fn copy_batch(
@@ -190,7 +191,7 @@ impl Loader {
         self.worker.start_loading(shards, log.saved, log.horizon, false).await;
         let copy_shards = async |shards: &[ShardId]| {
             let peer = Peer::connect(&self.server.connector, map, peer).await?;
-            PageCopier::new(peer, &self.worker, &self.pacer).copy_shards(shards).await
+            PageCopier::new(peer, &self.worker, &self.pacer).await.copy_shards(shards).await
         };
         let chunks = shards.chunks(shards.len().div_ceil(CONNECTIONS_PER_BATCH));
         let result: Result<(), TransferError> = tokio::select! {

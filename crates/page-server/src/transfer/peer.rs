@@ -6,6 +6,7 @@ use surgepage_archive::StoredPage;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::message::{GetPages, REDO_FAILURE_BODY};
 use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::shard::{ShardId, ShardMap};
@@ -59,21 +60,27 @@ impl Peer {
         &mut self,
         shard: ShardId,
         position: Position,
+        epoch: u64,
         cursor: u32,
     ) -> Result<PageList, TransferError> {
-        run_with_timeout(REQUEST_TIMEOUT, self.0.call(&ListPages { shard, position, cursor })).await
+        run_with_timeout(
+            REQUEST_TIMEOUT,
+            self.0.call(&ListPages { shard, position, epoch, cursor }),
+        )
+        .await
     }
 
     /// Returns the reply for each of `ids`.
     pub async fn copy_intervals(
         &mut self,
         ids: &[IntervalId],
+        epoch: u64,
     ) -> Result<Vec<Result<PageInterval, ServiceError>>, TransferError> {
         self.0.sender.send(|output| {
             for (request_id, id) in (0..).zip(ids) {
                 let page_ids = &[id.page_id.to_bytes()];
                 let request =
-                    GetPages { position: id.end, wait_timeout: REQUEST_TIMEOUT, page_ids };
+                    GetPages { position: id.end, epoch, wait_timeout: REQUEST_TIMEOUT, page_ids };
                 request.encode_as(FrameKind::CopyHistory, output, request_id);
             }
         });
@@ -101,7 +108,12 @@ impl Peer {
         position: Position,
     ) -> Result<Vec<StoredPage>, TransferError> {
         let encoded_ids: Vec<_> = page_ids.iter().map(|page_id| page_id.to_bytes()).collect();
-        let request = GetPages { position, wait_timeout: REQUEST_TIMEOUT, page_ids: &encoded_ids };
+        let request = GetPages {
+            position,
+            epoch: ANY_EPOCH,
+            wait_timeout: REQUEST_TIMEOUT,
+            page_ids: &encoded_ids,
+        };
         self.0.sender.send(|output| request.encode_as(FrameKind::CopyPages, output, 0));
         let mut is_answered = vec![false; page_ids.len()];
         run_with_timeout(REQUEST_TIMEOUT, async {

@@ -70,7 +70,7 @@ impl Repairer<'_> {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let peer = Peer::connect(&self.server.connector, self.map, peer).await?;
-                entry.insert(PageCopier::new(peer, self.worker, self.pacer))
+                entry.insert(PageCopier::new(peer, self.worker, self.pacer).await)
             }
         };
         copier.copy_newest_intervals(&[page_id]).await?;

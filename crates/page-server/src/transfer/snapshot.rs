@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use surgepage_archive::{Archive, SnapshotWriter};
 use surgepage_format::{PAGE_SIZE, Position};
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::shard::{ShardId, ShardMap, ShardSet};
 use tokio::time::sleep;
 
@@ -133,7 +134,7 @@ impl Snapshotter {
         let mut next_cursor = Some(0);
         while let Some(cursor) = next_cursor {
             let position = self.worker.get_received_position().await;
-            let list = peer.list_pages(shard, position, cursor).await?;
+            let list = peer.list_pages(shard, position, ANY_EPOCH, cursor).await?;
             writer.write_pages(shard, position, &[]).await?;
             for page_ids in list.iter_pages().collect::<Vec<_>>().chunks(PAGES_PER_REQUEST) {
                 self.wait_for_budget(page_ids.len() * PAGE_SIZE, log_share).await;

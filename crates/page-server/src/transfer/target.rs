@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use surgepage_format::{PageId, Position};
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::{InstallError, ShardState, Store};
@@ -35,6 +36,13 @@ impl WorkerHandle {
         self.call(|worker| worker.store.get_positions().received).await
     }
 
+    /// Returns the epoch of the worker's records, once its subscription has named it.
+    pub async fn wait_for_epoch(&self) -> u64 {
+        self.wait_until(|worker| worker.log.is_lineage_current).await;
+        let origin = self.call(|worker| worker.log.lineage.get_newest_origin()).await;
+        origin.map_or(ANY_EPOCH, |origin| origin.epoch)
+    }
+
     /// Adds `shards` to the store, and returns the position from which it indexes their records.
     /// Images from that position can be installed until [`Self::end_loading`].
     ///
@@ -52,6 +60,7 @@ impl WorkerHandle {
             if worker.store.list_shards().0.is_empty() {
                 worker.store.skip_to_position(empty_store_position, horizon);
                 worker.log.is_paused = is_paused;
+                worker.log.is_lineage_current = false;
             }
             worker.store.add_shards(shards);
             worker.log.shard_epoch += 1;

@@ -89,6 +89,7 @@ async fn wait_for_position(cell: &WorkerCell, position: Position) -> Result<(), 
 async fn get_file_size(cell: &WorkerCell, request: GetFileSize) -> Result<u64, ServiceError> {
     wait_for_position(cell, request.position).await?;
     cell.read_state(|worker| {
+        worker.check_epoch(request.epoch)?;
         let (assignment, shards) = (&worker.assignment, &worker.assignment.shards);
         if shards.map_version != request.shard_map_version {
             return Err(ServiceError::WrongServer { shard_map_version: shards.map_version });

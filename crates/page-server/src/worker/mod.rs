@@ -6,7 +6,7 @@ mod connection;
 mod control;
 mod handle;
 mod hot_pages;
-mod log_epoch;
+mod lineage;
 mod polling;
 mod progress;
 mod readiness;
@@ -23,6 +23,7 @@ use std::time::Instant;
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::ProgressReply;
+use surgepage_protocol::lineage::Lineage;
 use surgepage_store::Store;
 
 pub(crate) use self::assignment::{AssignedShards, Assignment};
@@ -56,6 +57,9 @@ pub(crate) struct Worker {
 pub(crate) struct LogState {
     /// The highest saved position that any replica has named.
     pub saved: Position,
+    pub lineage: Lineage,
+    /// Whether `lineage` covers the received position. After a skip, only a new subscription's does.
+    pub is_lineage_current: bool,
     /// The leader's latest reply.
     pub progress: ProgressReply,
     pub last_frame_time: Instant,

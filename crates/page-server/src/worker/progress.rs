@@ -67,6 +67,7 @@ impl Worker {
             } else {
                 positions.received
             },
+            received_origin: self.find_received_origin(),
             checkpointed: positions.checkpointed,
             applied: positions.applied,
             oldest_readable: self.get_oldest_readable(),

@@ -19,7 +19,7 @@ use surgepage_transport::{Connection, Endpoint, TransportError, parse_reply};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::log_epoch::write_log_epoch;
+use super::lineage::save_lineage;
 use super::readiness::Readiness;
 use super::{Worker, WorkerCell};
 use crate::server::Server;
@@ -83,7 +83,6 @@ struct Subscription {
     cell: Rc<WorkerCell>,
     server: Arc<Server>,
     source: Option<Source>,
-    log_epoch: Option<u64>,
     /// The connection to a better source. The current one is used until it is open.
     handshake: JoinSet<(ReplicaId, Result<Connection, SourceError>)>,
     failures: BTreeMap<ReplicaId, Failure>,
@@ -93,12 +92,11 @@ struct Subscription {
     catch_up_burst_bytes: usize,
 }
 
-pub(super) async fn follow_log(cell: Rc<WorkerCell>, log_epoch: Option<u64>) {
+pub(super) async fn follow_log(cell: Rc<WorkerCell>) {
     let mut subscription = Subscription {
         server: cell.read_state(|worker| worker.server.clone()),
         cell: cell.clone(),
         source: None,
-        log_epoch,
         handshake: JoinSet::new(),
         failures: BTreeMap::new(),
         indexing_time: Duration::ZERO,
@@ -164,7 +162,8 @@ impl Subscription {
                 continue;
             }
             source.shard_epoch = Some(shard_epoch);
-            let request = Subscribe { start, shards: Some(shards), epoch: self.log_epoch };
+            let origin = self.cell.read_state(Worker::find_received_origin);
+            let request = Subscribe { start, shards: Some(shards), origin };
             source.connection.sender.send(|output| request.encode(output, shard_epoch));
         }
     }
@@ -181,22 +180,28 @@ impl Subscription {
             return Ok(());
         }
         if frame.kind != FrameKind::Records {
-            return self.handle_reply(&frame);
+            return self.handle_reply(&frame).await;
         }
         let records = RecordsFrame::decode(&frame.body)?;
         source.saved = records.header.saved;
         self.cell.update_state(|worker| worker.log.saved = worker.log.saved.max(source.saved));
-        self.cell
-            .wait_until(|worker| {
-                is_obsolete(worker) || worker.has_room_to_ingest(records.header.end)
-            })
-            .await;
-        if self.cell.read_state(is_obsolete) {
-            return Ok(());
+        // With few shards, a frame can span more log than the lag bound.
+        let max_span_bytes = self.server.config.max_apply_lag.as_u64().div_ceil(4);
+        let mut remainder = Some(records);
+        while let Some(records) = remainder {
+            let part;
+            (part, remainder) = records.split_at(records.header.start + max_span_bytes)?;
+            let end = part.header.end;
+            self.cell
+                .wait_until(|worker| is_obsolete(worker) || worker.has_room_to_ingest(end))
+                .await;
+            if self.cell.read_state(is_obsolete) {
+                return Ok(());
+            }
+            let start = Instant::now();
+            self.cell.update_state(|worker| worker.ingest_frame(part, start))?;
+            self.indexing_time += start.elapsed();
         }
-        let start = Instant::now();
-        self.cell.update_state(|worker| worker.ingest_frame(records, start))?;
-        self.indexing_time += start.elapsed();
         self.catch_up_burst_bytes += records.entries.len();
         let RecordsHeader { start, end, .. } = records.header;
         let unread_log_bytes = self.cell.read_state(|worker| worker.log.saved.bytes_since(end));
@@ -207,9 +212,9 @@ impl Subscription {
         Ok(())
     }
 
-    fn handle_reply(&mut self, frame: &Frame) -> Result<(), SourceError> {
+    async fn handle_reply(&mut self, frame: &Frame) -> Result<(), SourceError> {
         let worker_index = self.cell.read_state(|worker| worker.id.index);
-        let reply = parse_reply::<Option<u64>>(frame);
+        let reply = parse_reply(frame);
         if let Err(TransportError::Service(ServiceError::Fenced { reason })) = &reply
             && self.cell.update_state(|worker| {
                 std::mem::replace(&mut worker.readiness, Readiness::Diverged)
@@ -221,11 +226,10 @@ impl Subscription {
                 "refusing all reads; restart this page server on an empty directory"
             );
         }
-        if let Some(epoch) = reply?.filter(|epoch| Some(*epoch) != self.log_epoch) {
-            write_log_epoch(&self.server.directory, worker_index, epoch)
-                .map_err(TransportError::Io)?;
-            self.log_epoch = Some(epoch);
-        }
+        save_lineage(&self.cell, reply?).await.map_err(TransportError::Io)?;
+        self.cell.update_state(|worker| {
+            worker.log.is_lineage_current |= frame.request_id == worker.log.shard_epoch
+        });
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use tokio::task::{JoinSet, spawn_local};
 use super::commits::CommitPacer;
 use super::connection::serve_connection;
 use super::handle::{Mailbox, Message};
-use super::log_epoch::read_log_epoch;
+use super::lineage::read_lineage;
 use super::progress::report_progress;
 use super::readiness::Readiness;
 use super::replay::ReplayDriver;
@@ -55,10 +55,9 @@ fn run_worker(server: Arc<Server>, mailbox: Mailbox) -> Result<(), ServerError> 
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     runtime.block_on(async {
         let client = Client::new(&server.config)?;
-        let log_epoch = read_log_epoch(&server.directory, mailbox.id.index)?;
         let cell = Rc::new(WorkerCell::new(open_worker(server, mailbox.id)?));
         let mut tasks = JoinSet::new();
-        tasks.spawn_local(follow_log(cell.clone(), log_epoch));
+        tasks.spawn_local(follow_log(cell.clone()));
         tasks.spawn_local(report_progress(cell.clone(), client));
         tasks.spawn_local(receive_messages(cell.clone(), mailbox));
         tokio::select! {
@@ -89,6 +88,8 @@ fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError>
     tracing::info!(worker = id.index, %positions.received, %positions.applied, elapsed = ?now - start, "opened the store");
     let mut assignment = Assignment::default();
     assignment.record_durable_shards(&store);
+    // A shard becomes ready only after a subscription.
+    let is_lineage_current = assignment.get_ready_count() > 0;
     Ok(Worker {
         id,
         store,
@@ -96,6 +97,8 @@ fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError>
         assignment,
         log: LogState {
             saved: positions.received,
+            lineage: read_lineage(&server.directory, id.index)?,
+            is_lineage_current,
             progress: Default::default(),
             last_frame_time: now,
             shard_epoch: 0,

@@ -10,6 +10,7 @@ use super::define_method;
 use super::node::ProcessUsage;
 use super::overrides::TimedOverride;
 use super::progress::PushbackStatus;
+use crate::lineage::{Lineage, Origin};
 use crate::shard::{ShardMap, ShardSet};
 use crate::{LeaseId, ReplicaId, WriterId};
 
@@ -28,6 +29,8 @@ pub struct OpenedWriter {
     pub writer: WriterId,
     /// The end of the log when the session opened. No fenced writer appends past it.
     pub log_end: Position,
+    /// The log's epoch. The session ends with it.
+    pub epoch: u64,
 }
 
 /// Closes a writer session.
@@ -41,7 +44,16 @@ define_method!(CloseWriter, "close_writer", Writer, ());
 /// Asks for a position at or past every append that was acknowledged before the request.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetSavedPosition {}
-define_method!(GetSavedPosition, "get_saved_position", Reader, Position);
+define_method!(GetSavedPosition, "get_saved_position", Reader, SavedPosition);
+
+/// The end of the saved log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedPosition {
+    /// The position.
+    pub position: Position,
+    /// The log's epoch.
+    pub epoch: u64,
+}
 
 /// Asks any replica for its newest shard map.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -57,7 +69,8 @@ define_method!(GetShardMapVersion, "get_shard_map_version", Reader, u64);
 ///
 /// After the reply, record frames with the request's id follow until an error frame or the end of
 /// the connection. An idle subscription gets a frame at least every 100 ms. A new subscription
-/// replaces the connection's previous one.
+/// replaces the connection's previous one. The reply is repeated before the first frame of each
+/// new term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subscribe {
     /// The `start` of the first frame.
@@ -65,12 +78,17 @@ pub struct Subscribe {
     /// The shards whose records to send. With `None`, each entry is instead a whole batch that
     /// ends after `start`, with the page id 0:0.
     pub shards: Option<ShardSet>,
-    /// The reply to the subscription that delivered the log up to `start`. If the log has since
-    /// been lost and rewritten before `start`, the request is refused as fenced.
+    /// The origin of `start` in the subscriber's newest lineage. If the log has since been lost and
+    /// rewritten before `start`, the request is refused as fenced.
     #[serde(default)]
-    pub epoch: Option<u64>,
+    pub origin: Option<Origin>,
 }
-define_method!(Subscribe, "subscribe", Reader, Option<u64>);
+define_method!(Subscribe, "subscribe", Reader, Lineage);
+
+/// Asks any replica for the lineage of its whole log, uncommitted entries included.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetLineage {}
+define_method!(GetLineage, "get_lineage", Admin, Lineage);
 
 /// Keeps a position and every later one readable.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use super::define_method;
 use super::node::ProcessUsage;
 use super::statistics::{ReadStatistics, ReplayStatistics};
 use crate::ServerId;
+use crate::lineage::Origin;
 use crate::shard::{STRIPE_PAGES, ShardId};
 
 /// Asks a worker for 1 + the highest block of a file that it holds at a position, or 0.
@@ -17,6 +18,9 @@ pub struct GetFileSize {
     pub file: FileId,
     /// The position, for which the worker waits as for a page read.
     pub position: Position,
+    /// As in a page read.
+    #[serde(default)]
+    pub epoch: u64,
     /// The shard map by which the client chose the workers. A worker with another version, or that
     /// cannot answer for all its serving shards, refuses: its answer could miss a shard.
     pub shard_map_version: u64,
@@ -31,6 +35,9 @@ pub struct ListPages {
     pub shard: ShardId,
     /// The position, for which the worker waits as for a page read.
     pub position: Position,
+    /// As in a page read.
+    #[serde(default)]
+    pub epoch: u64,
     /// 0, or the `next_cursor` of the same worker's previous part.
     pub cursor: u32,
 }
@@ -99,6 +106,8 @@ pub struct WorkerStatus {
     pub loading_shard_count: u32,
     /// The end of the log that it has indexed.
     pub received: Position,
+    /// The leader that wrote `received`.
+    pub received_origin: Option<Origin>,
     /// The position from which it resumes after a restart.
     pub checkpointed: Position,
     /// Every record up to here is in a durable page image.

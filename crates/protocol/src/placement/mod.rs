@@ -33,7 +33,7 @@ impl ShardMap {
     pub fn build_initial(config: &ClusterConfig) -> Self {
         let mut servers: Vec<ServerEntry> = config.page_servers.iter().map(Into::into).collect();
         servers.sort_by_key(|server| server.id);
-        let mut map = Self { version: 1, servers, shards: Vec::new() };
+        let mut map = Self { version: 1, servers, ..Self::default() };
         let mut loads = LoadTable::new(&map, |_| true);
         // A worker's first copies minus its fair share of them, in units of 1 / `copies`.
         let mut first_copy_surplus = BTreeMap::<WorkerId, i64>::new();

@@ -54,6 +54,7 @@ pub fn plan_next_map(current: &ShardMap, input: &PlannerInput) -> Option<ShardMa
     let is_changed = shards != current.shards;
     is_changed.then(|| ShardMap {
         version: current.version + 1,
+        epoch: current.epoch,
         servers: current.servers.clone(),
         shards,
     })

@@ -6,6 +6,7 @@ use std::time::Duration;
 use surgepage_format::Position;
 use surgepage_log::{Reply, Request, RequestToken, Response};
 use surgepage_protocol::control::log::AcquireLease;
+use surgepage_protocol::control::log::SavedPosition;
 
 use super::checker::LogChecker;
 use super::follow_redirect;
@@ -62,7 +63,7 @@ impl LeaseHolder {
         let Some((send_time, position)) = self.requests.remove(&token) else { return };
         follow_redirect(&mut self.leader, &reply, world);
         match reply {
-            Ok(Response::SavedPosition(saved)) => {
+            Ok(Response::SavedPosition(SavedPosition { position: saved, .. })) => {
                 assert!(saved >= position, "the saved position {saved} is older than {position}")
             }
             Ok(_) => {

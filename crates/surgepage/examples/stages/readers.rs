@@ -7,6 +7,7 @@ use futures_util::future::try_join_all;
 use surgepage_client::ClusterConfig;
 use surgepage_format::compute_checksum;
 use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::message::GetPages;
 use surgepage_transport::{Connector, Endpoint};
 
@@ -62,8 +63,12 @@ async fn run_reader(
         let blocks: Vec<_> =
             (0..pattern.pages_per_request).map(|_| fastrand::u32(..pattern.page_count)).collect();
         let page_ids: Vec<_> = blocks.iter().map(|block| get_page_id(*block).to_bytes()).collect();
-        let message =
-            GetPages { position: database.end, wait_timeout: Duration::ZERO, page_ids: &page_ids };
+        let message = GetPages {
+            position: database.end,
+            epoch: ANY_EPOCH,
+            wait_timeout: Duration::ZERO,
+            page_ids: &page_ids,
+        };
         connection.sender.send(|output| message.encode(output, request_id));
         Request { start: Instant::now(), missing_count: blocks.len(), blocks }
     };

@@ -5,6 +5,7 @@ use bytes::{BufMut, BytesMut};
 use surgepage_client::{ClusterConfig, Endpoint, PageId};
 use surgepage_local_cluster::ClusterLayout;
 use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_frame};
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::message::{GetPages, MAX_BATCH_BYTES};
 use surgepage_protocol::{NodeId, ServiceError, WorkerId};
 use surgepage_transport::{Connection, Connector};
@@ -75,7 +76,7 @@ async fn invalid_frames_are_refused_with_their_cause() {
             build_frame(FrameKind::Append, &vec![0; MAX_BATCH_BYTES + 25]),
             "20971521 bytes",
         ),
-        (&[*worker], build_frame(FrameKind::GetPages, &[0; 13]), "page ids"),
+        (&[*worker], build_frame(FrameKind::GetPages, &[0; 21]), "page ids"),
         (&[*worker], build_frame(FrameKind::GetPages, &[0; 12 + 257 * 20]), "1 to 256 page ids"),
     ];
     for (endpoints, bytes, expected_text) in cases {
@@ -155,8 +156,13 @@ async fn client_that_never_reads_costs_bounded_memory() {
         .end;
     // The replies to either flood would take about 4 GB.
     let mut page_request = BytesMut::new();
-    GetPages { position, wait_timeout: TIMEOUT, page_ids: &[page_id.to_bytes(); 256] }
-        .encode(&mut page_request, 1);
+    GetPages {
+        position,
+        epoch: ANY_EPOCH,
+        wait_timeout: TIMEOUT,
+        page_ids: &[page_id.to_bytes(); 256],
+    }
+    .encode(&mut page_request, 1);
     let map_request = build_frame(FrameKind::Control, br#"{"method":"get_shard_map","params":{}}"#);
     let floods = [map_request.repeat(16_000), page_request.repeat(2000)];
     let mut connections = Vec::new();

@@ -16,6 +16,7 @@ use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::node::{InjectFault, InjectedFault};
 use surgepage_protocol::control::page_server::{GetServerStatus, WorkerStatus};
 use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::{ServerId, WorkerId};
 use surgepage_transport::Endpoint;
@@ -157,8 +158,12 @@ async fn overloaded_worker_refuses_new_reads_at_once() {
     let mut connection =
         open_connection(scenario.cluster.get_config(), Endpoint::Worker(WORKER)).await;
     let page_ids: Vec<_> = (0..64).map(|block| PageId::new(1, block).to_bytes()).collect();
-    let request =
-        GetPages { position: scenario.history.end, wait_timeout: TIMEOUT, page_ids: &page_ids };
+    let request = GetPages {
+        position: scenario.history.end,
+        epoch: ANY_EPOCH,
+        wait_timeout: TIMEOUT,
+        page_ids: &page_ids,
+    };
     let error: ServiceError = wait_until("a read is refused", async || {
         connection.sender.send(|output| request.encode(output, 0));
         loop {
@@ -183,8 +188,12 @@ async fn slow_client_gets_every_reply_intact() {
     let mut connection =
         open_connection(scenario.cluster.get_config(), Endpoint::Worker(WORKER)).await;
     let page_ids: Vec<_> = (0..256).map(|block| PageId::new(1, block).to_bytes()).collect();
-    let request =
-        GetPages { position: scenario.history.end, wait_timeout: TIMEOUT, page_ids: &page_ids };
+    let request = GetPages {
+        position: scenario.history.end,
+        epoch: ANY_EPOCH,
+        wait_timeout: TIMEOUT,
+        page_ids: &page_ids,
+    };
     // The 32 MiB of replies exceed the socket's buffers. Copies are never refused for overload.
     for request_id in 0..REQUEST_COUNT {
         connection
@@ -277,6 +286,26 @@ async fn rebuilding_both_copies_in_turn_keeps_leased_positions() {
         scenario.cluster.start_and_wait().await;
     }
     scenario.assert_server_is_complete().await;
+}
+
+#[tokio::test]
+async fn frame_that_spans_more_than_the_lag_bound_is_indexed_in_parts() {
+    const MAX_LAG_BYTES: u64 = 64 << 10;
+    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    scenario.append_records(1 << 20).await;
+    scenario.cluster.wipe(SERVER).unwrap();
+    scenario
+        .cluster
+        .update_config(|config| config.max_apply_lag = ByteSize(MAX_LAG_BYTES))
+        .unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    scenario
+        .wait_for_status("the log is received", |status| {
+            assert!(status.received.bytes_since(status.applied) <= MAX_LAG_BYTES, "{status:?}");
+            status.received == scenario.history.end
+        })
+        .await;
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
 }
 
 #[tokio::test]

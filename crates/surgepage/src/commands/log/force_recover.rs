@@ -7,7 +7,8 @@ use surgepage_client::{ClusterStatus, NodeStatus};
 use surgepage_format::Position;
 use surgepage_log::has_quorum;
 use surgepage_protocol::config::ClusterConfig;
-use surgepage_protocol::control::log::{DiskTrust, ForceTrust, ReplicaStatus};
+use surgepage_protocol::control::log::{DiskTrust, ForceTrust, GetLineage, ReplicaStatus};
+use surgepage_protocol::lineage::Lineage;
 
 use crate::arguments::{ClientArguments, OutputArguments};
 
@@ -15,7 +16,7 @@ use crate::arguments::{ClientArguments, OutputArguments};
 ///
 /// Saved records that the survivors never received are gone for good. Every log replica and page
 /// server must be running, on an empty directory if its disk is lost. The command is refused if the
-/// log can recover unaided, or if a page server or the archive holds more log than the survivors.
+/// log can recover unaided, or if a page server or the archive holds log that the survivors lack.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage log force-recover --cluster cluster.toml \
                         --accept-loss-after 52428800")]
@@ -34,7 +35,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let status = client.get_cluster_status().await;
     let replicas = rank_replicas(&status)?;
     let &ReplicaStatus { id: survivor, log_end, .. } = replicas[0];
-    check_no_longer_log(client.get_config(), &status, log_end).await?;
+    let lineage = client.call_replica(survivor, &GetLineage {}).await?;
+    check_no_other_log(client.get_config(), &status, log_end, &lineage).await?;
     ensure!(
         arguments.accept_loss_after == Some(log_end),
         "log replica {survivor} has the longest log, and any record saved after its end is lost; to \
@@ -68,10 +70,11 @@ fn rank_replicas(status: &ClusterStatus) -> anyhow::Result<Vec<&ReplicaStatus>> 
 }
 
 /// Refuses to reuse positions that already hold other records somewhere.
-async fn check_no_longer_log(
+async fn check_no_other_log(
     config: &ClusterConfig,
     status: &ClusterStatus,
     log_end: Position,
+    lineage: &Lineage,
 ) -> anyhow::Result<()> {
     if config.archive.is_some() {
         let archived = Archive::open(config).await?.find_log_end().await?;
@@ -88,6 +91,15 @@ async fn check_no_longer_log(
             received <= log_end,
             "page server {} has received position {received}, after the surviving log's end \
              {log_end}; restart it on an empty data directory first",
+            server.id
+        );
+        ensure!(
+            workers.iter().all(|worker| {
+                (worker.received_origin)
+                    .is_none_or(|origin| lineage.contains_history(worker.received, origin))
+            }),
+            "page server {} has received records that differ from the end of the surviving log; \
+             restart it on an empty data directory first",
             server.id
         );
     }

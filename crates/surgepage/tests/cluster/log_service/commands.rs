@@ -1,11 +1,16 @@
 //! `surgepage log`.
 
+use std::fs;
+
 use serde_json::{Value, json};
-use surgepage_client::PageId;
-use surgepage_local_cluster::PortReservation;
+use surgepage_client::{PageId, Position};
+use surgepage_local_cluster::{NodeId, PortReservation};
+use surgepage_protocol::control::log::OpenWriter;
+use surgepage_protocol::message::Append;
+use surgepage_protocol::{ReplicaId, ServerId};
 
 use super::{LogCluster, append_batch, generate_batch};
-use crate::harness::encode_write;
+use crate::harness::{encode_write, wait_until};
 
 #[tokio::test]
 async fn dump_prints_the_same_log_online_and_offline() {
@@ -83,6 +88,74 @@ async fn forced_recovery_needs_confirmation_and_a_log_as_long_as_the_page_server
     assert!(page.starts_with(b"first second"));
     replace_two_disks().await;
     cluster.run_command(&arguments).expect_error(1, &format!("has received position {end}"));
+}
+
+/// Leaves a batch in the log of one replica only. Returns that replica, and every node is stopped.
+async fn append_uncommitted_batch(cluster: &LogCluster, records: &[u8]) -> ReplicaId {
+    // An attempt fails if the leader notices the loss of its followers before the batch arrives.
+    loop {
+        cluster.start_and_wait().await;
+        let writer = cluster.client.call_leader(&OpenWriter::default()).await.unwrap().writer;
+        let [leader, followers @ ..] = cluster.find_roles::<3>().await;
+        let connection = cluster.connect_to_replica(leader).await;
+        followers.into_iter().for_each(|id| cluster.kill_replica(id));
+        let append =
+            Append { writer, sequence: 1, expected_start: None, batch: records.to_vec().into() };
+        connection.sender.send(|output| append.encode(output, 1));
+        cluster.wait_for_status(leader, "steps down", |status| status.leader.is_none()).await;
+        cluster.kill_all();
+        cluster.start_replica(leader);
+        let status = cluster.wait_for_status(leader, "answers", |_| true).await;
+        cluster.kill_all();
+        if status.log_end > Position(0) {
+            return leader;
+        }
+    }
+}
+
+#[tokio::test]
+async fn forced_recovery_detects_a_survivor_whose_tail_diverged() {
+    let cluster = LogCluster::start_with(3, |config| config.no_archive = true).await;
+    let (page_id, server) = (PageId::new(1, 1), NodeId::PageServer(ServerId(0)));
+    let survivor = append_uncommitted_batch(&cluster, &encode_write(page_id, 0, b"tail")).await;
+    let others: Vec<_> = cluster.list_replicas().into_iter().filter(|id| *id != survivor).collect();
+    others.iter().for_each(|id| cluster.start_replica(*id));
+    cluster.cluster.start(server).unwrap();
+    let writer = cluster.client.open_writer().await.unwrap();
+    let end = append_batch(&writer, encode_write(page_id, 0, b"lost")).await.end;
+    assert!(cluster.client.get_page(page_id, end).await.unwrap().unwrap().starts_with(b"lost"));
+    cluster.stop(server).await.unwrap();
+
+    others.into_iter().for_each(|id| cluster.wipe_replica(id));
+    let force_recovery = async || {
+        cluster.start_all().unwrap();
+        wait_until("every node answers", async || {
+            let status = cluster.client.get_cluster_status().await;
+            (status.log_replicas.iter().all(|node| node.status.is_some())
+                && status.page_servers.iter().all(|node| node.status.is_some()))
+            .then_some(())
+        })
+        .await;
+        cluster.run_command(&["log", "force-recover", "--accept-loss-after", &end.to_string()])
+    };
+    force_recovery().await.expect_error(1, "differ from the end of the surviving log");
+
+    // The server's disk is absent during the recovery, and then comes back.
+    let directory = &cluster.get_config().page_servers[0].data_directory;
+    cluster.kill(server);
+    fs::rename(directory, directory.with_extension("old")).unwrap();
+    force_recovery().await.expect_success();
+    assert!(writer.append(encode_write(page_id, 0, b"fenced")).await.is_err());
+    cluster.wait_for_all_replicas().await;
+    assert!(cluster.connect().get_page(page_id, end).await.unwrap().unwrap().starts_with(b"tail"));
+    cluster.kill(server);
+    fs::remove_dir_all(directory).unwrap();
+    fs::rename(directory.with_extension("old"), directory).unwrap();
+    cluster.cluster.start(server).unwrap();
+    wait_until("the page server reports the divergence", async || {
+        cluster.read_log_tail(server).contains("not part of this log").then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]

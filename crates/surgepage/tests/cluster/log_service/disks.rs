@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use surgepage_client::{ClientError, PageId, SavedBatch};
 use surgepage_format::Position;
-use surgepage_local_cluster::NodeId;
+use surgepage_local_cluster::{NodeId, PortReservation};
 use surgepage_protocol::control::log::{DiskTrust, Subscribe};
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::control::progress::Resource;
@@ -49,7 +49,7 @@ async fn check_stale_disk_loses_nothing(is_rolled_back: bool, keeps_mark: bool) 
     cluster.wait_for_status(replica_c, "trusts its disk", |status| !status.is_recovering).await;
     cluster.wait_for_status(replica_b, "is recovering", |status| status.is_recovering).await;
     cluster.assert_no_leader().await;
-    let subscribe = Subscribe { start: Position(0), shards: None, epoch: None };
+    let subscribe = Subscribe { start: Position(0), shards: None, origin: None };
     let refusal = cluster.connect_to_replica(replica_b).await.call(&subscribe).await.unwrap_err();
     assert!(refusal.to_string().contains("is recovering"), "{refusal}");
 
@@ -178,7 +178,7 @@ async fn damaged_tail_is_not_mistaken_for_a_torn_write() {
 
 #[tokio::test]
 async fn page_server_never_serves_the_history_of_a_lost_log() {
-    let cluster = LogCluster::start_with(1, |_| {}).await;
+    let mut cluster = LogCluster::start_with(1, |_| {}).await;
     cluster.start_and_wait().await;
     let (page_id, returning_server) = (PageId::new(1, 1), NodeId::PageServer(ServerId(0)));
     let write_page = async |data| {
@@ -199,6 +199,22 @@ async fn page_server_never_serves_the_history_of_a_lost_log() {
     cluster.start_replica(ReplicaId(0));
     assert_eq!(write_page(b"new").await, position);
 
+    // A server that reaches no replica serves what it has, but not to clients of the new log.
+    let (address, unused_port) =
+        (cluster.get_config().log_replicas[0].address.clone(), PortReservation::acquire().unwrap());
+    cluster
+        .update_config(|config| config.log_replicas[0].address = unused_port.get_address())
+        .unwrap();
+    cluster.cluster.start(returning_server).unwrap();
+    let client = cluster.client.with_timeout(Duration::from_secs(1));
+    wait_until("page server 0 refuses the new epoch", async || {
+        let error = client.get_page(page_id, position).await.unwrap_err();
+        error.to_string().contains("has not joined log epoch").then_some(())
+    })
+    .await;
+
+    cluster.kill(returning_server);
+    cluster.update_config(|config| config.log_replicas[0].address = address).unwrap();
     cluster.cluster.start(returning_server).unwrap();
     wait_until("page server 0 reports the divergence", async || {
         cluster.read_log_tail(returning_server).contains("not part of this log").then_some(())

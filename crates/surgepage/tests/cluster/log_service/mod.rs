@@ -135,13 +135,16 @@ impl LogCluster {
         })
         .await;
         let mut connection = self.connect_to_replica(id).await;
-        connection.call(&Subscribe { start, shards: None, epoch: None }).await.unwrap();
+        connection.call(&Subscribe { start, shards: None, origin: None }).await.unwrap();
         let mut expected_batches = expected_batches.iter().peekable();
         while expected_batches.peek().is_some() {
             let frame = tokio::time::timeout(TIMEOUT, connection.reader.read_frame())
                 .await
                 .unwrap()
                 .unwrap();
+            if frame.kind == FrameKind::ControlReply {
+                continue;
+            }
             assert_eq!(frame.kind, FrameKind::Records, "{:?}", frame.body);
             let mut entries = RecordsFrame::decode(&frame.body).unwrap().entries;
             while let Some(expected) = expected_batches.next_if(|_| !entries.is_empty()) {

@@ -1,0 +1,90 @@
+//! Tells apart histories of the log that use the same positions.
+//!
+//! A log that starts again from empty disks, or from a forced recovery, reuses positions. Each such
+//! start begins an epoch with a random id. Within an epoch, one leader wrote each position, and two
+//! logs in which the same leader wrote a position are equal up to there.
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+
+/// In a request, accepts a worker of any epoch. No epoch has this id.
+pub const ANY_EPOCH: u64 = 0;
+
+/// Older terms are forgotten.
+const MAX_TERM_COUNT: usize = 1024;
+
+/// The leader that wrote a part of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The id of its epoch.
+    pub epoch: u64,
+    /// Its Raft term.
+    pub term: u64,
+}
+
+/// The epochs of a log, and the origin of each position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The first leader of each epoch, oldest first.
+    epochs: Vec<Origin>,
+    /// Each leader that wrote records, and the newest one, with the log's end at its election.
+    terms: Vec<(Position, Origin)>,
+}
+
+impl Lineage {
+    /// Returns the first leader of the current epoch.
+    pub fn get_epoch_start(&self) -> Option<Origin> {
+        self.epochs.last().copied()
+    }
+
+    /// Returns the newest leader.
+    pub fn get_newest_origin(&self) -> Option<Origin> {
+        self.terms.last().map(|(_, origin)| *origin)
+    }
+
+    /// Returns whether `epoch` is the current one or an ancestor of it.
+    #[inline]
+    pub fn includes_epoch(&self, epoch: u64) -> bool {
+        epoch == ANY_EPOCH || self.epochs.iter().rev().any(|origin| origin.epoch == epoch)
+    }
+
+    /// Records that `origin` writes the log after `start`.
+    pub fn start_term(&mut self, start: Position, origin: Origin) {
+        if !self.includes_epoch(origin.epoch) {
+            self.epochs.push(origin);
+        }
+        self.terms.pop_if(|(previous_start, _)| *previous_start == start);
+        self.terms.push((start, origin));
+        self.terms.drain(..self.terms.len().saturating_sub(MAX_TERM_COUNT));
+    }
+
+    /// Returns the origin of the byte that ends at `position`, unless it is forgotten or none does.
+    pub fn find_origin(&self, position: Position) -> Option<Origin> {
+        self.terms.iter().rfind(|(start, _)| *start < position).map(|(_, origin)| *origin)
+    }
+
+    /// Returns whether a log in which `origin` wrote `position` is known to be a prefix of this one.
+    pub fn contains_history(&self, position: Position, origin: Origin) -> bool {
+        let is_current_epoch = self.get_epoch_start().is_some_and(|own| own.epoch == origin.epoch);
+        self.find_origin(position).map_or(is_current_epoch, |own| own == origin)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn history_is_shared_only_where_the_same_leader_wrote_it() {
+        let [first, lost, recovered] =
+            [(7, 1), (7, 2), (8, 1_000_001)].map(|(epoch, term)| Origin { epoch, term });
+        let mut lineage = Lineage::default();
+        lineage.start_term(Position(0), first);
+        lineage.start_term(Position(100), recovered);
+        assert!(lineage.contains_history(Position(100), first));
+        assert!(!lineage.contains_history(Position(101), first));
+        assert!(!lineage.contains_history(Position(100), lost));
+        assert!(lineage.contains_history(Position(101), recovered));
+        assert_eq!([7, 8, 9].map(|epoch| lineage.includes_epoch(epoch)), [true, true, false]);
+    }
+}
