@@ -4,9 +4,7 @@
 //! acknowledgements that they have collected, also after the sender has forgotten them. A leader
 //! hears of a restart only when it next contacts that replica. Any replica may lose its high-water
 //! mark at any time. One replica at a time may also go back to any earlier term, vote and prefix
-//! of its log, without knowing it. The next may do so once the first is proven again, and nobody
-//! still counts support from its older disk: four of five cannot outvote two such disks. The
-//! replicas enforce that with timeouts.
+//! of its log, without knowing it. The next may do so as soon as the first is proven again.
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
@@ -25,6 +23,8 @@ enum Rule {
     PlainRaft,
     /// Holding everything that a leader has committed counts as proof, without a new entry.
     ProofByCatchUp,
+    /// A process that started after an election or an entry began counts for it.
+    CountLateProcesses,
 }
 
 /// The term of each entry, followed by zeros.
@@ -56,10 +56,8 @@ impl Log {
 struct Support {
     trust: DiskTrust,
     log_length: u8,
-    /// The leader's proof index for the supporter's current process, or 0 if it has none.
+    /// The leader's proof index for the process that sent it, or 0 if it has none.
     proof_index: u8,
-    /// The supporter's [`Node::is_rolled_back`].
-    is_rolled_back: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -77,6 +75,8 @@ struct Node<const COUNT: usize> {
     trust: DiskTrust,
     role: Role,
     supporters: [Option<Support>; COUNT],
+    /// Which replicas have restarted since the election began, or since their acknowledgement.
+    has_restarted: [bool; COUNT],
     /// Whether it has lost data, and is not proven yet. The replica itself cannot see this.
     is_rolled_back: bool,
 }
@@ -85,16 +85,14 @@ impl<const COUNT: usize> Node<COUNT> {
     fn become_follower(&mut self, term: u8) {
         self.has_voted &= term == self.term;
         (self.term, self.role, self.supporters) = (term, Role::Follower, [None; COUNT]);
+        self.has_restarted = [false; COUNT];
     }
 
-    fn depends_on_rollback(&self) -> bool {
-        self.is_rolled_back
-            || self.supporters.iter().flatten().any(|support| support.is_rolled_back)
-    }
-
-    fn has_quorum_at(&self, log_length: u8) -> bool {
-        let supporters =
-            self.supporters.iter().flatten().filter(|support| support.log_length >= log_length);
+    fn has_quorum_at(&self, log_length: u8, rule: Rule) -> bool {
+        let supporters = self.supporters.iter().flatten().filter(|support| {
+            support.log_length >= log_length
+                && (support.proof_index <= log_length || rule == Rule::CountLateProcesses)
+        });
         has_quorum(supporters.map(|support| support.trust), COUNT, false)
     }
 }
@@ -114,26 +112,31 @@ impl<const COUNT: usize> State<COUNT> {
             let Node { term, has_voted, log, trust, role, is_rolled_back, .. } = self.nodes[index];
             let describe =
                 |support: Support| (support.trust as u8, support.log_length, support.proof_index);
-            let mut given_support =
-                self.nodes.map(|node| (node.term, node.supporters[index].map(describe)));
+            let mut given_support = self.nodes.map(|node| {
+                (node.term, node.supporters[index].map(describe), node.has_restarted[index])
+            });
             given_support.sort_unstable();
             (role, term, has_voted, log, trust as u8, is_rolled_back, given_support)
         });
         self.nodes = order.map(|index| {
             let node = self.nodes[index];
-            Node { supporters: order.map(|index| node.supporters[index]), ..node }
+            Node {
+                supporters: order.map(|index| node.supporters[index]),
+                has_restarted: order.map(|index| node.has_restarted[index]),
+                ..node
+            }
         });
         self
     }
 
-    fn start_election(&mut self, index: usize) {
+    fn start_election(&mut self, index: usize, rule: Rule) {
         let node = &mut self.nodes[index];
         node.become_follower(node.term + 1);
         node.role = Role::Candidate;
-        self.request_vote(index, index);
+        self.request_vote(index, index, rule);
     }
 
-    fn request_vote(&mut self, candidate_index: usize, voter_index: usize) {
+    fn request_vote(&mut self, candidate_index: usize, voter_index: usize, rule: Rule) {
         let (Node { term, log, .. }, voter) =
             (self.nodes[candidate_index], &mut self.nodes[voter_index]);
         if voter.term < term {
@@ -143,15 +146,15 @@ impl<const COUNT: usize> State<COUNT> {
             return;
         }
         voter.has_voted = true;
-        let support = Support {
-            trust: voter.trust,
-            log_length: 0,
-            proof_index: 0,
-            is_rolled_back: voter.is_rolled_back,
-        };
+        let support = Support { trust: voter.trust, log_length: 0, proof_index: 0 };
         let candidate = &mut self.nodes[candidate_index];
+        let is_late = candidate.has_restarted[voter_index] && support.trust != DiskTrust::Proven;
+        if is_late && rule != Rule::CountLateProcesses {
+            return;
+        }
         candidate.supporters[voter_index] = Some(support);
-        if candidate.has_quorum_at(0) {
+        if candidate.has_quorum_at(0, rule) {
+            candidate.has_restarted = [false; COUNT];
             (candidate.role, candidate.supporters) =
                 (Role::Leader { commit_index: 0 }, [None; COUNT]);
             // Raft's leader completeness.
@@ -181,27 +184,33 @@ impl<const COUNT: usize> State<COUNT> {
         }
         let log_length = leader.log.get_length();
         let mut proof_index = match leader.supporters[follower_index] {
-            Some(Support { proof_index: proof_index @ 1.., .. }) => proof_index,
+            Some(Support { proof_index: proof_index @ 1.., .. })
+                if !leader.has_restarted[follower_index] =>
+            {
+                proof_index
+            }
+            // The leader's own process precedes every entry of its term.
+            _ if follower_index == leader_index => {
+                1 + leader.log.0.iter().filter(|term| (1..leader.term).contains(*term)).count()
+                    as u8
+            }
             _ => log_length + 1,
         };
         let is_caught_up = rule == Rule::ProofByCatchUp && commit_index > 0;
         if commit_index >= proof_index || is_caught_up || follower.trust == DiskTrust::Proven {
             (follower.trust, follower.is_rolled_back, proof_index) = (DiskTrust::Proven, false, 0);
         }
-        let support = Support {
-            trust: follower.trust,
-            log_length,
-            proof_index,
-            is_rolled_back: follower.is_rolled_back,
-        };
+        let support = Support { trust: follower.trust, log_length, proof_index };
         self.nodes[leader_index].supporters[follower_index] = Some(support);
-        self.advance_commit(leader_index, commit_index);
+        self.nodes[leader_index].has_restarted[follower_index] = false;
+        self.advance_commit(leader_index, commit_index, rule);
     }
 
-    fn advance_commit(&mut self, leader_index: usize, commit_index: u8) {
+    fn advance_commit(&mut self, leader_index: usize, commit_index: u8, rule: Rule) {
         let leader = &mut self.nodes[leader_index];
         for index in commit_index + 1..=leader.log.get_length() {
-            if leader.log.0[index as usize - 1] == leader.term && leader.has_quorum_at(index) {
+            if leader.log.0[index as usize - 1] == leader.term && leader.has_quorum_at(index, rule)
+            {
                 leader.role = Role::Leader { commit_index: index };
                 let prefix = leader.log.get_prefix(index);
                 if prefix.starts_with(self.committed) {
@@ -218,8 +227,9 @@ impl<const COUNT: usize> State<COUNT> {
         if rule != Rule::PlainRaft {
             node.trust = DiskTrust::Unproven;
         }
-        for support in self.nodes.iter_mut().flat_map(|node| &mut node.supporters[index]) {
-            support.proof_index = 0;
+        for node in &mut self.nodes {
+            node.has_restarted[index] =
+                node.role == Role::Candidate || node.supporters[index].is_some();
         }
     }
 }
@@ -245,12 +255,14 @@ impl Model {
         };
         for (index, node) in state.nodes.into_iter().enumerate() {
             if node.term < self.max_term {
-                take_step(&|state| state.start_election(index));
+                take_step(&|state| state.start_election(index, self.rule));
             }
             for other in 0..COUNT {
                 match node.role {
                     Role::Follower => {}
-                    Role::Candidate => take_step(&|state| state.request_vote(index, other)),
+                    Role::Candidate => {
+                        take_step(&|state| state.request_vote(index, other, self.rule))
+                    }
                     Role::Leader { .. } => {
                         take_step(&|state| state.replicate_log(index, other, self.rule))
                     }
@@ -262,7 +274,7 @@ impl Model {
                 take_step(&|state| state.append_entry(index, self.rule));
             }
             take_step(&|state| state.reboot_node(index, self.rule));
-            if !node.is_rolled_back && state.nodes.iter().any(Node::depends_on_rollback) {
+            if !node.is_rolled_back && state.nodes.iter().any(|node| node.is_rolled_back) {
                 continue;
             }
             for log in (0..=node.log.get_length()).map(|length| node.log.get_prefix(length)) {
@@ -286,6 +298,7 @@ impl Model {
             trust: DiskTrust::Proven,
             role: Role::Follower,
             supporters: [None; COUNT],
+            has_restarted: [false; COUNT],
             is_rolled_back: false,
         };
         let initial_state =
@@ -331,4 +344,11 @@ fn shipped_rule_loses_no_committed_entry_in_larger_models() {
     Model { rule: Rule::Shipped, max_term: 3, max_log_length: 3 }.check_all_states::<3>().unwrap();
     Model { rule: Rule::Shipped, max_term: 1, max_log_length: 2 }.check_all_states::<5>().unwrap();
     Model { rule: Rule::Shipped, max_term: 2, max_log_length: 1 }.check_all_states::<5>().unwrap();
+}
+
+#[test]
+#[ignore = "takes minutes without --release"]
+fn five_replicas_must_not_count_late_processes() {
+    let model = Model { rule: Rule::CountLateProcesses, max_term: 1, max_log_length: 2 };
+    assert!(model.check_all_states::<5>().is_err());
 }

@@ -22,6 +22,8 @@ pub(super) struct Election {
     /// Random, so that no reply to an earlier election or incarnation counts.
     id: u64,
     voters: BTreeMap<ReplicaId, DiskTrust>,
+    /// The processes that were known before the requests left.
+    incarnations: BTreeMap<ReplicaId, u64>,
 }
 
 impl Consensus {
@@ -53,13 +55,19 @@ impl Consensus {
             Role::Candidate(election) if is_pre_vote && election.is_pre_vote => election.id,
             _ => self.draw_random(),
         };
-        self.role =
-            Role::Candidate(Election { is_pre_vote, id: election_id, voters: BTreeMap::new() });
+        let mut incarnations = self.peer_incarnations.clone();
+        incarnations.insert(self.id, self.incarnation);
+        self.role = Role::Candidate(Election {
+            is_pre_vote,
+            id: election_id,
+            voters: BTreeMap::new(),
+            incarnations,
+        });
         let log_end = self.log.get_end();
         for peer in self.peer_ids.clone() {
             self.send_message(peer, Body::RequestVote { is_pre_vote, election_id, log_end });
         }
-        self.handle_vote_reply(self.id, self.vote.trust, election_id, true);
+        self.handle_vote_reply(self.id, self.incarnation, self.vote.trust, election_id, true);
     }
 
     /// Returns whether to grant a request of the current term, and records a granted vote.
@@ -109,6 +117,7 @@ impl Consensus {
     pub(super) fn handle_vote_reply(
         &mut self,
         voter: ReplicaId,
+        incarnation: u64,
         trust: DiskTrust,
         election_id: u64,
         is_granted: bool,
@@ -124,7 +133,10 @@ impl Consensus {
             }
             return;
         }
-        election.voters.insert(voter, trust);
+        let is_known = election.incarnations.get(&voter) == Some(&incarnation);
+        if is_known || election.is_pre_vote || trust == DiskTrust::Proven {
+            election.voters.insert(voter, trust);
+        }
         self.count_votes();
     }
 

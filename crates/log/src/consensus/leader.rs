@@ -46,7 +46,7 @@ impl Leader {
         excluded_peer: Option<ReplicaId>,
     ) -> impl Iterator<Item = DiskTrust> {
         let peers = self.peers.iter().filter(move |peer| Some(peer.id) != excluded_peer);
-        peers.filter(move |peer| peer.durable_index >= index).map(|peer| peer.trust)
+        peers.filter(move |peer| peer.counts_for_index(index)).map(|peer| peer.trust)
     }
 }
 
@@ -56,17 +56,6 @@ impl Consensus {
         let peers = self.peer_ids.iter().map(|id| Peer::new(*id, log_end, self.now)).collect();
         self.role = Role::Leader(Leader { peers, first_index: log_end.index + 1, transfer: None });
         (self.election_deadline, self.vote_count) = (self.now + 2 * ELECTION_TIMEOUT, 0);
-    }
-
-    /// Forgets what silent, unproven followers have acknowledged. A quorum outvotes one older disk,
-    /// so such an acknowledgement must not last until there is another.
-    pub(super) fn expire_unproven_acknowledgements(&mut self) {
-        let Role::Leader(leader) = &mut self.role else { return };
-        for peer in leader.peers.iter_mut().filter(|peer| peer.trust != DiskTrust::Proven) {
-            if self.now - peer.last_reply_time >= ELECTION_TIMEOUT {
-                peer.durable_index = 0;
-            }
-        }
     }
 
     /// Steps down without a live quorum, and abandons a transfer that has timed out.

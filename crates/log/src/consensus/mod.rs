@@ -10,6 +10,7 @@ mod message;
 mod peer;
 pub mod quorum;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surgepage_format::{Position, mix_bits};
@@ -55,6 +56,8 @@ pub(crate) struct Consensus {
     start_position: Position,
     limits: Limits,
     incarnation: u64,
+    /// The process that sent each peer's last message.
+    peer_incarnations: BTreeMap<ReplicaId, u64>,
     random_state: u64,
     vote: VoteRecord,
     role: Role,
@@ -89,6 +92,7 @@ impl Consensus {
             start_position: config.start_position,
             limits,
             incarnation: seed,
+            peer_incarnations: BTreeMap::new(),
             random_state: seed,
             vote: recovered.vote,
             role: Role::Leaderless,
@@ -137,13 +141,8 @@ impl Consensus {
         if now - self.now > MAX_TICK_INTERVAL {
             // Messages that arrived during the pause have not been read yet.
             self.election_deadline = self.election_deadline.max(now + 2 * HEARTBEAT_INTERVAL);
-            // A quorum outvotes one older disk, so an election must not last until there is another.
-            if matches!(self.role, Role::Candidate(_)) {
-                self.role = Role::Leaderless;
-            }
         }
         self.now = now;
-        self.expire_unproven_acknowledgements();
     }
 
     pub fn handle_tick(&mut self) {
@@ -159,6 +158,7 @@ impl Consensus {
         if !self.peer_ids.contains(&sender) {
             return;
         }
+        self.peer_incarnations.insert(sender, incarnation);
         if term > self.vote.term {
             self.save_vote(VoteRecord { term, voted_for: None, ..self.vote });
             self.become_leaderless();
@@ -175,7 +175,7 @@ impl Consensus {
             }
             _ if !is_current_term => {}
             Body::VoteReply { election_id, is_granted } => {
-                self.handle_vote_reply(sender, trust, election_id, is_granted)
+                self.handle_vote_reply(sender, incarnation, trust, election_id, is_granted)
             }
             Body::Replicate(replicate) => self.handle_replicate(sender, replicate),
             Body::StartElection => self.start_election(false),

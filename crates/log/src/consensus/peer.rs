@@ -55,6 +55,12 @@ impl Peer {
         }
     }
 
+    /// Returns whether the follower holds `index`, and may count towards its quorum.
+    pub fn counts_for_index(&self, index: u64) -> bool {
+        self.durable_index >= index
+            && (self.trust == DiskTrust::Proven || index >= self.proof_index)
+    }
+
     /// Returns the value of [`super::message::Replicate::proof`].
     pub fn get_proof(&self) -> Option<(u64, u64)> {
         let incarnation = self.incarnation.filter(|_| self.trust != DiskTrust::Proven)?;

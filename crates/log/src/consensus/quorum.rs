@@ -7,6 +7,10 @@
 //! A replica becomes [`DiskTrust::Proven`] in two ways. At startup, its disk matches the high-water
 //! mark. Or it durably holds a committed entry that was created after it started: a majority of
 //! current disks then holds that entry, so nothing that it forgot can decide anything any more.
+//!
+//! A quorum can outvote only one older disk, so it must not collect one after another. A replica
+//! that is not proven therefore counts only for an election or an entry that began after its process
+//! was known. All such supporters were then running at that one moment.
 
 use surgepage_protocol::control::log::DiskTrust;
 
