@@ -47,23 +47,23 @@ impl LocalCluster {
         layout: &ClusterLayout,
         edit_config: impl FnOnce(&mut ClusterConfig),
     ) -> Result<Self> {
-        let directory = fs::create_dir_all(directory)
+        let canonical_directory = fs::create_dir_all(directory)
             .and_then(|()| directory.canonicalize())
             .map_err(describe_io_error("create", directory))?;
         let config_path = directory.join(CONFIG_FILE_NAME);
-        if Self::exists(&directory) {
+        if Self::exists(directory) {
             return Err(describe_io_error("create", &config_path)(
                 io::ErrorKind::AlreadyExists.into(),
             ));
         }
         let mut reservations = Vec::new();
-        let mut config = layout.build_config(&directory, || {
+        let mut config = layout.build_config(&canonical_directory, || {
             Ok(reservations.push_mut(PortReservation::acquire()?).get_address())
         })?;
         edit_config(&mut config);
         config.archive.take_if(|_| config.no_archive);
         config.save(&config_path)?;
-        let mut cluster = Self::open(binary, &directory)?;
+        let mut cluster = Self::open(binary, directory)?;
         cluster.port_reservations = reservations;
         cluster.create_certificates()?;
         Ok(cluster)
