@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use surgepage_archive::{Archive, ReconstructOptions, TransferSummary};
 use surgepage_client::Client;
 use surgepage_format::{PAGE_SIZE, Position};
-use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::config::{ClusterConfig, read_text};
 
 use crate::record_format::create_record_format;
 
@@ -68,7 +68,7 @@ pub fn format_summary(verb: &str, summary: &TransferSummary, start_time: Instant
 
 /// Writes the keys that a load determines, and keeps the file's comments and layout.
 pub fn update_config_file(path: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
-    let mut document: toml_edit::DocumentMut = std::fs::read_to_string(path)?.parse()?;
+    let mut document: toml_edit::DocumentMut = read_text(std::fs::File::open(path)?)?.parse()?;
     document["record_format"] = toml_edit::value(&config.record_format);
     document["start_position"] = toml_edit::value(i64::try_from(config.start_position.0)?);
     document["is_imported"] = toml_edit::value(true);
