@@ -1,5 +1,6 @@
 //! The operations that one phase of a workload causes on all page servers together.
 
+use bytesize::ByteSize;
 use surgepage_bench::{Phase, Workload};
 use surgepage_controller::replay::CHAIN_LIMIT;
 use surgepage_format::PAGE_SIZE;
@@ -73,6 +74,11 @@ impl Demand {
             client_disk_reads: page_reads * estimate_miss_fraction(workload.pages as f64, phase),
             replay_disk_reads: copies * rewrites,
         }
+    }
+
+    /// Returns the `max_apply_lag` under which [`Self::estimate`] assumes a lag of `lag_bytes`.
+    pub fn get_bound_for_lag(lag_bytes: f64) -> ByteSize {
+        ByteSize((lag_bytes / LAG_FRACTION) as u64)
     }
 
     pub fn get_disk_reads(&self) -> f64 {

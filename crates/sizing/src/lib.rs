@@ -1,19 +1,20 @@
-//! Predicts the machines that a workload needs, from a model of the workload and a probe of one
-//! machine. Each resource is sized for the phase that needs the most of it.
+//! Predicts the machines that a workload needs, from a model of the workload and measurements
+//! of one machine. Each resource is sized for the phase that needs the most of it.
 
 mod cost;
 mod demand;
 mod popularity;
 mod text;
+mod trial;
 
 use std::time::Duration;
 
 use serde::Serialize;
-use surgepage_bench::Workload;
-use surgepage_probe::MachineLimits;
+use surgepage_bench::{Options, Workload};
 
-use crate::cost::{estimate_cores, estimate_disks};
+pub use crate::cost::CostModel;
 use crate::demand::{Demand, PAGE_BYTES};
+pub use crate::trial::{TrialResult, calibrate_model};
 
 const MEMORY_FRACTION_OF_DATA: f64 = 0.1;
 const MEMORY_BYTES_PER_CORE: f64 = (128 << 20) as f64;
@@ -74,11 +75,11 @@ pub struct NodeRequirements {
     pub network_bytes_per_second: u64,
 }
 
-/// Sizes a cluster of machines like `machine` for `workload`.
-pub fn compute_plan(workload: &Workload, machine: &MachineLimits, options: SizingOptions) -> Plan {
+/// Sizes a cluster of `model`'s machines for `workload`.
+pub fn compute_plan(workload: &Workload, model: &CostModel, options: SizingOptions) -> Plan {
     let find_peak = |select: &dyn Fn(&Demand) -> f64| find_peak(workload, &options, 1.0, select);
-    let required_cores = find_peak(&|demand| estimate_cores(demand, machine));
-    let required_disks = find_peak(&|demand| estimate_disks(demand, machine, options.copies));
+    let required_cores = find_peak(&|demand| model.estimate_cores(demand));
+    let required_disks = find_peak(&|demand| model.estimate_disks(demand, options.copies));
     let copies = f64::from(options.copies);
 
     // The surviving servers take all reads and, after re-replication, all copies.
@@ -114,24 +115,24 @@ pub fn compute_plan(workload: &Workload, machine: &MachineLimits, options: Sizin
     }
 }
 
-/// Returns the largest factor on the rates of `workload` that one machine holds with `core_count`
-/// page server cores, when all nodes share its disk as in `surgepage bench`.
+/// Returns the largest factor on the rates of `workload` that the local `cluster` holds.
 pub fn predict_load_factor(
     workload: &Workload,
-    machine: &MachineLimits,
+    model: &CostModel,
     options: SizingOptions,
-    core_count: u32,
+    cluster: &Options,
 ) -> f64 {
-    let compute_utilization = |demand: &Demand| {
-        let log_copies = options.copies + LOG_REPLICA_COUNT;
-        (estimate_cores(demand, machine) / f64::from(core_count))
-            .max(estimate_disks(demand, machine, log_copies))
-    };
-    let (mut low, mut high) = (1e-9_f64, 1e9_f64);
+    let options = SizingOptions { copies: cluster.get_copies(), ..options };
+    let estimate_load = |demand: &Demand| model.estimate_local_load(demand, cluster);
+    find_largest_value(|factor| find_peak(workload, &options, factor, &estimate_load) <= 1.0)
+}
+
+/// Bisects for the largest positive value that the monotonic `is_accepted` accepts, within 0.1%.
+fn find_largest_value(mut is_accepted: impl FnMut(f64) -> bool) -> f64 {
+    let (mut low, mut high) = (1e-9_f64, 1e18_f64);
     while high / low > 1.001 {
-        let load_factor = (low * high).sqrt();
-        let holds = find_peak(workload, &options, load_factor, &compute_utilization) <= 1.0;
-        *(if holds { &mut low } else { &mut high }) = load_factor;
+        let value = (low * high).sqrt();
+        *(if is_accepted(value) { &mut low } else { &mut high }) = value;
     }
     low
 }

@@ -1,5 +1,7 @@
 //! Sums over a Zipf distribution of pages, in time logarithmic in the page count.
 
+use crate::find_largest_value;
+
 /// Each group of ranks is at most this much larger than the ranks before it.
 const GROUP_GROWTH: f64 = 0.05;
 
@@ -30,13 +32,10 @@ impl Popularity {
     /// Returns the access count for which an LRU cache of `cached_page_count` pages keeps a page
     /// (Che's approximation). A page of probability p then misses with probability exp(-p x count).
     pub fn compute_cache_lifetime(&self, cached_page_count: f64) -> f64 {
-        let (mut low, mut high) = (1e-3_f64, 1e18_f64);
-        while high / low > 1.001 {
-            let lifetime = (low * high).sqrt();
-            let occupancy = self.sum_over_pages(|probability| -(-probability * lifetime).exp_m1());
-            *(if occupancy < cached_page_count { &mut low } else { &mut high }) = lifetime;
-        }
-        low
+        find_largest_value(|lifetime| {
+            self.sum_over_pages(|probability| -(-probability * lifetime).exp_m1())
+                < cached_page_count
+        })
     }
 }
 

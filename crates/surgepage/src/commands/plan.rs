@@ -5,15 +5,22 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::value_parser;
 use serde::Serialize;
-use surgepage_bench::{Scales, Workload};
-use surgepage_probe::{MachineLimits, ProbeOptions, probe_machine};
+use surgepage_bench::{Options, Scales, Workload};
+use surgepage_probe::{ProbeOptions, probe_machine};
 use surgepage_protocol::config::ClusterConfig;
-use surgepage_sizing::{Plan, SizingOptions, compute_plan, predict_load_factor};
+use surgepage_sizing::{
+    CostModel, Plan, SizingOptions, TrialResult, calibrate_model, compute_plan, predict_load_factor,
+};
 
+use super::bench::convert_error;
 use crate::arguments::OutputArguments;
-use crate::exit_status::UsageError;
 
-/// Probe this machine for about 10 seconds, and size a cluster of such machines for a workload
+/// More workers would need a larger database, and so more time and disk space.
+const MAX_TRIAL_WORKERS: u16 = 4;
+
+/// Measure this machine for about a minute, and size a cluster of such machines for a workload
+///
+/// It probes the CPU and the disk, and then saturates a temporary local cluster.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  surgepage plan workloads/month-end.toml --data-dir /var/lib/surgepage"
@@ -21,7 +28,7 @@ use crate::exit_status::UsageError;
 pub struct Arguments {
     /// The workload file
     workload: PathBuf,
-    /// A directory on the disk to measure, with 512 MiB free
+    /// A directory on the disk to measure, with 15 GB free
     #[arg(long = "data-dir", value_name = "DIR", default_value = ".")]
     data_directory: PathBuf,
     /// The failure domains. With more than 1, the plan holds the load with one of them down
@@ -30,9 +37,9 @@ pub struct Arguments {
     /// The copies of each shard
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u32).range(1..=100))]
     copies: u32,
-    /// The most workers of a page server [default: this machine's cores]
-    #[arg(long, value_name = "C", value_parser = value_parser!(u32).range(1..=256))]
-    cores_per_server: Option<u32>,
+    /// The most workers of a page server [default: half of this machine's cores]
+    #[arg(long, value_name = "C", value_parser = value_parser!(u16).range(1..=256))]
+    cores_per_server: Option<u16>,
     /// Also predict the largest --scale that `bench` holds here with this many page servers
     #[arg(long, value_name = "N", requires = "cores_per_server")]
     #[arg(value_parser = value_parser!(u32).range(1..=1000))]
@@ -48,38 +55,63 @@ struct Output {
     #[serde(flatten)]
     plan: Plan,
     max_bench_scale: Option<f64>,
-    machine: MachineLimits,
+    trial: TrialResult,
+    #[serde(flatten)]
+    model: CostModel,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let scales = arguments.scales;
-    let workload = Workload::load(&arguments.workload)
-        .and_then(|workload| workload.scale(scales))
-        .map_err(|error| UsageError(error.to_string()))?;
-    let probe_options = ProbeOptions::new(arguments.data_directory);
-    let machine = probe_machine(&probe_options).with_context(|| {
-        format!("cannot probe --data-dir {}", probe_options.directory.display())
-    })?;
+    let Arguments { scales, ref data_directory, .. } = arguments;
+    let workload = Workload::load(&arguments.workload).and_then(|workload| workload.scale(scales));
+    let workload = workload.map_err(convert_error)?;
+    let machine = probe_machine(&ProbeOptions::new(data_directory.clone()))
+        .with_context(|| format!("cannot probe --data-dir {}", data_directory.display()))?;
 
+    // The trial's log and clients need the other half.
+    let available_cores = (machine.core_count / 2).clamp(1, 256) as u16;
+    let cores_per_server = arguments.cores_per_server.unwrap_or(available_cores);
     let defaults = ClusterConfig::default();
     let options = SizingOptions {
         zone_count: arguments.zones,
         copies: arguments.copies,
-        max_cores_per_server: arguments.cores_per_server.unwrap_or(machine.core_count as u32),
+        max_cores_per_server: cores_per_server.into(),
         max_record_age: defaults.max_record_age.mul_f64(scales.time_scale),
         history: defaults.history,
     };
-    let max_bench_scale = arguments.page_servers.map(|server_count| {
-        let core_count = server_count * options.max_cores_per_server;
-        scales.scale * predict_load_factor(&workload, &machine, options, core_count)
-    });
-    let plan = compute_plan(&workload, &machine, options);
-    arguments.output.print(&Output { plan, max_bench_scale, machine }, format_output)
+    let trial_directory = tempfile::tempdir_in(data_directory)?;
+    let mut cluster = Options { output: trial_directory.path().into(), ..Options::default() };
+    if let Some(page_servers) = arguments.page_servers {
+        let copies = Some(arguments.copies.min(page_servers));
+        cluster = Options { page_servers, cores_per_server, copies, ..cluster };
+    } else {
+        let cores_per_server = cores_per_server.min(available_cores).min(MAX_TRIAL_WORKERS);
+        cluster = Options {
+            page_servers: 1,
+            cores_per_server,
+            log_replicas: 1,
+            no_archive: true,
+            ..cluster
+        };
+    }
+    let (mut model, binary) = (CostModel::new(machine), std::env::current_exe()?);
+    let trial = calibrate_model(&mut model, &binary, &workload, options, &cluster)
+        .context("the trial failed")?;
+
+    let max_bench_scale = (arguments.page_servers)
+        .map(|_| scales.scale * predict_load_factor(&workload, &model, options, &cluster));
+    let plan = compute_plan(&workload, &model, options);
+    arguments.output.print(&Output { plan, max_bench_scale, trial, model }, format_output)
 }
 
-fn format_output(output: &Output) -> String {
-    let prediction = output
-        .max_bench_scale
-        .map(|scale| format!("`bench` on this machine should hold up to --scale {scale:.3}."));
-    format!("{}\n{}", output.plan, prediction.unwrap_or_default())
+fn format_output(Output { plan, max_bench_scale, trial, .. }: &Output) -> String {
+    let mut text = format!(
+        "The trial saved {:.1} MB/s beside {:.0} reads a second{}.\n{plan}\n",
+        trial.log_bytes_per_second / 1e6,
+        trial.reads_per_second,
+        if trial.is_saturated { "" } else { " without saturating, so fewer servers may do" }
+    );
+    if let Some(scale) = max_bench_scale {
+        text += &format!("`bench` on this machine should hold up to --scale {scale:.3}.");
+    }
+    text
 }
