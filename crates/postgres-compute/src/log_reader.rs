@@ -7,6 +7,7 @@ use bytes::Bytes;
 use surgepage_archive::Batch;
 use surgepage_client::{Client, ClientError, ServiceError, Subscription};
 use surgepage_format::Position;
+use surgepage_postgres::large_record::{decode_part, find_incomplete_record};
 use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
 
 use crate::error::{Result, refuse};
@@ -16,6 +17,7 @@ pub struct LogReader {
     client: Option<Client>,
     store: MetadataStore,
     position: Position,
+    record_end: Position,
     subscription: Option<Subscription>,
     archived_batches: VecDeque<Batch>,
 }
@@ -24,23 +26,30 @@ impl LogReader {
     /// Without a `client`, the reader uses only the archive.
     pub fn new(client: Option<&Client>, store: &MetadataStore, position: Position) -> Self {
         let (client, store) = (client.cloned(), store.clone());
-        Self { client, store, position, subscription: None, archived_batches: VecDeque::new() }
+        let (subscription, archived_batches) = Default::default();
+        Self { client, store, position, record_end: position, subscription, archived_batches }
     }
 
-    /// Returns the next whole records that end by `target`, with their start.
+    /// Returns the next whole records, or part of a large one, that end by `target`, with their
+    /// start.
     pub async fn read_records_until(
         &mut self,
         target: Position,
         identity: WalIdentity,
     ) -> Result<Option<(Position, Bytes)>> {
-        let start = self.position;
+        let (start, record_end) = (self.position, self.record_end);
         if start >= target {
             return Ok(None);
         }
         let mut wal = self.read_wal().await?;
         if self.position > target {
             wal.truncate(target.bytes_since(start) as usize);
-            wal.truncate(WalCutter::new(identity, start).cut_batch(&wal, usize::MAX)?);
+            wal.truncate(match WalCutter::new(identity, start).cut_batch(&wal, usize::MAX) {
+                // The batch continues a large record.
+                Err(_) if record_end < start => 0,
+                result => result?,
+            });
+            self.record_end = if wal.is_empty() { record_end } else { start + wal.len() as u64 };
         }
         Ok(Some((start, wal)))
     }
@@ -48,6 +57,11 @@ impl LogReader {
     /// Returns the end of the WAL that has been read.
     pub fn get_position(&self) -> Position {
         self.position
+    }
+
+    /// Returns the end of the last whole record that has been read.
+    pub fn get_record_end(&self) -> Position {
+        self.record_end
     }
 
     /// Waits for the WAL from the current position to the end of a batch. It is cancel-safe.
@@ -58,7 +72,8 @@ impl LogReader {
             refuse!("the log has no WAL at {}: it continues at {}", Lsn(self.position), Lsn(start));
         }
         let offset = std::mem::replace(&mut self.position, end).bytes_since(start);
-        Ok(bytes.slice(offset as usize..))
+        self.record_end = find_incomplete_record(start, &bytes).unwrap_or(end);
+        Ok(decode_part(start, &bytes).map_or(bytes, Bytes::from).slice(offset as usize..))
     }
 
     async fn read_batch(&mut self) -> Result<Batch> {

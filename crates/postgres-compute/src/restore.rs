@@ -24,10 +24,8 @@ impl RestoredDatabase {
         let source = MetadataStore::open(source).await?;
         let snapshot = source.load_snapshot(position).await?;
         let mut log = LogReader::new(None, &source, snapshot.redo_start);
-        let mut end = snapshot.redo_start;
-        while let Some((start, wal)) = log.read_records_until(position, snapshot.identity).await? {
-            end = start + wal.len() as u64;
-        }
+        while log.read_records_until(position, snapshot.identity).await?.is_some() {}
+        let end = log.get_record_end();
         if end != position {
             refuse!("position {position} is inside a WAL record: use {end} (LSN {})", Lsn(end));
         }

@@ -1,45 +1,65 @@
 //! Appends raw WAL to the log as its exclusive writer.
 //!
 //! Only whole records with valid CRCs are appended, each batch on the condition that the log ends
-//! at its LSN. So positions equal LSNs, and the log never ends inside a record.
+//! at its LSN. So positions equal LSNs. The log ends inside a record only between the parts of a
+//! large one, which the next writer completes or abandons.
 
 use std::collections::VecDeque;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use surgepage_client::{Client, PendingAppend, Writer};
 use surgepage_format::Position;
-use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
+use surgepage_postgres::large_record::{MAX_PART_BYTES, encode_parts};
+use surgepage_postgres::wal::WAL_PAGE_BYTES;
+use surgepage_postgres::{WalCutter, WalIdentity};
 use surgepage_protocol::message::MAX_BATCH_BYTES;
 
-use crate::error::{Result, refuse};
+use crate::error::Result;
+use crate::log_reader::LogReader;
+use crate::snapshot::MetadataStore;
 
 const BATCH_BYTES: usize = 512 << 10;
+const _: () = assert!(MAX_PART_BYTES <= MAX_BATCH_BYTES);
 
 pub struct WalShipper {
     writer: Writer,
     cutter: WalCutter,
-    /// The writer's window bounds the unfinished ones.
-    pending_appends: VecDeque<PendingAppend>,
+    identity: WalIdentity,
+    /// Each has the end of the last whole record up to it. The writer's window bounds the
+    /// unfinished ones.
+    pending_appends: VecDeque<(PendingAppend, Position)>,
     saved: Position,
 }
 
 impl WalShipper {
     /// Fences every earlier writer.
-    pub async fn open(client: &Client, identity: WalIdentity) -> Result<Self> {
+    pub async fn open(
+        client: &Client,
+        store: &MetadataStore,
+        identity: WalIdentity,
+    ) -> Result<Self> {
         let writer = client.open_exclusive_writer().await?;
-        let saved = writer.get_initial_log_end();
-        Ok(Self {
-            writer,
-            cutter: WalCutter::new(identity, saved),
-            pending_appends: VecDeque::new(),
-            saved,
-        })
+        let mut saved = writer.get_initial_log_end();
+        if saved > store.log_start && saved.0.is_multiple_of(WAL_PAGE_BYTES) {
+            let mut log = LogReader::new(Some(client), store, Position(saved.0 - 1));
+            log.read_wal().await?;
+            saved = log.get_record_end();
+        }
+        let cutter = WalCutter::new(identity, saved);
+        Ok(Self { writer, cutter, identity, pending_appends: VecDeque::new(), saved })
     }
 
+    /// Returns the end of the previous writer's WAL, which can be inside a large record.
+    pub fn get_initial_log_end(&self) -> Position {
+        self.writer.get_initial_log_end()
+    }
+
+    /// Returns the end of the last submitted record.
     pub fn get_submitted_position(&self) -> Position {
         self.cutter.get_position()
     }
 
+    /// Returns the end of the last saved record.
     pub fn get_saved_position(&self) -> Position {
         self.saved
     }
@@ -50,23 +70,31 @@ impl WalShipper {
         loop {
             let start = self.cutter.get_position();
             let batch_bytes = self.cutter.cut_batch(wal, BATCH_BYTES)?;
-            if batch_bytes > MAX_BATCH_BYTES || (batch_bytes == 0 && wal.len() > MAX_BATCH_BYTES) {
-                refuse!(
-                    "the WAL record at {} exceeds the limit of {MAX_BATCH_BYTES} bytes",
-                    Lsn(start)
-                );
-            }
             if batch_bytes == 0 {
                 return Ok(());
             }
-            let pending_append = self.writer.submit(wal.split_to(batch_bytes), Some(start)).await?;
-            self.pending_appends.push_back(pending_append);
+            let mut batch = wal.split_to(batch_bytes);
+            if batch_bytes > MAX_PART_BYTES {
+                // This frees the cutter's copy of the record.
+                self.cutter = WalCutter::new(self.identity, self.cutter.get_position());
+            }
+            let saved_bytes = self.get_initial_log_end().bytes_since(start) as usize;
+            let part_lengths = encode_parts(start, &mut batch, saved_bytes)?;
+            batch.advance(saved_bytes);
+            for length in part_lengths {
+                let end = self.cutter.get_position();
+                let part_start = Position(end.0 - batch.len() as u64);
+                let append = self.writer.submit(batch.split_to(length), Some(part_start)).await?;
+                self.pending_appends
+                    .push_back((append, if batch.is_empty() { end } else { start }));
+            }
         }
     }
 
     /// Fails if `wal`, which starts at the submitted position, cannot be the start of a record.
     pub fn check_record_prefix(&self, wal: &[u8]) -> Result<()> {
-        Ok(self.cutter.clone().cut_batch(wal, BATCH_BYTES).map(drop)?)
+        let mut cutter = WalCutter::new(self.identity, self.cutter.get_position());
+        Ok(cutter.cut_batch(wal, BATCH_BYTES).map(drop)?)
     }
 
     pub fn has_pending_appends(&self) -> bool {
@@ -75,10 +103,10 @@ impl WalShipper {
 
     /// Waits until the oldest pending batch is saved. It is cancel-safe.
     pub async fn wait_for_append(&mut self) -> Result<()> {
-        if let Some(pending_append) = self.pending_appends.front_mut() {
-            let outcome = pending_append.await;
+        if let Some((append, record_end)) = self.pending_appends.front_mut() {
+            let outcome = append.await.map(|_| *record_end);
             self.pending_appends.pop_front();
-            self.saved = outcome?.end;
+            self.saved = outcome?;
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod bytes;
 pub mod capture;
 mod image;
 mod import;
+pub mod large_record;
 mod page;
 mod payload;
 mod redo;
@@ -34,7 +35,11 @@ impl RecordFormat for PostgresFormat {
         batch: &[u8],
         sink: &mut dyn RecordSink,
     ) -> Result<(), RecordError> {
-        split::split_batch(start, batch, sink)
+        split::split_batch(start, batch, sink).or_else(|error| {
+            let result = (error.offset == 0).then(|| large_record::split_part(start, batch, sink));
+            let result = result.flatten().ok_or(error)?;
+            result.map_err(|error| RecordError { offset: 0, reason: error.to_string() })
+        })
     }
 
     fn describe_record(&self, payload: &[u8]) -> RecordTraits {

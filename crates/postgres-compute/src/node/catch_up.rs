@@ -29,7 +29,6 @@ pub async fn download_wal(
     let mut capacity_settings =
         ControlFile::read(&context.data_directory)?.list_capacity_settings();
     let mut log = LogReader::new(Some(&context.client), &context.store, redo_start);
-    let mut end = redo_start;
     // Part of a record could pass for all of it, since the rest of its file is zeros.
     while let Some((start, wal)) = log.read_records_until(target, context.identity).await? {
         for values in find_capacity_changes(start, &wal) {
@@ -38,9 +37,8 @@ pub async fn download_wal(
             }
         }
         directory.write_at(start, &wal)?;
-        end = start + wal.len() as u64;
     }
-    Ok(DownloadedWal { end, capacity_settings })
+    Ok(DownloadedWal { end: log.get_record_end(), capacity_settings })
 }
 
 /// Fills in the free space maps, whose size grows with the database, while PostgreSQL starts.

@@ -34,17 +34,20 @@ struct LocalWalWriter {
     shipper: WalShipper,
     directory: WalDirectory,
     segment_bytes: u64,
+    /// The final bytes that have been read of a record that is still incomplete.
+    record_prefix: BytesMut,
 }
 
 impl WalFlusher {
     /// Fences the previous writer and returns the end of its WAL, where recovery must end.
     pub async fn open_writer(&self, context: &NodeContext) -> Result<Position> {
-        let shipper = WalShipper::open(&context.client, context.identity).await?;
-        let log_end = shipper.get_saved_position();
+        let shipper = WalShipper::open(&context.client, &context.store, context.identity).await?;
+        let log_end = shipper.get_initial_log_end();
         let directory = WalDirectory::open_for_reading(&context.data_directory, context.identity);
         let segment_bytes = context.identity.segment_bytes.into();
+        let record_prefix = BytesMut::new();
         *self.writer.lock().await =
-            Some(Box::new(LocalWalWriter { shipper, directory, segment_bytes }));
+            Some(Box::new(LocalWalWriter { shipper, directory, segment_bytes, record_prefix }));
         Ok(log_end)
     }
 
@@ -100,17 +103,22 @@ impl LocalWalWriter {
                 Lsn(start)
             );
         }
-        // PostgreSQL syncs at the end of each segment, which bounds this length.
-        let mut wal = BytesMut::zeroed(written_end.bytes_since(start) as usize);
-        self.directory.read_at(start, &mut wal)?;
-        match self.shipper.submit_records(&mut wal).await {
-            // Other backends are still filling the last page. Every earlier page is final.
+        let mut wal = std::mem::take(&mut self.record_prefix);
+        let prefix_bytes = wal.len();
+        // PostgreSQL syncs at the end of each segment, so this is at most a record and a segment.
+        wal.resize(written_end.bytes_since(start) as usize, 0);
+        self.directory.read_at(start + prefix_bytes as u64, &mut wal[prefix_bytes..])?;
+        let result = self.shipper.submit_records(&mut wal).await;
+        // Other backends are still filling the last page. Every earlier page is final.
+        wal.truncate(wal.len().saturating_sub(WAL_PAGE_BYTES as usize));
+        match result {
             Err(ComputeError::Wal(WalError::Corrupt { .. })) => {
-                self.shipper.check_record_prefix(
-                    &wal[..wal.len().saturating_sub(WAL_PAGE_BYTES as usize)],
-                )?;
+                self.shipper.check_record_prefix(&wal)?
             }
             result => result?,
+        }
+        if !wal.is_empty() {
+            self.record_prefix = wal;
         }
         while self.shipper.has_pending_appends() {
             self.shipper.wait_for_append().await?;

@@ -16,6 +16,8 @@ use crate::wal_directory::WalDirectory;
 /// The name that libpq derives from the port in [`build_connection_string`].
 pub const SOCKET_NAME: &str = ".s.PGSQL.1";
 
+const MAX_MESSAGE_BYTES: u64 = 16 << 20;
+
 /// Returns the `primary_conninfo` of a read node.
 pub fn build_connection_string(data_directory: &Path) -> String {
     let host = data_directory.display().to_string().replace('\\', r"\\").replace('\'', r"\'");
@@ -47,10 +49,11 @@ async fn serve_connection(
 ) -> Result<()> {
     let mut sender = WalSender::accept(socket, context.identity).await?;
     // A receiver starts at the beginning of a segment, which the log may not have.
-    if sender.get_position() < local_end {
-        let mut wal = vec![0; local_end.bytes_since(sender.get_position()) as usize];
-        WalDirectory::open_for_reading(&context.data_directory, context.identity)
-            .read_at(sender.get_position(), &mut wal)?;
+    let mut directory = WalDirectory::open_for_reading(&context.data_directory, context.identity);
+    while sender.get_position() < local_end {
+        let length = local_end.bytes_since(sender.get_position()).min(MAX_MESSAGE_BYTES);
+        let mut wal = vec![0; length as usize];
+        directory.read_at(sender.get_position(), &mut wal)?;
         sender.send_wal(&wal).await?;
     }
     let log = LogReader::new(Some(&context.client), &context.store, sender.get_position());

@@ -84,9 +84,11 @@ impl WalSender {
         mut log: LogReader,
         feedback: &watch::Sender<Feedback>,
     ) -> Result<()> {
+        // Replay needs all of a large record, whatever its size.
+        let mut record_end = Position(0);
         loop {
             let has_room =
-                self.position.bytes_since(feedback.borrow().replayed) < MAX_UNREPLAYED_BYTES;
+                record_end.bytes_since(feedback.borrow().replayed) < MAX_UNREPLAYED_BYTES;
             tokio::select! {
                 // Reading first keeps the receiver from blocking on its replies.
                 biased;
@@ -101,6 +103,7 @@ impl WalSender {
                     {
                         wal.extend_from_slice(&next_wal?);
                     }
+                    record_end = log.get_record_end();
                     self.send_wal(&wal).await?;
                 }
                 () = tokio::time::sleep(REPLAY_POLL_INTERVAL), if !has_room => {

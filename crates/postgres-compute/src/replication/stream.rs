@@ -59,7 +59,7 @@ pub async fn stream_wal(config: &ClusterConfig, options: &StreamOptions) -> Resu
         .await?;
     drop(connection);
 
-    let mut shipper = WalShipper::open(&client, snapshot.identity).await?;
+    let mut shipper = WalShipper::open(&client, &store, snapshot.identity).await?;
     let reader_xmin = watch_reader_xmin(client);
     loop {
         match follow_primary(options, snapshot.identity, &mut shipper, &reader_xmin).await {

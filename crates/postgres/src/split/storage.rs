@@ -64,10 +64,10 @@ impl Output<'_> {
 }
 
 /// Starts a new relation empty. A crash can lose the abort record that would have dropped an
-/// earlier relation with the same file number.
+/// earlier relation with the same file number. An unlogged relation logs only its init fork.
 fn create_fork(mut cursor: Cursor, output: &mut Output) -> Result {
     let file = take_relation(&mut cursor)?;
-    if cursor.take_u32()? == Fork::Main as u32 {
+    if [Fork::Main as u32, Fork::Init as u32].contains(&cursor.take_u32()?) {
         output.truncate_files(file, file.with_fork(Fork::Init), 0);
     }
     Ok(())

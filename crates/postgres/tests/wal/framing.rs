@@ -2,6 +2,9 @@
 
 use surgepage_format::{PAGE_SIZE, Position, RecordError, RecordFormat, compute_checksum};
 use surgepage_postgres::capture::PageSet;
+use surgepage_postgres::large_record::{
+    MAX_PART_BYTES, decode_part, encode_parts, find_incomplete_record,
+};
 use surgepage_postgres::{
     Fork, PostgresFormat, RelationFile, WalCutter, WalError, WalIdentity, encode_import_record,
 };
@@ -222,4 +225,38 @@ fn import_records_keep_pages_unchanged() {
     let mut database = PageSet::default();
     database.apply_batch(START, &batch).unwrap();
     assert!(database.pages.values().map(|page| **page).eq(pages));
+}
+
+#[test]
+fn large_commit_drops_relations_with_its_last_part_and_parts_decode_to_the_wal() {
+    const TRANSACTION: u8 = 1;
+    const DROP_COUNT: u32 = 30_000;
+    for data_bytes in [MAX_PART_BYTES - 61_500, MAX_PART_BYTES, 2 * MAX_PART_BYTES + 1] {
+        let mut main_data = encode_words(&[0, 0, 4, DROP_COUNT]);
+        for relation in (TABLE.relation..TABLE.relation + DROP_COUNT).rev() {
+            main_data.extend(encode_words(&[TABLE.tablespace, TABLE.database, relation]));
+        }
+        main_data.resize(data_bytes, 0xab);
+        let mut builder = WalBuilder::new();
+        builder.push_main_data(TRANSACTION, 0x80, &main_data);
+        let (mut batch, mut wal, mut pages) = (builder.bytes.clone(), vec![], PageSet::default());
+        pages.pages.insert(TABLE.get_page_id(0), Box::new([0; PAGE_SIZE]));
+        let lengths = encode_parts(START, &mut batch, 0).unwrap();
+        assert!(lengths.len() > 1 && lengths.iter().all(|&length| length <= MAX_PART_BYTES));
+        for (index, length) in lengths.iter().enumerate() {
+            let (start, part) = (START + wal.len() as u64, &batch[wal.len()..][..*length]);
+            let remaining_lengths = encode_parts(START, &mut builder.bytes.clone(), wal.len());
+            assert_eq!(remaining_lengths.unwrap(), lengths[index..]);
+            let is_last = index == lengths.len() - 1;
+            pages.apply_batch(start, part).unwrap();
+            assert_eq!(pages.pages.is_empty(), is_last);
+            assert_eq!(find_incomplete_record(start, part), (!is_last).then_some(START));
+            let raw_part = decode_part(start, part).unwrap_or_else(|| part.to_vec());
+            assert_eq!(pages.apply_batch(start, &raw_part).is_ok(), index == 0);
+            wal.extend(raw_part);
+        }
+        assert!(wal == builder.bytes);
+    }
+    let mut other_wal = build_messages([100, 20_000]).bytes;
+    assert!(encode_parts(START, &mut other_wal, 8192).is_err());
 }

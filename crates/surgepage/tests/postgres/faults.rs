@@ -14,6 +14,7 @@ use surgepage_protocol::{NodeId, WorkerId};
 use tempfile::TempDir;
 
 use crate::harness::{ChildGuard, TIMEOUT, TestDatabase, run_amcheck, wait_until_true};
+use crate::log_proxy::{Partition, ProxiedNode};
 
 const OPTIONS: [&str; 2] = ["-cshared_buffers=2MB", "-cmax_wal_size=32MB"];
 const CLIENT_COUNT: u64 = 4;
@@ -31,9 +32,11 @@ insert into pgbench_history values (:tid, 1, :aid, :delta, now(), :round || ' ' 
 end;";
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub enum Fault {
     KillPrimary,
     PausePrimaryAndPromote,
+    PartitionPrimary(Partition),
+    PartitionPrimaryAndPromote,
     StartSecondPrimary,
     KillEverything,
     KillStorage,
@@ -41,13 +44,18 @@ enum Fault {
     PartitionStorage,
 }
 
-const FAULTS: [Fault; 7] = [
+pub const STORAGE_FAULTS: [Fault; 3] =
+    [Fault::KillStorage, Fault::PauseStorage, Fault::PartitionStorage];
+
+const FAULTS: [Fault; 9] = [
     Fault::KillPrimary,
     Fault::KillStorage,
     Fault::PausePrimaryAndPromote,
     Fault::PauseStorage,
     Fault::StartSecondPrimary,
     Fault::PartitionStorage,
+    Fault::PartitionPrimary(Partition::Replies),
+    Fault::PartitionPrimaryAndPromote,
     Fault::KillEverything,
 ];
 
@@ -57,7 +65,7 @@ fn no_acknowledged_commit_is_lost() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let round_count =
         std::env::var("SURGEPAGE_FAULT_ROUNDS").map_or(Ok(FAULTS.len()), |text| text.parse())?;
-    let mut primary = database.start_node(&OPTIONS)?;
+    let mut primary = ProxiedNode::start(&database, &OPTIONS)?;
     primary.endpoint.run_program("pgbench", &["--initialize"])?;
     let mut acknowledged_counts = BTreeMap::new();
     for (round, &fault) in FAULTS.iter().cycle().take(round_count).enumerate() {
@@ -114,27 +122,36 @@ fn check_history(primary: &NodeProcess, acknowledged_counts: &BTreeMap<String, u
 
 fn inject_fault(
     database: &TestDatabase,
-    primary: &mut NodeProcess,
+    primary: &mut ProxiedNode,
     fault: Fault,
     round: usize,
 ) -> Result<()> {
     match fault {
         Fault::KillPrimary | Fault::KillEverything => {
-            primary.send_signal(Signal::SIGKILL);
+            primary.process.send_signal(Signal::SIGKILL);
             if let Fault::KillEverything = fault {
                 database.cluster.kill_all();
                 database.cluster.start_all()?;
                 database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?;
             }
-            *primary = database.start_node(&OPTIONS)?;
+            *primary = ProxiedNode::start(database, &OPTIONS)?;
         }
         Fault::StartSecondPrimary => {
-            let mut old_primary = std::mem::replace(primary, database.start_node(&OPTIONS)?);
+            let mut old_primary =
+                std::mem::replace(primary, ProxiedNode::start(database, &OPTIONS)?);
             check_is_fenced(&mut old_primary, primary)?;
         }
-        Fault::PausePrimaryAndPromote => {
-            let read_node = database.start_node(&[OPTIONS[0], "--read-node"])?;
-            primary.send_signal(Signal::SIGSTOP);
+        Fault::PartitionPrimary(partition) => {
+            primary.set_partition(partition);
+            sleep(FAULT_DURATION);
+            primary.set_partition(Partition::None);
+        }
+        Fault::PausePrimaryAndPromote | Fault::PartitionPrimaryAndPromote => {
+            let read_node = ProxiedNode::start(database, &[OPTIONS[0], "--read-node"])?;
+            match fault {
+                Fault::PausePrimaryAndPromote => primary.process.send_signal(Signal::SIGSTOP),
+                _ => primary.set_partition(Partition::Both),
+            }
             database.runtime.block_on(request_promotion(&read_node.endpoint.socket_directory))?;
             let mut old_primary = std::mem::replace(primary, read_node);
             check_is_fenced(&mut old_primary, primary)?;
@@ -145,17 +162,28 @@ fn inject_fault(
 }
 
 /// Checks that `old_primary`, whose clients are still committing, adds nothing and stops.
-fn check_is_fenced(old_primary: &mut NodeProcess, new_primary: &NodeProcess) -> Result<()> {
+fn check_is_fenced(old_primary: &mut ProxiedNode, new_primary: &NodeProcess) -> Result<()> {
     let transaction_count = new_primary.endpoint.verify_pgbench_balances()?;
-    old_primary.send_signal(Signal::SIGCONT);
-    assert!(!old_primary.wait_for_exit()?.success());
-    assert!(old_primary.read_log().contains("the writer is fenced"));
+    wait_until_fenced(old_primary)?;
     assert_eq!(new_primary.endpoint.verify_pgbench_balances()?, transaction_count);
     Ok(())
 }
 
+/// Ends the pause or partition of `old_primary`, which must then exit because it is fenced.
+pub fn wait_until_fenced(old_primary: &mut ProxiedNode) -> Result<()> {
+    old_primary.process.send_signal(Signal::SIGCONT);
+    old_primary.set_partition(Partition::None);
+    assert!(!old_primary.process.wait_for_exit()?.success());
+    assert!(old_primary.read_log().contains("the writer is fenced"));
+    Ok(())
+}
+
 /// Applies `fault` to the log leader and one page server at the same time.
-async fn inject_storage_fault(database: &TestDatabase, fault: Fault, round: usize) -> Result<()> {
+pub async fn inject_storage_fault(
+    database: &TestDatabase,
+    fault: Fault,
+    round: usize,
+) -> Result<()> {
     let (cluster, client) = (&database.cluster, database.cluster.create_client()?);
     let leader = client.call_leader(&surgepage_protocol::control::log::GetReplicaStatus {}).await?;
     let (leader, server) =

@@ -3,7 +3,10 @@
 mod faults;
 mod harness;
 mod import;
+mod large_record;
+mod log_proxy;
 mod primary;
+mod promises;
 mod read_node;
 mod retention;
 mod stream;

@@ -1,0 +1,98 @@
+//! A TCP proxy between one compute node and the log replicas, with which a test partitions them.
+
+use anyhow::Result;
+use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_postgres_process::BIN_DIRECTORY_VARIABLE;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::harness::{BINARY, TestDatabase};
+
+/// The directions in which the proxy holds bytes back. It delivers them when the partition ends.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub enum Partition {
+    None,
+    /// Appends are saved, but the node does not learn of it.
+    Replies,
+    Both,
+}
+
+/// A compute node and its proxy.
+pub struct ProxiedNode {
+    pub process: NodeProcess,
+    partition: watch::Sender<Partition>,
+    _listeners: JoinSet<Result<()>>,
+}
+
+impl ProxiedNode {
+    pub fn start(database: &TestDatabase, options: &[&str]) -> Result<Self> {
+        let mut config = database.cluster.get_config().clone();
+        let (partition, mut listeners) = (watch::Sender::new(Partition::None), JoinSet::new());
+        for replica in &mut config.log_replicas {
+            let listener = database.runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
+            let target =
+                std::mem::replace(&mut replica.address, listener.local_addr()?.to_string());
+            let task = accept_connections(listener, target, partition.subscribe());
+            listeners.spawn_on(task, database.runtime.handle());
+        }
+        let directory = tempfile::tempdir()?;
+        let config_path = directory.path().join("cluster.toml");
+        config.save(&config_path)?;
+        let mut command = std::process::Command::new(BINARY);
+        command.args(["postgres", "start", "--cluster"]).arg(config_path).args(options);
+        command.env(BIN_DIRECTORY_VARIABLE, &database.installation.bin_directory);
+        let process = NodeProcess::start(command, &database.installation)?;
+        Ok(Self { process, partition, _listeners: listeners })
+    }
+
+    pub fn set_partition(&self, partition: Partition) {
+        self.partition.send_replace(partition);
+    }
+}
+
+impl std::ops::Deref for ProxiedNode {
+    type Target = NodeProcess;
+
+    fn deref(&self) -> &NodeProcess {
+        &self.process
+    }
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    target: String,
+    partition: watch::Receiver<Partition>,
+) -> Result<()> {
+    loop {
+        let (mut node, _) = listener.accept().await?;
+        let (target, partition) = (target.clone(), partition.clone());
+        tokio::spawn(async move {
+            let mut replica = TcpStream::connect(target).await?;
+            node.set_nodelay(true).and(replica.set_nodelay(true))?;
+            let ((from_node, to_node), (from_replica, to_replica)) =
+                (node.split(), replica.split());
+            tokio::select! {
+                result = forward_bytes(from_node, to_replica, partition.clone(), Partition::Both) => result,
+                result = forward_bytes(from_replica, to_node, partition, Partition::Replies) => result,
+            }
+        });
+    }
+}
+
+async fn forward_bytes(
+    mut source: ReadHalf<'_>,
+    mut destination: WriteHalf<'_>,
+    mut partition: watch::Receiver<Partition>,
+    blocking_partition: Partition,
+) -> Result<()> {
+    let mut buffer = Vec::with_capacity(64 << 10);
+    while source.read_buf(&mut buffer).await? > 0 {
+        partition.wait_for(|&partition| partition < blocking_partition).await?;
+        destination.write_all(&buffer).await?;
+        buffer.clear();
+    }
+    Ok(())
+}
