@@ -14,6 +14,10 @@ use crate::entry::Entry;
 /// The size at which a group of entries is written without waiting for the rest.
 const MAX_GROUP_BYTES: usize = 4 << 20;
 
+/// A sync of a block that was only allocated also writes the file's extent tree, which doubles its
+/// time. So a write of up to this size also fills the next 1/128 of the segment with zeros.
+const MAX_SMALL_WRITE_BYTES: usize = 16 << 10;
+
 /// One write that a replica requests.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StorageWrite {
@@ -35,6 +39,8 @@ pub struct SegmentWriter {
     tail_offset: usize,
     /// The contents of that block, which the next write repeats.
     tail_bytes: Vec<u8>,
+    /// The end of the zeros that have been written ahead.
+    zeroed_end: usize,
 }
 
 impl SegmentWriter {
@@ -46,6 +52,7 @@ impl SegmentWriter {
             file: None,
             tail_offset: 0,
             tail_bytes: Vec::new(),
+            zeroed_end: 0,
         }
     }
 
@@ -87,7 +94,7 @@ impl SegmentWriter {
             snapshot_checksum: compute_checksum(&start.snapshot),
         };
         let record = SegmentRecord { header, predecessor };
-        (self.file, self.tail_offset) = (Some(file), 0);
+        (self.file, self.tail_offset, self.zeroed_end) = (Some(file), 0, 0);
         self.tail_bytes.clear();
         self.append_durably([&record.encode_file_header()[..], &start.snapshot])?;
         (self.mark.segment_salt, self.mark.last_index) = (header.salt, start.previous.index);
@@ -117,11 +124,19 @@ impl SegmentWriter {
         let file = self.file.expect("a replica starts a segment before its first entry");
         let mut parts = vec![&self.tail_bytes[..]];
         new_parts.into_iter().for_each(|part| parts.push(part));
+        let byte_count: usize = parts.iter().map(|part| part.len()).sum();
+        let (end, segment_bytes) = (self.tail_offset + byte_count, self.storage.segment_bytes);
+        let mut zeros = Vec::new();
+        if byte_count <= MAX_SMALL_WRITE_BYTES && end > self.zeroed_end {
+            self.zeroed_end = segment_bytes.min(end + segment_bytes / 128);
+            zeros = vec![0; self.zeroed_end.saturating_sub(end)];
+        }
+        parts.push(&zeros);
         self.storage.disk.write_blocks(file, self.tail_offset, &parts)?;
+        parts.pop();
         if !PlantedBug::AcknowledgeBeforeSync.is_active() {
             self.storage.disk.sync_file(file)?;
         }
-        let byte_count: usize = parts.iter().map(|part| part.len()).sum();
         let mut skipped_bytes = byte_count - byte_count % BLOCK_BYTES;
         self.tail_offset += skipped_bytes;
         let mut tail_bytes = Vec::with_capacity(BLOCK_BYTES);
