@@ -17,6 +17,8 @@ mod libc;
 #[path = "../src/message.rs"]
 mod message;
 mod overlay;
+#[path = "../src/polling.rs"]
+mod polling;
 mod postgres;
 mod redo;
 mod refusal;

@@ -6,8 +6,15 @@
 /// The library, relative to the data directory, because `LD_PRELOAD` cannot quote a path.
 pub const LIBRARY_PATH: &str = "surgepage/library.so";
 
-/// The agent's socket, in the data directory.
+/// The agent's socket for flushes and heartbeats, in the data directory.
 pub const SOCKET_NAME: &str = "agent.sock";
+
+/// The agent's socket for page reads, in the data directory.
+pub const PAGE_SOCKET_NAME: &str = "pages.sock";
+
+/// The environment variable that limits how many processes poll for a page at once. With 0, none
+/// polls for a flush either.
+pub const POLLER_LIMIT_VARIABLE: &str = "SURGEPAGE_POLLER_LIMIT";
 
 /// The environment variable with the end of the WAL that the node replays before it opens.
 pub const CATCH_UP_END_VARIABLE: &str = "SURGEPAGE_CATCH_UP_END";

@@ -14,6 +14,8 @@ use tokio_postgres::types::PgLsn;
 use tokio_postgres::{Client, NoTls};
 
 const SCALE: u32 = 20;
+/// Every node has its own `pg_wal` on this one machine.
+const WAL_SIZE_OPTION: &str = "-cmax_wal_size=128MB";
 const MARKER_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Settles 1,000 accounts in about 330 KB of small records.
@@ -34,16 +36,20 @@ pub struct Arguments {
     rates: Vec<u32>,
     #[arg(long, default_value_t = 10)]
     seconds: u32,
+    /// pgbench's clients on the primary
+    #[arg(long, default_value_t = 16)]
+    clients: u32,
 }
 
 pub async fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> {
-    let primary = database.start_node(&["-cshared_buffers=2GB"])?;
+    let primary = database.start_node(&["-cshared_buffers=2GB", WAL_SIZE_OPTION])?;
     crate::load_tables(&primary.endpoint, SCALE)?;
     let script_path = primary.endpoint.socket_directory.join("script.sql");
     std::fs::write(&script_path, SCRIPT)?;
     let options = [
         "--read-node",
         "-cio_workers=2",
+        WAL_SIZE_OPTION,
         &format!("-cshared_buffers={}", arguments.shared_buffers),
     ];
     let nodes: Vec<_> =
@@ -55,16 +61,12 @@ pub async fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> 
             format!("--file={}", script_path.display()),
             format!("--rate={rate}"),
             format!("--time={}", arguments.seconds),
+            format!("--client={}", arguments.clients),
+            "--no-vacuum".to_owned(),
         ];
         let endpoint = primary.endpoint.clone();
         let load = tokio::task::spawn_blocking(move || {
-            endpoint.run_pgbench(&[
-                "--no-vacuum",
-                "--client=8",
-                &options[0],
-                &options[1],
-                &options[2],
-            ])
+            endpoint.run_pgbench(&options.each_ref().map(String::as_str))
         });
         let (wal_rate, lags) = measure_lags(&primary_client, &clients, arguments.seconds).await?;
         load.await??;

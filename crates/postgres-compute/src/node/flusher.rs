@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use surgepage_format::Position;
@@ -12,13 +12,13 @@ use surgepage_postgres::{Lsn, WalError};
 use tokio::sync::{Mutex, Notify};
 
 use super::NodeContext;
+use super::polling::poll_after_activity;
 use crate::error::{ComputeError, Result, refuse};
 use crate::shipper::WalShipper;
 use crate::wal_directory::WalDirectory;
 
 const FENCE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_DURATION: Duration = Duration::from_millis(2);
-const MIN_CPUS_FOR_POLLING: usize = 8;
 
 #[derive(Default)]
 pub struct WalFlusher {
@@ -127,22 +127,11 @@ impl LocalWalWriter {
     }
 }
 
-/// Keeps the runtime polling its sockets, instead of sleeping, while flushes follow each other.
-///
-/// PostgreSQL holds its WAL write lock during a flush, so each wake-up on that path delays every
-/// commit. Polling can occupy a core, which a small machine needs for queries.
+/// Polls while flushes follow each other. PostgreSQL holds its WAL write lock during a flush, so
+/// each wake-up on that path delays every commit.
 pub async fn poll_during_flushes(context: Arc<NodeContext>) -> Result<()> {
-    if std::thread::available_parallelism()?.get() < MIN_CPUS_FOR_POLLING {
-        return Ok(());
-    }
-    loop {
-        context.flusher.activity.notified().await;
-        let deadline = Instant::now() + POLL_DURATION;
-        while Instant::now() < deadline {
-            tokio::task::yield_now().await;
-            std::thread::yield_now();
-        }
-    }
+    poll_after_activity(&context.flusher.activity, POLL_DURATION).await;
+    Ok(())
 }
 
 /// Fails once the log has another writer's WAL, so that an idle old primary stops answering.

@@ -8,6 +8,8 @@ mod directory;
 mod flusher;
 mod follower;
 mod lease;
+mod page_service;
+mod polling;
 mod postmaster;
 mod promotion;
 mod publisher;
@@ -15,7 +17,6 @@ mod service;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 pub(crate) use lease::watch_reader_xmin;
 use nix::sys::signal::Signal;
@@ -23,7 +24,7 @@ pub use promotion::request_promotion;
 use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalIdentity};
-use surgepage_postgres_preload::message::SOCKET_NAME;
+use surgepage_postgres_preload::message::{PAGE_SOCKET_NAME, SOCKET_NAME};
 use surgepage_postgres_process::Installation;
 use surgepage_protocol::config::ClusterConfig;
 use tokio::sync::watch;
@@ -37,9 +38,6 @@ use self::service::Heartbeat;
 use crate::error::{Result, refuse};
 use crate::replication::sender::Feedback;
 use crate::snapshot::MetadataStore;
-
-/// How long a page read waits for the cluster before its query fails.
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a compute node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,6 +104,7 @@ impl ComputeNode {
         snapshot.restore(&data_directory)?;
         // Bad options are refused before the current primary is fenced.
         let library_listener = directory.bind_socket(SOCKET_NAME)?;
+        let page_listener = directory.bind_socket(PAGE_SOCKET_NAME)?;
         let receiver_listener = directory.bind_socket(follower::SOCKET_NAME)?;
         let promotion_listener = directory.bind_socket(promotion::SOCKET_NAME)?;
         let mut launcher =
@@ -128,8 +127,8 @@ impl ComputeNode {
             launcher.raise_settings(wal.capacity_settings)?;
         }
 
-        let client = context.client.with_timeout(READ_TIMEOUT);
-        tasks.spawn(service::serve_library(library_listener, context.clone(), client));
+        tasks.spawn(page_service::serve_pages(page_listener, context.clone(), config.clone()));
+        tasks.spawn(service::serve_library(library_listener, context.clone()));
         if options.role == Role::ReadNode {
             tasks.spawn(follower::serve_wal_receiver(
                 receiver_listener,

@@ -1,25 +1,16 @@
-//! Answers the requests of the library in PostgreSQL's processes, one connection for each process.
+//! Answers the library's WAL flushes and heartbeats, on one connection for each process.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
-use surgepage_client::{Client, ClientError, ServiceError};
-use surgepage_format::{PAGE_SIZE, PageId, Position};
-use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
-use surgepage_postgres_preload::message::{FAILURE, PageRange, REQUEST_BYTES, Request};
+use surgepage_format::Position;
+use surgepage_postgres_preload::message::{FAILURE, REQUEST_BYTES, Request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::MissedTickBehavior;
 
 use super::{NodeContext, watch_reader_xmin};
-use crate::error::{Result, refuse};
-
-/// Page servers have usually received a position this long after it was saved.
-const RECEIVE_DELAY: Duration = Duration::from_millis(100);
+use crate::error::Result;
 
 /// The library's last report.
 #[derive(Clone, Copy, Default)]
@@ -28,99 +19,69 @@ pub struct Heartbeat {
     pub replayed: Position,
 }
 
+/// A connection from one of PostgreSQL's processes.
+pub struct LibraryConnection {
+    socket: BufReader<UnixStream>,
+    /// Room for the reply's value, to which its pages are appended.
+    pub reply: Vec<u8>,
+}
+
+impl LibraryConnection {
+    pub fn new(socket: UnixStream) -> Self {
+        // A read that does not fill the buffer tells tokio that the socket is empty, which saves a
+        // system call for each request.
+        Self { socket: BufReader::with_capacity(2 * REQUEST_BYTES, socket), reply: Vec::new() }
+    }
+
+    /// Returns `None` if the process has ended or has sent an invalid request.
+    pub async fn read_request(&mut self) -> Option<Request> {
+        let mut request = [0; REQUEST_BYTES];
+        self.socket.read_exact(&mut request).await.ok()?;
+        self.reply.resize(8, 0);
+        Request::decode(&request)
+    }
+
+    pub async fn send_reply(&mut self, value: u64) {
+        self.reply[..8].copy_from_slice(&value.to_le_bytes());
+        if self.socket.write_all(&self.reply).await.is_err() {
+            // If the process still runs, it must not wait for the rest.
+            let _ = self.socket.shutdown().await;
+        }
+    }
+}
+
 struct Service {
     context: Arc<NodeContext>,
-    client: Client,
-    /// On a primary, the saved position of at least [`RECEIVE_DELAY`] ago. Otherwise 0.
-    delayed_position: AtomicU64,
-    reader_xmin: std::sync::OnceLock<watch::Receiver<u64>>,
+    reader_xmin: OnceLock<watch::Receiver<u64>>,
 }
 
 /// Serves `listener` until a WAL flush fails.
-pub async fn serve_library(
-    listener: UnixListener,
-    context: Arc<NodeContext>,
-    client: Client,
-) -> Result<()> {
-    let (delayed_position, reader_xmin) = Default::default();
-    let service = Arc::new(Service { context, client, delayed_position, reader_xmin });
+pub async fn serve_library(listener: UnixListener, context: Arc<NodeContext>) -> Result<()> {
+    let service = Arc::new(Service { context, reader_xmin: OnceLock::new() });
     let mut connections = JoinSet::new();
-    let mut timer = tokio::time::interval(RECEIVE_DELAY);
-    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut previous_saved = Position(0);
     loop {
         tokio::select! {
             connection = listener.accept() => {
-                connections.spawn(service.clone().serve_connection(connection?.0));
+                let connection = LibraryConnection::new(connection?.0);
+                connections.spawn(service.clone().serve_connection(connection));
             }
             Some(result) = connections.join_next() => result.map_err(std::io::Error::from)??,
-            _ = timer.tick() => {
-                service.delayed_position.store(previous_saved.0, Relaxed);
-                previous_saved = service.context.flusher.get_saved_position().unwrap_or_default();
-            }
         }
     }
 }
 
 impl Service {
-    async fn serve_connection(self: Arc<Self>, socket: UnixStream) -> Result<()> {
-        // A read that does not fill the buffer tells tokio that the socket is empty, which saves a
-        // system call for each request.
-        let mut socket = BufReader::with_capacity(2 * REQUEST_BYTES, socket);
-        let (mut request, mut reply) = ([0; REQUEST_BYTES], Vec::new());
-        while socket.read_exact(&mut request).await.is_ok() {
-            reply.resize(8, 0);
-            let value = match Request::decode(&request) {
-                Some(Request::ReadPages { range, position }) => {
-                    let page_ids = list_page_ids(range)?;
-                    let result = self.read_pages(&page_ids, Position(position), &mut reply).await;
-                    result.map(|()| 0).unwrap_or_else(|error| {
-                        tracing::error!(?range, %error, "cannot read pages");
-                        FAILURE
-                    })
+    async fn serve_connection(self: Arc<Self>, mut connection: LibraryConnection) -> Result<()> {
+        while let Some(request) = connection.read_request().await {
+            let value = match request {
+                Request::FlushWal { recovery_end, written_end } => {
+                    let flusher = &self.context.flusher;
+                    flusher.flush_wal(Position(recovery_end), Position(written_end)).await?.0
                 }
-                Some(Request::FlushWal { recovery_end, written_end }) => {
-                    self.context
-                        .flusher
-                        .flush_wal(Position(recovery_end), Position(written_end))
-                        .await?
-                        .0
-                }
-                Some(Request::Heartbeat { replayed }) => self.record_heartbeat(Position(replayed)),
-                None => FAILURE,
+                Request::Heartbeat { replayed } => self.record_heartbeat(Position(replayed)),
+                Request::ReadPages { .. } => FAILURE,
             };
-            reply[..8].copy_from_slice(&value.to_le_bytes());
-            if socket.write_all(&reply).await.is_err() {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    async fn read_pages(
-        &self,
-        page_ids: &[PageId],
-        position: Position,
-        reply: &mut Vec<u8>,
-    ) -> Result<(), ClientError> {
-        // A page that a primary has evicted is the same at every later position. The delayed one is
-        // inside the history, and rarely makes a page server wait.
-        let mut position = position.max(Position(self.delayed_position.load(Relaxed)));
-        let pages = loop {
-            match (
-                self.client.get_pages(page_ids, position).await,
-                self.context.flusher.get_saved_position(),
-            ) {
-                (Err(ClientError::Service(ServiceError::TooOld { .. })), Some(saved))
-                    if saved > position =>
-                {
-                    position = saved
-                }
-                (result, _) => break result?,
-            }
-        };
-        for page in pages {
-            reply.extend_from_slice(page.as_deref().unwrap_or(&[0; PAGE_SIZE]));
+            connection.send_reply(value).await;
         }
         Ok(())
     }
@@ -135,14 +96,4 @@ impl Service {
         }
         *self.reader_xmin.get_or_init(|| watch_reader_xmin(self.context.client.clone())).borrow()
     }
-}
-
-fn list_page_ids(range: PageRange) -> Result<Vec<PageId>> {
-    let Some(&fork) = Fork::ALL.get(range.fork as usize) else {
-        refuse!("the library asked for pages of the unknown fork {}", range.fork);
-    };
-    let [tablespace, database, relation] = range.relation;
-    let file = RelationFile { tablespace, database, relation, fork };
-    let blocks = (range.first_block..=u32::MAX).take(range.page_count.min(SEGMENT_BLOCKS) as usize);
-    Ok(blocks.map(|block| file.get_page_id(block)).collect())
 }

@@ -1,0 +1,163 @@
+//! Answers the library's page reads.
+//!
+//! Each thread has its own runtime and connections to the page servers, so a read changes no
+//! thread inside the agent, and never delays a commit.
+
+use std::os::unix::net;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use surgepage_client::{Client, ClientError, ServiceError};
+use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
+use surgepage_postgres_preload::message::{FAILURE, PageRange, Request};
+use surgepage_protocol::config::ClusterConfig;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::{JoinSet, LocalSet};
+use tokio::time::MissedTickBehavior;
+
+use super::NodeContext;
+use super::polling::{count_polling_cores, poll_after_activity};
+use super::service::LibraryConnection;
+use crate::error::{Result, refuse};
+
+/// How long a page read waits for the cluster before its query fails.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// Page servers have usually received a position this long after it was saved.
+const RECEIVE_DELAY: Duration = Duration::from_millis(100);
+const POLL_DURATION: Duration = Duration::from_micros(200);
+
+#[derive(Clone)]
+struct SharedState {
+    context: Arc<NodeContext>,
+    config: ClusterConfig,
+    /// On a primary, the saved position of at least [`RECEIVE_DELAY`] ago. Otherwise 0.
+    delayed_position: Arc<AtomicU64>,
+}
+
+/// Distributes the connections of `listener` over the threads, until one of those fails.
+pub async fn serve_pages(
+    listener: UnixListener,
+    context: Arc<NodeContext>,
+    config: ClusterConfig,
+) -> Result<()> {
+    let state = SharedState { context, config, delayed_position: Arc::default() };
+    let mut threads = JoinSet::new();
+    let senders =
+        (0..count_polling_cores().max(1)).map(|_| spawn_thread(state.clone(), &mut threads));
+    let senders = senders.collect::<Result<Vec<_>>>()?;
+    let mut timer = tokio::time::interval(RECEIVE_DELAY);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut previous_saved, mut connection_count) = (Position(0), 0);
+    loop {
+        tokio::select! {
+            connection = listener.accept() => {
+                // `threads` reports a thread that has ended.
+                let socket = connection?.0.into_std()?;
+                let _ = senders[connection_count % senders.len()].send(socket).await;
+                connection_count += 1;
+            }
+            Some(result) = threads.join_next() => return result.map_err(std::io::Error::from)?,
+            _ = timer.tick() => {
+                state.delayed_position.store(previous_saved.0, Relaxed);
+                previous_saved = state.context.flusher.get_saved_position().unwrap_or_default();
+            }
+        }
+    }
+}
+
+/// Starts a thread that runs until the returned sender is dropped.
+fn spawn_thread(
+    state: SharedState,
+    threads: &mut JoinSet<Result<()>>,
+) -> Result<mpsc::Sender<net::UnixStream>> {
+    let ((sender, sockets), (result_sender, result)) = (mpsc::channel(64), oneshot::channel());
+    let run_thread = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        LocalSet::new().block_on(&runtime, accept_sockets(state, sockets))
+    };
+    let builder = std::thread::Builder::new().name("page-reader".to_owned());
+    builder.spawn(move || drop(result_sender.send(run_thread())))?;
+    threads.spawn(async { result.await.map_err(std::io::Error::other)? });
+    Ok(sender)
+}
+
+async fn accept_sockets(
+    state: SharedState,
+    mut sockets: mpsc::Receiver<net::UnixStream>,
+) -> Result<()> {
+    let client = Client::new(&state.config)?.with_timeout(READ_TIMEOUT);
+    let reader = Rc::new(PageReader { state, client, activity: Notify::new() });
+    let poller = reader.clone();
+    tokio::task::spawn_local(
+        async move { poll_after_activity(&poller.activity, POLL_DURATION).await },
+    );
+    while let Some(socket) = sockets.recv().await {
+        let connection = LibraryConnection::new(UnixStream::from_std(socket)?);
+        tokio::task::spawn_local(reader.clone().serve_connection(connection));
+    }
+    Ok(())
+}
+
+struct PageReader {
+    state: SharedState,
+    client: Client,
+    activity: Notify,
+}
+
+impl PageReader {
+    async fn serve_connection(self: Rc<Self>, mut connection: LibraryConnection) {
+        while let Some(Request::ReadPages { range, position }) = connection.read_request().await {
+            self.activity.notify_one();
+            let result = self.read_pages(range, Position(position), &mut connection.reply).await;
+            let value = result.map(|()| 0).unwrap_or_else(|error| {
+                tracing::error!(?range, %error, "cannot read pages");
+                FAILURE
+            });
+            connection.send_reply(value).await;
+        }
+    }
+
+    async fn read_pages(
+        &self,
+        range: PageRange,
+        position: Position,
+        reply: &mut Vec<u8>,
+    ) -> Result<()> {
+        let page_ids = list_page_ids(range)?;
+        // A page that a primary has evicted is the same at every later position. The delayed one is
+        // inside the history, and rarely makes a page server wait.
+        let mut position = position.max(Position(self.state.delayed_position.load(Relaxed)));
+        let pages = loop {
+            match (
+                self.client.get_pages(&page_ids, position).await,
+                self.state.context.flusher.get_saved_position(),
+            ) {
+                (Err(ClientError::Service(ServiceError::TooOld { .. })), Some(saved))
+                    if saved > position =>
+                {
+                    position = saved
+                }
+                (result, _) => break result?,
+            }
+        };
+        for page in pages {
+            reply.extend_from_slice(page.as_deref().unwrap_or(&[0; PAGE_SIZE]));
+        }
+        Ok(())
+    }
+}
+
+fn list_page_ids(range: PageRange) -> Result<Vec<PageId>> {
+    let Some(&fork) = Fork::ALL.get(range.fork as usize) else {
+        refuse!("the library asked for pages of the unknown fork {}", range.fork);
+    };
+    let [tablespace, database, relation] = range.relation;
+    let file = RelationFile { tablespace, database, relation, fork };
+    let blocks = (range.first_block..=u32::MAX).take(range.page_count.min(SEGMENT_BLOCKS) as usize);
+    Ok(blocks.map(|block| file.get_page_id(block)).collect())
+}
