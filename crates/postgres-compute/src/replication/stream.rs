@@ -4,6 +4,7 @@
 //! `synchronous_standby_names` slows down with it.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use crate::error::{ComputeError, Result, refuse};
 use crate::log_reader::LogReader;
 use crate::node::watch_reader_xmin;
 use crate::shipper::WalShipper;
-use crate::snapshot::MetadataStore;
+use crate::snapshot::{MetadataStore, Snapshot};
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -51,13 +52,8 @@ pub async fn stream_wal(config: &ClusterConfig, options: &StreamOptions) -> Resu
     let client = Client::new(config)?;
     let log_end = client.get_saved_position().await?;
     // A wrong primary is refused before the current writer is fenced.
-    let mut connection = connect_to_primary(options, snapshot.identity, log_end).await?;
-    let tail_start = config
-        .start_position
-        .max(Position(log_end.0 - log_end.0 % u64::from(snapshot.identity.segment_bytes)));
-    compare_wal(&mut connection, LogReader::new(Some(&client), &store, tail_start), log_end)
-        .await?;
-    drop(connection);
+    let connection = connect_to_primary(options, snapshot.identity, log_end).await?;
+    check_history(connection, &client, &store, &snapshot, log_end).await?;
 
     let mut shipper = WalShipper::open(&client, &store, snapshot.identity).await?;
     let reader_xmin = watch_reader_xmin(client);
@@ -115,18 +111,45 @@ async fn connect_to_primary(
     Ok(connection)
 }
 
-/// Refuses a primary whose WAL differs from what `log` reads up to `end`, as a copy's would.
+/// Refuses a clone of the primary, which has the same system id and timeline, by comparing the last
+/// segment of the log. Each record's CRC covers a link to the previous one.
+async fn check_history(
+    mut connection: PrimaryConnection,
+    client: &Client,
+    store: &MetadataStore,
+    snapshot: &Snapshot,
+    log_end: Position,
+) -> Result<()> {
+    const UNDEFINED_FILE: &str = "58P01";
+    let segment_bytes = u64::from(snapshot.identity.segment_bytes);
+    let start = Position(log_end.0.next_multiple_of(segment_bytes) - segment_bytes)
+        .max(snapshot.redo_start);
+    // Imported WAL can be read only from its start.
+    let read_start = if start < store.log_start { snapshot.redo_start } else { start };
+    let log = LogReader::new(Some(client), store, read_start);
+    match compare_wal(&mut connection, log, start..log_end).await {
+        // The slot does not retain a segment that is confirmed to its end.
+        Err(ComputeError::Primary { code, .. })
+            if code == UNDEFINED_FILE && log_end.0.is_multiple_of(segment_bytes) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
 async fn compare_wal(
     connection: &mut PrimaryConnection,
     mut log: LogReader,
-    end: Position,
+    Range { start: mut position, end }: Range<Position>,
 ) -> Result<()> {
-    let mut position = log.get_position();
     connection.run_command(&format!("START_REPLICATION PHYSICAL {}", Lsn(position))).await?;
     let (mut saved_wal, mut primary_wal) = (Bytes::new(), Bytes::new());
     while position < end {
-        if saved_wal.is_empty() {
+        while saved_wal.is_empty() {
+            let skipped_bytes = position.bytes_since(log.get_position()) as usize;
             saved_wal = log.read_wal().await?;
+            saved_wal.advance(skipped_bytes.min(saved_wal.len()));
         }
         while primary_wal.is_empty() {
             let message = timeout(SILENCE_TIMEOUT, connection.read_message()).await;

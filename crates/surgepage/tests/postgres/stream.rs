@@ -10,8 +10,12 @@ use anyhow::Result;
 use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer, run_command};
 
 use crate::harness::{
-    BINARY, ChildGuard, Session, TestDatabase, assert_error_contains, run_amcheck, wait_until_true,
+    BINARY, ChildGuard, Session, TestDatabase, assert_error_contains, run_amcheck, wait_until,
+    wait_until_true,
 };
+
+const HAS_WAITING_COMMIT: &str =
+    "select count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep'";
 
 fn create_stream_command(database: &TestDatabase, primary: &Endpoint) -> Command {
     let mut command = database.create_command("stream");
@@ -83,10 +87,7 @@ fn check_commit_waits_for_a_majority(database: &TestDatabase, primary: &Endpoint
     replicas.iter().for_each(|&replica| database.cluster.pause(replica));
     let mut session = Session::connect(primary)?;
     let commit = thread::spawn(move || session.run_sql("create table waiting ()"));
-    wait_until_true(
-        primary,
-        "select count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep'",
-    )?;
+    wait_until_true(primary, HAS_WAITING_COMMIT)?;
     thread::sleep(Duration::from_millis(1500));
     assert!(!commit.is_finished(), "a commit was confirmed without a majority");
     replicas.iter().for_each(|&replica| database.cluster.resume(replica));
@@ -108,6 +109,54 @@ fn check_get_page(database: &TestDatabase, primary: &Endpoint) -> Result<()> {
     assert_eq!(read_page("--fork=vm")?.len(), 8192);
     let early_option = format!("--position={}", database.cluster.get_config().start_position.0 - 1);
     assert_error_contains(read_page(&early_option), "too old");
+    Ok(())
+}
+
+#[test]
+fn pushback_delays_the_commits_of_a_stock_primary() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let settings = ["fsync = off", "synchronous_standby_names = surgepage"];
+    let primary = TemporaryServer::start_new(&installation, &settings)?;
+    let endpoint = &primary.endpoint;
+    let backup = endpoint.take_base_backup(&["--create-slot", "--slot=surgepage"])?;
+    let database = TestDatabase::import(&backup, |config| config.max_apply_lag.0 = 8 << 20)?;
+    let _stream = ChildGuard::spawn(&mut create_stream_command(&database, endpoint))?;
+    endpoint.run_sql("create table t (n int)")?;
+
+    let nodes = database.cluster.list_nodes();
+    let page_servers = &nodes[database.cluster.get_config().log_replicas.len()..];
+    page_servers.iter().for_each(|&server| database.cluster.pause(server));
+    let mut session = Session::connect(endpoint)?;
+    let commit =
+        thread::spawn(move || session.run_sql("insert into t select generate_series(1, 300000)"));
+    wait_until_true(endpoint, HAS_WAITING_COMMIT)?;
+    thread::sleep(Duration::from_secs(2));
+    assert!(!commit.is_finished(), "19 MB of WAL were confirmed with max_apply_lag = 8 MiB");
+    page_servers.iter().for_each(|&server| database.cluster.resume(server));
+    commit.join().unwrap().map(drop)
+}
+
+#[test]
+fn stream_refuses_a_clone_that_forked_before_the_backup() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let primary =
+        TemporaryServer::start_new(&installation, &["fsync = off", "wal_keep_size = 1GB"])?;
+    // Without a signal file, the clone keeps the system id and the timeline.
+    let mut clone = primary.take_base_backup()?;
+    clone.start()?;
+    let database = TestDatabase::import(&primary.take_base_backup()?, |_| {})?;
+    for index in 0..4 {
+        clone.endpoint.run_sql(&format!("create table t{index} (); select pg_switch_wal()"))?;
+    }
+    let mut command = create_stream_command(&database, &clone.endpoint);
+    let mut stream = ChildGuard::spawn(command.stderr(Stdio::piped()))?;
+    wait_until("the stream exits or accepts the clone", || {
+        let has_slot = clone.endpoint.run_sql("select count(*) from pg_replication_slots")? != "0";
+        assert!(!has_slot, "the stream accepted the clone");
+        Ok(stream.0.try_wait()?.is_some())
+    })?;
+    let message = std::io::read_to_string(stream.0.stderr.take().unwrap())?;
+    assert!(message.contains("WAL differs from the cluster's log"), "{message}");
     Ok(())
 }
 
