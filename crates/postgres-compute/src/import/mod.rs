@@ -10,6 +10,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use futures_util::{TryStreamExt, stream};
 use surgepage_archive::{TransferSummary, import_pages};
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
@@ -22,6 +23,8 @@ use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{FileSet, ListedFile, MetadataStore, Snapshot, list_files};
 use crate::xlog_record::contains_backup_end;
+
+const CONCURRENT_WAL_UPLOADS: usize = 6;
 
 /// A plain-format `pg_basebackup` with its WAL, or the data directory of a cleanly stopped server.
 pub struct Backup {
@@ -44,7 +47,7 @@ impl Backup {
         let mut wal = BackupWal::new(directory, &control_file);
         let (mut end, mut is_consistent) = (redo_start, false);
         while let Some((start, batch)) = wal.read_batch()? {
-            pages.apply_batch(start, &batch)?;
+            pages.add_batch(start, &batch)?;
             end = start + batch.len() as u64;
             is_consistent |= match consistent_position {
                 Some(position) => position <= end,
@@ -59,6 +62,7 @@ impl Backup {
                 Lsn(end)
             );
         }
+        pages.apply_pending_records()?;
         Ok(Self { directory: directory.to_owned(), control_file, files, pages: pages.into(), end })
     }
 
@@ -75,9 +79,11 @@ impl Backup {
         let summary = import_pages(config, pages).await?;
         let store = MetadataStore::open(config).await?;
         let mut wal = BackupWal::new(&directory, &control_file);
-        while let Some((start, batch)) = wal.read_batch()? {
-            store.store_initial_wal(start, batch).await?;
-        }
+        stream::iter(std::iter::from_fn(|| wal.read_batch().transpose()))
+            .try_for_each_concurrent(CONCURRENT_WAL_UPLOADS, |(start, batch)| {
+                store.store_initial_wal(start, batch)
+            })
+            .await?;
         store.store_free_space_maps(FileSet::copy_free_space_maps(&directory, &files)?).await?;
         store.publish_snapshot(Snapshot::capture(&directory, control_file, &files)?, end).await?;
         Ok(summary)

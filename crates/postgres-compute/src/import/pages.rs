@@ -2,18 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::{io, thread};
 
 use surgepage_archive::{Extent, PageSource};
 use surgepage_format::{PAGE_SIZE, Page, PageId, Position, RecordFormat, RecordSink, Truncation};
 use surgepage_postgres::{Fork, Lsn, PostgresFormat, RelationFile};
 use surgepage_postgres_preload::retention::is_page_new;
+use surgepage_protocol::records::{Change, decode_entry, encode_record_entry};
 
 use crate::control_file::ControlFile;
 use crate::error::{Result, refuse};
 use crate::snapshot::ListedFile;
+
+/// Bounds memory. A page is read and written once for this much WAL.
+const MAX_PENDING_WAL_BYTES: usize = 128 << 20;
 
 struct SegmentFile {
     path: PathBuf,
@@ -29,8 +33,9 @@ pub struct BackupPages {
     changed_offsets: BTreeMap<PageId, u64>,
     changed_file: File,
     changed_file_bytes: u64,
-    /// The first failure in the current batch, since a [`RecordSink`] cannot return one.
-    batch_result: Result<()>,
+    /// Each page's records that are not applied yet, from [`encode_record_entry`].
+    pending_records: BTreeMap<PageId, Vec<u8>>,
+    pending_wal_bytes: usize,
 }
 
 impl BackupPages {
@@ -58,33 +63,61 @@ impl BackupPages {
             changed_offsets: BTreeMap::new(),
             changed_file: tempfile::tempfile()?,
             changed_file_bytes: 0,
-            batch_result: Ok(()),
+            pending_records: BTreeMap::new(),
+            pending_wal_bytes: 0,
         })
     }
 
-    pub fn apply_batch(&mut self, start: Position, batch: &[u8]) -> Result<()> {
+    /// Adds `batch`, which begins at `start`. Call [`Self::apply_pending_records`] after the last.
+    pub fn add_batch(&mut self, start: Position, batch: &[u8]) -> Result<()> {
         if let Err(error) = PostgresFormat.split_batch(start, batch, self) {
             refuse!("the backup's WAL cannot be replayed: {}", error.reason);
         }
-        std::mem::replace(&mut self.batch_result, Ok(()))
+        self.pending_wal_bytes += batch.len();
+        if self.pending_wal_bytes >= MAX_PENDING_WAL_BYTES {
+            self.apply_pending_records()?;
+        }
+        Ok(())
     }
 
-    fn apply_record(&mut self, page_id: PageId, position: Position, payload: &[u8]) -> Result<()> {
-        let mut page = [0; PAGE_SIZE];
-        if let Some(&offset) = self.changed_offsets.get(&page_id) {
+    /// Rewrites each page that has pending records, on every core.
+    pub fn apply_pending_records(&mut self) -> Result<()> {
+        let pages = Vec::from_iter(std::mem::take(&mut self.pending_records));
+        self.pending_wal_bytes = 0;
+        for (page_id, _) in &pages {
+            let offset = *self.changed_offsets.entry(*page_id).or_insert(self.changed_file_bytes);
+            self.changed_file_bytes = self.changed_file_bytes.max(offset + PAGE_SIZE as u64);
+        }
+        let written_bytes = self.changed_file.metadata()?.len();
+        let rewrite_pages = |pages: &[(PageId, Vec<u8>)]| {
+            pages.iter().try_for_each(|(page_id, records)| {
+                self.rewrite_page(*page_id, records, written_bytes)
+            })
+        };
+        let pages_per_thread = pages.len() / thread::available_parallelism()? + 1;
+        thread::scope(|scope| {
+            let chunks = pages.chunks(pages_per_thread);
+            let threads = Vec::from_iter(chunks.map(|pages| scope.spawn(|| rewrite_pages(pages))));
+            threads.into_iter().try_for_each(|thread| thread.join().expect("redo does not panic"))
+        })
+    }
+
+    /// Applies `records`. The first `written_bytes` of `changed_file` hold pages already.
+    fn rewrite_page(&self, page_id: PageId, mut records: &[u8], written_bytes: u64) -> Result<()> {
+        let (mut page, offset) = ([0; PAGE_SIZE], self.changed_offsets[&page_id]);
+        if offset < written_bytes {
             self.changed_file.read_exact_at(&mut page, offset)?;
-        } else if !PostgresFormat.describe_record(payload).initializes_page {
+        } else {
             self.read_original_pages(page_id, std::slice::from_mut(&mut page))?;
         }
-        if let Err(error) = PostgresFormat.apply_record(page_id, position, payload, &mut page) {
-            refuse!(
-                "redo of the backup's WAL record that ends at {} failed: {error}",
-                Lsn(position)
-            );
+        while let Ok((position, Change::Record(_, payload))) = decode_entry(&mut records) {
+            if let Err(error) = PostgresFormat.apply_record(page_id, position, payload, &mut page) {
+                refuse!("the backup's WAL cannot be replayed: {error}");
+            }
         }
-        let offset = *self.changed_offsets.entry(page_id).or_insert(self.changed_file_bytes);
-        self.changed_file_bytes = self.changed_file_bytes.max(offset + PAGE_SIZE as u64);
-        Ok(self.changed_file.write_all_at(&page, offset)?)
+        self.changed_file
+            .write_all_at(&page, offset)
+            .or_else(|error| refuse!("cannot write a temporary file in TMPDIR: {error}"))
     }
 
     /// Returns the segment file that holds `page_id`, and the page's index in it.
@@ -121,9 +154,8 @@ impl BackupPages {
 
 impl RecordSink for BackupPages {
     fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
-        if self.batch_result.is_ok() {
-            self.batch_result = self.apply_record(page_id, position, &payload_parts.concat());
-        }
+        let records = self.pending_records.entry(page_id).or_default();
+        encode_record_entry(records, page_id, position, payload_parts);
     }
 
     fn push_truncation(&mut self, _position: Position, truncation: Truncation) {
@@ -135,6 +167,9 @@ impl RecordSink for BackupPages {
             segment.page_count =
                 segment.page_count.min(truncation.block_count.saturating_sub(first.block));
         }
+        self.pending_records
+            .extract_if(range.clone(), |&page_id, _| truncation.removes_page(page_id))
+            .for_each(drop);
         self.changed_offsets
             .extract_if(range, |&page_id, _| truncation.removes_page(page_id))
             .for_each(drop);
@@ -166,5 +201,60 @@ impl PageSource for BackupPages {
                 None => self.verify_checksum(page_id, page),
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_postgres::capture::{CapturedWal, PageSet};
+    use surgepage_postgres_process::{Installation, TemporaryServer};
+
+    use super::*;
+    use crate::snapshot::list_files;
+
+    #[test]
+    fn grouped_replay_equals_sequential_replay() -> anyhow::Result<()> {
+        let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+        let settings = ["fsync = off", "full_page_writes = off", "wal_keep_size = 1GB"];
+        let mut primary = TemporaryServer::start_new(&installation, &settings)?;
+        primary.endpoint.run_sql(
+            "create table kept as select generate_series(1, 20000) n; create index on kept (n);
+             create table dropped as table kept",
+        )?;
+        let backup = primary.take_base_backup()?;
+        primary.endpoint.run_sql(
+            "update kept set n = -n where n % 7 = 0; delete from kept where abs(n) > 5000;
+             vacuum kept; insert into kept table dropped; delete from dropped; drop table dropped;
+             select pg_switch_wal()",
+        )?;
+        primary.stop_immediately()?;
+        let directory = &backup.data_directory;
+        std::fs::remove_dir_all(directory.join("pg_wal"))?;
+        std::fs::rename(primary.data_directory.join("pg_wal"), directory.join("pg_wal"))?;
+
+        for batch_bytes in [100_000, usize::MAX] {
+            let (files, control_file) =
+                (list_files(directory, true)?, ControlFile::read(directory)?);
+            let mut pages = BackupPages::new(directory, &files, &control_file)?;
+            let (mut expected, mut wal) =
+                (PageSet::read_directory(directory)?, CapturedWal::open(directory)?);
+            while let Some((start, batch)) = wal.read_batch(batch_bytes)? {
+                expected.apply_batch(start, batch)?;
+                pages.add_batch(start, batch)?;
+                pages.apply_pending_records()?;
+            }
+            for Extent { first, page_count } in pages.list_extents()? {
+                let mut images = vec![[0; PAGE_SIZE]; page_count as usize];
+                pages.read_pages(first, &mut images)?;
+                for (image, block) in images.iter().zip(first.block..) {
+                    let page_id = PageId { block, ..first };
+                    assert!(expected.pages.remove(&page_id).as_deref() == Some(image), "{page_id}");
+                }
+            }
+            let mut omitted_files =
+                expected.pages.keys().flat_map(|id| RelationFile::from_file_id(id.file));
+            assert_eq!(omitted_files.find(|file| file.fork != Fork::FreeSpaceMap), None);
+        }
+        Ok(())
     }
 }
