@@ -13,9 +13,6 @@ pub(crate) const IMPORT_MARKER: [u8; 4] = [0xff; 4];
 const VERSION: u16 = 1;
 const HEADER_BYTES: usize = 8 + PageId::ENCODED_BYTES;
 
-/// The most bytes that [`encode_import_record`] appends.
-pub const MAX_IMPORT_RECORD_BYTES: usize = (HEADER_BYTES + PAGE_SIZE).next_multiple_of(8);
-
 /// Appends a record that sets the page `page_id` to `page`, without changing the page's LSN.
 pub fn encode_import_record(batch: &mut Vec<u8>, page_id: PageId, page: &Page) {
     let compressed = lz4_flex::block::compress(page);

@@ -16,7 +16,7 @@ mod relation;
 mod split;
 pub mod wal;
 
-pub use import::{MAX_IMPORT_RECORD_BYTES, encode_import_record};
+pub use import::encode_import_record;
 pub use page::checksum::compute_page_checksum;
 pub use relation::{Fork, RelationFile, SEGMENT_BLOCKS};
 use surgepage_format::{

@@ -1,5 +1,6 @@
 //! Removes many items at once, and packs the rest against the special space in item order.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
@@ -24,16 +25,16 @@ fn assign_offsets(pointers: &mut [[u8; 4]], special: usize, runs: &mut Runs) -> 
     for slot in pointers {
         let pointer = LinePointer(u32::from_le_bytes(*slot));
         let (offset, length) = (pointer.get_offset(), pointer.get_padded_length());
-        if length == 0 {
-            continue;
-        }
-        if offset + length != run_start {
+        // Pointers without storage are scattered, so a branch on them would often be mispredicted.
+        let start = select_unpredictable(length == 0, run_start, offset);
+        if start + length != run_start {
             runs.push(run_start as u16..run_end as u16);
-            run_end = offset + length;
+            run_end = start + length;
         }
-        run_start = offset;
+        run_start = start;
         upper = upper.wrapping_sub(length);
-        *slot = pointer.with_offset(upper).0.to_le_bytes();
+        *slot =
+            select_unpredictable(length == 0, pointer, pointer.with_offset(upper)).0.to_le_bytes();
     }
     runs.push(run_start as u16..run_end as u16);
     special.wrapping_sub(upper)

@@ -6,6 +6,8 @@
 mod storage;
 mod visibility;
 
+use std::slice;
+
 use arrayvec::ArrayVec;
 use surgepage_format::{MAX_PAGE_RECORD_BYTES, PageId, Position, RecordError, RecordSink};
 
@@ -16,7 +18,8 @@ use crate::page::NO_BLOCK;
 use crate::payload::{DELTA_HEADER_BYTES, Delta, ImageAction, encode_image_header};
 use crate::redo::{gist, hash, heap};
 use crate::wal::{
-    Frame, MAX_BLOCK_REFERENCES, PageImage, Record, RecordType, WalError, WalReader, manager,
+    BlockList, Frame, MAX_BLOCK_REFERENCES, PageImage, Record, RecordType, WalError, WalReader,
+    decode_common_layout, manager,
 };
 
 const PARAMETER_CHANGE: RecordType = RecordType { manager: manager::XLOG, opcode: 6 };
@@ -115,8 +118,11 @@ fn split_frame(
 
 #[inline(always)]
 fn split_record(bytes: &[u8], output: &mut Output) -> Result<(), SplitError> {
-    let mut record = Record::default();
-    record.decode_from(bytes)?;
+    if split_common_record(bytes, output)? {
+        return Ok(());
+    }
+    let mut blocks = BlockList::new();
+    let record = Record::decode(bytes, &mut blocks)?;
     let record_type = record.record_type;
     if record_type.changes_pages() {
         return Ok(split_blocks(&record, output)?);
@@ -133,6 +139,26 @@ fn split_record(bytes: &[u8], output: &mut Output) -> Result<(), SplitError> {
     storage::split_file_changes(&record, output)
 }
 
+/// Does what [`split_blocks`] does, at about half the cost, if `bytes` are a heap or B-tree record
+/// in the most common layout. Returns whether they are.
+#[inline(always)]
+fn split_common_record(bytes: &[u8], output: &mut Output) -> Result<bool, InvalidField> {
+    let Some((block, operands)) = decode_common_layout(bytes) else { return Ok(false) };
+    let record = Record::from_parts(bytes, slice::from_ref(&block), &operands[block.data.len()..])?;
+    let record_type = record.record_type;
+    if !matches!(record_type.manager, manager::HEAP | manager::HEAP2 | manager::BTREE)
+        || !record_type.changes_pages()
+        || block.block == NO_BLOCK
+        || visibility::has_map_change(&record)?
+    {
+        return Ok(false);
+    }
+    let operands = &operands[..block.data.len() + heap::trim_main_data(&record).len()];
+    let header = Delta::encode_header(&record, &block, 0);
+    output.sink.push_record(block.get_page_id(), output.position, &[&header, operands]);
+    Ok(true)
+}
+
 /// Pushes one payload for each page that `record` changes.
 #[inline(always)]
 fn split_blocks(record: &Record, output: &mut Output) -> Result<(), InvalidField> {
@@ -142,7 +168,7 @@ fn split_blocks(record: &Record, output: &mut Output) -> Result<(), InvalidField
     }
     let is_heap = matches!(record.record_type.manager, manager::HEAP | manager::HEAP2);
     let main_data = heap::trim_main_data(record);
-    for block in &record.blocks {
+    for block in record.blocks {
         check_field(block.block != NO_BLOCK, "block number", block.block)?;
         if let (Some(image), true) = (&block.image, block.restores_image) {
             let finishes_split = gist::is_split_child(record.record_type, block.id);

@@ -47,6 +47,11 @@ fn decode_map_change(record: &Record) -> Result<Option<MapChange>> {
     Ok((applies_to_block != [false; 2]).then_some(MapChange { action, bits, applies_to_block }))
 }
 
+#[inline(always)]
+pub(super) fn has_map_change(record: &Record) -> Result<bool> {
+    Ok(decode_map_change(record)?.is_some())
+}
+
 /// Pushes a payload for each map page that the heap `record` changes without an image.
 #[inline(always)]
 pub(super) fn split_map_changes(record: &Record, output: &mut Output) -> Result {

@@ -10,8 +10,8 @@ use std::str::FromStr;
 
 pub use cutter::WalCutter;
 pub use reader::{Frame, WalReader};
-pub use record::{BlockReference, Record};
-pub(crate) use record::{MAX_BLOCK_REFERENCES, take_relation};
+pub use record::{BlockList, BlockReference, Record};
+pub(crate) use record::{MAX_BLOCK_REFERENCES, decode_common_layout, take_relation};
 pub use record_type::RecordType;
 pub(crate) use record_type::manager;
 use serde::{Deserialize, Serialize};

@@ -17,6 +17,7 @@ const ID_ORIGIN: u8 = 253;
 const ID_TOP_LEVEL_XID: u8 = 252;
 
 const BLOCK_HAS_IMAGE: u8 = 0x10;
+const BLOCK_HAS_DATA: u8 = 0x20;
 const BLOCK_IS_INITIALIZED: u8 = 0x40;
 const BLOCK_HAS_SAME_RELATION: u8 = 0x80;
 
@@ -90,6 +91,22 @@ impl BlockReference<'_> {
     }
 }
 
+/// Decodes the most common layout, whose fields have fixed offsets: only reference 0, to the main
+/// fork and without an image, and short main data. Returns the reference, and its data together
+/// with the main data that follows.
+#[inline(always)]
+pub(crate) fn decode_common_layout(record: &[u8]) -> Option<(BlockReference<'_>, &[u8])> {
+    let (headers, operands) = record.get(RECORD_HEADER_BYTES..)?.split_first_chunk::<22>()?;
+    let [0, block_header @ .., ID_SHORT_MAIN_DATA, main_length] = headers else { return None };
+    if block_header[0] & !(BLOCK_HAS_DATA | BLOCK_IS_INITIALIZED) != 0 {
+        return None;
+    }
+    let block = BlockReference::decode_header(0, &mut Cursor(block_header), None).ok()?;
+    let (data, main_data) = operands.split_at_checked(block.data_length.into())?;
+    (main_data.len() == usize::from(*main_length))
+        .then_some((BlockReference { data, ..block }, operands))
+}
+
 /// Reads a `RelFileLocator`, and returns the relation's main fork.
 #[inline(always)]
 pub(crate) fn take_relation(cursor: &mut Cursor) -> Result<RelationFile> {
@@ -102,8 +119,11 @@ pub(crate) fn take_relation(cursor: &mut Cursor) -> Result<RelationFile> {
     })
 }
 
+/// Storage for the block references of one [`Record`].
+pub type BlockList<'a> = ArrayVec<BlockReference<'a>, MAX_BLOCK_REFERENCES>;
+
 /// A decoded WAL record.
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Record<'a> {
     /// The resource manager and operation.
     pub record_type: RecordType,
@@ -114,18 +134,28 @@ pub struct Record<'a> {
     /// The operands that belong to no single page.
     pub main_data: &'a [u8],
     /// The block references, in id order.
-    pub blocks: ArrayVec<BlockReference<'a>, MAX_BLOCK_REFERENCES>,
+    pub blocks: &'a [BlockReference<'a>],
 }
 
 impl<'a> Record<'a> {
-    /// Decodes the `bytes` of a [`super::Frame::Record`] in place, since `self` is large.
+    /// Combines the fixed `header` of a record with its decoded parts.
     #[inline(always)]
-    pub fn decode_from(&mut self, bytes: &'a [u8]) -> Result {
+    pub(crate) fn from_parts(
+        header: &[u8],
+        blocks: &'a [BlockReference<'a>],
+        main_data: &'a [u8],
+    ) -> Result<Self> {
+        let header = header.get_range(0, RECORD_HEADER_BYTES)?;
+        let (record_type, xid) = (RecordType::from_record(header), header.read_u32(4)?);
+        Ok(Self { record_type, info: header[16], xid, main_data, blocks })
+    }
+
+    /// Decodes the `bytes` of a [`super::Frame::Record`], and overwrites `blocks`.
+    #[inline(always)]
+    pub fn decode<'b>(bytes: &'b [u8], blocks: &'a mut BlockList<'b>) -> Result<Self> {
         let mut cursor = Cursor(bytes);
         let header = cursor.take_bytes(RECORD_HEADER_BYTES)?;
-        self.record_type = RecordType::from_record(header);
-        (self.xid, self.info) = (header.read_u32(4)?, header.read_u8(16)?);
-        self.blocks.clear();
+        blocks.clear();
         let (mut block_bytes, mut main_bytes) = (0, 0);
         while main_bytes == 0 && cursor.0.len() > block_bytes {
             match cursor.take_u8()? {
@@ -134,24 +164,24 @@ impl<'a> Record<'a> {
                 ID_ORIGIN => _ = cursor.take_u16()?,
                 ID_TOP_LEVEL_XID => _ = cursor.take_u32()?,
                 id => {
-                    let previous = self.blocks.last();
+                    let previous = blocks.last();
                     let is_valid = usize::from(id) < MAX_BLOCK_REFERENCES
                         && previous.is_none_or(|previous| previous.id < id);
                     check_field(is_valid, "block reference id", id)?;
                     let block = BlockReference::decode_header(id, &mut cursor, previous)?;
                     block_bytes += usize::from(block.image_length) + usize::from(block.data_length);
-                    self.blocks.push(block);
+                    blocks.push(block);
                 }
             }
         }
-        for block in &mut self.blocks {
+        for block in blocks.iter_mut() {
             if let Some(image) = &mut block.image {
                 image.bytes = cursor.take_bytes(block.image_length.into())?;
             }
             block.data = cursor.take_bytes(block.data_length.into())?;
         }
-        self.main_data = cursor.0;
-        check_field(cursor.0.len() == main_bytes, "main data length", main_bytes)
+        check_field(cursor.0.len() == main_bytes, "main data length", main_bytes)?;
+        Self::from_parts(header, blocks, cursor.0)
     }
 
     /// Returns the block reference `id`.

@@ -8,7 +8,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_postgres::capture::PageSet;
-use surgepage_postgres::wal::{Frame, Record, RecordType, WalReader};
+use surgepage_postgres::wal::{BlockList, Frame, Record, RecordType, WalReader};
 use surgepage_postgres::{Fork, Lsn, RelationFile};
 use surgepage_postgres_process::{Endpoint, Installation};
 
@@ -51,8 +51,8 @@ impl Coverage {
         else {
             return Ok(());
         };
-        let mut record = Record::default();
-        record.decode_from(bytes)?;
+        let mut blocks = BlockList::new();
+        let record = Record::decode(bytes, &mut blocks)?;
         self.record_count += 1;
         match database.apply_batch(start, batch) {
             Err(_) if record.record_type == COPY_DATABASE => {
@@ -60,7 +60,7 @@ impl Coverage {
             }
             result => result?,
         }
-        for block in &record.blocks {
+        for block in record.blocks {
             let Some(image) = block.image else { continue };
             let mut expected = [0; PAGE_SIZE];
             image.restore_page(&mut expected)?;
