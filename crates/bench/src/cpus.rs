@@ -36,19 +36,25 @@ impl CpuLayout {
     /// Divides `cpus`. Page servers get their own only if at least two are left for the rest.
     pub(crate) fn new(mut cpus: Vec<usize>, options: &Options, workload: &Workload) -> Self {
         let worker_count = options.page_servers as usize * usize::from(options.cores_per_server);
+        let needed_count = estimate_thread_count(options, workload);
         let mut layout = Self::default();
         if options.cluster.is_none() && cpus.len() >= worker_count + 2 {
             layout.page_servers = cpus.split_off(cpus.len() - worker_count);
             if cpus.len() >= 6 {
                 let max_log_cpus = CPUS_PER_REPLICA * options.log_replicas as usize;
-                let log_cpu_count = ((cpus.len() - 1) / 2).clamp(CPUS_PER_REPLICA, max_log_cpus);
+                // At the rated load, the clients use over twice the CPU time of the log replicas.
+                let default_count = needed_count.min(cpus.len() * 2 / 3);
+                let thread_count = options.client_threads.map_or(default_count, usize::from);
+                let log_cpu_count = (cpus.len() - 1)
+                    .saturating_sub(thread_count)
+                    .clamp(CPUS_PER_REPLICA, max_log_cpus);
                 layout.log_replicas = cpus.split_off(cpus.len() - log_cpu_count);
             }
             layout.clients = cpus.clone();
         }
         // The first CPU is left to the threads that poll status and write the history.
         let thread_cpus = cpus.get(1..).unwrap_or_default();
-        let default_count = estimate_thread_count(options, workload).min(thread_cpus.len()).max(1);
+        let default_count = needed_count.min(thread_cpus.len()).max(1);
         let thread_count = options.client_threads.map_or(default_count, usize::from);
         let is_pinned = !layout.log_replicas.is_empty() && thread_count <= thread_cpus.len();
         layout.client_threads =
@@ -121,8 +127,8 @@ mod tests {
         let (workload, _) = crate::plan_demo(1, "".into());
         let options = Options { page_servers: 4, cores_per_server: 4, ..Options::default() };
         let layout = CpuLayout::new((100..132).collect(), &options, &workload);
-        assert_eq!(layout.client_threads, Vec::from_iter((101..109).map(Some)));
-        assert_eq!(layout.log_replicas, Vec::from_iter(109..116));
+        assert_eq!(layout.client_threads, Vec::from_iter((101..111).map(Some)));
+        assert_eq!(layout.log_replicas, Vec::from_iter(111..116));
         assert_eq!(layout.page_servers, Vec::from_iter(116..132));
         let shared_layout = CpuLayout::new(vec![3, 5], &options, &workload);
         assert_eq!(shared_layout, CpuLayout { client_threads: vec![None], ..CpuLayout::default() });
