@@ -9,6 +9,7 @@ mod positions;
 pub(crate) mod preload;
 pub(crate) mod read_back;
 mod read_mix;
+mod read_tasks;
 mod session;
 mod timer;
 
@@ -104,6 +105,8 @@ pub(crate) struct LoadThread {
     reads: RefCell<Recorder>,
     /// The thread's clients, from [`phases::connect_clients`].
     sessions: RefCell<Vec<Rc<session::Session>>>,
+    /// Where every writer of the thread generates its batches.
+    batch_buffer: RefCell<Vec<u8>>,
 }
 
 impl LoadThread {
@@ -205,6 +208,7 @@ impl LoadPool {
                     appends: appends.into(),
                     reads: reads.into(),
                     sessions: RefCell::default(),
+                    batch_buffer: RefCell::default(),
                 });
                 LocalSet::new().block_on(&runtime, async {
                     while let Some(job) = jobs.recv().await {

@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use surgepage_checker::generator::Random;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use tokio::task::{JoinSet, spawn_local};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::LoadThread;
 use super::arrivals::{Batching, RateCurve};
 use super::read_mix::ReadMix;
+use super::read_tasks::ReadTasks;
 use super::session::{Arrival, Measurement, OfferedAppend, Session};
 use super::timer::PreciseTimer;
 use crate::BenchError;
@@ -108,6 +109,7 @@ impl Scheduler {
             append_queues.len() as f64 / f64::from(workload.get_writer_count().max(1));
         let read_rate = RateCurve::for_reads(workload, phase_index).multiply(read_share);
         let append_rate = batching.append_rate.multiply(write_share);
+        let read_tasks = ReadTasks::new(measurement.clone());
         let mut scan_blocks = vec![None; sessions.len()];
         let mut next_read = read_rate.draw_next_arrival(0.0, random);
         let mut next_append = append_rate.draw_next_arrival(0.0, random);
@@ -119,7 +121,7 @@ impl Scheduler {
                     let index = random.draw_below(sessions.len() as u32) as usize;
                     let choice = read_mix.draw_read(&mut scan_blocks[index], random);
                     let (session, arrival) = (sessions[index].clone(), create_arrival(next_read));
-                    spawn_local(session.read_page(measurement.clone(), arrival, choice));
+                    read_tasks.start_read(session, arrival, choice);
                     next_read = read_rate.draw_next_arrival(next_read, random);
                 } else if next_append <= elapsed_seconds {
                     let index = random.draw_below(append_queues.len() as u32) as usize;

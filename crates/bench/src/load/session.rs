@@ -123,8 +123,8 @@ impl Session {
     }
 
     pub async fn read_page(
-        self: Rc<Self>,
-        measurement: Rc<Measurement>,
+        &self,
+        measurement: &Measurement,
         arrival: Arrival,
         ReadChoice { block, is_hot_page, age }: ReadChoice,
     ) {
@@ -205,7 +205,7 @@ impl Session {
         sent_queue: UnboundedSender<SentAppend>,
     ) -> Result<u64> {
         let writer = self.writer.as_ref().expect("only writers get offers");
-        let (mut fill_offset, mut bytes) = (0, Vec::new());
+        let mut fill_offset = 0;
         while let Some(mut offer) = offers.recv().await {
             let arrival = offer.arrival;
             let batch = BatchSeed::Phase {
@@ -215,8 +215,13 @@ impl Session {
                 seed: offer.seed,
                 record_count: offer.record_count,
             };
-            bytes.clear();
-            let next_fill_offset = offer.encode_batch(&measurement.thread.run, batch, &mut bytes);
+            let (next_fill_offset, bytes) = {
+                let buffer = &mut *measurement.thread.batch_buffer.borrow_mut();
+                buffer.clear();
+                let offset = offer.encode_batch(&measurement.thread.run, batch, buffer);
+                (offset, Bytes::copy_from_slice(buffer))
+            };
+            let byte_count = bytes.len() as u64;
             if bytes.is_empty() {
                 // A captured record is larger than the offer, and waits for later offers.
                 fill_offset = next_fill_offset;
@@ -224,16 +229,16 @@ impl Session {
             }
             let (sent_at, deadline) = (Instant::now(), arrival.scheduled_at + SEND_TIMEOUT);
             let submission = if sent_at < deadline {
-                let submission = writer.submit(Bytes::copy_from_slice(&bytes), None);
+                let submission = writer.submit(bytes, None);
                 timeout_at(deadline.into(), submission).await.ok()
             } else {
                 None
             };
             let mut statistics = measurement.statistics.borrow_mut();
             statistics.get_interval(arrival.scheduled_at - measurement.start).offered_bytes +=
-                bytes.len() as u64;
+                byte_count;
             let phase = &mut statistics.phases[arrival.phase_index];
-            phase.offered_bytes += bytes.len() as u64;
+            phase.offered_bytes += byte_count;
             match submission.transpose()? {
                 Some(outcome) => {
                     fill_offset = next_fill_offset;
