@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::BytesMut;
 use slotmap::SlotMap;
-use surgepage_format::PAGE_SIZE;
+use surgepage_format::{PAGE_SIZE, PageId};
 use surgepage_transport::FrameSender;
 use tokio::sync::Notify;
 
@@ -148,6 +148,18 @@ impl ClientTable {
             state.is_scheduled = true;
             self.turns.push_back(client);
         }
+    }
+
+    /// Returns the next page of each client that waits for a turn, in the order of the turns.
+    pub fn list_next_pages(&self) -> impl Iterator<Item = PageId> {
+        self.turns.iter().filter_map(|client| {
+            let request = self.clients.get(*client)?.requests.front()?;
+            Some(request.page_ids[usize::from(request.started_count)])
+        })
+    }
+
+    pub fn get_turn_count(&self) -> usize {
+        self.turns.len()
     }
 
     /// Returns the next client, and how many pages it may start.

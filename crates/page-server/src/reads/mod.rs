@@ -38,6 +38,9 @@ const MAX_RELEASED_REQUESTS: usize = 1024;
 /// How many pages of one client are started before the next client's turn.
 const PAGES_PER_TURN: usize = 16;
 
+/// About as many clients as one call of [`ReadQueue::serve_requests`] reaches.
+const MAX_PREFETCHED_PAGES: usize = 16;
+
 /// A request whose pages have not all been started.
 pub(crate) struct PageRequest {
     request_id: u64,
@@ -220,6 +223,9 @@ impl ReadQueue {
         shards: &AssignedShards,
         deadline: Instant,
     ) -> bool {
+        if self.clients.get_turn_count() > 1 {
+            store.prefetch_reads(self.clients.list_next_pages().take(MAX_PREFETCHED_PAGES));
+        }
         let mut has_served = false;
         loop {
             let now = Instant::now();

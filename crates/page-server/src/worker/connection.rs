@@ -3,6 +3,7 @@
 //! It stops reading while the client's requests or replies are at their limit, so a slow client
 //! costs a bounded amount of memory and delays only itself.
 
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Instant;
 
@@ -14,7 +15,7 @@ use surgepage_transport::{
     Connection, FrameReader, FrameSender, IncomingConnection, TransportError,
 };
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_local};
 
 use super::control::answer_control_request;
 use super::{Worker, WorkerCell};
@@ -36,18 +37,10 @@ pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: IncomingCon
         worker.last_client_activity = Instant::now();
         worker.reads.add_client(sender.clone(), output_is_full.clone())
     });
-    let resume_after_drain = async {
-        loop {
-            output_is_full.notified().await;
-            sender.wait_until_below(0).await;
-            cell.update_state(|worker| worker.reads.schedule_client(client));
-        }
-    };
-    let error = tokio::select! {
-        biased;
-        Err(error) = read_requests(&cell, client, &mut reader, &sender) => error,
-        never = resume_after_drain => never,
-    };
+    let drain_task =
+        spawn_local(resume_after_drain(cell.clone(), client, sender.clone(), output_is_full));
+    let Err(error) = read_requests(&cell, client, &mut reader, &sender).await;
+    drain_task.abort();
     cell.update_state(|worker| worker.reads.remove_client(client));
     if let TransportError::Decode(error) = error {
         tracing::debug!(%error, "closing a connection after an invalid frame");
@@ -55,13 +48,26 @@ pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: IncomingCon
     }
 }
 
-/// Returns only when the connection fails or closes.
+/// Gives `client` a turn whenever its full output has drained.
+async fn resume_after_drain(
+    cell: Rc<WorkerCell>,
+    client: ClientId,
+    sender: FrameSender,
+    output_is_full: Rc<Notify>,
+) {
+    loop {
+        output_is_full.notified().await;
+        sender.wait_until_below(0).await;
+        cell.update_state(|worker| worker.reads.schedule_client(client));
+    }
+}
+
 async fn read_requests(
     cell: &Rc<WorkerCell>,
     client: ClientId,
     reader: &mut FrameReader,
     sender: &FrameSender,
-) -> Result<(), TransportError> {
+) -> Result<Infallible, TransportError> {
     let mut control_tasks = JoinSet::new();
     loop {
         let mut next_frame = Some(reader.read_frame().await?);
