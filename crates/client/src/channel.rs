@@ -104,6 +104,10 @@ impl Channel {
             waker: None,
         });
         match &state.sender {
+            // Only a pipelining caller's requests can share a send.
+            Some(sender) if state.requests.len() == 1 => {
+                sender.encode_and_send_now(|output| encode(output, request_id))
+            }
             Some(sender) => sender.send(|output| encode(output, request_id)),
             None => encode(&mut state.unsent_frames, request_id),
         }

@@ -39,8 +39,7 @@ impl Connection {
         let (read_half, write_half) = stream.into_halves();
         let slot = slot.map(Arc::new);
         let sender = FrameSender::spawn(write_half, slot.clone());
-        let peer = slot.map(|slot| (slot, sender.queue.clone()));
-        Self { reader: FrameReader::new(read_half, peer), sender }
+        Self { reader: FrameReader::new(read_half, slot, sender.queue.clone()), sender }
     }
 
     /// Sends `request` and waits for its reply. No other request may be in flight.

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use surgepage_protocol::config::ClusterConfig;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use uuid::Uuid;
 
 use crate::preamble::{HANDSHAKE_TIMEOUT, encode_preamble};
-use crate::stream::{Stream, configure_socket};
+use crate::stream::{Stream, configure_socket, create_socket};
 use crate::tls::{TlsContext, build_server_name, classify_handshake_error};
 use crate::tls_socket::TlsSocket;
 use crate::{Connection, Endpoint, TransportError, parse_reply};
@@ -55,7 +55,7 @@ impl Connector {
     }
 
     async fn open_stream(&self, address: &str, endpoint: Endpoint) -> io::Result<Stream> {
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        let socket = timeout(CONNECT_TIMEOUT, connect_socket(address)).await??;
         configure_socket(&socket)?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
         let Some(tls) = &self.tls else { return Ok(Stream::Plain(socket)) };
@@ -63,4 +63,16 @@ impl Connector {
         let connector = TlsConnector::from(tls.get_settings().client_config.clone());
         Ok(Stream::Tls(Box::new(connector.connect(name, TlsSocket::new(socket)).await?.into())))
     }
+}
+
+/// Connects to the first of the resolved addresses of `address` that accepts.
+async fn connect_socket(address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in lookup_host(address).await? {
+        result = async { create_socket(address)?.connect(address).await }.await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
 }

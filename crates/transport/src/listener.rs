@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::{NodeId, WorkerId};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::acceptor::Acceptor;
 use crate::preamble::HANDSHAKE_TIMEOUT;
+use crate::stream::create_socket;
 use crate::tls::RELOAD_INTERVAL;
 use crate::{Endpoint, IncomingConnection, TransportError};
 
@@ -140,7 +141,7 @@ async fn watch_authorities(acceptor: Arc<Acceptor>) {
 
 async fn bind_socket(address: &str) -> io::Result<TcpListener> {
     let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)

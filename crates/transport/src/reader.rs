@@ -19,8 +19,9 @@ const MAX_QUEUED_REFUSAL_BYTES: usize = 512 << 10;
 /// Reads frames from a connection.
 pub struct FrameReader {
     stream: ReadHalf,
-    /// On the accepting side, the peer and the queue for refusals of its requests.
-    peer: Option<(Arc<PeerSlot>, Arc<SendQueue>)>,
+    /// On the accepting side of TLS, the peer's role and the queue for refusals of its requests.
+    peer: Option<(Role, Arc<SendQueue>)>,
+    _slot: Option<Arc<PeerSlot>>,
     /// Whether refusals may be queued. They leave before more requests are read.
     has_refused: bool,
     buffer: ReceiveBuffer,
@@ -28,11 +29,16 @@ pub struct FrameReader {
 }
 
 impl FrameReader {
-    pub(crate) fn new(stream: ReadHalf, peer: Option<(Arc<PeerSlot>, Arc<SendQueue>)>) -> Self {
-        let role = peer.as_ref().and_then(|(slot, _)| slot.role);
+    pub(crate) fn new(
+        stream: ReadHalf,
+        slot: Option<Arc<PeerSlot>>,
+        queue: Arc<SendQueue>,
+    ) -> Self {
+        let role = slot.as_ref().and_then(|slot| slot.role);
         Self {
             stream,
-            peer,
+            peer: role.map(|role| (role, queue)),
+            _slot: slot,
             has_refused: false,
             buffer: ReceiveBuffer::default(),
             max_body_bytes: role.map_or(MAX_BODY_BYTES, Role::get_max_body_bytes),
@@ -74,8 +80,7 @@ impl FrameReader {
     /// Returns the next frame if an earlier socket read already completed it.
     pub fn take_buffered_frame(&mut self) -> Result<Option<Frame>, DecodeError> {
         while let Some(frame) = Frame::decode(&mut self.buffer.bytes, self.max_body_bytes)? {
-            if let Some((slot, queue)) = &self.peer
-                && let Some(role) = slot.role
+            if let Some((role, queue)) = &self.peer
                 && let Err(error) = role.authorize_frame(&frame)
             {
                 queue.push_frames(|output| {

@@ -1,5 +1,6 @@
 //! The sending half of a connection.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::pin::pin;
@@ -20,6 +21,12 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A larger buffer is freed after use, so one burst does not hold memory for good.
 const MAX_RETAINED_BYTES: usize = 1 << 20;
+
+thread_local! {
+    /// The buffer of [`FrameSender::encode_and_send_now`]. All connections of a thread share it, so
+    /// it stays in the CPU cache.
+    static ENCODING_BUFFER: Cell<BytesMut> = Cell::default();
+}
 
 /// Queues frames on a connection. The connection closes when the last clone is dropped.
 #[derive(Clone)]
@@ -131,6 +138,18 @@ impl FrameSender {
             state.batch.buffer.extend_from_slice(frames);
             drop(state);
             self.queue.has_frames.notify_one();
+        }
+    }
+
+    /// Calls [`Self::send_now`] with the frames that `encode` appends.
+    #[inline]
+    pub fn encode_and_send_now(&self, encode: impl FnOnce(&mut BytesMut)) {
+        let mut buffer = ENCODING_BUFFER.take();
+        encode(&mut buffer);
+        self.send_now(&buffer);
+        if buffer.capacity() <= MAX_RETAINED_BYTES {
+            buffer.clear();
+            ENCODING_BUFFER.set(buffer);
         }
     }
 
@@ -267,7 +286,7 @@ mod tests {
     #[tokio::test]
     async fn every_way_of_sending_keeps_the_order_through_partial_writes() {
         let (write_half, mut read_half) = tokio::io::duplex(7);
-        let sender = FrameSender::spawn(Box::new(write_half), None);
+        let sender = FrameSender::spawn(WriteHalf::Right(Box::new(write_half)), None);
         let expected_bytes = Bytes::from_iter(0..=255);
         for (index, chunk) in expected_bytes.chunks(16).enumerate() {
             match index % 3 {

@@ -1,12 +1,15 @@
 //! A TCP socket with or without TLS.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
 
 use crate::tls_socket::TlsSocket;
 
@@ -19,12 +22,23 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 /// How much ciphertext rustls prepares for one system call.
 const TLS_WRITE_BUFFER_BYTES: usize = 256 << 10;
 
-pub(crate) type ReadHalf = Box<dyn AsyncRead + Send + Sync + Unpin>;
-pub(crate) type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
+// A plaintext half is not boxed, which saves a cache miss for each message.
+pub(crate) type ReadHalf = Either<OwnedReadHalf, Box<dyn AsyncRead + Send + Sync + Unpin>>;
+pub(crate) type WriteHalf = Either<OwnedWriteHalf, Box<dyn AsyncWrite + Send + Unpin>>;
 
 pub(crate) enum Stream {
     Plain(TcpStream),
     Tls(Box<TlsStream<TlsSocket>>),
+}
+
+/// Creates a socket for `address`. A listener's connections inherit its congestion control.
+///
+/// Reno is the one algorithm that every process may select. Where BBR is the system's default, it
+/// paces each reply with a timer (journal/socket-cpu.md).
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    SockRef::from(&socket).set_tcp_congestion(b"reno")?;
+    Ok(socket)
 }
 
 pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
@@ -62,7 +76,7 @@ impl Stream {
         match self {
             Self::Plain(socket) => {
                 let (read_half, write_half) = socket.into_split();
-                (Box::new(read_half), Box::new(write_half))
+                (Either::Left(read_half), Either::Left(write_half))
             }
             Self::Tls(mut stream) => {
                 match &mut *stream {
@@ -74,7 +88,7 @@ impl Stream {
                     }
                 }
                 let (read_half, write_half) = tokio::io::split(stream);
-                (Box::new(read_half), Box::new(write_half))
+                (Either::Right(Box::new(read_half)), Either::Right(Box::new(write_half)))
             }
         }
     }

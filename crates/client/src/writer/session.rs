@@ -96,7 +96,12 @@ impl Session {
                 continue;
             }
             while let Some(append) = self.window.take_next_append() {
-                sender.send(|output| append.encode(output, append.sequence));
+                let encode = |output: &mut _| append.encode(output, append.sequence);
+                if self.submissions.is_empty() {
+                    sender.encode_and_send_now(encode);
+                } else {
+                    sender.send(encode);
+                }
             }
             let is_timed = self.window.has_unanswered_appends() && other_leader.is_terminated();
             tokio::select! {
