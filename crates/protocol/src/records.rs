@@ -92,7 +92,7 @@ pub enum Change<'a> {
 }
 
 /// Removes the first entry from `entries`.
-#[inline]
+#[inline(always)]
 pub fn decode_entry<'a>(entries: &mut &'a [u8]) -> Result<(Position, Change<'a>), DecodeError> {
     let position = Position(entries.try_get_u64_le()?);
     let length = entries.try_get_u32_le()?;

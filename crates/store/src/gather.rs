@@ -1,7 +1,7 @@
 //! Following a page's chain of records backwards, through memory and disk.
 
 use crate::Store;
-use crate::catalog::Stamp;
+use crate::catalog::{Stamp, describe_record};
 use crate::history::HISTORY_START;
 use crate::io::{AlignedBuffer, BLOCK_BYTES, IoPurpose, TRANSFER_BYTES};
 use crate::journal::{Address, MAX_ENTRY_BYTES, Record, decode_record, get_stated_length};
@@ -48,7 +48,7 @@ impl Store {
         if position <= state.floor.position {
             state.next_record = 0;
         } else if position <= state.target {
-            let traits = self.format.describe_record(payload);
+            let traits = describe_record(&*self.format, payload);
             // Stamps hold addresses of the main journal, and the base's is a valid lower bound.
             let last_record =
                 if address < HISTORY_START { address } else { state.floor.last_record };

@@ -8,7 +8,7 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use crate::catalog::{Catalog, Content, Ordinal, Pending, Stamp, Update, Version};
+use crate::catalog::{Catalog, Content, Ordinal, Pending, Stamp, Update, Version, describe_record};
 use crate::history::MIN_GROUP_RECORDS;
 use crate::journal::{NewEntry, Record};
 use crate::{IngestError, Store};
@@ -162,7 +162,7 @@ impl Store {
         if !page.is_present() {
             self.count_new_page(ordinal, position);
         }
-        let traits = self.format.describe_record(payload);
+        let traits = describe_record(&*self.format, payload);
         self.counters.indexed_cost_nanos += u64::from(traits.cost_nanos);
         // A longer chain needs its replay, which keeps reads at its positions cheap.
         if traits.initializes_page && payload.len() >= MIN_DIRECT_IMAGE_BYTES && has_short_chain {

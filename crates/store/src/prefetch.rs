@@ -5,7 +5,8 @@
 //! a batch of pages. Nothing here affects a result.
 
 use arrayvec::ArrayVec;
-use surgepage_format::PageId;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::shard::ShardId;
 
 use crate::Store;
 use crate::catalog::Ordinal;
@@ -19,7 +20,7 @@ pub(crate) const BATCH_PAGES: usize = 32;
 pub(crate) const ANCHOR_INTERVAL: u64 = 8;
 
 /// The most records that one call loads.
-const MAX_RECORD_COUNT: usize = 384;
+const MAX_RECORD_COUNT: usize = 640;
 
 const CACHE_LINE_BYTES: usize = 64;
 
@@ -90,12 +91,23 @@ impl Store {
         }));
     }
 
-    /// Makes the replays of `ordinals` that follow cheaper.
-    pub(crate) fn prefetch_replays(&self, ordinals: &[Ordinal]) {
-        self.prefetch_bases(ordinals);
-        self.catalog.pages.prefetch_versions(ordinals.iter().copied());
+    /// Makes the next oldest-first replays up to `max_position` cheaper. Returns how many.
+    pub(crate) fn prefetch_oldest_pages(&self, max_position: Position) -> usize {
+        let table = &self.catalog.pages;
+        let mut ordinals: ArrayVec<Ordinal, BATCH_PAGES> =
+            self.replay.list_oldest_pages(max_position).take(BATCH_PAGES).collect();
+        self.prefetch_bases(&ordinals);
+        let mut record_count = 0;
+        ordinals.retain(|ordinal| {
+            let has_room = record_count < MAX_RECORD_COUNT as u64 / 2;
+            record_count +=
+                table.get_active(*ordinal).map_or(0, |page| page.pending.length.record_count);
+            has_room
+        });
+        table.prefetch_versions(ordinals.iter().copied());
         let chains = ordinals.iter().filter_map(|ordinal| self.get_pending_chain(*ordinal));
         self.journal.prefetch_chains(chains);
+        ordinals.len()
     }
 
     fn prefetch_bases(&self, ordinals: &[Ordinal]) {
@@ -104,6 +116,10 @@ impl Store {
         for ordinal in ordinals {
             table.prefetch_page_id(*ordinal);
             self.cache.prefetch_frame(table.get_cache_handle(*ordinal));
+        }
+        for ordinal in ordinals {
+            let shard = ShardId::for_page(table.get_page_id(*ordinal), self.config.shard_count);
+            prefetch(&self.catalog.summary.shard_states[shard.0 as usize]);
         }
     }
 

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use surgepage_format::{PageId, RecordFormat};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use crate::catalog::{ActivePage, Catalog, PageTable, Stamp, Summary, Update, list_ordinals};
+use crate::catalog::{
+    ActivePage, Catalog, PageTable, Stamp, Summary, Update, describe_record, list_ordinals,
+};
 use crate::checkpoint::{CheckpointHeader, StripeSnapshot};
 use crate::history::HISTORY_START;
 use crate::io::{AlignedBuffer, StoreFile};
@@ -187,7 +189,7 @@ impl Recovery {
                 self.journal.get_last_segment_mut().info.last_position = record.position;
                 if !is_in_snapshot(record.ordinal / STRIPE_PAGES) {
                     let stamp = Stamp { position: record.position, last_record: address };
-                    let cost_nanos = format.describe_record(record.payload).cost_nanos;
+                    let cost_nanos = describe_record(format, record.payload).cost_nanos;
                     self.catalog.pages.activate_page(record.ordinal).add_record(stamp, cost_nanos);
                 }
             }

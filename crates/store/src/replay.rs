@@ -130,14 +130,14 @@ impl Store {
         else {
             return false;
         };
+        if self.replay.prefetched_count == 0 {
+            self.replay.prefetched_count = self.prefetch_oldest_pages(max_position);
+        }
         if !self.is_shard_ready(ordinal) {
             self.replay.block_oldest_page();
         } else if self.can_start_replay(ReplayCause::Age)
             && !self.replay.tasks.contains_key(&ordinal)
         {
-            if let Some(ordinals) = self.replay.take_prefetch_batch(max_position) {
-                self.prefetch_replays(&ordinals);
-            }
             let task_id = self.start_replay(ordinal, ReplayCause::Age);
             self.continue_replay(task_id);
         } else {

@@ -3,12 +3,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use arrayvec::ArrayVec;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::catalog::{ActivePage, ChainLength, Ordinal, PageTable};
-use crate::prefetch::BATCH_PAGES;
 use crate::reconstruction::TaskId;
 
 /// The count limit bounds the cache misses of walking a chain, whatever its records cost to apply.
@@ -22,7 +20,7 @@ pub(crate) struct ReplayQueue {
     /// In position order. An entry is stale unless it equals its page's `queued_position`.
     oldest_pages: VecDeque<(Position, Ordinal)>,
     /// How many leading entries of `oldest_pages` have been prefetched.
-    prefetched_count: usize,
+    pub prefetched_count: usize,
     /// The entries that left the front of `oldest_pages` while their shards were loading.
     blocked_pages: Vec<(Position, Ordinal)>,
     /// An entry is stale unless its page `is_urgent` and has no task.
@@ -117,18 +115,12 @@ impl ReplayQueue {
         self.oldest_pages.front().copied()
     }
 
-    /// Returns the next pages up to `max_position`, once the previous batch has left the queue.
-    pub fn take_prefetch_batch(
-        &mut self,
-        max_position: Position,
-    ) -> Option<ArrayVec<Ordinal, BATCH_PAGES>> {
-        (self.prefetched_count == 0).then(|| {
-            let entries = self.oldest_pages.iter().take(BATCH_PAGES);
-            let ordinals: ArrayVec<_, _> =
-                entries.take_while(|entry| entry.0 <= max_position).map(|entry| entry.1).collect();
-            self.prefetched_count = ordinals.len();
-            ordinals
-        })
+    /// Returns the queued pages up to `max_position`, including stale entries.
+    pub fn list_oldest_pages(&self, max_position: Position) -> impl Iterator<Item = Ordinal> {
+        self.oldest_pages
+            .iter()
+            .take_while(move |entry| entry.0 <= max_position)
+            .map(|entry| entry.1)
     }
 
     /// Returns a position that no pending record without a task precedes.

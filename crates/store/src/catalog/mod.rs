@@ -12,7 +12,9 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 
 pub(crate) use directory::{StripeDirectory, get_first_page};
 use file_sizes::FileSizes;
-pub(crate) use page::{ActivePage, ChainLength, Content, Pending, ReadPlan, Stamp, Version};
+pub(crate) use page::{
+    ActivePage, ChainLength, Content, Pending, ReadPlan, Stamp, Version, describe_record,
+};
 pub(crate) use table::{Ordinal, PageState, PageTable, list_ordinals};
 
 use crate::history::RecordGroup;

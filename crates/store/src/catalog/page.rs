@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use surgepage_format::Position;
+use surgepage_format::{Position, RecordFormat, RecordTraits};
 
 use crate::history::RecordGroup;
 use crate::journal::{Address, NO_ANCHOR};
@@ -51,6 +51,13 @@ pub(crate) struct Version {
     pub content: Content,
     /// Copies of the records since the previous version.
     pub group: RecordGroup,
+}
+
+/// Describes a record. Its cost includes 1 ns for each byte, which a read gathers or loads from disk.
+#[inline]
+pub(crate) fn describe_record(format: &dyn RecordFormat, payload: &[u8]) -> RecordTraits {
+    let traits = format.describe_record(payload);
+    RecordTraits { cost_nanos: traits.cost_nanos.saturating_add(payload.len() as u32), ..traits }
 }
 
 /// The amount of replay in a sequence of records.

@@ -63,6 +63,7 @@ pub(crate) struct PageTable {
     entries: Vec<Entry>,
     /// Not a slab, whose lookup reads the element's tag and so cannot be prefetched.
     active_pages: Vec<ActivePage>,
+    /// The elements of `active_pages` that belong to no page, and have the default value.
     unused_active_indexes: Vec<u32>,
     /// Each version's position and page. Its predecessor expires when the horizon gets there.
     /// The order is only roughly by position, which can delay an expiry by up to `history`.
@@ -182,22 +183,23 @@ impl PageTable {
     }
 
     /// Returns the page's [`ActivePage`], to which the caller must add a record or a version.
-    #[inline]
+    #[inline(always)]
     pub fn activate_page(&mut self, ordinal: Ordinal) -> &mut ActivePage {
-        if let PageState::Settled(content) = self.get_state(ordinal) {
-            let page = ActivePage {
-                latest: Version { content, ..Version::default() },
-                ..ActivePage::default()
-            };
-            let index = self.unused_active_indexes.pop().unwrap_or_else(|| {
-                self.active_pages.push(ActivePage::default());
-                self.active_pages.len() as u32 - 1
-            });
-            self.active_pages[index as usize] = page;
-            let entry = &mut self.entries[ordinal as usize];
-            (entry.slot_or_tag, entry.value) = (ACTIVE, index);
+        if !self.is_active(ordinal) {
+            self.insert_active(ordinal);
         }
         &mut self.active_pages[self.entries[ordinal as usize].value as usize]
+    }
+
+    fn insert_active(&mut self, ordinal: Ordinal) {
+        let PageState::Settled(content) = self.get_state(ordinal) else { return };
+        let index = self.unused_active_indexes.pop().unwrap_or_else(|| {
+            self.active_pages.push(ActivePage::default());
+            self.active_pages.len() as u32 - 1
+        });
+        self.active_pages[index as usize].latest.content = content;
+        let entry = &mut self.entries[ordinal as usize];
+        (entry.slot_or_tag, entry.value) = (ACTIVE, index);
     }
 
     pub fn plan_read(&self, ordinal: Ordinal, position: Position) -> Option<ReadPlan> {
