@@ -52,6 +52,13 @@ pub(crate) enum ControlCommand {
     StartTerm(Position, Origin),
 }
 
+impl ControlCommand {
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        postcard::from_bytes(bytes)
+            .map_err(|error| DecodeError(format!("a control command is invalid: {error}")))
+    }
+}
+
 /// One writer's batch in an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch<'a> {
@@ -74,7 +81,8 @@ impl Batch<'_> {
 
 pub(crate) enum Command<'a> {
     Batch(Batch<'a>),
-    Control(ControlCommand),
+    /// An encoded [`ControlCommand`]. Most readers skip it, and a shard map is slow to decode.
+    Control(&'a [u8]),
 }
 
 /// An entry whose checksum and commands are valid. Cloning shares its bytes.
@@ -117,7 +125,9 @@ impl Entry {
         let (start, position) = (Position(fields.get_u64_le()), Position(fields.get_u64_le()));
         let mut command_end = start;
         while !fields.is_empty() {
-            decode_command(&mut fields, &mut command_end)?;
+            if let Command::Control(bytes) = decode_command(&mut fields, &mut command_end)? {
+                ControlCommand::decode(bytes)?;
+            }
         }
         if command_end != position {
             return Err(DecodeError(format!(
@@ -179,9 +189,7 @@ fn decode_command<'a>(
         DecodeError(format!("a command of {length} bytes ends after its log entry"))
     })?;
     if writer == CONTROL_WRITER {
-        return postcard::from_bytes(bytes)
-            .map(Command::Control)
-            .map_err(|error| DecodeError(format!("a control command is invalid: {error}")));
+        return Ok(Command::Control(bytes));
     }
     let batch = Batch { writer, sequence, start: *position, records: bytes };
     *position = batch.get_end();

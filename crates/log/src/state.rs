@@ -171,7 +171,9 @@ impl LogState {
         for command in entry.iterate_commands() {
             match command {
                 Command::Batch(batch) => self.apply_batch(&batch),
-                Command::Control(command) => self.apply_control(command),
+                Command::Control(bytes) => self.apply_control(
+                    ControlCommand::decode(bytes).expect("an Entry's commands are valid"),
+                ),
             }
         }
     }

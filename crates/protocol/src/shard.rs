@@ -1,8 +1,9 @@
 //! Placement: pages form stripes, stripes hash to shards, and shards have copies on servers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use surgepage_format::{PageId, mix_bits};
 
 use crate::{ServerId, WorkerId};
@@ -58,7 +59,7 @@ pub struct ServerEntry {
 }
 
 /// The workers that hold one shard.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShardCopies {
     /// The copies to which clients send reads, each on a different server.
     pub serving: Vec<WorkerId>,
@@ -82,7 +83,42 @@ pub struct ShardMap {
     /// The page servers, in id order.
     pub servers: Vec<ServerEntry>,
     /// The copies of each shard, indexed by [`ShardId`].
+    #[serde(serialize_with = "serialize_shards", deserialize_with = "deserialize_shards")]
     pub shards: Vec<ShardCopies>,
+}
+
+/// The encoding of [`ShardMap::shards`]. Every node and client parses each new map while it serves
+/// reads, and most shards have the same copies as many others.
+#[derive(Serialize, Deserialize)]
+struct ShardTable<Copies> {
+    copy_sets: Vec<Copies>,
+    /// Each shard's index in `copy_sets`.
+    indexes: Vec<usize>,
+}
+
+fn serialize_shards<S: Serializer>(
+    shards: &[ShardCopies],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let (mut copy_sets, mut known_indexes) = (Vec::new(), BTreeMap::new());
+    let indexes = shards.iter().map(|copies| {
+        *known_indexes.entry(copies).or_insert_with(|| {
+            copy_sets.push(copies);
+            copy_sets.len() - 1
+        })
+    });
+    ShardTable { indexes: indexes.collect(), copy_sets }.serialize(serializer)
+}
+
+fn deserialize_shards<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<ShardCopies>, D::Error> {
+    let ShardTable::<ShardCopies> { copy_sets, indexes } = Deserialize::deserialize(deserializer)?;
+    let find_copies = |index: usize| {
+        let to_error = || D::Error::custom(format!("the shard map has no copy set {index}"));
+        copy_sets.get(index).cloned().ok_or_else(to_error)
+    };
+    indexes.into_iter().map(find_copies).collect()
 }
 
 impl ShardMap {
