@@ -138,23 +138,7 @@ impl Session {
                     }))
                 })
             }
-            FetchEntry::METHOD => {
-                let FetchEntry { index } = call.parse_params()?;
-                match repair::fetch_local_entry(handle, index).await {
-                    Ok(Some(entry)) => {
-                        self.send_frame(FrameKind::Replication, request_id, |body| {
-                            entry.encode(body)
-                        })
-                    }
-                    Err(ReadError::Trimmed { log_start }) => {
-                        self.answer_call(request_id, call, |_: FetchEntry| Ok(log_start))
-                    }
-                    Ok(None) => {
-                        Err(ServiceError::unavailable(format!("entry {index} is unknown")))?
-                    }
-                    Err(error) => Err(error)?,
-                }
-            }
+            FetchEntry::METHOD => self.send_entry(request_id, call).await?,
             GetReplicaStatus::METHOD => {
                 self.answer_call(request_id, call, |GetReplicaStatus {}| Ok(handle.get_status()))
             }
@@ -182,6 +166,21 @@ impl Session {
                     "a log replica has no method {method:?}"
                 )));
             }
+        }
+        Ok(())
+    }
+
+    async fn send_entry(&self, request_id: u64, call: &ControlCall) -> Result<(), ServiceError> {
+        let FetchEntry { index } = call.parse_params()?;
+        match repair::fetch_local_entry(&self.subscriptions.handle, index).await {
+            Ok(Some(entry)) => {
+                self.send_frame(FrameKind::Replication, request_id, |body| entry.encode(body))
+            }
+            Err(ReadError::Trimmed { log_start }) => {
+                self.answer_call(request_id, call, |_: FetchEntry| Ok(log_start))
+            }
+            Ok(None) => return Err(ServiceError::unavailable(format!("entry {index} is unknown"))),
+            Err(error) => return Err(error.into()),
         }
         Ok(())
     }
