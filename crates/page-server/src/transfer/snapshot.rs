@@ -137,7 +137,7 @@ impl Snapshotter {
             let list = peer.list_pages(shard, position, ANY_EPOCH, cursor).await?;
             writer.write_pages(shard, position, &[]).await?;
             for page_ids in list.iter_pages().collect::<Vec<_>>().chunks(PAGES_PER_REQUEST) {
-                self.wait_for_budget(page_ids.len() * PAGE_SIZE, log_share).await;
+                self.wait_for_budget(page_ids.len(), log_share).await;
                 let position = self.worker.get_received_position().await;
                 writer
                     .write_pages(shard, position, &peer.copy_pages(page_ids, position).await?)
@@ -149,9 +149,15 @@ impl Snapshotter {
     }
 
     /// Paces the snapshot at `log_share` of the log's rate, so that all workers together write as
-    /// many snapshot bytes as there is log, and a pass ends when the next one is due.
-    async fn wait_for_budget(&self, byte_count: usize, log_share: f64) {
+    /// many snapshot bytes as there is log, and a pass ends when the next one is due. The
+    /// replay budget may slow it further.
+    async fn wait_for_budget(&self, page_count: usize, log_share: f64) {
+        let byte_count = page_count * PAGE_SIZE;
         let (start_time, start) = (Instant::now(), self.worker.get_received_position().await);
+        sleep(
+            self.worker.call(move |worker| worker.charge_snapshot_reads(page_count as u32)).await,
+        )
+        .await;
         let max_delay = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
         while let Some(delay) = max_delay.checked_sub(start_time.elapsed())
             && self.worker.get_received_position().await.bytes_since(start) as f64 * log_share

@@ -156,8 +156,18 @@ impl Worker {
     pub fn can_run_snapshot(&self) -> bool {
         let lag_bytes = self.log.saved.bytes_since(self.store.get_positions().applied);
         lag_bytes < self.replay.controller.get_max_apply_lag_bytes() / 3 * 2
+            && self.replay.get_plan().cpu_share > 0.0
             && self.can_install_pages()
             && !self.log.progress.overrides.are_snapshots_paused
+    }
+
+    /// Charges a snapshot's reads to the replay budget. Returns the pause that keeps the snapshot
+    /// within half of that budget.
+    pub fn charge_snapshot_reads(&mut self, page_count: u32) -> Duration {
+        const CPU_TIME_PER_PAGE: Duration = Duration::from_micros(10);
+        let (replay, cpu_time) = (&mut self.replay, CPU_TIME_PER_PAGE * page_count);
+        replay.controller.charge_quantum(replay.start.elapsed(), cpu_time, 0);
+        cpu_time.div_f64((replay.get_plan().cpu_share / 2.0).max(1e-3))
     }
 
     fn take_sample(&mut self) -> WorkerSample {
