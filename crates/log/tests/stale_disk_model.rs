@@ -228,8 +228,8 @@ impl<const COUNT: usize> State<COUNT> {
             node.trust = DiskTrust::Unproven;
         }
         for node in &mut self.nodes {
-            node.has_restarted[index] =
-                node.role == Role::Candidate || node.supporters[index].is_some();
+            node.has_restarted[index] = node.role == Role::Candidate
+                || node.supporters[index].is_some_and(|support| support.proof_index > 0);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Runs the archive against SeaweedFS on loopback. It needs `weed` on `PATH`.
 
-use std::net::TcpListener;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -9,6 +9,7 @@ use std::{fs, io};
 use anyhow::Result;
 use surgepage_archive::Archive;
 use surgepage_format::Position;
+use surgepage_local_cluster::PortReservation;
 use surgepage_protocol::config::ArchiveConfig;
 use tokio::process::{Child, Command};
 
@@ -18,8 +19,8 @@ use crate::{log, pages};
 const IDENTITIES: &str = r#"{"identities": [{"name": "test", "actions": ["Admin"],
     "credentials": [{"accessKey": "test-id", "secretKey": "test-secret"}]}]}"#;
 
-/// Starts a server, and returns it with its S3 port.
-fn start_server(directory: &Path) -> io::Result<(Child, u16)> {
+/// Starts a server whose S3 port is the first of `ports`.
+fn start_server(directory: &Path, ports: &[PortReservation; 8]) -> io::Result<Child> {
     fs::write(directory.join("identities.json"), IDENTITIES)?;
     let mut command = Command::new("weed");
     command.current_dir(directory).stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true);
@@ -37,22 +38,21 @@ fn start_server(directory: &Path) -> io::Result<(Child, u16)> {
         "-s3.port.iceberg=0",
         "-s3.localSocket=s3.socket",
     ]);
-    let mut listeners = Vec::new();
+    let mut ports =
+        ports.iter().map(|port| port.get_address().parse::<SocketAddr>().unwrap().port());
     for service in ["s3", "master", "volume", "filer"] {
         for option in ["port", "port.grpc"] {
-            let port = listeners.push_mut(TcpListener::bind("127.0.0.1:0")?).local_addr()?.port();
-            command.arg(format!("-{service}.{option}={port}"));
+            command.arg(format!("-{service}.{option}={}", ports.next().unwrap()));
         }
     }
-    let s3_port = listeners[0].local_addr()?.port();
-    drop(listeners);
-    Ok((command.spawn()?, s3_port))
+    command.spawn()
 }
 
 #[tokio::test]
 async fn archive_works_on_an_s3_server() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let (_server, port) = match start_server(directory.path()) {
+    let ports = std::array::from_fn(|_| PortReservation::acquire().unwrap());
+    let _server = match start_server(directory.path(), &ports) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             eprintln!("skipped: the SeaweedFS program `weed` is not on PATH");
             return Ok(());
@@ -63,7 +63,7 @@ async fn archive_works_on_an_s3_server() -> Result<()> {
     fs::write(&credentials_file, "access_key_id = 'test-id'\r\nsecret_access_key = 'test-secret'")?;
     let config = ArchiveConfig {
         url: "s3://bucket/clusters/first".to_owned(),
-        endpoint: Some(format!("http://127.0.0.1:{port}")),
+        endpoint: Some(format!("http://{}", ports[0].get_address())),
         credentials_file: Some(credentials_file.clone()),
         ..ArchiveConfig::default()
     };

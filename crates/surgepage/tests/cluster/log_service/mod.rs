@@ -12,6 +12,8 @@ use std::time::Duration;
 use surgepage_client::{Client, ClusterConfig, PageId, SavedBatch, Writer};
 use surgepage_format::Position;
 use surgepage_local_cluster::{ClusterLayout, NodeId};
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus, Subscribe};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::frame::FrameKind;
@@ -129,23 +131,30 @@ impl LogCluster {
 
     /// Asserts that the replica `id` itself serves `expected_batches`, which are consecutive.
     async fn assert_replica_holds(&self, id: ReplicaId, expected_batches: &[SavedBatch]) {
-        let (start, end) = (expected_batches[0].start, expected_batches.last().unwrap().end);
+        let end = expected_batches.last().unwrap().end;
         self.wait_for_status(id, "has caught up", |status| {
             !status.is_recovering && status.saved >= end
         })
         .await;
         let mut connection = self.connect_to_replica(id).await;
-        connection.call(&Subscribe { start, shards: None, origin: None }).await.unwrap();
         let mut expected_batches = expected_batches.iter().peekable();
-        while expected_batches.peek().is_some() {
-            let frame = tokio::time::timeout(TIMEOUT, connection.reader.read_frame())
-                .await
-                .unwrap()
-                .unwrap();
-            if frame.kind == FrameKind::ControlReply {
+        let (deadline, mut is_subscribed) = (tokio::time::Instant::now() + TIMEOUT, false);
+        while let Some(&&SavedBatch { start, .. }) = expected_batches.peek() {
+            if !std::mem::replace(&mut is_subscribed, true) {
+                let request = Subscribe { start, shards: None, origin: None };
+                connection.sender.send(|output| request.encode(output, 1));
+            }
+            let frame = tokio::time::timeout_at(deadline, connection.reader.read_frame()).await;
+            let frame = frame.unwrap().unwrap();
+            if frame.kind == FrameKind::Error {
+                // A replica that is briefly behind or without a leader ends its subscriptions.
+                let error: ServiceError = frame.parse_json().unwrap();
+                assert!(error.to_string().contains("is behind or has no leader"), "{error}");
+                is_subscribed = false;
+            }
+            if frame.kind != FrameKind::Records {
                 continue;
             }
-            assert_eq!(frame.kind, FrameKind::Records, "{:?}", frame.body);
             let mut entries = RecordsFrame::decode(&frame.body).unwrap().entries;
             while let Some(expected) = expected_batches.next_if(|_| !entries.is_empty()) {
                 let expected_entry =
