@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use surgepage_format::{PAGE_SIZE, Position};
+use surgepage_format::{PAGE_SIZE, Page, Position};
 use surgepage_postgres::capture::PageSet;
 use surgepage_postgres::wal::{BlockList, Frame, Record, RecordType, WalReader};
 use surgepage_postgres::{Fork, Lsn, RelationFile};
@@ -16,6 +16,16 @@ use crate::mask::mask_page;
 use crate::recording::{self, Recording, describe_difference};
 
 const COPY_DATABASE: RecordType = RecordType { manager: 4, opcode: 0 };
+const GIST_DELETE: RecordType = RecordType { manager: 14, opcode: 1 };
+
+/// PostgreSQL's `gistRedoDeleteRecord` sets `F_TUPLES_DELETED`, but `gistprunepage` on the primary
+/// does not. Checks that redo has set the flag, and then gives it the primary's value.
+fn reset_tuples_deleted_flag(page: &mut Page, primary_page: &Page) -> Result<()> {
+    let (offset, flag) = (PAGE_SIZE - 4, 0x4);
+    ensure!(page[offset] & flag != 0, "Gist/DELETE did not set F_TUPLES_DELETED");
+    page[offset] &= primary_page[offset] | !flag;
+    Ok(())
+}
 
 /// Does the regression suite's ALTER DATABASE SET TABLESPACE, which the record format refuses.
 fn copy_database(database: &mut PageSet, main_data: &[u8]) {
@@ -64,7 +74,11 @@ impl Coverage {
             let Some(image) = block.image else { continue };
             let mut expected = [0; PAGE_SIZE];
             image.restore_page(&mut expected)?;
-            let mut actual = **database.pages.get(&block.get_page_id()).context("missing page")?;
+            let page = database.pages.get_mut(&block.get_page_id()).context("missing page")?;
+            if record.record_type == GIST_DELETE {
+                reset_tuples_deleted_flag(page, &expected)?;
+            }
+            let mut actual = **page;
             if block.file.fork == Fork::VisibilityMap {
                 // CREATE DATABASE copies bits that it does not log, so the primary may have more.
                 expected[..10].copy_from_slice(&actual[..10]);
@@ -143,10 +157,10 @@ fn every_record_type_matches_postgres() -> Result<()> {
     let settings = ["wal_compression = lz4", "autovacuum = off"];
     let coverage = check_workload(&installation, &settings, |endpoint| {
         recording::run_record_type_scripts(endpoint)?;
-        // Hint records have images only with full-page writes.
+        // Hint records have images only with full-page writes, which a backup forces.
         endpoint.run_sql(
-            "ALTER SYSTEM SET full_page_writes = on; SELECT pg_reload_conf();
-             CREATE TABLE hinted AS SELECT 1 AS id; CHECKPOINT; CHECKPOINT; TABLE hinted;",
+            "CREATE TABLE hinted AS SELECT 1 AS id;
+             SELECT pg_backup_start('hint', true); TABLE hinted; SELECT pg_backup_stop(false);",
         )?;
         Ok(())
     })?;

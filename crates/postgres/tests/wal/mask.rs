@@ -1,6 +1,6 @@
 //! Clears what a primary changes without WAL, so that its page can be compared with a replayed one.
 //!
-//! Apart from one GiST flag, these masks hide no more than PostgreSQL's own check does.
+//! These masks hide no more than PostgreSQL's own check does.
 
 use surgepage_format::{PAGE_SIZE, Page};
 
@@ -39,8 +39,7 @@ pub fn mask_page(manager_name: &str, block: u32, page: &mut Page) {
         "Hash" if read_u16(page, PAGE_SIZE - 4) & 0x3 != 0 => mask_index_hints(page, 0x80),
         "Gist" => {
             // The primary sets the follow-right flag and the split LSN after it logs the image.
-            // Redo sets the unused tuples-deleted flag, which the primary does not.
-            mask_index_hints(page, 0x1c);
+            mask_index_hints(page, 0x18);
             page[PAGE_SIZE - 16..PAGE_SIZE - 8].fill(0);
         }
         // The primary keeps the contents of a deleted list page.
