@@ -3,6 +3,7 @@
 //! The backup's own WAL is replayed here, and its end becomes the cluster's `start_position`. So
 //! the cluster never holds a position at which the backup is inconsistent. The backup is only read.
 
+mod manifest;
 mod pages;
 mod wal;
 
@@ -41,6 +42,7 @@ impl Backup {
         check_version(directory)?;
         let mut control_file = ControlFile::read(directory)?;
         let consistent_position = apply_backup_label(directory, &mut control_file)?;
+        manifest::check_file_lengths(directory)?;
         let files = list_files(directory, true)?;
         let mut pages = BackupPages::new(directory, &files, &control_file)?;
         let redo_start = control_file.get_redo_start();

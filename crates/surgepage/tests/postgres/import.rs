@@ -43,6 +43,13 @@ fn import_updates_the_configuration_and_refuses_unusable_backups() -> Result<()>
     assert_error_contains(import_backup(backup, "b"), &format!("{table_path} fails its checksum"));
     fs::remove_dir_all(backup.join("pg_wal"))?;
     assert_error_contains(import_backup(backup, "b"), "before the backup is consistent");
+    fs::write(backup.join(&table_path), "")?;
+    assert_error_contains(
+        import_backup(backup, "b"),
+        "has 0 bytes, but backup_manifest lists 8192",
+    );
+    fs::remove_file(backup.join(&table_path))?;
+    assert_error_contains(import_backup(backup, "b"), &format!("{table_path}: No such file"));
     fs::write(backup.join("PG_VERSION"), "17\n")?;
     assert_error_contains(import_backup(backup, "b"), "from PostgreSQL 17");
     Ok(())
