@@ -141,7 +141,9 @@ impl Reconstruction {
         let pages = histories.into_iter().filter_map(|(page_id, intervals)| {
             match intervals.into_iter().next()?.content {
                 PageContent::Absent => None,
-                PageContent::RedoFailed => Some(StoredPage { page_id, image: None }),
+                PageContent::RedoFailed | PageContent::Damaged => {
+                    Some(StoredPage { page_id, image: None })
+                }
                 PageContent::Image(image) => Some(StoredPage { page_id, image: Some(image) }),
             }
         });

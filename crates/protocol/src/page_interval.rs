@@ -16,6 +16,7 @@ pub const MAX_INTERVAL_RECORD_BYTES: usize = 64 << 10;
 const ABSENT: u8 = 0;
 const REDO_FAILED: u8 = 1;
 const IMAGE: u8 = 2;
+const DAMAGED: u8 = 3;
 
 /// A page at one position.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,6 +26,8 @@ pub enum PageContent {
     Absent,
     /// One of its records failed in redo.
     RedoFailed,
+    /// Its only remaining copy failed its checksum.
+    Damaged,
     /// The page before [`RecordFormat::finish_page`].
     Image(Box<Page>),
 }
@@ -39,7 +42,7 @@ impl PageContent {
         payload: &[u8],
     ) {
         if *self == Self::Absent
-            || (*self == Self::RedoFailed && format.describe_record(payload).initializes_page)
+            || (!matches!(self, Self::Image(_)) && format.describe_record(payload).initializes_page)
         {
             *self = Self::Image(Box::new([0; PAGE_SIZE]));
         }
@@ -93,6 +96,7 @@ impl PageInterval {
         let (kind, image) = match &self.content {
             PageContent::Absent => (ABSENT, &[][..]),
             PageContent::RedoFailed => (REDO_FAILED, &[][..]),
+            PageContent::Damaged => (DAMAGED, &[][..]),
             PageContent::Image(image) => (IMAGE, &image[..]),
         };
         body.put_u64_le(self.start.0);
@@ -108,6 +112,7 @@ impl PageInterval {
         let content = match body.try_get_u8()? {
             ABSENT => PageContent::Absent,
             REDO_FAILED => PageContent::RedoFailed,
+            DAMAGED => PageContent::Damaged,
             IMAGE => {
                 let image = body.split_off(..PAGE_SIZE).ok_or_else(to_error)?;
                 PageContent::Image(image.to_vec().try_into().map_err(|_| to_error())?)

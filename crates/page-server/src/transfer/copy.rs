@@ -5,6 +5,7 @@
 
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::Store;
 use surgepage_transport::TransportError;
@@ -18,6 +19,8 @@ use crate::worker::WorkerHandle;
 const PAGES_PER_REQUEST: usize = 32;
 
 pub(super) struct PageCopier<'a> {
+    /// Whether a page that is damaged on the peer is marked as damaged, instead of failing the copy.
+    pub copies_damage: bool,
     peer: Peer,
     epoch: u64,
     worker: &'a WorkerHandle,
@@ -32,6 +35,7 @@ impl<'a> PageCopier<'a> {
     pub async fn new(peer: Peer, worker: &'a WorkerHandle, pacer: &'a TransferPacer) -> Self {
         let epoch = worker.wait_for_epoch().await;
         Self {
+            copies_damage: false,
             peer,
             epoch,
             worker,
@@ -72,7 +76,16 @@ impl<'a> PageCopier<'a> {
         let ids: Vec<_> = page_ids.iter().map(|&page_id| IntervalId { page_id, end }).collect();
         let mut intervals = Vec::new();
         for (id, reply) in ids.iter().zip(self.peer.copy_intervals(&ids, self.epoch).await?) {
-            intervals.push((*id, reply.map_err(TransportError::from)?));
+            let interval = match reply {
+                Err(ServiceError::Corrupt { .. }) if self.copies_damage => {
+                    PageInterval::new(id.end, false, PageContent::Damaged)
+                }
+                Err(ServiceError::Corrupt { .. }) => {
+                    return Err(TransferError::DamagedPage(id.page_id));
+                }
+                reply => reply.map_err(TransportError::from)?,
+            };
+            intervals.push((*id, interval));
         }
         self.account_for_intervals(&intervals);
         let missing = self.worker.install_intervals(intervals, Store::install_page).await?;

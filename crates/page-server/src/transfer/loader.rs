@@ -46,6 +46,8 @@ struct Loader {
     pacer: TransferPacer,
     /// Since when no peer has provided the missing shards.
     peer_outage_start: Option<Instant>,
+    /// The peers' shards that have a damaged page.
+    damaged_copies: BTreeSet<(ShardId, WorkerId)>,
 }
 
 pub(crate) async fn load_assigned_shards(
@@ -59,6 +61,7 @@ pub(crate) async fn load_assigned_shards(
         client,
         worker: worker.clone(),
         peer_outage_start: None,
+        damaged_copies: BTreeSet::new(),
         pacer: TransferPacer::new(),
         batch_shard_count: CONNECTIONS_PER_BATCH,
     };
@@ -130,11 +133,13 @@ impl Loader {
             let position =
                 log.horizon.max(log.trimmed).max(self.worker.get_received_position().await);
             let is_new_cluster = position <= self.server.config.start_position;
-            let mut peers = shards.iter().flat_map(|shard| list_peers(map, *shard, own_id));
-            let peer = peers.find(|peer| !failed_peers.contains(peer)).filter(|_| !is_new_cluster);
-            drop(peers);
-            if let Some(peer) = peer {
-                shards.retain(|shard| list_peers(map, *shard, own_id).any(|id| id == peer));
+            let find_peer = |shard: &ShardId| {
+                list_peers(map, *shard, own_id).find(|peer| {
+                    !failed_peers.contains(peer) && !self.damaged_copies.contains(&(*shard, *peer))
+                })
+            };
+            if let Some(peer) = shards.iter().find_map(find_peer).filter(|_| !is_new_cluster) {
+                shards.retain(|shard| find_peer(shard) == Some(peer));
                 shards.truncate(self.batch_shard_count);
                 if let Err(error) = self.check_peer(map, peer, shards[0], log.saved).await {
                     tracing::info!(%peer, %error, "a peer cannot provide shards");
@@ -152,6 +157,7 @@ impl Loader {
             shards = self.list_missing_shards(map).await;
         }
         self.peer_outage_start = None;
+        self.damaged_copies.clear();
         if shard_count > 0 {
             tracing::info!(worker = own_id.index, shard_count, elapsed = ?start.elapsed(), "loaded shards");
         }
@@ -191,13 +197,20 @@ impl Loader {
         self.worker.start_loading(shards, log.saved, log.horizon, false).await;
         let copy_shards = async |shards: &[ShardId]| {
             let peer = Peer::connect(&self.server.connector, map, peer).await?;
-            PageCopier::new(peer, &self.worker, &self.pacer).await.copy_shards(shards).await
+            let mut copier = PageCopier::new(peer, &self.worker, &self.pacer).await;
+            // Without an archive the page is lost, and must not cost its shard the second copy.
+            copier.copies_damage = self.server.config.archive.is_none();
+            copier.copy_shards(shards).await
         };
         let chunks = shards.chunks(shards.len().div_ceil(CONNECTIONS_PER_BATCH));
         let result: Result<(), TransferError> = tokio::select! {
             results = join_all(chunks.map(copy_shards)) => results.into_iter().collect(),
             never = self.sample_read_latencies(peer) => match never {},
         };
+        if let Err(TransferError::DamagedPage(page_id)) = result {
+            self.damaged_copies
+                .insert((ShardId::for_page(page_id, self.server.config.shard_count), peer));
+        }
         let growth = TARGET_BATCH_DURATION.div_duration_f64(start.elapsed()).min(4.0);
         self.batch_shard_count = CONNECTIONS_PER_BATCH.max((shards.len() as f64 * growth) as usize);
         self.worker.end_loading().await;

@@ -18,6 +18,7 @@ pub(crate) use repair::repair_damaged_pages;
 pub(crate) use snapshot::write_due_snapshots;
 use surgepage_archive::ArchiveError;
 use surgepage_client::ClientError;
+use surgepage_format::PageId;
 use surgepage_store::InstallError;
 use surgepage_transport::TransportError;
 
@@ -34,6 +35,8 @@ pub(crate) enum TransferError {
     Install(#[from] InstallError),
     #[error(transparent)]
     Archive(#[from] ArchiveError),
+    #[error("the peer's copy of page {0} is damaged")]
+    DamagedPage(PageId),
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
     #[error("no other copy answers; the archive is used after rereplication_timeout")]

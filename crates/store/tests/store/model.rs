@@ -118,7 +118,7 @@ impl ModelLog {
                     Some(Box::new([0; PAGE_SIZE]))
                 }
                 (_, PageContent::Image(page)) => Some(page),
-                (_, PageContent::RedoFailed) => None,
+                (_, PageContent::RedoFailed | PageContent::Damaged) => None,
             };
             page.take_if(|page| TestFormat.apply_record(page_id, position, payload, page).is_err());
             state = page.map_or(PageContent::RedoFailed, PageContent::Image);

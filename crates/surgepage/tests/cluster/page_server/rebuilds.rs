@@ -1,0 +1,124 @@
+//! Restarts, and lost or old disks.
+
+use super::*;
+
+#[tokio::test]
+async fn only_copy_keeps_every_position_through_crashes() {
+    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    let mut positions = Vec::new();
+    for _ in 0..3 {
+        scenario.append_records(MAX_APPLY_LAG_BYTES / 2).await;
+        positions.push(scenario.history.end);
+        scenario.cluster.kill(SERVER);
+        scenario.cluster.start(SERVER).unwrap();
+    }
+    for position in positions {
+        scenario.history.assert_pages_match(&scenario.client, position).await;
+    }
+}
+
+#[tokio::test]
+async fn stopped_server_has_committed_and_can_be_inspected() {
+    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    scenario.append_records(MAX_APPLY_LAG_BYTES * 3 / 2).await;
+    let end = scenario.history.end;
+    let status =
+        scenario.wait_for_status("the log is received", |status| status.received == end).await;
+    let data_directory = scenario.get_data_directory();
+    let inspect = ["inspect", data_directory.to_str().unwrap(), "--json"];
+    run_command(&inspect).expect_error(1, "in use by another process");
+
+    scenario.cluster.stop(SERVER).await.unwrap();
+    let inspection = run_command(&inspect).expect_json();
+    assert_eq!(inspection["checkpointed"], end.0);
+    let applied = inspection["applied"].as_u64().unwrap();
+    assert!((status.applied.0.max(end.0 - MAX_APPLY_LAG_BYTES)..=end.0).contains(&applied));
+
+    scenario.cluster.update_config(|config| config.page_servers[0].worker_count = 2).unwrap();
+    (scenario.cluster.run_command(&["page-server", "--id", "0"]))
+        .expect_error(1, "worker_count is 2");
+}
+
+#[tokio::test]
+async fn wiped_or_corrupt_store_is_copied_from_its_peer_under_load() {
+    let mut scenario = Scenario::start(2, SHORT_HISTORY).await;
+    for is_wiped in [true, false] {
+        scenario.append_records(4 << 20).await;
+        scenario.wait_until_history_expires().await;
+        scenario.cluster.kill(SERVER);
+        if is_wiped {
+            scenario.cluster.wipe(SERVER).unwrap();
+        } else {
+            flip_bytes(&scenario.get_data_directory().join("worker-0/manifest"), 31);
+        }
+        scenario.cluster.start_all().unwrap();
+        for _ in 0..100 {
+            scenario.append_records(20_000).await;
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        scenario.assert_server_is_complete().await;
+    }
+    assert!(scenario.get_data_directory().join("worker-0.corrupt").exists());
+}
+
+#[tokio::test]
+async fn rebuilding_both_copies_in_turn_keeps_leased_positions() {
+    let mut scenario = Scenario::start(2, SHORT_HISTORY).await;
+    scenario.append_records(1 << 20).await;
+    scenario.wait_until_history_expires().await;
+    scenario.append_leased_records(8 << 20).await;
+    let leased_end = scenario.history.end;
+    wait_until("only the page servers have the leased records", async || {
+        scenario.append_records(4 << 20).await;
+        let status = scenario.client.call_leader(&GetReplicaStatus {}).await.unwrap();
+        (status.trimmed > leased_end).then_some(())
+    })
+    .await;
+    for node in [OTHER_SERVER, SERVER] {
+        scenario.cluster.wipe(node).unwrap();
+        scenario.cluster.start_and_wait().await;
+    }
+    scenario.assert_server_is_complete().await;
+}
+
+#[tokio::test]
+async fn frame_that_spans_more_than_the_lag_bound_is_indexed_in_parts() {
+    const MAX_LAG_BYTES: u64 = 64 << 10;
+    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    scenario.append_records(1 << 20).await;
+    scenario.cluster.wipe(SERVER).unwrap();
+    scenario
+        .cluster
+        .update_config(|config| config.max_apply_lag = ByteSize(MAX_LAG_BYTES))
+        .unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    scenario
+        .wait_for_status("the log is received", |status| {
+            assert!(status.received.bytes_since(status.applied) <= MAX_LAG_BYTES, "{status:?}");
+            status.received == scenario.history.end
+        })
+        .await;
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+}
+
+#[tokio::test]
+async fn store_that_is_older_than_the_trimmed_log_is_rebuilt() {
+    let mut scenario = Scenario::start(2, SHORT_HISTORY).await;
+    scenario.append_records(1 << 20).await;
+    scenario.cluster.stop(SERVER).await.unwrap();
+    let old_end = scenario.history.end;
+    let old_files: Vec<_> = (fs::read_dir(scenario.get_data_directory().join("worker-0")).unwrap())
+        .map(|entry| entry.unwrap().path())
+        .map(|path| (fs::read(&path).unwrap(), path))
+        .collect();
+    scenario.cluster.start_and_wait().await;
+    wait_until("the log is trimmed past the old store", async || {
+        scenario.append_records(4 << 20).await;
+        let status = scenario.client.call_leader(&GetReplicaStatus {}).await.unwrap();
+        (status.trimmed > old_end).then_some(())
+    })
+    .await;
+    scenario.cluster.kill(SERVER);
+    old_files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    scenario.assert_server_is_complete().await;
+}

@@ -1,0 +1,90 @@
+//! Position waits, overload and slow clients.
+
+use super::*;
+
+#[tokio::test]
+async fn read_waits_for_its_position_without_blocking_others() {
+    let Scenario { cluster: _cluster, client, writer, .. } = Scenario::start(1, LONG_HISTORY).await;
+    let page_id = PageId::new(1, 0);
+    let batch = encode_write(page_id, 0, b"new");
+    let saved = writer.append(encode_write(page_id, 0, b"old")).await.unwrap().end;
+    let future = saved + batch.len() as u64;
+
+    let (start, wait_timeout) = (Instant::now(), Duration::from_millis(50));
+    let options = ReadOptions { position_wait_timeout: Some(wait_timeout), ..Default::default() };
+    let error = client.get_page_with_options(page_id, future, options).await.unwrap_err();
+    let expected = ServiceError::NotYetReceived { requested: future, received: saved };
+    assert!(matches!(&error, ClientError::Service(error) if *error == expected), "{error}");
+    assert!(start.elapsed() >= wait_timeout);
+
+    let options = ReadOptions { position_wait_timeout: Some(TIMEOUT), ..Default::default() };
+    let (page, ()) = tokio::join!(client.get_page_with_options(page_id, future, options), async {
+        assert!(client.get_page(page_id, saved).await.unwrap().unwrap().starts_with(b"old"));
+        writer.append(batch).await.unwrap();
+    });
+    assert!(page.unwrap().unwrap().starts_with(b"new"));
+}
+
+#[tokio::test]
+async fn overloaded_worker_refuses_new_reads_at_once() {
+    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    scenario.append_records(2 * MAX_APPLY_LAG_BYTES).await;
+    // The restart empties the cache, so every read waits for the disk.
+    scenario.cluster.stop(SERVER).await.unwrap();
+    scenario.cluster.start_and_wait().await;
+    let delay_micros = LONG_HISTORY.as_micros() as u64;
+    scenario.inject_fault(InjectedFault::SlowDisk { delay_micros }, LONG_HISTORY).await;
+
+    let mut connection =
+        open_connection(scenario.cluster.get_config(), Endpoint::Worker(WORKER)).await;
+    let page_ids: Vec<_> = (0..64).map(|block| PageId::new(1, block).to_bytes()).collect();
+    let request = GetPages {
+        position: scenario.history.end,
+        epoch: ANY_EPOCH,
+        wait_timeout: TIMEOUT,
+        page_ids: &page_ids,
+    };
+    let error: ServiceError = wait_until("a read is refused", async || {
+        connection.sender.send(|output| request.encode(output, 0));
+        loop {
+            let frame = timeout(Duration::from_millis(150), connection.reader.read_frame())
+                .await
+                .ok()?
+                .unwrap();
+            if frame.kind == FrameKind::Error {
+                return Some(frame.parse_json().unwrap());
+            }
+        }
+    })
+    .await;
+    assert!(error.is_retryable() && error.to_string().contains("overloaded"), "{error}");
+}
+
+#[tokio::test]
+async fn slow_client_gets_every_reply_intact() {
+    const REQUEST_COUNT: u64 = 16;
+    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    scenario.append_records(MAX_APPLY_LAG_BYTES).await;
+    let mut connection =
+        open_connection(scenario.cluster.get_config(), Endpoint::Worker(WORKER)).await;
+    let page_ids: Vec<_> = (0..256).map(|block| PageId::new(1, block).to_bytes()).collect();
+    let request = GetPages {
+        position: scenario.history.end,
+        epoch: ANY_EPOCH,
+        wait_timeout: TIMEOUT,
+        page_ids: &page_ids,
+    };
+    // The 32 MiB of replies exceed the socket's buffers. Copies are never refused for overload.
+    for request_id in 0..REQUEST_COUNT {
+        connection
+            .sender
+            .send(|output| request.encode_as(FrameKind::CopyPages, output, request_id));
+    }
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    let mut answered_items = BTreeSet::new();
+    while answered_items.len() < REQUEST_COUNT as usize * page_ids.len() {
+        let frame = timeout(TIMEOUT, connection.reader.read_frame()).await.unwrap().unwrap();
+        assert_eq!(frame.kind, FrameKind::Page);
+        assert!(answered_items.insert((frame.request_id, frame.item_index)));
+    }
+}
