@@ -8,23 +8,20 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{OFlags, fcntl_setfl};
-
-/// The alignment of direct I/O.
-pub const ALIGNMENT: usize = 4096;
+use surgepage_format::AlignedBuffer;
 
 /// The most that is queued at the device: about 0.25 ms of writing.
 const CHUNK_BYTES: usize = 256 << 10;
 
-/// Writes `bytes` at `offset`, a multiple of [`ALIGNMENT`], and pads them to the next multiple.
+/// Writes `bytes` at `offset`, a multiple of the block size, and pads them to the next multiple.
 pub fn write_direct(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
     // A file system without direct I/O refuses the flag, and then takes the same writes buffered.
     let _ = fcntl_setfl(file, OFlags::DIRECT);
-    let mut allocation = vec![0; bytes.len().min(CHUNK_BYTES) + 2 * ALIGNMENT];
-    let aligned_start = allocation.as_ptr().align_offset(ALIGNMENT);
-    let buffer = &mut allocation[aligned_start..];
+    let mut buffer = AlignedBuffer::default();
     for (chunk, offset) in bytes.chunks(CHUNK_BYTES).zip((offset..).step_by(CHUNK_BYTES)) {
+        buffer.reset_length(chunk.len());
         buffer[..chunk.len()].copy_from_slice(chunk);
-        file.write_all_at(&buffer[..chunk.len().next_multiple_of(ALIGNMENT)], offset)?;
+        file.write_all_at(&buffer, offset)?;
     }
     Ok(fcntl_setfl(file, OFlags::empty())?)
 }

@@ -7,11 +7,11 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use surgepage_format::{PageId, Position, RecordSink, Truncation, compute_checksum};
+use surgepage_format::{BLOCK_BYTES, PageId, Position, RecordSink, Truncation, compute_checksum};
 use surgepage_protocol::records::{encode_record_entry, encode_truncation_entry};
 use surgepage_protocol::shard::ShardId;
 
-use crate::direct_write::{ALIGNMENT, write_direct};
+use crate::direct_write::write_direct;
 
 /// Consecutive entries of one shard in the file.
 struct Run {
@@ -64,7 +64,7 @@ impl RecordSpill {
             output.extend_from_slice(&entries);
         }
         write_direct(&self.file, self.file_length, &output)?;
-        self.file_length += output.len().next_multiple_of(ALIGNMENT) as u64;
+        self.file_length += output.len().next_multiple_of(BLOCK_BYTES) as u64;
         Ok(())
     }
 

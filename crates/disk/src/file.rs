@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use rustix::fs::{FallocateFlags, OFlags, StatFs};
 use rustix::io::ReadWriteFlags;
 
-use crate::{ALIGNMENT, Operation, sync_directory};
+use crate::{BLOCK_BYTES, Operation, sync_directory};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const MIN_PREALLOCATION_BYTES: u64 = 2 << 20;
@@ -155,7 +155,8 @@ pub(crate) fn count_finished_bytes(
     if !operation.is_transfer() || remaining.is_empty() {
         return Ok(remaining.len());
     }
-    if operation == Operation::Read && (byte_count == 0 || !byte_count.is_multiple_of(ALIGNMENT)) {
+    if operation == Operation::Read && (byte_count == 0 || !byte_count.is_multiple_of(BLOCK_BYTES))
+    {
         remaining[byte_count..].fill(0);
         return Ok(remaining.len());
     }

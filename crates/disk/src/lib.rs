@@ -7,7 +7,6 @@
 //! [`Disk::wait_for_completion`] on a tokio `current_thread` runtime.
 
 mod backend;
-mod buffer;
 mod directory;
 mod file;
 mod queue;
@@ -18,10 +17,10 @@ mod usage;
 mod window;
 
 pub use backend::Engine;
-pub use buffer::{ALIGNMENT, AlignedBuffer};
 pub use directory::{DataDirectory, DirectoryError, DiskSpace, Identity, sync_directory};
 pub use file::DiskFile;
 pub use queue::{Disk, DiskStatistics};
 pub use removal::remove_file_gradually;
 pub use request::{Completion, Operation, Priority, Request};
+pub use surgepage_format::{AlignedBuffer, BLOCK_BYTES};
 pub use usage::{get_process_usage, get_thread_cpu_time};

@@ -46,9 +46,9 @@ pub struct Request<Buffer> {
     pub file: DiskFile,
     /// The operation.
     pub operation: Operation,
-    /// The file offset, a multiple of [`crate::ALIGNMENT`].
+    /// The file offset, a multiple of [`crate::BLOCK_BYTES`].
     pub offset: u64,
-    /// The data, aligned to [`crate::ALIGNMENT`] in address and length. The type can also carry
+    /// The data, aligned to [`crate::BLOCK_BYTES`] in address and length. The type can also carry
     /// whatever identifies the request to its caller.
     pub buffer: Buffer,
     /// The scheduling class.

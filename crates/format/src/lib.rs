@@ -1,11 +1,13 @@
 //! The vocabulary that every surgepage crate shares: log positions, page ids, the
 //! [`RecordFormat`] trait, and the [`native`] record format.
 
+mod aligned_buffer;
 mod checksum;
 mod ids;
 pub mod native;
 mod record_format;
 
+pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
 pub use checksum::{combine_checksums, compute_checksum, compute_pair_checksum};
 pub use ids::{FileId, PageId, Position};
 pub use record_format::{

@@ -186,12 +186,11 @@ impl LogDisk for FileDisk {
             return write_parts(memory_file, offset, parts.iter().copied().chain([padding]));
         }
         WRITE_BUFFER.with_borrow_mut(|buffer| {
-            buffer.resize(buffer.len().max(byte_count));
-            let blocks = &mut buffer[..byte_count.next_multiple_of(BLOCK_BYTES)];
-            let mut remainder = &mut *blocks;
+            buffer.reset_length(byte_count);
+            let mut remainder = &mut buffer[..];
             parts.iter().for_each(|part| remainder.put_slice(part));
             remainder.fill(0);
-            handle.run_operation(Operation::Write, offset as u64, blocks)
+            handle.run_operation(Operation::Write, offset as u64, buffer)
         })
     }
 

@@ -1,15 +1,11 @@
 //! The disk requests that a store emits.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::{Deref, DerefMut};
 
-use bytemuck::{Pod, Zeroable};
-use surgepage_format::{PAGE_SIZE, Page};
+use surgepage_format::PAGE_SIZE;
+pub use surgepage_format::{AlignedBuffer, BLOCK_BYTES};
 
 use crate::reconstruction::TaskId;
-
-/// The alignment of every request's offset, length and buffer.
-pub const BLOCK_BYTES: usize = 4096;
 
 /// The size of a sequential transfer. A foreground read may have to wait for one.
 pub(crate) const TRANSFER_BYTES: usize = 128 << 10;
@@ -50,53 +46,6 @@ impl StoreFile {
     /// Returns the file's name in the store's directory.
     pub fn get_name(self) -> &'static str {
         ["manifest", "images", "journal", "history", "checkpoint.0", "checkpoint.1"][self as usize]
-    }
-}
-
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(4096))]
-struct Block([u8; BLOCK_BYTES]);
-
-/// A buffer for direct I/O. Its bytes do not move when it does.
-#[derive(Clone, Default)]
-pub struct AlignedBuffer {
-    blocks: Box<[Block]>,
-    length: usize,
-}
-
-impl AlignedBuffer {
-    /// Creates a buffer of zeros, with `byte_count` rounded up to [`BLOCK_BYTES`].
-    pub fn new(byte_count: usize) -> Self {
-        let block_count = byte_count.div_ceil(BLOCK_BYTES);
-        Self { blocks: bytemuck::zeroed_slice_box(block_count), length: block_count * BLOCK_BYTES }
-    }
-
-    pub(crate) fn as_page(&self) -> &Page {
-        self.first_chunk().expect("the buffer holds a page")
-    }
-
-    pub(crate) fn as_page_mut(&mut self) -> &mut Page {
-        self.first_chunk_mut().expect("the buffer holds a page")
-    }
-}
-
-impl Deref for AlignedBuffer {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &bytemuck::cast_slice(&self.blocks)[..self.length]
-    }
-}
-
-impl DerefMut for AlignedBuffer {
-    fn deref_mut(&mut self) -> &mut [u8] {
-        &mut bytemuck::cast_slice_mut(&mut self.blocks)[..self.length]
-    }
-}
-
-impl AsMut<[u8]> for AlignedBuffer {
-    fn as_mut(&mut self) -> &mut [u8] {
-        self
     }
 }
 
@@ -177,7 +126,7 @@ impl IoQueue {
         };
         let mut buffer =
             idle_buffers.pop().unwrap_or_else(|| AlignedBuffer::new(BLOCK_BYTES << size_class));
-        buffer.length = block_count * BLOCK_BYTES;
+        buffer.reset_length(byte_count);
         buffer
     }
 
@@ -195,10 +144,10 @@ impl IoQueue {
     }
 
     pub fn recycle_buffer(&mut self, buffer: AlignedBuffer) {
-        let capacity = buffer.blocks.len() * BLOCK_BYTES;
+        let capacity = buffer.get_capacity();
         if capacity.is_power_of_two()
             && let Some(idle_buffers) =
-                self.idle_buffers.get_mut(buffer.blocks.len().ilog2() as usize)
+                self.idle_buffers.get_mut((capacity / BLOCK_BYTES).ilog2() as usize)
             && idle_buffers.len() * capacity < MAX_POOLED_BYTES
         {
             idle_buffers.push(buffer);

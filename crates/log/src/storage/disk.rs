@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// The unit of every write. A power loss keeps or loses each 512-byte sector as a whole.
-pub const BLOCK_BYTES: usize = 4096;
+pub const BLOCK_BYTES: usize = surgepage_format::BLOCK_BYTES;
 
 /// A file in a replica's data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
