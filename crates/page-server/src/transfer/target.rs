@@ -114,7 +114,7 @@ impl WorkerHandle {
         self.call(|worker| {
             let mut shards = worker.store.list_shards().0;
             shards.retain(|shard| {
-                matches!(worker.store.get_shard_state(*shard), ShardState::Loading { .. })
+                !matches!(worker.store.get_shard_state(*shard), ShardState::Ready { .. })
             });
             if !shards.is_empty() {
                 worker.store.drop_shards(shards);

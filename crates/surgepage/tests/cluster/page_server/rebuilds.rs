@@ -1,5 +1,7 @@
 //! Restarts, and lost or old disks.
 
+use surgepage_client::native::{Operation, encode_record};
+
 use super::*;
 
 #[tokio::test]
@@ -121,4 +123,37 @@ async fn store_that_is_older_than_the_trimmed_log_is_rebuilt() {
     scenario.cluster.kill(SERVER);
     old_files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     scenario.assert_server_is_complete().await;
+}
+
+#[tokio::test]
+async fn crash_during_the_copy_of_history_restarts_it() {
+    let mut scenario = Scenario::start(2, SHORT_HISTORY).await;
+    scenario.append_records(40_000).await;
+    scenario.wait_until_history_expires().await;
+    scenario.append_leased_records(40_000).await;
+    let (page_id, mut batch) = (PageId::new(2, 0), Vec::new());
+    for _ in 0..1000 {
+        encode_record(&mut batch, page_id, Operation::Image(&[1; PAGE_SIZE])).unwrap();
+    }
+    scenario.history.end = scenario.writer.append(batch).await.unwrap().end;
+    scenario.cluster.wipe(SERVER).unwrap();
+    let other_worker = WorkerId { server: ServerId(1), index: 0 };
+    wait_until("the peer has written every version", async || {
+        let status = scenario.client.call_worker(other_worker, &GetServerStatus {}).await.ok()?;
+        (status.workers[0].checkpointed == scenario.history.end).then_some(())
+    })
+    .await;
+    // Each version costs one read, so the page's history takes far longer than all other pages.
+    let fault = InjectedFault::SlowDisk { delay_micros: 20_000 };
+    let slow_down = InjectFault { fault, duration: LONG_HISTORY };
+    scenario.client.call_worker(other_worker, &slow_down).await.unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    scenario.wait_for_status("history is being copied", |status| status.images_written > 150).await;
+    scenario.cluster.kill(SERVER);
+    scenario.cluster.kill(OTHER_SERVER);
+    scenario.assert_server_is_complete().await;
+    assert_eq!(
+        scenario.client.get_page(page_id, scenario.leased_positions[0]).await.unwrap(),
+        None
+    );
 }
