@@ -219,11 +219,7 @@ impl Recovery {
     fn find_free_slots(&mut self, spare_fraction: f64) -> Result<SlotAllocator, OpenError> {
         let pages = &mut self.catalog.pages;
         let mut page_slots = Vec::new();
-        pages.sort_expiry_queue();
-        while let Some(ordinal) = pages.pop_expired_page(self.manifest.horizon) {
-            pages.expire_page(ordinal, self.manifest.horizon, &mut page_slots);
-            page_slots.clear();
-        }
+        pages.expire_all_pages(self.manifest.horizon);
         let mut slots = SlotAllocator::new(spare_fraction);
         for ordinal in 0..pages.get_stripe_count() * STRIPE_PAGES {
             pages.collect_slots(ordinal, &mut page_slots);

@@ -229,8 +229,15 @@ impl PageTable {
         self.expiry_queue.pop_front_if(|entry| entry.0 <= horizon).map(|(_, ordinal)| ordinal)
     }
 
-    /// Makes [`Self::pop_expired_page`] find every version that is due.
-    pub fn sort_expiry_queue(&mut self) {
+    /// Expires every page at `horizon` in one sweep, and discards the slots that this frees.
+    pub fn expire_all_pages(&mut self, horizon: Position) {
+        let mut retired_slots = Vec::new();
+        for ordinal in 0..self.entries.len() as Ordinal {
+            self.expire_page(ordinal, horizon, &mut retired_slots);
+            retired_slots.clear();
+        }
+        self.expired_position = horizon;
+        self.expiry_queue.retain(|entry| entry.0 > horizon);
         self.expiry_queue.make_contiguous().sort_unstable();
     }
 
