@@ -43,6 +43,14 @@ fn encode_reply(output: &mut BytesMut, request_id: u64, reply: &Reply) {
     }
 }
 
+/// The output that is handled after the replies, once the replica is unlocked.
+pub(crate) struct DeferredOutput {
+    /// A leader's messages without entries. Sending one takes tens of microseconds, for which a
+    /// follower's acknowledgement would otherwise wait.
+    pub notifications: Vec<(FrameSender, BytesMut)>,
+    pub reads: Vec<EntryRead>,
+}
+
 /// The replica, and the destinations of its output.
 pub(crate) struct Driver {
     pub replica: Replica,
@@ -83,19 +91,20 @@ impl Driver {
         self.replica.handle_request(token, request);
     }
 
-    /// Queues the replica's output without blocking, and returns the reads that it requests.
-    pub fn dispatch_output(&mut self) -> Vec<EntryRead> {
+    /// Queues the replica's output without blocking, and returns what no commit waits for.
+    pub fn dispatch_output(&mut self) -> DeferredOutput {
         self.replica.poll_output(&mut self.output);
-        self.send_messages();
+        let notifications = self.send_messages();
         for write in self.output.writes.drain(..) {
             // The writer thread ends only after a failure, which stops the process.
             let _ = self.write_sender.send(write);
         }
         self.send_replies();
-        std::mem::take(&mut self.output.reads)
+        DeferredOutput { notifications, reads: std::mem::take(&mut self.output.reads) }
     }
 
-    fn send_messages(&mut self) {
+    fn send_messages(&mut self) -> Vec<(FrameSender, BytesMut)> {
+        let mut notifications = Vec::new();
         for (peer, message) in self.output.messages.drain(..) {
             let sender = self.peer_senders.get(&peer);
             let Some(sender) =
@@ -105,6 +114,7 @@ impl Driver {
             };
             let parts = message.encode_parts();
             let byte_count: usize = parts.iter().map(|(bytes, _)| bytes.len()).sum();
+            let is_notification = parts.len() == 1 && self.replica.is_leader();
             let header = encode_header(FrameKind::Replication, 0, &parts);
             let parts = [header].into_iter().chain(parts.into_iter().map(|(bytes, _)| bytes));
             if byte_count > MAX_IMMEDIATE_BYTES {
@@ -112,9 +122,14 @@ impl Driver {
             } else {
                 self.frame_buffer.clear();
                 self.frame_buffer.extend(parts);
-                sender.send_now(&self.frame_buffer);
+                if is_notification {
+                    notifications.push((sender.clone(), self.frame_buffer.split()));
+                } else {
+                    sender.send_now(&self.frame_buffer);
+                }
             }
         }
+        notifications
     }
 
     fn send_replies(&mut self) {

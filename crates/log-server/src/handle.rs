@@ -209,15 +209,16 @@ impl LogHandle {
         let previous_saved = driver.replica.get_log().get_commit().position;
         let result = apply_inputs(&mut driver);
         let saved = driver.replica.get_log().get_commit().position;
+        let output = driver.dispatch_output();
         if saved != previous_saved {
             self.0.saved_position.send_replace(saved);
         }
-        let reads = driver.dispatch_output();
         if driver.advance_timer_deadline() {
             self.0.timer_wakeup.notify_one();
         }
         drop(driver);
-        reads.into_iter().for_each(|read| self.spawn_entry_read(read));
+        output.notifications.iter().for_each(|(sender, frame)| sender.send_now(frame));
+        output.reads.into_iter().for_each(|read| self.spawn_entry_read(read));
         result
     }
 
