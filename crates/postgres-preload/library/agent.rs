@@ -5,25 +5,18 @@
 use std::cell::Cell;
 use std::io::{self, BufReader, Read, Write};
 use std::mem::ManuallyDrop;
-use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
-use std::sync::LazyLock;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::SeqCst;
 
-use crate::message::{FAILURE, PAGE_SOCKET_NAME, POLLER_LIMIT_VARIABLE, Request, SOCKET_NAME};
-use crate::polling::Poller;
+use crate::message::{FAILURE, PAGE_SOCKET_NAME, Request, SOCKET_NAME};
+use crate::postgres;
 use crate::retention::{PAGE_BYTES, Page};
 use crate::shared::get_shared_state;
-use crate::{libc, postgres};
 
-/// Each socket, and how long a process polls for a reply on it before it sleeps.
-const SOCKETS: [(&str, Duration); 2] =
-    [(SOCKET_NAME, Duration::from_millis(1)), (PAGE_SOCKET_NAME, Duration::from_micros(300))];
+const SOCKET_NAMES: [&str; 2] = [SOCKET_NAME, PAGE_SOCKET_NAME];
 
 thread_local! {
-    static POLLER: Cell<Poller> = Cell::default();
-    static CONNECTIONS: ManuallyDrop<[Cell<Option<BufReader<UnixStream>>>; SOCKETS.len()]> =
+    static CONNECTIONS: ManuallyDrop<[Cell<Option<BufReader<UnixStream>>>; SOCKET_NAMES.len()]> =
         const { ManuallyDrop::new([Cell::new(None), Cell::new(None)]) };
 }
 
@@ -33,10 +26,9 @@ pub fn send_request(request: Request, pages: &mut [&mut Page]) -> io::Result<u64
     // Any failure drops the connection, so a reply is never matched with another request.
     let mut connection = match CONNECTIONS.with(|connections| connections[index].take()) {
         Some(connection) => connection,
-        None => BufReader::with_capacity(8 * PAGE_BYTES, UnixStream::connect(SOCKETS[index].0)?),
+        None => BufReader::with_capacity(8 * PAGE_BYTES, UnixStream::connect(SOCKET_NAMES[index])?),
     };
     connection.get_mut().write_all(&request.encode())?;
-    poll_for_reply(connection.get_ref(), index);
     let mut value = [0; 8];
     connection.read_exact(&mut value)?;
     if u64::from_le_bytes(value) == FAILURE {
@@ -45,20 +37,6 @@ pub fn send_request(request: Request, pages: &mut [&mut Page]) -> io::Result<u64
     pages.iter_mut().try_for_each(|page| connection.read_exact(*page))?;
     CONNECTIONS.with(|connections| connections[index].set(Some(connection)));
     Ok(u64::from_le_bytes(value))
-}
-
-/// Waits briefly without sleeping, which saves both this process and the agent a wake-up.
-fn poll_for_reply(socket: &UnixStream, socket_index: usize) {
-    static POLLER_LIMIT: LazyLock<Option<u64>> =
-        LazyLock::new(|| std::env::var(POLLER_LIMIT_VARIABLE).ok()?.parse().ok());
-    let poller_count = &get_shared_state().poller_counts[socket_index];
-    if Some(poller_count.fetch_add(1, Relaxed)) < *POLLER_LIMIT {
-        let deadline = Instant::now() + SOCKETS[socket_index].1;
-        let mut poller = POLLER.get();
-        while !libc::is_readable(socket.as_raw_fd()) && poller.continue_polling(deadline) {}
-        POLLER.set(poller);
-    }
-    poller_count.fetch_sub(1, Relaxed);
 }
 
 /// Notes that `pg_wal` is written up to `end`. Another process may be the one to sync it.

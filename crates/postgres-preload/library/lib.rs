@@ -17,8 +17,6 @@ mod libc;
 #[path = "../src/message.rs"]
 mod message;
 mod overlay;
-#[path = "../src/polling.rs"]
-mod polling;
 mod postgres;
 mod redo;
 mod refusal;

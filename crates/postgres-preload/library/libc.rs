@@ -18,20 +18,11 @@ pub struct IoVector {
     pub length: usize,
 }
 
-/// `struct pollfd`.
-#[repr(C)]
-struct PollDescriptor {
-    descriptor: c_int,
-    requested_events: i16,
-    returned_events: i16,
-}
-
 unsafe extern "C" {
     pub safe fn __errno_location() -> *mut c_int;
     pub safe fn kill(process_id: c_int, signal: c_int) -> c_int;
     safe fn fallocate(descriptor: c_int, mode: c_int, offset: i64, length: i64) -> c_int;
     safe fn lseek(descriptor: c_int, offset: i64, origin: c_int) -> i64;
-    fn poll(descriptors: &mut PollDescriptor, count: u64, timeout_ms: c_int) -> c_int;
     fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
 }
 
@@ -117,14 +108,6 @@ impl SparseFile {
         let is_complete = check_result(result as i64)? == buffer.len() as u64;
         if is_complete { Ok(()) } else { Err(io::Error::from_raw_os_error(ENOSPC)) }
     }
-}
-
-/// Returns whether a read of `descriptor` would end at once, with data or with an error.
-pub fn is_readable(descriptor: c_int) -> bool {
-    const POLLIN: i16 = 1;
-    let mut entry = PollDescriptor { descriptor, requested_events: POLLIN, returned_events: 0 };
-    // SAFETY: the array has the one entry that the call states.
-    unsafe { poll(&mut entry, 1, 0) != 0 }
 }
 
 fn check_result(result: i64) -> io::Result<u64> {

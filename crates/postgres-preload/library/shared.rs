@@ -20,7 +20,7 @@ static STATE: OnceLock<&SharedState> = OnceLock::new();
 static SEGMENT_LOCKS: AtomicPtr<PaddedLock> = AtomicPtr::new(null_mut());
 static PREVIOUS_HOOKS: OnceLock<[Hook; 2]> = OnceLock::new();
 
-/// Its positions only increase.
+/// Positions that only increase.
 #[repr(C)]
 pub struct SharedState {
     /// No page is read at an earlier position. In recovery it is the end of the last record that
@@ -30,8 +30,6 @@ pub struct SharedState {
     pub saved_position: AtomicU64,
     /// The end of the WAL in `pg_wal`.
     pub written_wal_end: AtomicU64,
-    /// How many processes poll each of the agent's sockets.
-    pub poller_counts: [AtomicU64; 2],
     /// The largest LSN of any discarded page that hashes to each slot.
     discarded_lsns: [AtomicU64; DISCARDED_LSN_SLOT_COUNT],
 }

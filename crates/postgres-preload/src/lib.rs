@@ -5,7 +5,6 @@
 //! the cluster: the agent holds every connection.
 
 pub mod message;
-pub mod polling;
 pub mod retention;
 pub mod settings;
 

@@ -12,10 +12,6 @@ pub const SOCKET_NAME: &str = "agent.sock";
 /// The agent's socket for page reads, in the data directory.
 pub const PAGE_SOCKET_NAME: &str = "pages.sock";
 
-/// The environment variable that limits how many processes poll for a page at once. With 0, none
-/// polls for a flush either.
-pub const POLLER_LIMIT_VARIABLE: &str = "SURGEPAGE_POLLER_LIMIT";
-
 /// The environment variable with the end of the WAL that the node replays before it opens.
 pub const CATCH_UP_END_VARIABLE: &str = "SURGEPAGE_CATCH_UP_END";
 

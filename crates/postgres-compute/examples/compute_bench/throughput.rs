@@ -44,6 +44,9 @@ pub fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> {
         crate::load_tables(endpoint, arguments.scale)?;
         endpoint.run_sql("create extension pg_prewarm; select pg_prewarm(oid) from pg_class where relname like 'pgbench%'")?;
     }
+    // Neither server's first run competes with the replay or writeback of the load.
+    standby.endpoint.wait_for_replay(&stock.endpoint)?;
+    std::process::Command::new("sync").status()?;
     ensure!(stock.endpoint.run_sql("select sync_state from pg_stat_replication")? == "sync");
     for client_count in &arguments.clients {
         let options = format!(

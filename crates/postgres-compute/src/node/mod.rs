@@ -150,18 +150,22 @@ impl ComputeNode {
         tasks.spawn(flusher::detect_other_writer(context.clone()));
 
         let mut node = Self { postmaster, context, tasks, start_position: wal.end, directory };
+        node.wait_until_ready(options.role).await.map(|()| node)
+    }
+
+    async fn wait_until_ready(&mut self, role: Role) -> Result<()> {
         tokio::select! {
             biased;
-            Err(error) = wait_for_failure(&mut node.tasks) => return Err(error),
-            result = node.postmaster.wait_until_ready(&node.directory.data_directory) => result?,
+            Err(error) = wait_for_failure(&mut self.tasks) => return Err(error),
+            result = self.postmaster.wait_until_ready(&self.directory.data_directory) => result?,
         }
         // The end of recovery writes a checkpoint record.
-        if options.role == Role::Primary && node.context.flusher.get_saved_position().is_none() {
+        if role == Role::Primary && self.context.flusher.get_saved_position().is_none() {
             refuse!(
                 "this build of PostgreSQL syncs its WAL in a way that surgepage cannot intercept"
             );
         }
-        Ok(node)
+        Ok(())
     }
 
     /// Returns the end of the WAL that the node replayed before it accepted connections.

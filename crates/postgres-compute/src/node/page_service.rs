@@ -21,7 +21,7 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::MissedTickBehavior;
 
 use super::NodeContext;
-use super::polling::{count_polling_cores, poll_after_activity};
+use super::polling::{count_polling_threads, poll_after_activity};
 use super::service::LibraryConnection;
 use crate::error::{Result, refuse};
 
@@ -48,7 +48,7 @@ pub async fn serve_pages(
     let state = SharedState { context, config, delayed_position: Arc::default() };
     let mut threads = JoinSet::new();
     let senders =
-        (0..count_polling_cores().max(1)).map(|_| spawn_thread(state.clone(), &mut threads));
+        (0..count_polling_threads().max(1)).map(|_| spawn_thread(state.clone(), &mut threads));
     let senders = senders.collect::<Result<Vec<_>>>()?;
     let mut timer = tokio::time::interval(RECEIVE_DELAY);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);

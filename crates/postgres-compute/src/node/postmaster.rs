@@ -15,14 +15,12 @@ use surgepage_format::Position;
 use surgepage_postgres_preload::LIBRARY;
 use surgepage_postgres_preload::message::{
     CATCH_UP_END_VARIABLE, DISABLED_RULE_VARIABLE, LIBRARY_PATH, PAUSE_FILE_VARIABLE,
-    POLLER_LIMIT_VARIABLE,
 };
 use surgepage_postgres_preload::settings::RESTRICTED_SETTINGS;
 use surgepage_postgres_process::{Installation, run_command};
 use tokio::process::Child;
 
 use super::directory::NodeDirectory;
-use super::polling::count_polling_cores;
 use super::{NodeOptions, Role};
 use crate::error::{ComputeError, Result, refuse};
 
@@ -148,7 +146,6 @@ impl Launcher {
         command.args(self.settings.iter().flat_map(|setting| ["-c", setting])).stdin(Stdio::null());
         command
             .env("LD_PRELOAD", LIBRARY_PATH)
-            .env(POLLER_LIMIT_VARIABLE, count_polling_cores().to_string())
             .env(CATCH_UP_END_VARIABLE, catch_up_end.to_string());
         if !self.allows_test_features {
             command.env_remove(DISABLED_RULE_VARIABLE).env_remove(PAUSE_FILE_VARIABLE);
