@@ -32,8 +32,10 @@ impl Consensus {
         self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
         (self.trim_position, self.vote_count) = (replicate.trim_position, 0);
         follower.last_contact_time = self.now;
-        follower.leader_commit_index = replicate.commit.index;
-        follower.conditional_commit_index = replicate.conditional_commit_index;
+        // A later message can overtake a notification, which the leader does not repeat.
+        follower.leader_commit_index = follower.leader_commit_index.max(replicate.commit.index);
+        follower.conditional_commit_index =
+            follower.conditional_commit_index.max(replicate.conditional_commit_index);
         if let Some((incarnation, index)) = replicate.proof
             && incarnation == self.incarnation
         {
