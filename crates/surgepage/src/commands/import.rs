@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use surgepage_archive::{Extent, PageDirectory, PageSource, TransferSummary, import_pages};
-use surgepage_client::Client;
+use surgepage_client::{Client, PendingAppend};
 use surgepage_format::native::{Operation, encode_record};
-use surgepage_format::{PAGE_SIZE, PageId};
+use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
@@ -69,7 +69,7 @@ async fn append_images(
     }
     let client = Client::new(config)?;
     let mut position = client.get_saved_position().await?;
-    let writer = client.with_timeout(APPEND_TIMEOUT).open_writer().await?;
+    let writer = client.open_writer().await?;
     let (mut appends, mut page_count) = (VecDeque::new(), 0);
     for stripe in source.list_extents()?.into_iter().flat_map(Extent::split_stripes) {
         let mut images = vec![[0; PAGE_SIZE]; stripe.page_count as usize];
@@ -83,12 +83,20 @@ async fn append_images(
         if appends.len() == MAX_APPENDS_IN_FLIGHT
             && let Some(append) = appends.pop_front()
         {
-            append.await?;
+            wait_for_append(append).await?;
         }
     }
     for append in appends {
-        position = append.await?.end;
+        position = wait_for_append(append).await?;
     }
     writer.close().await?;
     Ok(TransferSummary { position, page_count, resumed_shard_count: 0 })
+}
+
+/// Returns the end of the saved batch. A writer itself resends without a time limit.
+async fn wait_for_append(append: PendingAppend) -> anyhow::Result<Position> {
+    let result = tokio::time::timeout(APPEND_TIMEOUT, append).await.ok().with_context(|| {
+        format!("the log saved nothing for {APPEND_TIMEOUT:?}, so the import is incomplete")
+    })?;
+    Ok(result?.end)
 }
