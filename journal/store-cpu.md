@@ -21,14 +21,45 @@ reads of the same run. "Quarter" is a quarter of the full-rate run on 4 page-ser
 | Huge pages for the tables | Prefetches stalled on TLB misses | Loop: 481, 540, 604 against 467, 448, 608 in all; about 4% relative to file reads. Not kept: the first touch of a huge page stalls a worker for 6 ms here. |
 | 25% spare slots on tmpfs, for longer writes | Page-cache lookups were 9% | Loop: no gain (writes 132 and 140 against 163). Not kept. |
 
-Mapping tmpfs files instead of calling `pread` and `pwrite` would save roughly a tenth of a core for each
-worker. I did not build it: only a benchmark stores pages on tmpfs, and a real disk costs more CPU for each
-operation than these system calls do.
+## Overlapping the misses
 
-## Where it stands
+The loop is now the `measure_store` example. One virtual CPU can be 1.4 times as fast as the next, so I ran
+variants side by side and divided each stage by the unchanged file I/O of the same run.
 
-On e887f43 the whole full-rate run saved 205 of 350 MB/s, and 70% of it was just past the limit. A worker did
-25,000 rewrites a second there, against 31,000 in the quarter run, so per-core speed falls when all 32 virtual
-CPUs are busy; I did not establish whether that is shared hardware threads or memory bandwidth. Half of a
-worker's time is now in the kernel. The next steps would be fewer socket calls for each read (each connection
-carries only 325 requests a second, so nothing batches) and one copy rewriting a page for both.
+Line-level profiles put most of the stalls on the prefetch instructions themselves. A prefetch that misses the
+TLB holds up retirement, so it overlaps only with misses a few hundred instructions away. A test on 256 MB:
+
+| Access | Small pages | Huge pages |
+|---|---|---|
+| Dependent load | 560-600 ns | 210-260 ns |
+| Prefetched in a tight loop | 34-39 ns | 13-16 ns |
+
+Prefetching a few items ahead inside the working loop, as the first version did, therefore hid almost nothing.
+
+| Change | Indexing | Replay | Maintenance | Reads |
+|---|---|---|---|---|
+| Before, as a share of file I/O | 0.32 | 0.80 | 0.24 | 0.24 |
+| One tight loop for each level of pointers over a batch; an anchor link every 8 records, so that the parts of a chain load side by side; no checksum check on records that never left memory | 0.20-0.21 | 0.61-0.69 | 0.13 | 0.17-0.20 |
+| Checksums in batches of 8 KiB, and prefetching a record's whole length | 0.20 | 0.56-0.59 | 0.12 | 0.16-0.17 |
+
+The three changes of the second row were not separated; the profile had the checksum check at 6% of replay.
+Inlining the entry decoder and the page lookup then took another 8% off indexing.
+
+| Tried | Result |
+|---|---|
+| Huge pages for the whole heap, after the batching | No measurable gain. |
+| 25% spare slots on tmpfs, with a longer warm-up than the first time | File writes 23% cheaper once the file has stopped growing, 5% of the store. Not kept: growth is what limits the start of a burst. |
+| Serializing checkpoints byte by byte instead of through `memcpy` | No gain. |
+| Prefetching pages while a restart applies the journal | No gain (520 against 540-590 ms). The time was in expiry, which visited pages once for each version. One sweep instead gave 415-505 ms. |
+| A lag of 1.3 s instead of 0.7 s | 39,000 images a second instead of 47,000. |
+
+## Options not taken
+
+- **Mapping tmpfs files** instead of calling `pread` and `pwrite` would save an estimated 15-20% of a worker. Only
+  a benchmark stores pages on tmpfs, and a real disk costs more CPU for each operation than these system calls
+  do, so the full-rate run would say less about real machines.
+- **Writing only the changed half of a page** suits the generated inserts, which rarely touch the second half, but
+  doubles the index and the disk reads.
+- **Replay as a cyclic sweep in page order** makes I/O more sequential, but writes more images at the same lag: up
+  to 26% more for a page that gets about one record in each cycle.
+- **One copy rewriting a page for both** replaces a 3 us file read with a more expensive transfer over TCP.
