@@ -66,3 +66,19 @@ acknowledgement does: 0.2 ms later at the median, at 350 MB/s.
 
 What limits it next: one send for each subscriber and commit, about 5 µs. Commit p99 is above 10 ms at 1,000
 subscribers. A relay tier, or one connection for each server instead of each worker, would lower that.
+
+## A follower that falls behind at 700 MB/s
+
+In one of three runs at 700 MB/s, a follower stayed behind for over 0.9 s and sent its subscribers away. The guess was
+its catch-up path: beyond the leader's 64 MiB cache, it gets 1 MiB for each round trip through a blocking thread.
+Commit e122cb3 sent 6 MiB instead. To test it, each replica was paused in turn for 0.2 s during `log_throughput`, on a
+separate 32-core VM. The figures are acknowledgement to subscriber p99, two runs each:
+
+| Catch-up message | 500 MB/s | 650 MB/s |
+|---|---|---|
+| 1 MiB | 186, 199 ms | 201, 210 ms |
+| 6 MiB | 203, 200 ms | 847, 460 ms |
+
+The guess was wrong: with 1 MiB the delay is no longer than the pause, and the change made it worse, so it was reverted.
+700 MB/s is 84-93% of what two cores for each replica can save, so a stall takes five to thirteen times its length to
+make up. Page servers then change to another replica; only the benchmark's subscribers cannot.

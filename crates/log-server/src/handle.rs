@@ -24,10 +24,6 @@ use crate::repair::repair_entry;
 /// The size of one read from the entries in memory.
 const CACHE_READ_BYTES: usize = 1 << 20;
 
-/// A follower that is behind the cache gets one message for each turn of the leader's runtime, and
-/// must get more in it than the writers add meanwhile.
-const READS_PER_CATCH_UP_MESSAGE: usize = 6;
-
 /// How many reads of old segments run at once. More would delay the syncs of the live tail.
 const MAX_CONCURRENT_READS: usize = 2;
 
@@ -158,23 +154,20 @@ impl LogHandle {
         });
         match cached_entries {
             Some(entries) => Ok(entries),
-            None => self.read_segments(start, last_index, 1).await,
+            None => self.read_segments(start, last_index).await,
         }
     }
 
-    /// Does up to `read_count` consecutive reads.
     pub(crate) async fn read_segments(
         &self,
         start: ReadStart,
         last_index: u64,
-        read_count: usize,
     ) -> Result<Vec<Entry>, ReadError> {
         let mut repaired_index = 0;
         loop {
             let permit = self.0.read_permits.acquire().await;
-            let result = self.run_blocking(move |node| {
-                node.storage.read_entry_run(start, last_index, read_count)
-            });
+            let result =
+                self.run_blocking(move |node| node.storage.read_entries(start, last_index));
             let result = result.await;
             drop(permit);
             match result {
@@ -225,8 +218,7 @@ impl LogHandle {
     fn spawn_entry_read(&self, read: EntryRead) {
         let handle = self.clone();
         self.0.runtime.spawn(async move {
-            let result =
-                handle.read_segments(read.start, read.last_index, READS_PER_CATCH_UP_MESSAGE).await;
+            let result = handle.read_segments(read.start, read.last_index).await;
             handle.step_replica(|driver| driver.replica.handle_entries_read(read, result));
         });
     }

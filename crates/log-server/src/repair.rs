@@ -102,8 +102,7 @@ async fn scrub_log(handle: &LogHandle) -> Result<(), ReadError> {
         }) {
             sleep(SCRUB_START_DELAY).await;
         }
-        let entries = match handle.read_segments(ReadStart::AfterIndex(index), last_index, 1).await
-        {
+        let entries = match handle.read_segments(ReadStart::AfterIndex(index), last_index).await {
             Err(ReadError::Trimmed { log_start }) => {
                 index = log_start.index;
                 continue;

@@ -96,24 +96,6 @@ impl LogStorage {
         Ok(entries)
     }
 
-    /// Continues [`Self::read_entries`] for up to `read_count` reads. Only the first one can fail.
-    pub fn read_entry_run(
-        &self,
-        start: ReadStart,
-        last_index: u64,
-        read_count: usize,
-    ) -> Result<Vec<Entry>, ReadError> {
-        let mut entries = self.read_entries(start, last_index)?;
-        for _ in 1..read_count {
-            let next_start = entries.last().map(|entry| ReadStart::AfterIndex(entry.end.index));
-            match next_start.map(|start| self.read_entries(start, last_index)) {
-                Some(Ok(next_entries)) => entries.extend(next_entries),
-                _ => break,
-            }
-        }
-        Ok(entries)
-    }
-
     fn find_cursor(&self, start: ReadStart) -> Result<ReadCursor, ReadError> {
         let catalog = self.lock_catalog();
         let cursor = catalog.find_cursor(start);
