@@ -24,9 +24,10 @@ impl Capture {
             }
             log_end = append.end;
         }
-        let mut database = PageSet::default();
+        let (mut database, mut position) = (PageSet::default(), self.log_start);
         for batch in &self.preload_batches {
-            database.apply_batch(self.log_start, batch)?;
+            database.apply_batch(position, batch)?;
+            position = position + batch.len() as u64;
         }
         history.reads.retain(|read| matches!(read.outcome, Outcome::Page(_) | Outcome::Absent));
         history.reads.sort_unstable_by_key(|read| read.position);

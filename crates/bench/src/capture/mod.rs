@@ -55,7 +55,7 @@ impl Capture {
             format!("the workload needs {required_bytes} bytes of WAL, but it has {wal_bytes}")
         } else if !(1..=capture.wal_start.0).contains(&preload_bytes) {
             let start = Lsn(capture.wal_start);
-            format!("its {preload_bytes} bytes of compressed pages must fit below LSN {start}")
+            format!("its {preload_bytes} bytes of pages and initial WAL must fit below LSN {start}")
         } else {
             capture.log_start = Position(capture.wal_start.0 - preload_bytes);
             workload.pages = capture.numbering.count_preloaded_pages();
@@ -71,6 +71,7 @@ impl Capture {
         preload_batch_bytes: usize,
     ) -> Result<Self, CaptureError> {
         let mut reader = CapturedWal::open(directory)?;
+        let initial_batches = read_first_segment(&mut reader, preload_batch_bytes)?;
         let wal_start = reader.get_position();
         let (mut wal, mut record_boundaries) = (Vec::new(), vec![0]);
         let mut record_counts = RecordCounts::default();
@@ -85,7 +86,7 @@ impl Capture {
         Ok(Self {
             numbering: PageNumbering::new(&backup, &record_counts),
             log_start: wal_start,
-            preload_batches: encode_backup(backup, preload_batch_bytes),
+            preload_batches: [encode_backup(backup, preload_batch_bytes), initial_batches].concat(),
             wal_start,
             wal: wal.into(),
             record_boundaries,
@@ -122,6 +123,22 @@ impl Capture {
     pub fn set_saved_position(&self, position: Position) {
         self.saved_position.store(position.0, Relaxed);
     }
+}
+
+/// Reads the WAL to the end of its first segment, for the preload. A backup ends with a segment
+/// switch, whose padding would take the place of records in the first phase.
+fn read_first_segment(
+    reader: &mut CapturedWal,
+    batch_bytes: usize,
+) -> Result<Vec<Bytes>, CaptureError> {
+    let end = reader.get_position().0.next_multiple_of(reader.get_identity().segment_bytes.into());
+    let mut batches = Vec::new();
+    while reader.get_position().0 < end
+        && let Some((_, batch)) = reader.read_batch(batch_bytes)?
+    {
+        batches.push(Bytes::copy_from_slice(batch));
+    }
+    Ok(batches)
 }
 
 /// Encodes the pages of `backup` as batches of about `batch_bytes`.

@@ -56,6 +56,7 @@ fn replays_captured_wal_and_checks_every_page() -> Result<()> {
     let output = run_bench(&format!("--faults={}", get_path("faults.toml")));
     let report: serde_json::Value = serde_json::from_str(&output.stdout).expect(&output.stderr);
     assert!(report["reads_checked"].as_u64() > Some(10_000));
+    assert!(report["records_checked"].as_u64() > Some(100), "{}", report["records_checked"]);
     assert_eq!(report["wrong_pages"], 0, "{}", report["examples"]);
     Ok(())
 }
