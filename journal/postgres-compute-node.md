@@ -43,3 +43,11 @@ install a shared object, and the two can never differ in version.
 | The snapshot's control file has the settings that a hot standby needs. | A read node that started just after its primary failed on `max_worker_processes`. | The agent also scans the WAL that it downloads. |
 | A snapshot needs nothing from `pg_wal`. | After an import from timeline 2, the WAL receiver needs the history file. | Snapshots keep it. |
 | The regression suite passes with a read node attached. | Its xmin delayed VACUUM and changed query plans. | That test turns feedback off. |
+
+## Independent check
+
+A model that had not written the node read the overlay, the retention rules, redo skipping, snapshots and the commit path against
+PostgreSQL's WAL source, and listed the promises in `docs/postgres.md`. It found no lost commit and no wrong page. The first fault test
+only counted each client's commits, applied one fault at a time, and never partitioned the primary. The `promises` test records
+every transaction and what every reader saw. Its proxy can hold back only the log's replies, so that commits are saved without
+the primary's knowledge. Page servers' addresses come from the shard map, so the proxy cuts off only the log.
