@@ -74,6 +74,11 @@ impl<Buffer: AsMut<[u8]> + Send + 'static> Disk<Buffer> {
         })
     }
 
+    /// Sets the queueing that background requests may add at the device.
+    pub fn set_target_queue_delay(&mut self, delay: Duration) {
+        self.window.target_queue_delay = delay;
+    }
+
     /// Queues `request` for the next [`Self::submit_requests`].
     ///
     /// A write near the end of its file also extends the file with zeros, on another thread,

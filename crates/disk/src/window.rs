@@ -1,12 +1,12 @@
 //! The limit on background work at the device.
 //!
 //! It is a delay-based congestion window. The smallest recent latency stands for an empty device
-//! queue. The window grows while latency is less than [`TARGET_QUEUE_DELAY`] above that, and
+//! queue. The window grows while latency is less than the target queue delay above that, and
 //! shrinks otherwise, so processes that share a device also share the target.
 
 use std::time::{Duration, Instant};
 
-const TARGET_QUEUE_DELAY: Duration = Duration::from_micros(500);
+const DEFAULT_QUEUE_DELAY: Duration = Duration::from_micros(500);
 
 /// The fixed cost of an operation, as the bytes that a typical device transfers in the same time.
 const OPERATION_COST_BYTES: usize = 32 << 10;
@@ -20,6 +20,7 @@ const GAIN: f64 = 0.5;
 const BASE_LATENCY_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct BackgroundWindow {
+    pub target_queue_delay: Duration,
     window_bytes: f64,
     used_bytes: usize,
     /// The smallest latencies of the current and the previous period.
@@ -30,6 +31,7 @@ pub(crate) struct BackgroundWindow {
 impl BackgroundWindow {
     pub fn new(now: Instant) -> Self {
         Self {
+            target_queue_delay: DEFAULT_QUEUE_DELAY,
             window_bytes: 2.0 * MIN_WINDOW_BYTES,
             used_bytes: 0,
             min_latencies: [Duration::MAX; 2],
@@ -64,7 +66,7 @@ impl BackgroundWindow {
             }
         }
         self.min_latencies[0] = self.min_latencies[0].min(latency);
-        let target = self.min_latencies[0].min(self.min_latencies[1]) + TARGET_QUEUE_DELAY;
+        let target = self.min_latencies[0].min(self.min_latencies[1]) + self.target_queue_delay;
         let max_ratio = if is_limiting { 2.0 } else { 1.0 };
         let ratio = target.div_duration_f64(latency).clamp(0.5, max_ratio);
         self.window_bytes = (self.window_bytes + GAIN * (ratio - 1.0) * cost_bytes as f64)
@@ -110,7 +112,7 @@ mod tests {
             );
             assert!(utilization > 0.9, "base {base_micros} us: utilization {utilization}");
             assert!(
-                queue_delay < TARGET_QUEUE_DELAY * 3 / 2,
+                queue_delay < DEFAULT_QUEUE_DELAY * 3 / 2,
                 "base {base_micros} us: queue delay {queue_delay:?}"
             );
         }

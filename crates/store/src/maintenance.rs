@@ -108,6 +108,16 @@ impl Store {
         self.regions.max_region_count * 3 / 4
     }
 
+    /// Returns how many of the newest segments are not examined for eviction.
+    pub(crate) fn get_unspilled_segment_count(&self) -> usize {
+        self.get_max_resident_count().saturating_sub(SPILL_LOOKAHEAD_SEGMENTS).max(1)
+    }
+
+    /// Counts the full segments that have records past the applied position.
+    pub(crate) fn count_pending_segments(&self) -> usize {
+        self.journal.segments.len() - 1 - self.maintenance.release_positions.len()
+    }
+
     fn shrink_memory(&mut self) -> bool {
         self.regions.region_count > self.regions.max_region_count
             && (self.regions.free_idle_region()
@@ -183,8 +193,7 @@ impl Store {
         if self.continue_first_task(|replay| &mut replay.spill_tasks) {
             return true;
         }
-        let safe_count =
-            self.get_max_resident_count().saturating_sub(SPILL_LOOKAHEAD_SEGMENTS).max(1);
+        let safe_count = self.get_unspilled_segment_count();
         let end = self
             .journal
             .get_segment_address(self.journal.segments.len().saturating_sub(safe_count));

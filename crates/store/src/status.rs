@@ -71,6 +71,10 @@ pub struct StoreUsage {
     pub pinned_memory_bytes: u64,
     /// The journal segments in memory.
     pub resident_journal_bytes: u64,
+    /// The full journal segments that have pending records.
+    pub pending_journal_bytes: u64,
+    /// The `pending_journal_bytes` from which pending records are about to leave memory. Never 0.
+    pub spill_threshold_bytes: u64,
     /// The size of the image and journal files.
     pub disk_bytes: u64,
     /// The part of `disk_bytes` that is free for reuse.
@@ -120,6 +124,8 @@ impl Store {
             index_bytes: self.get_index_bytes(),
             pinned_memory_bytes: self.get_pinned_bytes(),
             resident_journal_bytes: self.journal.resident_count as u64 * segment_bytes,
+            pending_journal_bytes: self.count_pending_segments() as u64 * segment_bytes,
+            spill_threshold_bytes: self.get_unspilled_segment_count() as u64 * segment_bytes,
             disk_bytes: slots.get_slot_count() * PAGE_SIZE as u64
                 + u64::from(segment_count) * segment_bytes,
             reusable_disk_bytes: slots.get_free_count() * PAGE_SIZE as u64

@@ -44,13 +44,13 @@ pub struct ReplayPlan {
     pub replay_up_to: Position,
     /// The share of the core that oldest-first replay may use. 1 means no limit.
     pub cpu_share: f64,
-    /// The rate of disk operations that oldest-first replay may start. It may be infinite.
-    pub disk_operations_per_second: f64,
+    /// The queueing that background requests may add at the device.
+    pub disk_queue_delay: Duration,
     /// Whether oldest-first replay runs before reads that are ready, as long as it has budget.
     pub is_ahead_of_reads: bool,
 }
 
-/// One worker's policy, with the token buckets that enforce its budget.
+/// One worker's policy, with the token bucket that enforces its CPU budget.
 pub struct ReplayController {
     policy: Box<dyn ReplayPolicy>,
     /// The bounds in force, which follow the overrides.
@@ -60,7 +60,6 @@ pub struct ReplayController {
     previous_applied: Position,
     plan: ReplayPlan,
     cpu_bucket: TokenBucket,
-    disk_bucket: TokenBucket,
     limit_estimator: LimitEstimator,
 }
 
@@ -75,7 +74,6 @@ impl ReplayController {
             previous_applied: Position::MAX,
             plan: ReplayPlan::UNLIMITED,
             cpu_bucket: TokenBucket::new(BURST_DURATION),
-            disk_bucket: TokenBucket::new(BURST_DURATION),
             limit_estimator: LimitEstimator::default(),
         }
     }
@@ -88,13 +86,11 @@ impl ReplayController {
         if self.overrides.is_draining_backlog {
             self.plan.replay_up_to = Position::MAX;
             self.plan.cpu_share = 1.0;
-            self.plan.disk_operations_per_second = f64::INFINITY;
         }
         self.plan.cpu_share =
             self.plan.cpu_share.min(self.overrides.max_replay_share.unwrap_or(1.0));
         let cpu_share = self.plan.cpu_share;
         self.cpu_bucket.set_rate(now, if cpu_share < 1.0 { cpu_share } else { f64::INFINITY });
-        self.disk_bucket.set_rate(now, self.plan.disk_operations_per_second);
         self.plan
     }
 
@@ -115,13 +111,12 @@ impl ReplayController {
 
     /// Returns the time until the budget allows a quantum of oldest-first replay, or zero.
     pub fn get_wait_time(&self, now: Duration) -> Duration {
-        self.cpu_bucket.get_wait_time(now).max(self.disk_bucket.get_wait_time(now))
+        self.cpu_bucket.get_wait_time(now)
     }
 
     /// Charges a finished quantum of oldest-first replay to the budget.
-    pub fn charge_quantum(&mut self, now: Duration, cpu_time: Duration, disk_operation_count: u64) {
+    pub fn charge_quantum(&mut self, now: Duration, cpu_time: Duration) {
         self.cpu_bucket.charge_tokens(now, cpu_time.as_secs_f64());
-        self.disk_bucket.charge_tokens(now, disk_operation_count as f64);
     }
 
     /// Returns the limits for a progress report.

@@ -27,8 +27,6 @@ pub struct WorkerSample {
     pub urgent_replay_time: Duration,
     /// The part of `busy_time` spent on oldest-first replay.
     pub oldest_replay_time: Duration,
-    /// The disk operations of oldest-first replay.
-    pub oldest_replay_disk_operations: u64,
     /// The page reads that it has answered.
     pub read_count: u64,
     /// The reads that waited, by cause.
@@ -36,6 +34,9 @@ pub struct WorkerSample {
     /// The used fraction of the memory that only replay or a checkpoint can free. At 1 the worker
     /// cannot index more log.
     pub memory_usage: f64,
+    /// The pending records, as a fraction of the memory for them. Above 1 the oldest are only on
+    /// disk, where each costs a reader or replay one more disk read.
+    pub record_memory_usage: f64,
     /// The used fraction of the disk. At 1 the worker cannot store more log.
     pub disk_usage: f64,
     /// The estimated replay time of the chains in the urgent queue.
@@ -56,7 +57,6 @@ pub(super) struct SampleDelta {
     pub received_bytes: f64,
     pub replayed_bytes: f64,
     pub oldest_replay_seconds: f64,
-    pub replay_disk_operations: f64,
     pub read_count: f64,
     pub read_waits: ReadWaitCounts,
 }
@@ -80,8 +80,6 @@ impl SampleHistory {
             received_bytes: subtract_counts(|sample| sample.received.0) as f64,
             replayed_bytes: subtract_counts(|sample| sample.replayed.0) as f64,
             oldest_replay_seconds,
-            replay_disk_operations: subtract_counts(|sample| sample.oldest_replay_disk_operations)
-                as f64,
             read_count: subtract_counts(|sample| sample.read_count) as f64,
             read_waits: ReadWaitCounts {
                 position: subtract_counts(|sample| sample.read_waits.position),

@@ -98,9 +98,8 @@ impl Worker {
             && self.controller.get_wait_time(self.busy_until).is_zero()
         {
             let cost = self.replay_chain(start, cost_factor);
-            self.controller.charge_quantum(self.busy_until, cost, 1);
+            self.controller.charge_quantum(self.busy_until, cost);
             self.sample.oldest_replay_time += cost;
-            self.sample.oldest_replay_disk_operations += 1;
         }
     }
 

@@ -10,7 +10,6 @@ use surgepage_format::Position;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::progress::ResourceLimit;
 use surgepage_protocol::control::statistics::ReplayStatistics;
-use surgepage_store::Store;
 
 use super::Worker;
 use super::hot_pages::HotPageTracker;
@@ -88,11 +87,6 @@ fn run_steps(deadline: Instant, mut run_step: impl FnMut() -> bool) -> Option<In
     end
 }
 
-fn count_disk_operations(store: &Store) -> u64 {
-    let counters = store.get_counters();
-    counters.images_read + counters.images_written + counters.journal_reads
-}
-
 impl Worker {
     /// Runs maintenance, urgent replay and oldest-first replay until `deadline`. Each gets at
     /// least one step, so none can starve another. Returns whether there was work.
@@ -112,15 +106,12 @@ impl Worker {
         if replay.get_budget_deadline(start).is_some() {
             return false;
         }
-        let (max_position, earlier_count) =
-            (replay.get_plan().replay_up_to, count_disk_operations(store));
+        let max_position = replay.get_plan().replay_up_to;
         let Some(end) = run_steps(deadline, || store.run_oldest_step(max_position)) else {
             return false;
         };
-        let operation_count = count_disk_operations(store) - earlier_count;
         replay.sample.oldest_replay_time += end - start;
-        replay.sample.oldest_replay_disk_operations += operation_count;
-        replay.controller.charge_quantum(end - replay.start, end - start, operation_count);
+        replay.controller.charge_quantum(end - replay.start, end - start);
         true
     }
 
@@ -133,6 +124,7 @@ impl Worker {
         self.replay.controller.set_overrides(self.log.progress.overrides);
         let plan = self.replay.controller.update_plan(now - self.replay.start, &sample);
         self.store.set_chain_limit(plan.chain_limit);
+        self.io.disk.set_target_queue_delay(plan.disk_queue_delay);
         self.replay.hot_page_tracker.add_replays(now, self.store.take_urgent_replays());
     }
 
@@ -172,7 +164,7 @@ impl Worker {
 
     fn take_sample(&mut self) -> WorkerSample {
         let (positions, counters) = (self.store.get_positions(), self.reads.get_counters());
-        let pinned_bytes = self.store.get_usage().pinned_memory_bytes;
+        let usage = self.store.get_usage();
         self.replay.sample = WorkerSample {
             saved: self.log.saved,
             next_append_bytes: self.log.progress.next_append_bytes,
@@ -181,7 +173,9 @@ impl Worker {
             applied: positions.applied,
             read_count: counters.pages_served,
             read_waits: counters.statistics.waits,
-            memory_usage: pinned_bytes as f64 / self.server.memory.store_bytes as f64,
+            memory_usage: usage.pinned_memory_bytes as f64 / self.server.memory.store_bytes as f64,
+            record_memory_usage: usage.pending_journal_bytes as f64
+                / usage.spill_threshold_bytes as f64,
             urgent_backlog: Duration::from_nanos(
                 self.store.list_long_chains().iter().map(|chain| chain.cost_nanos).sum(),
             ),

@@ -14,6 +14,9 @@ use super::{ReplayPlan, ReplaySettings, WorkerSample};
 /// The replay time that a chain may cost a reader.
 pub const CHAIN_LIMIT: Duration = Duration::from_micros(250);
 
+/// The queueing that background requests add at the device, unless a policy changes it.
+const DISK_QUEUE_DELAY: Duration = Duration::from_micros(500);
+
 /// A deterministic function from a worker's measurements to its replay plan.
 pub trait ReplayPolicy: Send {
     /// Takes the next sample. `now` never decreases, and may advance by any amount.
@@ -57,7 +60,7 @@ impl ReplayPlan {
         chain_limit: Some(CHAIN_LIMIT),
         replay_up_to: Position::MAX,
         cpu_share: 1.0,
-        disk_operations_per_second: f64::INFINITY,
+        disk_queue_delay: DISK_QUEUE_DELAY,
         is_ahead_of_reads: false,
     };
 }

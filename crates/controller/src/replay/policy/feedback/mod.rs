@@ -1,21 +1,23 @@
 //! The default policy. It moves a cursor through the log, and oldest-first replay follows it.
 //!
 //! The cursor's speed is the smoothed ingest rate times a gain that depends on the backlog. Both
-//! are in log bytes, so an error in a cost estimate cannot move the lag. Measured costs only turn
-//! that speed into CPU and disk budgets, which spread the work between updates.
+//! are in log bytes, so an error in a cost estimate cannot move the lag. The measured cost only
+//! turns that speed into a CPU budget, which spreads the work between updates.
 //! docs/controller.md has the stability argument.
 
 mod age_limit;
 mod read_guard;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use surgepage_format::Position;
 
 use self::age_limit::AgeLimit;
 use self::read_guard::ReadGuard;
-use super::ReplayPolicy;
+use super::{DISK_QUEUE_DELAY, ReplayPolicy};
 use crate::filter::SmoothedRatio;
+use crate::pushback::THROTTLE_FRACTION;
 use crate::replay::sample::{SampleDelta, SampleHistory};
 use crate::replay::{ReplayPlan, ReplaySettings, WorkerSample};
 
@@ -23,8 +25,12 @@ use crate::replay::{ReplayPlan, ReplaySettings, WorkerSample};
 /// write combining, and the part above absorbs surges.
 const SETPOINT: f64 = 0.5;
 
-/// The backlog at which replay is unlimited. It is below the start of writer throttling.
-const DEADLINE: f64 = 0.7;
+/// The backlog from which replay is unlimited, so that writers are never throttled by a budget.
+const DEADLINE: f64 = 1.0 - THROTTLE_FRACTION;
+
+/// The range of pinned memory usage that counts as a backlog of 0 to [`DEADLINE`]. Most pinned
+/// memory is the index, which replay cannot free, so only a shortage counts.
+const SCARCE_MEMORY_USAGE: Range<f64> = 0.5..0.7;
 
 /// The factor on the gain after a recent peak at [`DEADLINE`]. It frees headroom between slow pulses.
 const MAX_PEAK_FACTOR: f64 = 4.0;
@@ -34,15 +40,21 @@ const INGEST_FILTER_FRACTION: f64 = 0.125;
 
 const COST_FILTER_SECONDS: f64 = 0.5;
 
-/// The budgets exceed the predicted need by this factor, since cost varies along the log.
+/// The CPU budget exceeds the predicted need by this factor, since cost varies along the log.
 const BUDGET_MARGIN: f64 = 1.5;
 
-/// The budgets allow replay to reach the cursor in this time.
+/// The CPU budget allows replay to reach the cursor in this time.
 const CATCH_UP_SECONDS: f64 = 0.025;
 
-/// The smallest budgets while there is work. They let replay measure its cost.
+/// The smallest budget while there is work. It lets replay measure its cost.
 const MIN_CPU_SHARE: f64 = 0.02;
-const MIN_DISK_OPERATIONS_PER_SECOND: f64 = 200.0;
+
+/// The lag over which the disk budget rises. No equilibrium is there unless replay cannot keep up.
+const DISK_URGENCY_LAG: Range<f64> = 0.68..0.8;
+
+/// The largest disk budget. A device whose latency varies by itself needs it
+/// to reach its throughput, and a read that takes one disk read still meets 4 ms.
+const MAX_DISK_QUEUE_DELAY: Duration = Duration::from_micros(1500);
 
 #[derive(Default)]
 pub(super) struct FeedbackPolicy {
@@ -51,7 +63,6 @@ pub(super) struct FeedbackPolicy {
     /// The mean of replayed - applied, which hides the steps in which images become durable.
     undurable_bytes: SmoothedRatio,
     cpu_seconds_per_byte: SmoothedRatio,
-    disk_operations_per_byte: SmoothedRatio,
     age_limit: AgeLimit,
     read_guard: ReadGuard,
     /// The recent maximum of the backlog.
@@ -67,43 +78,35 @@ impl ReplayPolicy for FeedbackPolicy {
         settings: &ReplaySettings,
     ) -> ReplayPlan {
         let delta = self.samples.compute_delta(now, sample);
-        self.update_estimates(&delta, sample, settings);
-        if sample.applied == sample.received {
-            // A load that has ended, such as an import, predicts nothing about the next one.
-            (self.ingest_rate, self.peak_backlog) = Default::default();
-        }
         let lag_bytes = sample.get_requested_log_end().bytes_since(sample.replayed) as f64
             + self.undurable_bytes.get_ratio().unwrap_or(0.0);
-        // Most pinned memory is the index, which replay cannot free, so only a shortage counts.
-        let memory_backlog = DEADLINE * (sample.memory_usage - SETPOINT) / (DEADLINE - SETPOINT);
-        let backlog = (lag_bytes / settings.max_apply_lag_bytes as f64).max(memory_backlog);
-        self.peak_backlog = self.peak_backlog.max(backlog);
+        let lag_fraction = lag_bytes / settings.max_apply_lag_bytes.max(1) as f64;
+        let backlog = lag_fraction
+            .max(DEADLINE * sample.record_memory_usage)
+            .max(DEADLINE * normalize_to_range(sample.memory_usage, SCARCE_MEMORY_USAGE));
+        self.update_estimates(&delta, sample, settings);
+        self.peak_backlog = self.peak_backlog.max(backlog.min(1.0));
         self.read_guard.add_sample(&delta);
 
-        let excess = ((self.peak_backlog - SETPOINT) / (DEADLINE - SETPOINT)).clamp(0.0, 1.0);
-        let peak_factor = 1.0 + (MAX_PEAK_FACTOR - 1.0) * excess;
-        let gain = peak_factor * compute_gain(backlog, self.read_guard.get_pace_factor());
+        // A steady backlog is its own peak, so this factor does not oppose the read guard.
+        let swing = self.peak_backlog - backlog.max(SETPOINT);
+        let peak_factor =
+            1.0 + (MAX_PEAK_FACTOR - 1.0) * normalize_to_range(swing, 0.0..DEADLINE - SETPOINT);
+        let gain = peak_factor * self.read_guard.get_pace_factor() * compute_gain(backlog);
         let age_pace = self.age_limit.compute_pace(now, sample, settings.max_record_age);
+        let disk_queue_delay = DISK_QUEUE_DELAY
+            + (MAX_DISK_QUEUE_DELAY - DISK_QUEUE_DELAY)
+                .mul_f64(normalize_to_range(lag_fraction, DISK_URGENCY_LAG));
         if gain.is_infinite() {
             self.cursor = sample.replayed;
-            return ReplayPlan::UNLIMITED;
+            return ReplayPlan { disk_queue_delay, ..ReplayPlan::UNLIMITED };
         }
         let pace = (gain * self.ingest_rate.get_ratio().unwrap_or(0.0)).max(age_pace);
         self.advance_cursor(sample, pace, delta.seconds);
-        // A cost estimate that is too low leaves replay behind the cursor, which raises the budgets.
-        let lead_bytes = self.cursor.bytes_since(sample.replayed) as f64;
-        let is_trailing = lead_bytes > 0.0 && lead_bytes >= pace * Self::MAX_CURSOR_LEAD_SECONDS;
-        let pace = pace.max(lead_bytes / CATCH_UP_SECONDS);
-        let compute_budget = |cost: &SmoothedRatio| {
-            cost.get_ratio()
-                .filter(|_| !is_trailing)
-                .map_or(f64::INFINITY, |cost| cost * pace * BUDGET_MARGIN)
-        };
         ReplayPlan {
             replay_up_to: self.cursor,
-            cpu_share: compute_budget(&self.cpu_seconds_per_byte).clamp(MIN_CPU_SHARE, 1.0),
-            disk_operations_per_second: compute_budget(&self.disk_operations_per_byte)
-                .max(MIN_DISK_OPERATIONS_PER_SECOND),
+            cpu_share: self.compute_cpu_share(sample, pace),
+            disk_queue_delay,
             ..ReplayPlan::UNLIMITED
         }
     }
@@ -119,7 +122,11 @@ impl FeedbackPolicy {
         sample: &WorkerSample,
         settings: &ReplaySettings,
     ) {
-        let age = (delta.received_bytes / settings.max_apply_lag_bytes.max(1) as f64)
+        // Memory may hold less log than the lag bound allows.
+        let pending_bytes = sample.received.bytes_since(sample.applied).max(1) as f64;
+        let bound_bytes = (settings.max_apply_lag_bytes.max(1) as f64)
+            .min(pending_bytes / (DEADLINE * sample.record_memory_usage));
+        let age = (delta.received_bytes / bound_bytes)
             .max(delta.seconds / settings.max_record_age.as_secs_f64());
         self.peak_backlog *= (-age).exp();
 
@@ -129,10 +136,24 @@ impl FeedbackPolicy {
         let age = age.max(delta.seconds / COST_FILTER_SECONDS);
         let undurable_bytes = sample.replayed.bytes_since(sample.applied) as f64;
         self.undurable_bytes.add_sample(undurable_bytes * delta.seconds, delta.seconds, age);
-        let SampleDelta { oldest_replay_seconds, replay_disk_operations, replayed_bytes, .. } =
-            *delta;
-        self.cpu_seconds_per_byte.add_sample(oldest_replay_seconds, replayed_bytes, age);
-        self.disk_operations_per_byte.add_sample(replay_disk_operations, replayed_bytes, age);
+        self.cpu_seconds_per_byte.add_sample(
+            delta.oldest_replay_seconds,
+            delta.replayed_bytes,
+            age,
+        );
+        if sample.applied == sample.received {
+            // A load that has ended, such as an import, predicts nothing about the next one.
+            (self.ingest_rate, self.peak_backlog) = Default::default();
+        }
+    }
+
+    /// A cost estimate that is too low leaves replay behind the cursor, which raises the share.
+    fn compute_cpu_share(&self, sample: &WorkerSample, pace: f64) -> f64 {
+        let lead_bytes = self.cursor.bytes_since(sample.replayed) as f64;
+        let is_trailing = lead_bytes > 0.0 && lead_bytes >= pace * Self::MAX_CURSOR_LEAD_SECONDS;
+        let pace = pace.max(lead_bytes / CATCH_UP_SECONDS);
+        let cost = self.cpu_seconds_per_byte.get_ratio().filter(|_| !is_trailing);
+        cost.map_or(1.0, |cost| (cost * pace * BUDGET_MARGIN).clamp(MIN_CPU_SHARE, 1.0))
     }
 
     fn advance_cursor(&mut self, sample: &WorkerSample, pace: f64, seconds: f64) {
@@ -144,13 +165,16 @@ impl FeedbackPolicy {
 }
 
 /// Returns the ratio of replay speed to ingest speed. It increases with `backlog`, and is infinite
-/// from [`DEADLINE`] on whatever `pace_factor` is, so the read guard cannot cause pushback.
-fn compute_gain(backlog: f64, pace_factor: f64) -> f64 {
+/// from [`DEADLINE`] on, so no factor on it can cause pushback.
+fn compute_gain(backlog: f64) -> f64 {
     if backlog <= SETPOINT {
-        pace_factor * backlog / SETPOINT
-    } else if backlog < DEADLINE {
-        pace_factor * (DEADLINE - SETPOINT) / (DEADLINE - backlog)
+        backlog / SETPOINT
     } else {
-        f64::INFINITY
+        (DEADLINE - SETPOINT) / (DEADLINE - backlog).max(0.0)
     }
+}
+
+/// Maps `range` linearly to 0..1, and clamps values outside it.
+fn normalize_to_range(value: f64, range: Range<f64>) -> f64 {
+    ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
 }

@@ -10,7 +10,9 @@ const FILTER_SECONDS: f64 = 0.25;
 
 /// The fraction of delayed reads at which replay is slowed the most. It is what p99 allows.
 const SATURATING_WAIT_FRACTION: f64 = 0.01;
-const MIN_PACE_FACTOR: f64 = 0.5;
+
+/// It moves the lag from 50% to 65% of the bound, where more records share each image.
+const MIN_PACE_FACTOR: f64 = 0.4;
 
 #[derive(Default)]
 pub(super) struct ReadGuard {
