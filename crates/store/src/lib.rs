@@ -45,11 +45,12 @@ pub mod simulated_disk;
 mod slots;
 mod status;
 mod store;
+mod urgent_queue;
 
 pub use catalog::ShardState;
 pub use config::StoreConfig;
 pub use error::{IngestError, InstallError, OpenError, ReadError};
 pub use io::{AlignedBuffer, BLOCK_BYTES, IoKind, IoPriority, IoRequest, IoTag, StoreFile};
 pub use read::{ReadKind, ReadReply, ReadRequest, WaitCause};
-pub use status::{ChainStatus, StoreCounters, StorePositions, StoreUsage};
+pub use status::{StoreCounters, StorePositions, StoreUsage};
 pub use store::Store;

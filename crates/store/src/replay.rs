@@ -86,19 +86,15 @@ impl Store {
         }
         while self.replay.task_counts[ReplayCause::LongChain as usize] < MAX_TASK_COUNT
             && self.replay.urgent_tasks.len() < MAX_RUNNABLE_URGENT_TASKS
-            && let Some(ordinal) = self.replay.urgent_pages.pop_front()
+            && let Some(ordinal) = self.replay.urgent_pages.pop_page(&self.catalog.pages)
         {
             let can_start = self.is_shard_ready(ordinal);
-            let Some(page) =
-                self.catalog.pages.get_active_mut(ordinal).filter(|page| page.is_urgent)
-            else {
-                continue;
-            };
-            page.is_urgent = can_start && !page.pending.is_empty();
-            if page.is_urgent {
+            let page = self.catalog.pages.activate_page(ordinal);
+            if can_start && !page.pending.is_empty() {
                 self.start_urgent_replay(ordinal);
                 break;
             }
+            page.urgency = 0;
         }
         self.continue_first_task(|replay| &mut replay.urgent_tasks)
     }
@@ -107,7 +103,7 @@ impl Store {
     pub fn has_urgent_work(&self) -> bool {
         !self.replay.urgent_pages.is_empty()
             || self.replay.tasks.keys().any(|ordinal| {
-                self.catalog.pages.get_active(*ordinal).is_some_and(|page| page.is_urgent)
+                self.catalog.pages.get_active(*ordinal).is_some_and(|page| page.urgency > 0)
             })
     }
 
@@ -217,7 +213,8 @@ impl Store {
             .get(&ordinal)
             .copied()
             .unwrap_or_else(|| self.start_replay(ordinal, ReplayCause::LongChain));
-        self.catalog.pages.activate_page(ordinal).is_urgent = true;
+        let page = self.catalog.pages.activate_page(ordinal);
+        page.urgency = page.urgency.max(1);
         if !std::mem::replace(&mut self.get_replay_task(task_id).is_urgent, true) {
             self.replay.urgent_tasks.push_back(task_id);
             self.record_urgent_replay(ordinal);
@@ -411,7 +408,7 @@ impl Store {
         self.replay.task_counts[cause as usize] -= 1;
         let waiting_reads = std::mem::take(&mut self.get_replay_task(task_id).waiting_reads);
         self.runnable_reads.extend(waiting_reads.into_iter().map(|(_, read_id)| read_id));
-        self.catalog.pages.activate_page(ordinal).is_urgent = false;
+        self.catalog.pages.activate_page(ordinal).urgency = 0;
         Some(task_id)
     }
 

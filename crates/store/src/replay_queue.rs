@@ -8,6 +8,7 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::catalog::{ActivePage, ChainLength, Ordinal, PageTable};
 use crate::reconstruction::TaskId;
+use crate::urgent_queue::{UrgentQueue, compute_urgency};
 
 /// The count limit bounds the cache misses of walking a chain, whatever its records cost to apply.
 pub(crate) const DEFAULT_CHAIN_LIMIT: ChainLength =
@@ -23,8 +24,7 @@ pub(crate) struct ReplayQueue {
     pub prefetched_count: usize,
     /// The entries that left the front of `oldest_pages` while their shards were loading.
     blocked_pages: Vec<(Position, Ordinal)>,
-    /// An entry is stale unless its page `is_urgent` and has no task.
-    pub urgent_pages: VecDeque<Ordinal>,
+    pub urgent_pages: UrgentQueue,
     pub tasks: BTreeMap<Ordinal, TaskId>,
     /// How many of `tasks` have each [`crate::replay::ReplayCause`].
     pub task_counts: [usize; 3],
@@ -46,7 +46,7 @@ impl ReplayQueue {
             oldest_pages: VecDeque::new(),
             prefetched_count: 0,
             blocked_pages: Vec::new(),
-            urgent_pages: VecDeque::new(),
+            urgent_pages: UrgentQueue::default(),
             tasks: BTreeMap::new(),
             task_counts: [0; 3],
             awaited_tasks: VecDeque::new(),
@@ -84,15 +84,14 @@ impl ReplayQueue {
 
     #[inline]
     pub fn check_chain_length(&mut self, ordinal: Ordinal, page: &mut ActivePage) {
-        if self.chain_limit.is_some_and(|limit| page.pending.length.reaches_percent(limit, 100)) {
-            self.make_urgent(ordinal, page);
+        if let Some(limit) = self.chain_limit {
+            let urgency = compute_urgency(page.pending.length, limit);
+            self.urgent_pages.raise_urgency(ordinal, page, urgency);
         }
     }
 
     pub fn make_urgent(&mut self, ordinal: Ordinal, page: &mut ActivePage) {
-        if !std::mem::replace(&mut page.is_urgent, true) {
-            self.urgent_pages.push_back(ordinal);
-        }
+        self.urgent_pages.raise_urgency(ordinal, page, 1);
     }
 
     /// Queues `page` again after its task was cancelled.

@@ -1,12 +1,18 @@
 //! The measurements that a store offers to the controller and to monitoring.
 
+use std::time::Duration;
+
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 
 use crate::Store;
 use crate::catalog::Ordinal;
+use crate::urgent_queue::Urgency;
 
-/// How many waiting urgent pages [`Store::list_long_chains`] examines.
-const MAX_LISTED_PAGES: usize = 64;
+/// The urgency of a chain of four times the limit.
+const OVERDUE_URGENCY: Urgency = 3;
+
+/// How many queue entries [`Store::sum_overdue_replay_time`] examines.
+const MAX_LISTED_PAGES: usize = 2048;
 
 /// How many urgent replays wait for [`Store::take_urgent_replays`].
 const MAX_URGENT_HISTORY: usize = 256;
@@ -81,19 +87,6 @@ pub struct StoreUsage {
     pub reusable_disk_bytes: u64,
 }
 
-/// The pending records of one page.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ChainStatus {
-    /// The page.
-    pub page_id: PageId,
-    /// How many records are pending.
-    pub record_count: u64,
-    /// Their nominal redo cost.
-    pub cost_nanos: u64,
-    /// The position of the oldest.
-    pub oldest_position: Position,
-}
-
 impl Store {
     /// Returns the store's positions.
     pub fn get_positions(&self) -> StorePositions {
@@ -147,31 +140,18 @@ impl Store {
         }
     }
 
-    /// Returns the urgent chains that are being replayed or are next, costliest first.
-    pub fn list_long_chains(&self) -> Vec<ChainStatus> {
-        let waiting_ordinals = self
-            .replay
-            .urgent_pages
-            .iter()
-            .take(MAX_LISTED_PAGES)
-            .filter(|ordinal| !self.replay.tasks.contains_key(ordinal));
-        let describe_chain = |&ordinal| {
-            let pending = self
-                .catalog
-                .pages
-                .get_active(ordinal)
-                .filter(|page| page.is_urgent && !page.pending.is_empty())?
-                .pending;
-            Some(ChainStatus {
-                page_id: self.catalog.pages.get_page_id(ordinal),
-                record_count: pending.length.record_count,
-                cost_nanos: pending.length.cost_nanos,
-                oldest_position: pending.oldest,
-            })
-        };
-        let mut chains: Vec<_> =
-            self.replay.tasks.keys().chain(waiting_ordinals).filter_map(describe_chain).collect();
-        chains.sort_by_key(|chain| std::cmp::Reverse(chain.cost_nanos));
-        chains
+    /// Returns the nominal redo cost of the chains that have reached four times the limit. It stays
+    /// near zero while urgent replay keeps up.
+    pub fn sum_overdue_replay_time(&self) -> Duration {
+        let (table, replay) = (&self.catalog.pages, &self.replay);
+        let queued_ordinals =
+            replay.urgent_pages.list_pages(table, OVERDUE_URGENCY, MAX_LISTED_PAGES);
+        let cost_nanos = queued_ordinals
+            .filter(|ordinal| !replay.tasks.contains_key(ordinal))
+            .chain(replay.tasks.keys().copied())
+            .filter_map(|ordinal| table.get_active(ordinal))
+            .filter(|page| page.urgency >= OVERDUE_URGENCY)
+            .map(|page| page.pending.length.cost_nanos);
+        Duration::from_nanos(cost_nanos.sum())
     }
 }

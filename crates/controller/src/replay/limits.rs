@@ -1,5 +1,6 @@
 //! Converts a worker's resource use into limits on the log's end.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use surgepage_protocol::control::progress::{Resource, ResourceLimit};
@@ -7,9 +8,11 @@ use surgepage_protocol::control::progress::{Resource, ResourceLimit};
 use super::sample::SampleHistory;
 use super::{ReplaySettings, WorkerSample};
 use crate::filter::SmoothedRatio;
+use crate::pushback::THROTTLE_FRACTION;
 
-/// The urgent backlog at which writers stop.
-const MAX_URGENT_BACKLOG: Duration = Duration::from_millis(500);
+/// The seconds of overdue replay from which writers are throttled, and at which they stop. A
+/// quarter of the range is the loop's time constant, which must be several report intervals.
+const THROTTLED_OVERDUE_SECONDS: Range<f64> = 0.1..0.8;
 
 /// The last fraction of the disk, over which the disk's limit falls from a whole window to zero.
 const DISK_RESERVE_FRACTION: f64 = 0.05;
@@ -50,7 +53,7 @@ impl LimitEstimator {
         let usages = [
             (Resource::Memory, sample.memory_usage),
             (Resource::DiskSpace, 1.0 - (1.0 - sample.disk_usage) / DISK_RESERVE_FRACTION),
-            (Resource::PageChain, sample.urgent_backlog.div_duration_f64(MAX_URGENT_BACKLOG)),
+            (Resource::PageChain, compute_chain_usage(sample.overdue_replay_time)),
         ];
         let scarce_usages = usages.into_iter().filter(|(_, usage)| *usage > MIN_REPORTED_USAGE);
         let other_limits = scarce_usages.map(|(resource, usage)| ResourceLimit {
@@ -60,4 +63,11 @@ impl LimitEstimator {
         });
         std::iter::once(lag_limit).chain(other_limits).collect()
     }
+}
+
+/// Maps [`THROTTLED_OVERDUE_SECONDS`] to the throttled range of usage.
+fn compute_chain_usage(overdue_replay_time: Duration) -> f64 {
+    let (Range { start, end }, seconds) =
+        (THROTTLED_OVERDUE_SECONDS, overdue_replay_time.as_secs_f64());
+    if seconds < start { 0.0 } else { 1.0 - THROTTLE_FRACTION * (end - seconds) / (end - start) }
 }

@@ -39,8 +39,8 @@ pub struct WorkerSample {
     pub record_memory_usage: f64,
     /// The used fraction of the disk. At 1 the worker cannot store more log.
     pub disk_usage: f64,
-    /// The estimated replay time of the chains in the urgent queue.
-    pub urgent_backlog: Duration,
+    /// The estimated replay time of the chains that are far above the chain limit.
+    pub overdue_replay_time: Duration,
 }
 
 impl WorkerSample {

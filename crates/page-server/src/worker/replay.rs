@@ -176,9 +176,7 @@ impl Worker {
             memory_usage: usage.pinned_memory_bytes as f64 / self.server.memory.store_bytes as f64,
             record_memory_usage: usage.pending_journal_bytes as f64
                 / usage.spill_threshold_bytes as f64,
-            urgent_backlog: Duration::from_nanos(
-                self.store.list_long_chains().iter().map(|chain| chain.cost_nanos).sum(),
-            ),
+            overdue_replay_time: self.store.sum_overdue_replay_time(),
             ..self.replay.sample
         };
         self.replay.sample

@@ -7,6 +7,7 @@ use surgepage_format::{Position, RecordFormat, RecordTraits};
 use crate::history::RecordGroup;
 use crate::journal::{Address, NO_ANCHOR};
 use crate::prefetch::ANCHOR_INTERVAL;
+use crate::urgent_queue::Urgency;
 
 /// A page with two older versions usually gets more, so its list skips the small capacities.
 const MIN_SPILLED_VERSION_CAPACITY: usize = 4;
@@ -124,9 +125,9 @@ pub(crate) struct ActivePage {
     /// The distance from `head` back to the last anchor, while records are pending.
     #[serde(skip)]
     pub anchor_distance: u32,
-    /// Whether the page is in the urgent queue or has an urgent replay task.
+    /// Above 0 if the page is in the urgent queue or has an urgent replay task.
     #[serde(skip)]
-    pub is_urgent: bool,
+    pub urgency: Urgency,
     /// Whether a read that started from `latest` may still be running.
     #[serde(skip)]
     pub has_reader: bool,

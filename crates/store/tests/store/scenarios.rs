@@ -39,6 +39,22 @@ fn readers_share_the_replay_of_a_long_chain_and_old_positions_stay_cheap() {
 }
 
 #[test]
+fn urgent_replay_takes_the_longest_chain_first_and_only_long_chains_are_overdue() {
+    let mut harness = Harness::new(12, 64 << 20);
+    let mut append_chain = |block, record_count| {
+        (0..record_count).for_each(|_| harness.append_insert(PageId::new(1, block)));
+        harness.ingest_frame(usize::MAX);
+        harness.store.sum_overdue_replay_time()
+    };
+    assert!(append_chain(0, 300).is_zero() && append_chain(1, 600).is_zero());
+    assert!(!append_chain(2, 5000).is_zero());
+    harness.run_until_idle(Position(0));
+    let blocks: Vec<_> = harness.store.take_urgent_replays().map(|(id, _)| id.block).collect();
+    assert_eq!(blocks, [2, 1, 0]);
+    assert!(harness.store.sum_overdue_replay_time().is_zero() && !harness.store.has_urgent_work());
+}
+
+#[test]
 fn a_backlog_larger_than_memory_costs_a_read_at_most_two_journal_reads() {
     let mut harness = Harness::new(2, 4 << 20);
     for _ in 0..500 {
