@@ -173,6 +173,7 @@ impl Store {
         self.journal.get_last_segment_mut().info.last_position = position;
         let page = self.catalog.pages.activate_page(ordinal);
         page.add_record(Stamp { position, last_record: address }, traits.cost_nanos);
+        self.replay.pending_cost_nanos += u64::from(traits.cost_nanos);
         self.replay.enqueue_page(ordinal, page, position);
     }
 

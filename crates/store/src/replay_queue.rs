@@ -18,6 +18,8 @@ pub(crate) const DEFAULT_CHAIN_LIMIT: ChainLength =
 /// `blocked_pages` that is no newer than the record.
 pub(crate) struct ReplayQueue {
     pub chain_limit: Option<ChainLength>,
+    /// The sum over all pages.
+    pub pending_cost_nanos: u64,
     /// In position order. An entry is stale unless it equals its page's `queued_position`.
     oldest_pages: VecDeque<(Position, Ordinal)>,
     /// How many leading entries of `oldest_pages` have been prefetched.
@@ -43,6 +45,7 @@ impl ReplayQueue {
     pub fn new(table: &mut PageTable) -> Self {
         let mut queue = Self {
             chain_limit: Some(DEFAULT_CHAIN_LIMIT),
+            pending_cost_nanos: 0,
             oldest_pages: VecDeque::new(),
             prefetched_count: 0,
             blocked_pages: Vec::new(),
@@ -60,6 +63,7 @@ impl ReplayQueue {
             if let Some(page) =
                 table.get_active_mut(ordinal).filter(|page| !page.pending.is_empty())
             {
+                queue.pending_cost_nanos += page.pending.length.cost_nanos;
                 queue.enqueue_page(ordinal, page, page.pending.oldest);
             }
         }

@@ -109,6 +109,7 @@ impl Store {
             for stripe_index in stripe_indexes {
                 for ordinal in list_ordinals(stripe_index) {
                     self.cancel_replay(ordinal);
+                    self.subtract_pending_cost(ordinal);
                     self.cache.remove_page(ordinal, &mut self.catalog.pages, |_| true);
                     self.ingest.present_page_count -=
                         u64::from(self.catalog.pages.is_present(ordinal));

@@ -8,8 +8,8 @@ use crate::Store;
 use crate::catalog::Ordinal;
 use crate::urgent_queue::Urgency;
 
-/// The urgency of a chain of four times the limit.
-const OVERDUE_URGENCY: Urgency = 3;
+/// The urgency of a chain of twice the limit.
+const OVERDUE_URGENCY: Urgency = 2;
 
 /// How many queue entries [`Store::sum_overdue_replay_time`] examines.
 const MAX_LISTED_PAGES: usize = 2048;
@@ -77,6 +77,8 @@ pub struct StoreUsage {
     pub pinned_memory_bytes: u64,
     /// The journal segments in memory.
     pub resident_journal_bytes: u64,
+    /// The nominal redo cost of the pending records.
+    pub pending_cost_nanos: u64,
     /// The full journal segments that have pending records.
     pub pending_journal_bytes: u64,
     /// The `pending_journal_bytes` from which pending records are about to leave memory. Never 0.
@@ -117,6 +119,7 @@ impl Store {
             index_bytes: self.get_index_bytes(),
             pinned_memory_bytes: self.get_pinned_bytes(),
             resident_journal_bytes: self.journal.resident_count as u64 * segment_bytes,
+            pending_cost_nanos: self.replay.pending_cost_nanos,
             pending_journal_bytes: self.count_pending_segments() as u64 * segment_bytes,
             spill_threshold_bytes: self.get_unspilled_segment_count() as u64 * segment_bytes,
             disk_bytes: slots.get_slot_count() * PAGE_SIZE as u64
@@ -140,7 +143,7 @@ impl Store {
         }
     }
 
-    /// Returns the nominal redo cost of the chains that have reached four times the limit. It stays
+    /// Returns the nominal redo cost of the chains that have reached twice the limit. It stays
     /// near zero while urgent replay keeps up.
     pub fn sum_overdue_replay_time(&self) -> Duration {
         let (table, replay) = (&self.catalog.pages, &self.replay);

@@ -160,7 +160,17 @@ impl Store {
     /// Journals `update` and applies it.
     pub(crate) fn update_catalog(&mut self, update: Update) {
         NewEntry::with_update(&update, |entry| self.append_to_journal(entry));
+        if let Update::AddVersion { ordinal, pending, .. } = &update {
+            self.replay.pending_cost_nanos += pending.length.cost_nanos;
+            self.subtract_pending_cost(*ordinal);
+        }
         self.catalog.apply_update(update, &mut self.images.retired_slots);
+    }
+
+    /// Accounts for the removal of the page's pending records.
+    pub(crate) fn subtract_pending_cost(&mut self, ordinal: Ordinal) {
+        let page = self.catalog.pages.get_active(ordinal);
+        self.replay.pending_cost_nanos -= page.map_or(0, |page| page.pending.length.cost_nanos);
     }
 
     #[inline]

@@ -238,6 +238,8 @@ fn allows_append(limit: &ResourceLimit, log_end: Position, byte_count: u64) -> b
         Resource::ApplyLag => free_bytes >= byte_count.min(limit.window_bytes),
         Resource::LogSpace => free_bytes >= byte_count,
         // These are not measured in log bytes, so only exhaustion is exact.
-        Resource::Memory | Resource::DiskSpace | Resource::PageChain => free_bytes > 0,
+        Resource::Memory | Resource::DiskSpace | Resource::PageChain | Resource::ReplayCpu => {
+            free_bytes > 0
+        }
     }
 }

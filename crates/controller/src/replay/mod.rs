@@ -48,6 +48,8 @@ pub struct ReplayPlan {
     pub disk_queue_delay: Duration,
     /// Whether oldest-first replay runs before reads that are ready, as long as it has budget.
     pub is_ahead_of_reads: bool,
+    /// The policy's own limit on writers. Replay has no budget while there is one.
+    pub write_limit: Option<ResourceLimit>,
 }
 
 /// One worker's policy, with the token bucket that enforces its CPU budget.
@@ -87,8 +89,10 @@ impl ReplayController {
             self.plan.replay_up_to = Position::MAX;
             self.plan.cpu_share = 1.0;
         }
-        self.plan.cpu_share =
-            self.plan.cpu_share.min(self.overrides.max_replay_share.unwrap_or(1.0));
+        if let Some(max_share) = self.overrides.max_replay_share {
+            self.plan.cpu_share = self.plan.cpu_share.min(max_share);
+            self.plan.write_limit = None;
+        }
         let cpu_share = self.plan.cpu_share;
         self.cpu_bucket.set_rate(now, if cpu_share < 1.0 { cpu_share } else { f64::INFINITY });
         self.plan
@@ -121,7 +125,9 @@ impl ReplayController {
 
     /// Returns the limits for a progress report.
     pub fn compute_limits(&self, sample: &WorkerSample) -> Vec<ResourceLimit> {
-        self.limit_estimator.compute_limits(sample, &self.settings)
+        let mut limits = self.limit_estimator.compute_limits(sample, &self.settings);
+        limits.extend(self.plan.write_limit);
+        limits
     }
 
     /// Returns the position past which the worker must not index the log.

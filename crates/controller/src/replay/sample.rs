@@ -21,6 +21,14 @@ pub struct WorkerSample {
     pub replayed: Position,
     /// Every record up to here is in a durable page image.
     pub applied: Position,
+    /// Whether its limits apply to writers.
+    pub is_in_sync: bool,
+    /// The nominal redo time of the records that it has indexed.
+    pub indexed_redo_time: Duration,
+    /// The nominal redo time of the records that urgent replay has applied.
+    pub urgent_redo_time: Duration,
+    /// The nominal redo time of the records that are pending now.
+    pub pending_redo_time: Duration,
     /// The time that the worker spent on any work.
     pub busy_time: Duration,
     /// The part of `busy_time` spent on urgent replay.
@@ -56,6 +64,9 @@ pub(super) struct SampleDelta {
     pub seconds: f64,
     pub received_bytes: f64,
     pub replayed_bytes: f64,
+    pub indexed_redo_seconds: f64,
+    pub urgent_redo_seconds: f64,
+    pub urgent_replay_seconds: f64,
     pub oldest_replay_seconds: f64,
     pub read_count: f64,
     pub read_waits: ReadWaitCounts,
@@ -74,12 +85,14 @@ impl SampleHistory {
         };
         let subtract_counts =
             |select: fn(&WorkerSample) -> u64| select(sample).saturating_sub(select(&previous));
-        let oldest_replay_seconds = subtract_times(|sample| sample.oldest_replay_time);
         SampleDelta {
             seconds: now.saturating_sub(time).as_secs_f64(),
             received_bytes: subtract_counts(|sample| sample.received.0) as f64,
             replayed_bytes: subtract_counts(|sample| sample.replayed.0) as f64,
-            oldest_replay_seconds,
+            indexed_redo_seconds: subtract_times(|sample| sample.indexed_redo_time),
+            urgent_redo_seconds: subtract_times(|sample| sample.urgent_redo_time),
+            urgent_replay_seconds: subtract_times(|sample| sample.urgent_replay_time),
+            oldest_replay_seconds: subtract_times(|sample| sample.oldest_replay_time),
             read_count: subtract_counts(|sample| sample.read_count) as f64,
             read_waits: ReadWaitCounts {
                 position: subtract_counts(|sample| sample.read_waits.position),

@@ -134,6 +134,39 @@ fn overload_slows_writers_smoothly_to_capacity() {
 }
 
 #[test]
+fn heavy_overload_starts_without_a_dip_in_the_write_rate() {
+    let [feedback, age] = ["feedback", "age"].map(|policy| {
+        let trace =
+            run_simulation(policy, SETTINGS, 30, |_| Conditions::with_rate(2.0 * OVERLOAD_RATE));
+        let lowest_rate = trace.summarize(0..20, |window| window.saved_bytes_per_second).min;
+        lowest_rate / assert_smooth_writers(&trace, 20..30)
+    });
+    assert!(feedback > 0.8 && age < 0.5, "{feedback} {age}");
+}
+
+#[test]
+fn pushback_ends_with_a_heavy_overload_and_a_short_one_has_none() {
+    let trace = run_simulation("feedback", SETTINGS, 50, |seconds| {
+        let is_overloaded = seconds < 4.0 || (40.0..40.7).contains(&seconds);
+        Conditions::with_rate(if is_overloaded { 2.0 * OVERLOAD_RATE } else { NORMAL_RATE })
+    });
+    assert!(trace.summarize(3..4, |window| window.pushback_seconds).min > 0.0);
+    assert_no_pushback(&trace, 30..50);
+}
+
+#[test]
+fn pending_records_stay_in_memory_that_is_smaller_than_the_bound() {
+    let memory_fraction = 0.2;
+    let trace = run_simulation("feedback", SETTINGS, 60, |seconds| Conditions {
+        record_memory_bytes: memory_fraction * SETTINGS.max_apply_lag_bytes as f64,
+        ..create_step(seconds)
+    });
+    assert_no_pushback(&trace, 0..60);
+    let lag = trace.summarize(20..60, |window| window.lag_fraction);
+    assert!(lag.max < memory_fraction && lag.mean > 0.4 * memory_fraction, "{lag:?}");
+}
+
+#[test]
 fn late_and_lost_reports_cost_little_throughput() {
     let rates = [(1, 0.0), (400, 0.0), (100, 0.5)].map(|(delay_millis, report_loss_fraction)| {
         let trace = run_simulation("feedback", SETTINGS, 40, |_| Conditions {

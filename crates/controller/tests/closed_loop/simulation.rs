@@ -37,6 +37,8 @@ pub struct Conditions {
     pub read_share: f64,
     /// Multiplies the cost of replay.
     pub cost_factor: f64,
+    /// The log that fits in the worker's memory.
+    pub record_memory_bytes: f64,
     pub report_delay: Duration,
     pub report_loss_fraction: f64,
 }
@@ -48,6 +50,7 @@ impl Conditions {
             batch_bytes: RECORD_BYTES,
             read_share: 0.3,
             cost_factor: 1.0,
+            record_memory_bytes: f64::INFINITY,
             report_delay: TICK,
             report_loss_fraction: 0.0,
         }

@@ -56,6 +56,8 @@ impl Worker {
             }
             let chain_length = self.chain_lengths.entry(self.chain_starts[page]).or_default();
             *chain_length += 1;
+            self.sample.indexed_redo_time += RECORD_COST;
+            self.sample.pending_redo_time += RECORD_COST;
             if *chain_length == URGENT_CHAIN_LENGTH {
                 self.urgent_chains.push_back(self.chain_starts[page]);
             }
@@ -83,14 +85,19 @@ impl Worker {
             Some((position, _)) => Position(position.0 - 1),
             None => self.sample.received,
         };
+        self.sample.record_memory_usage = self.sample.received.bytes_since(self.sample.applied)
+            as f64
+            / conditions.record_memory_bytes;
     }
 
     fn replay_pages(&mut self, deadline: Duration, cost_factor: f64) {
         while self.busy_until < deadline
             && let Some(start) = self.urgent_chains.pop_front()
         {
+            let earlier_redo_time = self.sample.pending_redo_time;
             let cost = self.replay_chain(start, cost_factor);
             self.sample.urgent_replay_time += cost;
+            self.sample.urgent_redo_time += earlier_redo_time - self.sample.pending_redo_time;
         }
         while let Some((&start, _)) = self.chain_lengths.first_key_value()
             && start <= self.controller.get_plan().replay_up_to
@@ -108,6 +115,7 @@ impl Worker {
         let cost = (PAGE_COST + RECORD_COST * length).mul_f64(cost_factor);
         self.busy_until += cost;
         self.sample.busy_time += cost;
+        self.sample.pending_redo_time -= RECORD_COST * length;
         self.images_written += 1;
         cost
     }
@@ -118,6 +126,7 @@ impl Worker {
     }
 
     pub fn handle_reply(&mut self, reply: &ProgressReply) {
+        self.sample.is_in_sync = reply.is_in_sync;
         self.sample.next_append_bytes = reply.next_append_bytes;
     }
 }

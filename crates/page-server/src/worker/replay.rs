@@ -94,9 +94,13 @@ impl Worker {
         let maintenance_end =
             run_steps(start + (deadline - start) / 2, || self.store.run_maintenance_step());
         let urgent_start = maintenance_end.unwrap_or(start);
+        let earlier_cost_nanos = self.store.get_counters().replayed_cost_nanos;
         let urgent_end = run_steps(deadline, || self.store.run_urgent_step());
         let oldest_start = urgent_end.unwrap_or(urgent_start);
         self.replay.sample.urgent_replay_time += oldest_start - urgent_start;
+        self.replay.sample.urgent_redo_time += Duration::from_nanos(
+            self.store.get_counters().replayed_cost_nanos - earlier_cost_nanos,
+        );
         self.run_oldest_quantum(oldest_start, deadline) || maintenance_end.or(urgent_end).is_some()
     }
 
@@ -147,8 +151,9 @@ impl Worker {
     /// Returns whether replay is keeping up, so that a snapshot may share the disk and the core.
     pub fn can_run_snapshot(&self) -> bool {
         let lag_bytes = self.log.saved.bytes_since(self.store.get_positions().applied);
-        lag_bytes < self.replay.controller.get_max_apply_lag_bytes() / 3 * 2
+        lag_bytes < self.replay.controller.get_max_apply_lag_bytes() / 10 * 7
             && self.replay.get_plan().cpu_share > 0.0
+            && self.replay.get_plan().write_limit.is_none()
             && self.can_install_pages()
             && !self.log.progress.overrides.are_snapshots_paused
     }
@@ -158,7 +163,7 @@ impl Worker {
     pub fn charge_snapshot_reads(&mut self, page_count: u32) -> Duration {
         const CPU_TIME_PER_PAGE: Duration = Duration::from_micros(10);
         let (replay, cpu_time) = (&mut self.replay, CPU_TIME_PER_PAGE * page_count);
-        replay.controller.charge_quantum(replay.start.elapsed(), cpu_time, 0);
+        replay.controller.charge_quantum(replay.start.elapsed(), cpu_time);
         cpu_time.div_f64((replay.get_plan().cpu_share / 2.0).max(1e-3))
     }
 
@@ -171,6 +176,9 @@ impl Worker {
             received: positions.received,
             replayed: self.store.get_replayed_position(),
             applied: positions.applied,
+            is_in_sync: self.log.progress.is_in_sync,
+            indexed_redo_time: Duration::from_nanos(self.store.get_counters().indexed_cost_nanos),
+            pending_redo_time: Duration::from_nanos(usage.pending_cost_nanos),
             read_count: counters.pages_served,
             read_waits: counters.statistics.waits,
             memory_usage: usage.pinned_memory_bytes as f64 / self.server.memory.store_bytes as f64,

@@ -83,6 +83,8 @@ pub enum Resource {
     DiskSpace,
     /// A page that is written faster than it can be replayed.
     PageChain,
+    /// A worker's core, when redo alone needs all of it.
+    ReplayCpu,
     /// A log replica's disk space.
     LogSpace,
 }
@@ -105,6 +107,7 @@ impl fmt::Display for Resource {
             Self::Memory => "memory",
             Self::DiskSpace => "disk space",
             Self::PageChain => "hot page replay",
+            Self::ReplayCpu => "replay CPU",
             Self::LogSpace => "log disk space",
         })
     }

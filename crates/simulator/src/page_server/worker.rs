@@ -113,10 +113,9 @@ impl Worker {
         let has_worked = self.controller.get_wait_time(self.now).is_zero()
             && self.store.run_oldest_step(self.controller.get_plan().replay_up_to);
         if has_worked {
-            self.controller.charge_quantum(self.now, REPLAY_STEP_TIME, 1);
+            self.controller.charge_quantum(self.now, REPLAY_STEP_TIME);
             self.sample.busy_time += REPLAY_STEP_TIME;
             self.sample.oldest_replay_time += REPLAY_STEP_TIME;
-            self.sample.oldest_replay_disk_operations += 1;
         }
         has_worked
     }

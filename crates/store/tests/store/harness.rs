@@ -152,6 +152,7 @@ impl Harness {
         self.run_until_idle(Position::MAX);
         self.commit();
         assert_eq!(self.store.get_positions().applied, self.log.end);
+        assert_eq!(self.store.get_usage().pending_cost_nanos, 0);
     }
 
     /// Reads a page and compares it with the model. Returns an error that the model cannot give.

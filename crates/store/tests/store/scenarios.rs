@@ -46,8 +46,9 @@ fn urgent_replay_takes_the_longest_chain_first_and_only_long_chains_are_overdue(
         harness.ingest_frame(usize::MAX);
         harness.store.sum_overdue_replay_time()
     };
-    assert!(append_chain(0, 300).is_zero() && append_chain(1, 600).is_zero());
-    assert!(!append_chain(2, 5000).is_zero());
+    assert!(append_chain(0, 300).is_zero());
+    let overdue_time = append_chain(1, 600);
+    assert!(!overdue_time.is_zero() && append_chain(2, 5000) > overdue_time);
     harness.run_until_idle(Position(0));
     let blocks: Vec<_> = harness.store.take_urgent_replays().map(|(id, _)| id.block).collect();
     assert_eq!(blocks, [2, 1, 0]);

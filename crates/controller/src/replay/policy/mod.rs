@@ -62,5 +62,6 @@ impl ReplayPlan {
         cpu_share: 1.0,
         disk_queue_delay: DISK_QUEUE_DELAY,
         is_ahead_of_reads: false,
+        write_limit: None,
     };
 }

@@ -6,6 +6,7 @@
 //! docs/controller.md has the stability argument.
 
 mod age_limit;
+mod overload;
 mod read_guard;
 
 use std::ops::Range;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use surgepage_format::Position;
 
 use self::age_limit::AgeLimit;
+use self::overload::OverloadLimiter;
 use self::read_guard::ReadGuard;
 use super::{DISK_QUEUE_DELAY, ReplayPolicy};
 use crate::filter::SmoothedRatio;
@@ -49,8 +51,8 @@ const CATCH_UP_SECONDS: f64 = 0.025;
 /// The smallest budget while there is work. It lets replay measure its cost.
 const MIN_CPU_SHARE: f64 = 0.02;
 
-/// The lag over which the disk budget rises. No equilibrium is there unless replay cannot keep up.
-const DISK_URGENCY_LAG: Range<f64> = 0.68..0.8;
+/// The backlog over which the disk budget rises. It gets there only if replay cannot keep up.
+const DISK_URGENCY_BACKLOG: Range<f64> = 0.68..0.8;
 
 /// The largest disk budget. A device whose latency varies by itself needs it
 /// to reach its throughput, and a read that takes one disk read still meets 4 ms.
@@ -65,6 +67,7 @@ pub(super) struct FeedbackPolicy {
     cpu_seconds_per_byte: SmoothedRatio,
     age_limit: AgeLimit,
     read_guard: ReadGuard,
+    overload_limiter: OverloadLimiter,
     /// The recent maximum of the backlog.
     peak_backlog: f64,
     cursor: Position,
@@ -82,7 +85,7 @@ impl ReplayPolicy for FeedbackPolicy {
             + self.undurable_bytes.get_ratio().unwrap_or(0.0);
         let lag_fraction = lag_bytes / settings.max_apply_lag_bytes.max(1) as f64;
         let backlog = lag_fraction
-            .max(DEADLINE * sample.record_memory_usage)
+            .max(sample.record_memory_usage)
             .max(DEADLINE * normalize_to_range(sample.memory_usage, SCARCE_MEMORY_USAGE));
         self.update_estimates(&delta, sample, settings);
         self.peak_backlog = self.peak_backlog.max(backlog.min(1.0));
@@ -96,10 +99,11 @@ impl ReplayPolicy for FeedbackPolicy {
         let age_pace = self.age_limit.compute_pace(now, sample, settings.max_record_age);
         let disk_queue_delay = DISK_QUEUE_DELAY
             + (MAX_DISK_QUEUE_DELAY - DISK_QUEUE_DELAY)
-                .mul_f64(normalize_to_range(lag_fraction, DISK_URGENCY_LAG));
-        if gain.is_infinite() {
+                .mul_f64(normalize_to_range(backlog, DISK_URGENCY_BACKLOG));
+        let write_limit = self.overload_limiter.compute_limit(&delta, sample, settings);
+        if gain.is_infinite() || write_limit.is_some() {
             self.cursor = sample.replayed;
-            return ReplayPlan { disk_queue_delay, ..ReplayPlan::UNLIMITED };
+            return ReplayPlan { disk_queue_delay, write_limit, ..ReplayPlan::UNLIMITED };
         }
         let pace = (gain * self.ingest_rate.get_ratio().unwrap_or(0.0)).max(age_pace);
         self.advance_cursor(sample, pace, delta.seconds);
@@ -125,7 +129,7 @@ impl FeedbackPolicy {
         // Memory may hold less log than the lag bound allows.
         let pending_bytes = sample.received.bytes_since(sample.applied).max(1) as f64;
         let bound_bytes = (settings.max_apply_lag_bytes.max(1) as f64)
-            .min(pending_bytes / (DEADLINE * sample.record_memory_usage));
+            .min(pending_bytes / sample.record_memory_usage);
         let age = (delta.received_bytes / bound_bytes)
             .max(delta.seconds / settings.max_record_age.as_secs_f64());
         self.peak_backlog *= (-age).exp();
