@@ -5,7 +5,7 @@
 //! snapshot states the journal address up to which it is current.
 
 use serde::{Deserialize, Serialize};
-use surgepage_format::PageId;
+use surgepage_format::{FileId, PageId};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::Store;
@@ -18,6 +18,7 @@ use crate::manifest::{CheckpointInfo, encode_envelope};
 const JOURNAL_BYTES_PER_CHECKPOINT_BYTE: u64 = 8;
 const MIN_SEGMENTS_PER_CHECKPOINT: usize = 8;
 const STRIPES_PER_STEP: u32 = 16;
+const SIZE_CHANGES_PER_STEP: usize = 512;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CheckpointHeader<Summary> {
@@ -37,11 +38,13 @@ pub(crate) struct Checkpointer {
     /// The newest complete checkpoint, which may not be committed yet.
     pub latest: CheckpointInfo,
     writer: Option<CheckpointWriter>,
+    /// The next file whose old sizes expire before a checkpoint starts.
+    next_expiring_file: FileId,
 }
 
 impl Checkpointer {
     pub fn new(latest: CheckpointInfo) -> Self {
-        Self { latest, writer: None }
+        Self { latest, writer: None, next_expiring_file: FileId(0) }
     }
 }
 
@@ -61,8 +64,9 @@ impl Store {
             .take_if(|writer| self.io.has_passed(writer.write_barrier))
         {
             Some(writer) => writer,
-            None if self.is_checkpoint_due() => self.start_checkpoint(),
-            None => return false,
+            None if !self.is_checkpoint_due() => return false,
+            None if self.expire_file_sizes() => return true,
+            None => self.start_checkpoint(),
         };
         let stripe_count = self.catalog.pages.get_stripe_count();
         if writer.unwritten_bytes.len() < TRANSFER_BYTES && writer.next_stripe < stripe_count {
@@ -93,8 +97,16 @@ impl Store {
             && self.journal.end - latest.replay_start >= interval_bytes
     }
 
+    /// Does one step, since a bulk load leaves a change for each page. Returns whether more remain.
+    fn expire_file_sizes(&mut self) -> bool {
+        let first_file = self.checkpointer.next_expiring_file;
+        let file_sizes = &mut self.catalog.summary.file_sizes;
+        let next_file = file_sizes.expire_changes(self.horizon, first_file, SIZE_CHANGES_PER_STEP);
+        self.checkpointer.next_expiring_file = next_file.unwrap_or(FileId(0));
+        next_file.is_some()
+    }
+
     fn start_checkpoint(&mut self) -> CheckpointWriter {
-        self.catalog.summary.file_sizes.expire_changes(self.horizon);
         let info = CheckpointInfo {
             generation: self.checkpointer.latest.generation + 1,
             byte_count: 0,

@@ -19,6 +19,17 @@ impl SizeHistory {
         self.changes.range(..=position).next_back().map_or(0, |(_, size)| *size)
     }
 
+    /// Removes one entry that no query at or after `horizon` needs. Returns whether there was one.
+    fn expire_change(&mut self, horizon: Position) -> bool {
+        if self.shrink_positions.first().is_some_and(|position| *position <= horizon) {
+            return self.shrink_positions.pop_first().is_some();
+        }
+        let mut old_changes = self.changes.iter().take_while(|(position, _)| **position <= horizon);
+        let is_needless =
+            old_changes.next().is_some_and(|(_, size)| *size == 0 || old_changes.next().is_some());
+        is_needless && self.changes.pop_first().is_some()
+    }
+
     fn set_size(&mut self, position: Position, block_count: u64) {
         if block_count < self.get_size(position) {
             self.shrink_positions.insert(position);
@@ -85,14 +96,23 @@ impl FileSizes {
         }
     }
 
-    /// Removes the changes that no query at or after `horizon` needs.
-    pub fn expire_changes(&mut self, horizon: Position) {
-        self.0.retain(|_, history| {
-            let size = history.get_size(horizon);
-            history.changes.retain(|position, _| *position > horizon);
-            history.changes.extend((size > 0).then_some((horizon, size)));
-            history.shrink_positions.retain(|position| *position > horizon);
-            !history.changes.is_empty()
-        });
+    /// Removes changes that no query at or after `horizon` needs, from `first_file` on. It stops
+    /// after about `max_count` changes and files, and then returns the file to continue from.
+    pub fn expire_changes(
+        &mut self,
+        horizon: Position,
+        mut first_file: FileId,
+        max_count: usize,
+    ) -> Option<FileId> {
+        for _ in 0..max_count {
+            let (&file, history) = self.0.range_mut(first_file..).next()?;
+            if !history.expire_change(horizon) {
+                if history.changes.is_empty() {
+                    self.0.remove(&file);
+                }
+                first_file = FileId(file.0.checked_add(1)?);
+            }
+        }
+        Some(first_file)
     }
 }
