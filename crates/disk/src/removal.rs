@@ -5,20 +5,31 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
 const STEP_BYTES: u64 = 1 << 20;
-const STEP_INTERVAL: Duration = Duration::from_millis(4);
+const STEP_INTERVAL: Duration = Duration::from_millis(32);
+
+/// The interval while the queue is over half full. It slows some reads by milliseconds.
+const MIN_STEP_INTERVAL: Duration = Duration::from_millis(4);
 
 /// A file that does not fit in the queue is freed at once.
 const MAX_QUEUED_FILES: usize = 256;
 
+static QUEUED_FILE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
 static UNLINKED_FILES: LazyLock<mpsc::SyncSender<File>> = LazyLock::new(|| {
     let (sender, files) = mpsc::sync_channel(MAX_QUEUED_FILES);
-    // Closing a file frees whatever a failed step has left.
-    thread::spawn(move || files.into_iter().for_each(|file| drop(shrink_file(&file))));
+    thread::spawn(move || {
+        for file in files {
+            // Closing the file frees whatever a failed step has left.
+            let _ = shrink_file(&file);
+            QUEUED_FILE_COUNT.fetch_sub(1, Relaxed);
+        }
+    });
     sender
 });
 
@@ -27,14 +38,18 @@ static UNLINKED_FILES: LazyLock<mpsc::SyncSender<File>> = LazyLock::new(|| {
 pub fn remove_file_gradually(path: &Path) -> io::Result<()> {
     let file = File::options().write(true).open(path)?;
     fs::remove_file(path)?;
-    let _ = UNLINKED_FILES.try_send(file);
+    QUEUED_FILE_COUNT.fetch_add(1, Relaxed);
+    if UNLINKED_FILES.try_send(file).is_err() {
+        QUEUED_FILE_COUNT.fetch_sub(1, Relaxed);
+    }
     Ok(())
 }
 
 fn shrink_file(file: &File) -> io::Result<()> {
     for step_index in (0..file.metadata()?.len().div_ceil(STEP_BYTES)).rev() {
         file.set_len(step_index * STEP_BYTES)?;
-        thread::sleep(STEP_INTERVAL);
+        let is_behind = QUEUED_FILE_COUNT.load(Relaxed) > MAX_QUEUED_FILES / 2;
+        thread::sleep(if is_behind { MIN_STEP_INTERVAL } else { STEP_INTERVAL });
     }
     Ok(())
 }
