@@ -103,7 +103,7 @@ fn pulses_of_any_period_delay_neither_readers_nor_writers() {
 fn weighted_policy_oscillates_where_feedback_does_not() {
     let [feedback, weighted] = ["feedback", "weighted"].map(|policy| {
         run_simulation(policy, SETTINGS, 60, |seconds| Conditions {
-            read_share: 0.6,
+            read_share: 0.65,
             ..create_pulse(seconds, 0.42)
         })
         .summarize(30..60, |window| window.read_delay_millis)

@@ -62,9 +62,11 @@ pub(super) struct WeightedPolicy {
 
 impl WeightedPolicy {
     const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-    const INGEST_WEIGHT: f64 = 0.35;
-    const LAG_WEIGHT: f64 = 0.35;
-    const WAIT_WEIGHT: f64 = 0.3;
+    // The best of the weights in journal/replay-controller.md.
+    const INGEST_WEIGHT: f64 = 0.1;
+    const LAG_WEIGHT: f64 = 0.5;
+    const WAIT_WEIGHT: f64 = -0.1;
+    const MIN_CPU_SHARE: f64 = 0.02;
     /// The fraction of reads that waited at which their term saturates.
     const SATURATING_WAIT_FRACTION: f64 = 0.1;
     /// The peak decays by this factor with each sample, so that a bulk load is forgotten.
@@ -92,6 +94,6 @@ impl ReplayPolicy for WeightedPolicy {
                 + Self::LAG_WEIGHT * lag_fraction.min(1.0)
                 + Self::WAIT_WEIGHT * (wait_fraction / Self::SATURATING_WAIT_FRACTION).min(1.0);
         }
-        ConstantPolicy::with_share_ahead_of_reads(self.cpu_share).0
+        ConstantPolicy::with_share_ahead_of_reads(self.cpu_share.max(Self::MIN_CPU_SHARE)).0
     }
 }
