@@ -121,6 +121,11 @@ impl ClientTable {
             && state.sender.get_queued_bytes() <= self.get_max_reply_bytes()
     }
 
+    /// Returns whether one more request would fill the queue even if each had only one page.
+    pub fn is_full_of_requests(&self, client: ClientId) -> bool {
+        self.clients[client].requests.len() + 1 >= self.window_pages * QUEUED_WINDOWS
+    }
+
     pub fn has_short_queue(&self, client: ClientId) -> bool {
         self.clients[client].queued_page_count <= self.window_pages * QUEUED_WINDOWS / 2
     }

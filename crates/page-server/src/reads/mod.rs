@@ -32,6 +32,10 @@ use crate::worker::AssignedShards;
 /// A client whose oldest ready request has waited this long gets its new requests refused.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
+/// The same for a client whose queue is full of single reads. More of them would wait in the socket,
+/// where their age is unknown, and be served after their timeouts.
+const MAX_FULL_QUEUE_DELAY: Duration = Duration::from_millis(10);
+
 /// The queue length at which a request whose position arrives is refused.
 const MAX_RELEASED_REQUESTS: usize = 1024;
 
@@ -151,20 +155,27 @@ impl ReadQueue {
         self.waiting.get_next_deadline()
     }
 
+    /// Returns how long the client's oldest ready request has waited, if there is one.
+    pub fn get_queue_delay(&self, client: ClientId, now: Instant) -> Option<Duration> {
+        Some(now - self.clients.get_client(client)?.requests.front()?.ready_time)
+    }
+
     /// Queues a request whose position is received.
     pub fn push_ready_request(
         &mut self,
         client: ClientId,
         request: PageRequest,
     ) -> Result<(), ServiceError> {
-        let oldest_request =
-            self.clients.get_client(client).and_then(|state| state.requests.front());
+        let max_delay = if self.clients.is_full_of_requests(client) {
+            MAX_FULL_QUEUE_DELAY
+        } else {
+            MAX_QUEUE_DELAY
+        };
         if request.kind == ReadKind::Client
-            && oldest_request
-                .is_some_and(|oldest| request.ready_time - oldest.ready_time > MAX_QUEUE_DELAY)
+            && self.get_queue_delay(client, request.ready_time) > Some(max_delay)
         {
-            return Err(ServiceError::unavailable(format!(
-                "the worker is overloaded: queued reads have waited over {MAX_QUEUE_DELAY:?}"
+            return Err(ServiceError::unavailable(format_args!(
+                "the worker is overloaded: queued reads have waited over {max_delay:?}"
             )));
         }
         self.clients.push_request(client, request);

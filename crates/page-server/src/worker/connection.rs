@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error};
 use surgepage_protocol::message::GetPages;
@@ -16,6 +16,7 @@ use surgepage_transport::{
 };
 use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_local};
+use tokio::time::timeout;
 
 use super::control::answer_control_request;
 use super::{Worker, WorkerCell};
@@ -25,6 +26,11 @@ use crate::reads::{ClientId, PageRequest};
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 const MAX_CONTROL_REQUESTS_IN_FLIGHT: usize = 256;
+
+/// While a client's queued reads have waited this long, its socket is read only after a pause. New
+/// requests would wait anyway, and now share their receive calls and the sends of their refusals.
+const MIN_BATCHING_QUEUE_DELAY: Duration = Duration::from_millis(4);
+const MAX_BATCHING_PAUSE: Duration = Duration::from_millis(10);
 
 pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: IncomingConnection) {
     let Connection { mut reader, sender, .. } = match incoming.finish_handshake().await {
@@ -107,6 +113,13 @@ async fn read_requests(
             sender
                 .wait_until_below(cell.read_state(|worker| worker.reads.get_max_reply_bytes()))
                 .await;
+        }
+        let get_queue_delay = |worker: &Worker| worker.reads.get_queue_delay(client, now);
+        if let Some(delay) = cell.read_state(get_queue_delay)
+            && delay > MIN_BATCHING_QUEUE_DELAY
+        {
+            let queue_is_empty = cell.wait_until(|worker| get_queue_delay(worker).is_none());
+            let _ = timeout((delay / 4).min(MAX_BATCHING_PAUSE), queue_is_empty).await;
         }
     }
 }
