@@ -17,7 +17,7 @@ use super::THROTTLE_FRACTION;
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The leader asks for at most one report in this time, from all workers together.
-const REPORT_SPACING: Duration = Duration::from_micros(200);
+const REPORT_SPACING: Duration = Duration::from_micros(500);
 
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 const SILENCE_TIMEOUT_INTERVALS: u32 = 4;

@@ -12,8 +12,8 @@ use surgepage_protocol::WriterId;
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(5);
 
-/// About the CPU time of one frame, divided among two followers.
-const INTERVAL_PER_WORKER: Duration = Duration::from_micros(5);
+/// A frame costs its sender about 15 us, so each of two followers spends a quarter of a core on them.
+const INTERVAL_PER_WORKER: Duration = Duration::from_micros(30);
 
 /// A writer that has appended within about this time is expected to append again.
 const ACTIVITY_WINDOW: Duration = Duration::from_millis(10);
