@@ -22,11 +22,6 @@ const READ_QUANTUM: Duration = Duration::from_micros(200);
 /// How long one turn does background work, and so how long a new read may wait for it.
 const BACKGROUND_QUANTUM: Duration = Duration::from_micros(100);
 
-/// A worker that has not been idle for this long is saturated. Once its reads are served, it runs
-/// a longer quantum at once, so that more reads share each poll of the sockets and each prefetch.
-const SATURATION_TIME: Duration = Duration::from_millis(20);
-const SATURATED_QUANTUM_EXTENSION: Duration = Duration::from_micros(200);
-
 /// How long reads may keep background work waiting. Reads that arrive one by one can occupy a
 /// core at a fraction of its capacity, and a quantum between them only makes their batches larger.
 const MAX_BACKGROUND_DELAY: Duration = Duration::from_micros(300);
@@ -41,17 +36,11 @@ struct Scheduler {
     next_prefault: Instant,
     last_tick: Instant,
     last_background_turn: Instant,
-    last_idle_turn: Instant,
 }
 
 pub(super) async fn run_scheduler(cell: Rc<WorkerCell>) -> Result<(), ServerError> {
     let mut now = Instant::now();
-    let mut scheduler = Scheduler {
-        next_prefault: now,
-        last_tick: now,
-        last_background_turn: now,
-        last_idle_turn: now,
-    };
+    let mut scheduler = Scheduler { next_prefault: now, last_tick: now, last_background_turn: now };
     cell.state.borrow_mut().run_periodic_work(now);
     let mut timer = std::pin::pin!(tokio::time::sleep_until(now.into()));
     let mut idle_policy =
@@ -73,8 +62,6 @@ pub(super) async fn run_scheduler(cell: Rc<WorkerCell>) -> Result<(), ServerErro
         if has_worked || has_indexed {
             let busy_start = if has_worked { start } else { worker.log.last_frame_time };
             worker.replay.add_busy_time(now - busy_start);
-        } else {
-            scheduler.last_idle_turn = now;
         }
     }
 }
@@ -106,23 +93,17 @@ impl Scheduler {
         let has_served = !has_replayed_first && worker.serve_reads(start + READ_QUANTUM);
         has_worked |= has_replayed_first || has_served;
 
-        let extends_quantum = start - self.last_idle_turn > SATURATION_TIME
-            && !has_replayed_first
-            && start.elapsed() < READ_QUANTUM;
         // More reads may have arrived while these were served.
-        if extends_quantum
-            || !(has_served || has_replayed_first)
+        if !(has_served || has_replayed_first)
             || start - self.last_background_turn > MAX_BACKGROUND_DELAY
         {
             if has_served {
                 worker.io.submit_requests(&mut worker.store);
             }
             let now = Instant::now();
-            self.last_background_turn =
-                if extends_quantum { now + SATURATED_QUANTUM_EXTENSION } else { now };
-            has_worked |=
-                worker.run_background_quantum(now, self.last_background_turn + BACKGROUND_QUANTUM);
+            has_worked |= worker.run_background_quantum(now, now + BACKGROUND_QUANTUM);
             worker.commits.start_requested_commit(&mut worker.store, now);
+            self.last_background_turn = now;
         }
         worker.io.submit_requests(&mut worker.store);
         Ok(self.prefault_memory(worker, start) || has_worked)
