@@ -19,10 +19,13 @@ A snapshot at one position would need a lease, and would hold the whole cluster'
 as a paced copy of a shard takes. Instead each block of 32 pages has its own position, and replay
 skips the records and truncations that a block already includes.
 
-The plan was to charge snapshot reads to the replay budget. That budget is sized to what replay
-needs, with a floor of 200 disk operations a second, so a snapshot would get at most 1.6 MB/s on an
-idle server and nothing on a busy one (read from the controller, not measured). Snapshots follow the
-log's rate instead, and stop while the lag is above two thirds of its bound.
+Snapshots follow the log's rate, so that a pass ends when the next is due, and stop while the lag is
+above two thirds of its bound. They were first left outside the replay budget, whose floor of 200 disk
+operations a second would have starved them. The budget is now CPU time only, and each snapshot page
+is charged an estimated 10 us. Waiting for a positive balance would lose every race against replay,
+which runs on the worker itself, so a snapshot charges first and then pauses long enough to stay
+within half of the budget. At the budget's floor that is 8 MB/s for each worker. Its effect on
+latency was not measured by itself.
 
 ## Who uploads
 

@@ -37,3 +37,13 @@ Each row is a fault from the public reports of Neon and Aurora, with the test th
   failed in about one seed of 300, and only through an assertion inside the store. The allocator
   rarely reuses a slot so soon. It is not among the planted bugs, because its test would be fragile.
 - The first 10,000-seed run grew to 60 GB: long seeds kept a copy of a log disk for every fault.
+
+## A really full disk
+
+The tests inject the error or set `max_log_size`, because mounting needs root. Two `bench` runs put a whole cluster and
+its archive on a 1.5 GB file system, filled it from outside for about 20 s in mid-burst, and then freed it.
+
+| File system | Result |
+|---|---|
+| ext4 on a loop device, with a page server and the log leader killed and restarted while it was full | Page servers, a log replica and the archive met the full disk. No read failed, nothing was wrong or lost, and writes resumed unaided. |
+| tmpfs | The same, without the kills: `bench` could not write a restarted node's process id file. |

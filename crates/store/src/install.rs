@@ -67,7 +67,12 @@ impl Store {
         let ordinal = (self.find_page(page_id).filter(is_adjacent))
             .ok_or(InstallError::NotAdjacent { position })?;
         self.prepend_version(ordinal, position + 1, interval);
-        Ok(self.get_previous_end(interval))
+        let previous_end = self.get_previous_end(interval);
+        if previous_end.is_none() {
+            // Reads during a repair have reported the missing history, which must not repeat it.
+            self.damaged_pages.remove(&page_id);
+        }
+        Ok(previous_end)
     }
 
     /// Returns the error for a read that precedes its page's oldest version.

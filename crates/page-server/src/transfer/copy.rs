@@ -77,11 +77,9 @@ impl<'a> PageCopier<'a> {
         let mut intervals = Vec::new();
         for (id, reply) in ids.iter().zip(self.peer.copy_intervals(&ids, self.epoch).await?) {
             let interval = match reply {
-                Err(ServiceError::Corrupt { .. }) if self.copies_damage => {
-                    PageInterval::new(id.end, false, PageContent::Damaged)
-                }
                 Err(ServiceError::Corrupt { .. }) => {
-                    return Err(TransferError::DamagedPage(id.page_id));
+                    self.check_damage(*id)?;
+                    PageInterval::new(id.end, false, PageContent::Damaged)
                 }
                 reply => reply.map_err(TransportError::from)?,
             };
@@ -106,10 +104,7 @@ impl<'a> PageCopier<'a> {
                     Err(ServiceError::TooOld { .. }) => {
                         self.complete_from = self.complete_from.max(id.end + 1)
                     }
-                    // Reads there fail on this copy too. That must not cost the rest of the shard.
-                    Err(error @ ServiceError::Corrupt { .. }) => {
-                        tracing::error!(position = %id.end, %error, "cannot copy a page's history")
-                    }
+                    Err(ServiceError::Corrupt { .. }) => self.check_damage(*id)?,
                     Err(error) => return Err(TransportError::from(error).into()),
                 }
             }
@@ -118,6 +113,11 @@ impl<'a> PageCopier<'a> {
             self.missing_intervals.extend(missing);
         }
         Ok(())
+    }
+
+    fn check_damage(&self, IntervalId { page_id, end }: IntervalId) -> Result<(), TransferError> {
+        tracing::error!(%page_id, position = %end, "the peer's copy of a page is damaged");
+        if self.copies_damage { Ok(()) } else { Err(TransferError::DamagedPage(page_id)) }
     }
 
     fn account_for_intervals(&mut self, intervals: &[CopiedInterval]) {

@@ -290,3 +290,23 @@ fn a_slow_read_survives_the_reuse_of_its_base_image_slot() {
     assert_eq!(harness.store.get_counters().images_read, earlier_read_count + 1);
     assert_eq!(harness.replies.checked_count, 1);
 }
+
+#[test]
+fn only_an_unfinished_repair_is_reported_again() {
+    let mut harness = Harness::new(1, 64 << 20);
+    harness.append_insert(PAGE);
+    let old_position = harness.log.end;
+    harness.append_insert(PAGE);
+    harness.apply_everything();
+    let end = harness.log.end;
+    let interval = harness.log.get_interval(PAGE, end, 0);
+    let previous_end = harness.store.install_page(PAGE, end, &interval).unwrap().unwrap();
+    assert_eq!(harness.read_page(PAGE, old_position), Err(ReadError::Damaged));
+    assert_eq!(harness.store.poll_damaged_page(), Some(PAGE));
+
+    assert_eq!(harness.read_page(PAGE, old_position), Err(ReadError::Damaged));
+    let interval = harness.log.get_interval(PAGE, previous_end, 1);
+    assert_eq!(harness.store.prepend_interval(PAGE, previous_end, &interval), Ok(None));
+    assert_eq!(harness.read_page(PAGE, old_position), Ok(()));
+    assert_eq!(harness.store.poll_damaged_page(), None);
+}
