@@ -7,13 +7,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use surgepage_postgres_compute::local::LocalDatabase;
+use nix::sys::signal::Signal;
+use surgepage_postgres_compute::local::{LocalDatabase, NodeProcess};
 use surgepage_postgres_process::Endpoint;
 use tokio::sync::mpsc;
 use tokio_postgres::types::PgLsn;
 use tokio_postgres::{Client, NoTls};
 
 const SCALE: u32 = 20;
+const SCRIPT_NAME: &str = "script.sql";
 /// Every node has its own `pg_wal` on this one machine.
 const WAL_SIZE_OPTION: &str = "-cmax_wal_size=128MB";
 const MARKER_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,12 +41,15 @@ pub struct Arguments {
     /// pgbench's clients on the primary
     #[arg(long, default_value_t = 16)]
     clients: u32,
+    /// The transactions that the nodes must catch up with in the last step
+    #[arg(long, default_value_t = 2000)]
+    backlog: u32,
 }
 
 pub async fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> {
     let primary = database.start_node(&["-cshared_buffers=2GB", WAL_SIZE_OPTION])?;
     crate::load_tables(&primary.endpoint, SCALE)?;
-    let script_path = primary.endpoint.socket_directory.join("script.sql");
+    let script_path = primary.endpoint.socket_directory.join(SCRIPT_NAME);
     std::fs::write(&script_path, SCRIPT)?;
     let options = [
         "--read-node",
@@ -52,7 +57,7 @@ pub async fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> 
         WAL_SIZE_OPTION,
         &format!("-cshared_buffers={}", arguments.shared_buffers),
     ];
-    let nodes: Vec<_> =
+    let mut nodes: Vec<_> =
         (0..arguments.nodes).map(|_| database.start_node(&options)).collect::<Result<_, _>>()?;
     let clients = try_join_all(nodes.iter().map(|node| connect_to(&node.endpoint))).await?;
     let primary_client = connect_to(&primary.endpoint).await?;
@@ -74,12 +79,52 @@ pub async fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> 
             [50, 99, 100].map(|percent| lags[(lags.len() - 1) * percent / 100].as_millis());
         println!("WAL {wal_rate:.1} MB/s: lag p50 {median} ms, p99 {p99} ms, max {max} ms");
     }
+    for _ in 0..3 {
+        measure_catch_up(&primary.endpoint, &mut nodes, &clients, arguments).await?;
+    }
     let query = "select sum(aid::int8 * abalance) from pgbench_accounts where aid <= 100000";
     let expected = primary.endpoint.run_sql(query)?;
     for node in &nodes {
         node.endpoint.wait_for_replay(&primary.endpoint)?;
         ensure!(node.endpoint.run_sql(query)? == expected, "a read node has other balances");
     }
+    Ok(())
+}
+
+/// Prints the rate at which all nodes receive and replay a backlog. Above it they fall behind. A
+/// primary that shares their machine slows down before it reaches that rate.
+async fn measure_catch_up(
+    primary: &Endpoint,
+    nodes: &mut [NodeProcess],
+    clients: &[Client],
+    arguments: &Arguments,
+) -> Result<()> {
+    let write_marker = || {
+        let query = "select pg_logical_emit_message(false, '', '', true) - '0/0'";
+        anyhow::Ok(primary.run_sql(query)?.parse::<u64>()?)
+    };
+    nodes.iter_mut().for_each(|node| node.send_signal(Signal::SIGSTOP));
+    let start = write_marker()?;
+    primary.run_pgbench(&[
+        "--no-vacuum",
+        &format!("--file={}", primary.socket_directory.join(SCRIPT_NAME).display()),
+        &format!("--client={}", arguments.clients),
+        &format!("--transactions={}", arguments.backlog.div_ceil(arguments.clients)),
+    ])?;
+    let (end, resume_time) = (write_marker()?, Instant::now());
+    nodes.iter_mut().for_each(|node| node.send_signal(Signal::SIGCONT));
+    let followers = clients.iter().map(async |client| {
+        let (sender, markers) = mpsc::channel(1);
+        sender.try_send((end.into(), resume_time))?;
+        drop(sender);
+        follow_markers(client, markers).await
+    });
+    let slowest = try_join_all(followers).await?.concat().into_iter().max().unwrap_or_default();
+    let megabytes = (end - start) as f64 / 1e6;
+    println!(
+        "backlog {megabytes:.0} MB: replayed at {:.1} MB/s",
+        megabytes / slowest.as_secs_f64()
+    );
     Ok(())
 }
 
