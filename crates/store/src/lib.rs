@@ -39,13 +39,11 @@ mod read;
 mod reconstruction;
 mod recovery;
 mod replay;
-mod replay_queue;
 mod shard_transfer;
 pub mod simulated_disk;
 mod slots;
 mod status;
 mod store;
-mod urgent_queue;
 
 pub use catalog::ShardState;
 pub use config::StoreConfig;

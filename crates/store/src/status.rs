@@ -6,7 +6,7 @@ use surgepage_format::{PAGE_SIZE, PageId, Position};
 
 use crate::Store;
 use crate::catalog::Ordinal;
-use crate::urgent_queue::Urgency;
+use crate::replay::Urgency;
 
 /// The urgency of a chain of twice the limit.
 const OVERDUE_URGENCY: Urgency = 2;

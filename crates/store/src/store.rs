@@ -21,7 +21,7 @@ use crate::manifest::Manifest;
 use crate::memory::{Region, RegionPool};
 use crate::reconstruction::{Task, TaskId};
 use crate::recovery::Recovery;
-use crate::replay_queue::ReplayQueue;
+use crate::replay::ReplayQueue;
 use crate::slots::SlotAllocator;
 use crate::{StoreConfig, StoreCounters};
 

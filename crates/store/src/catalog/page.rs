@@ -7,7 +7,7 @@ use surgepage_format::{Position, RecordFormat, RecordTraits};
 use crate::history::RecordGroup;
 use crate::journal::{Address, NO_ANCHOR};
 use crate::prefetch::ANCHOR_INTERVAL;
-use crate::urgent_queue::Urgency;
+use crate::replay::Urgency;
 
 /// A page with two older versions usually gets more, so its list skips the small capacities.
 const MIN_SPILLED_VERSION_CAPACITY: usize = 4;

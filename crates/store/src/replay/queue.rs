@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
+use super::urgent_queue::{UrgentQueue, compute_urgency};
 use crate::catalog::{ActivePage, ChainLength, Ordinal, PageTable};
 use crate::reconstruction::TaskId;
-use crate::urgent_queue::{UrgentQueue, compute_urgency};
 
 /// The count limit bounds the cache misses of walking a chain, whatever its records cost to apply.
 pub(crate) const DEFAULT_CHAIN_LIMIT: ChainLength =
