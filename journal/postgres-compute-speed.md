@@ -1,6 +1,6 @@
 # Speed of PostgreSQL compute nodes
 
-All runs were on a 32-core VM whose disk and other cores were busy. Compare only figures from one table. The current figures
+Unless a section says otherwise, runs were on a 32-core VM whose disk and other cores were busy. Compare only figures from one table. The current figures
 and their commands are in `docs/postgres.md`.
 
 ## Commits
@@ -26,8 +26,30 @@ Pipelining was rejected without a run. Sending WAL early does not help, because 
 Releasing the lock inside the sync hook lets PostgreSQL's shared write position move backwards. Waiting outside the lock, as
 synchronous replication does, lets a cancelled commit become visible before it is saved.
 
-The result is 0.86 to 1.00 of stock, so the target of 1.0 is missed. What remains is the log's latency for a single append. A
-comparison with each replica on its own machine has not been run.
+That gave 0.86 to 1.00 of stock.
+
+## Commits and page misses on an idle machine
+
+These runs were on a separate 32-core VM. A flush took 700 us with one client and 1,200 us with 64. A trace of system calls and
+wake-ups showed five wake-ups of 50-130 us in a row besides the disk's, each of which also costs the waker 20-50 us.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| The log writes zeros ahead of small writes, so a sync converts no extent. | A 4 KiB write and sync: 252-263 to 177-185 us. pgbench with 32 clients: 9,045 and 9,053 to 8,683 and 9,690, within noise. The guess that this was the main cost was wrong. | Yes |
+| The leader answers before it notifies followers, and notifies outside its lock. | It removes up to four sends from the traced path. Ratios to stock at 8 and 32 clients: 1.03 and 1.09 to 1.00 and 1.12, within noise. | Yes |
+| The flushing backend polls. | Flushes are 30-70 us shorter. Up to 3% with 64 clients, and one client fell from 837-956 to 597-624. | No |
+| Four threads serve page reads instead of one. | Select-only, 32 clients: 16,000-17,100 to 35,100-35,300. Read-write: a miss takes 430 instead of 560-600 us, 7,630-7,860 to 7,940-8,080. | Yes |
+| Those threads poll for 200 us after a request. | A miss takes 340-350 us, 8,030-8,300. | Yes |
+| Backends poll for their pages. | A miss takes 300-330 us, with no gain in throughput. | No |
+
+Backend polling is in the commit "Serve a compute node's page reads on their own threads". Polling by `sched_yield` can lose a
+time slice for each request on a saturated machine, so the agent now stops polling after a yield of over 200 us.
+
+With 8 to 64 clients the result is 1.00 to 1.12 of stock. Most of the difference from the earlier figures comes from the machine:
+on another VM of the same kind, without the second change, the ratios were 0.92 to 1.16. One client runs at about 600 or at 750-950
+on either server, probably depending on whether it shares a core with its backend; its ratios of 0.77 and 1.36 on the two VMs show
+only that. With data ten times shared buffers, two serial misses in each transaction leave 0.76 to 0.90. Only a local page cache
+would remove those. Untried: polling in the log replicas, which would cost up to six cores, and one machine for each replica.
 
 ## Replay on read nodes
 
@@ -47,8 +69,9 @@ back to stock redo. Lag p99 of three alternating runs with one read node, and of
 The cost moves to queries, which fetch evicted pages again. In one run of each, under constant index churn, range queries were 5%
 slower on a node that held most of its data and 7% slower on one that held little, while the writer happened to be 21% faster.
 
-The rate at which the new version falls behind was not reached, because the primary was the limit. The highest was 36 MB/s with 47
-nodes on 20 busy cores, with lag p50 25 ms and p99 728 ms. There is no relay tier.
+Rising rates never made the new version fall behind, because a primary on the same machine slows down first. So the benchmark also
+pauses the read nodes, writes a backlog and times its replay. The profile is flat: the library has 2% of the samples, against 26% for
+PostgreSQL and 17% for its system calls. There is no relay tier.
 
 ## Scans
 
