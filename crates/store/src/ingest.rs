@@ -53,6 +53,11 @@ impl Store {
         self.io.unfinished_write_bytes < MAX_UNFINISHED_WRITE_BYTES
     }
 
+    /// Returns the unfinished writes as a fraction of those at which [`Self::can_ingest`] fails.
+    pub fn get_write_buffer_usage(&self) -> f64 {
+        self.io.unfinished_write_bytes as f64 / MAX_UNFINISHED_WRITE_BYTES as f64
+    }
+
     /// Indexes `frame`, which must start at the received position and cover [`Self::list_shards`].
     pub fn ingest(&mut self, frame: &RecordsFrame<'_>) -> Result<(), IngestError> {
         self.prepare_frame(frame)?;

@@ -45,6 +45,8 @@ pub struct WorkerSample {
     /// The pending records, as a fraction of the memory for them. Above 1 the oldest are only on
     /// disk, where each costs a reader or replay one more disk read.
     pub record_memory_usage: f64,
+    /// The used fraction of the buffers for unfinished writes. At 1 indexing pauses.
+    pub write_buffer_usage: f64,
     /// The used fraction of the disk. At 1 the worker cannot store more log.
     pub disk_usage: f64,
     /// The estimated replay time of the chains that are far above the chain limit.

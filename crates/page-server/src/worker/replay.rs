@@ -184,6 +184,7 @@ impl Worker {
             memory_usage: usage.pinned_memory_bytes as f64 / self.server.memory.store_bytes as f64,
             record_memory_usage: usage.pending_journal_bytes as f64
                 / usage.spill_threshold_bytes as f64,
+            write_buffer_usage: self.store.get_write_buffer_usage(),
             overdue_replay_time: self.store.sum_overdue_replay_time(),
             ..self.replay.sample
         };

@@ -6,6 +6,7 @@
 //! docs/controller.md has the stability argument.
 
 mod age_limit;
+mod disk_budget;
 mod overload;
 mod read_guard;
 
@@ -15,9 +16,10 @@ use std::time::Duration;
 use surgepage_format::Position;
 
 use self::age_limit::AgeLimit;
+use self::disk_budget::compute_disk_queue_delay;
 use self::overload::OverloadLimiter;
 use self::read_guard::ReadGuard;
-use super::{DISK_QUEUE_DELAY, ReplayPolicy};
+use super::ReplayPolicy;
 use crate::filter::SmoothedRatio;
 use crate::pushback::THROTTLE_FRACTION;
 use crate::replay::sample::{SampleDelta, SampleHistory};
@@ -50,13 +52,6 @@ const CATCH_UP_SECONDS: f64 = 0.025;
 
 /// The smallest budget while there is work. It lets replay measure its cost.
 const MIN_CPU_SHARE: f64 = 0.02;
-
-/// The backlog over which the disk budget rises. It gets there only if replay cannot keep up.
-const DISK_URGENCY_BACKLOG: Range<f64> = 0.68..0.8;
-
-/// The largest disk budget. A device whose latency varies by itself needs it
-/// to reach its throughput, and a read that takes one disk read still meets 4 ms.
-const MAX_DISK_QUEUE_DELAY: Duration = Duration::from_micros(1500);
 
 #[derive(Default)]
 pub(super) struct FeedbackPolicy {
@@ -97,9 +92,11 @@ impl ReplayPolicy for FeedbackPolicy {
             1.0 + (MAX_PEAK_FACTOR - 1.0) * normalize_to_range(swing, 0.0..DEADLINE - SETPOINT);
         let gain = peak_factor * self.read_guard.get_pace_factor() * compute_gain(backlog);
         let age_pace = self.age_limit.compute_pace(now, sample, settings.max_record_age);
-        let disk_queue_delay = DISK_QUEUE_DELAY
-            + (MAX_DISK_QUEUE_DELAY - DISK_QUEUE_DELAY)
-                .mul_f64(normalize_to_range(backlog, DISK_URGENCY_BACKLOG));
+        let disk_queue_delay = compute_disk_queue_delay(
+            backlog,
+            sample.write_buffer_usage,
+            self.read_guard.get_disk_severity(),
+        );
         let write_limit = self.overload_limiter.compute_limit(&delta, sample, settings);
         if gain.is_infinite() || write_limit.is_some() {
             self.cursor = sample.replayed;

@@ -11,12 +11,13 @@ const FILTER_SECONDS: f64 = 0.25;
 /// The fraction of delayed reads at which replay is slowed the most. It is what p99 allows.
 const SATURATING_WAIT_FRACTION: f64 = 0.01;
 
-/// It moves the lag from 50% to 65% of the bound, where more records share each image.
-const MIN_PACE_FACTOR: f64 = 0.4;
+/// It moves the lag from 50% to 58% of the bound, where more records share each image.
+const MIN_PACE_FACTOR: f64 = 0.7;
 
 #[derive(Default)]
 pub(super) struct ReadGuard {
     wait_fraction: SmoothedRatio,
+    disk_wait_fraction: SmoothedRatio,
 }
 
 impl ReadGuard {
@@ -25,11 +26,24 @@ impl ReadGuard {
         let age = delta.seconds / FILTER_SECONDS;
         // Adding `age` lets the fraction decay when reads stop.
         self.wait_fraction.add_sample(wait_count, delta.read_count + age, age);
+        self.disk_wait_fraction.add_sample(
+            delta.read_waits.disk as f64,
+            delta.read_count + age,
+            age,
+        );
     }
 
     /// Returns the factor by which replay slows down.
     pub fn get_pace_factor(&self) -> f64 {
-        let severity = self.wait_fraction.get_ratio().unwrap_or(0.0) / SATURATING_WAIT_FRACTION;
-        1.0 - (1.0 - MIN_PACE_FACTOR) * severity.min(1.0)
+        1.0 - (1.0 - MIN_PACE_FACTOR) * compute_severity(&self.wait_fraction)
     }
+
+    /// Returns how much reads suffer from the disk, from 0 to 1.
+    pub fn get_disk_severity(&self) -> f64 {
+        compute_severity(&self.disk_wait_fraction)
+    }
+}
+
+fn compute_severity(wait_fraction: &SmoothedRatio) -> f64 {
+    (wait_fraction.get_ratio().unwrap_or(0.0) / SATURATING_WAIT_FRACTION).min(1.0)
 }
