@@ -9,27 +9,19 @@ use std::time::Duration;
 use super::normalize_to_range;
 use crate::replay::policy::DISK_QUEUE_DELAY;
 
-/// The delay while reads wait for the disk and replay has headroom.
-const MIN_DELAY: Duration = Duration::from_micros(250);
-
 /// With this delay, a read that needs one disk read still takes under 4 ms.
 const MAX_DELAY: Duration = Duration::from_micros(1500);
 
 /// The backlog over which the delay rises to its maximum.
-const URGENT_BACKLOG: Range<f64> = 0.58..0.8;
+const URGENT_BACKLOG: Range<f64> = 0.62..0.8;
 
 /// The same for the write buffers. Oldest-first replay alone fills only an eighth of them.
 const URGENT_WRITE_BUFFER_USAGE: Range<f64> = 0.2..0.6;
 
-pub(super) fn compute_disk_queue_delay(
-    backlog: f64,
-    write_buffer_usage: f64,
-    wait_severity: f64,
-) -> Duration {
-    let relaxed_delay = DISK_QUEUE_DELAY - (DISK_QUEUE_DELAY - MIN_DELAY).mul_f64(wait_severity);
+pub(super) fn compute_disk_queue_delay(backlog: f64, write_buffer_usage: f64) -> Duration {
     let urgency = normalize_to_range(backlog, URGENT_BACKLOG)
         .max(normalize_to_range(write_buffer_usage, URGENT_WRITE_BUFFER_USAGE));
-    relaxed_delay + (MAX_DELAY - relaxed_delay).mul_f64(urgency)
+    DISK_QUEUE_DELAY + (MAX_DELAY - DISK_QUEUE_DELAY).mul_f64(urgency)
 }
 
 #[cfg(test)]
@@ -37,10 +29,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn waiting_reads_lower_the_delay_only_while_there_is_headroom() {
-        assert_eq!(compute_disk_queue_delay(0.5, 0.0, 0.0), DISK_QUEUE_DELAY);
-        assert_eq!(compute_disk_queue_delay(0.5, 0.0, 1.0), MIN_DELAY);
-        assert_eq!(compute_disk_queue_delay(0.8, 0.0, 1.0), MAX_DELAY);
-        assert_eq!(compute_disk_queue_delay(0.0, 0.6, 1.0), MAX_DELAY);
+    fn delay_rises_only_when_the_backlog_or_the_write_buffers_lack_headroom() {
+        assert_eq!(compute_disk_queue_delay(0.6, 0.125), DISK_QUEUE_DELAY);
+        assert_eq!(compute_disk_queue_delay(0.8, 0.0), MAX_DELAY);
+        assert_eq!(compute_disk_queue_delay(0.0, 0.6), MAX_DELAY);
     }
 }

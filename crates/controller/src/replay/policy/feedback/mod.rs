@@ -92,11 +92,7 @@ impl ReplayPolicy for FeedbackPolicy {
             1.0 + (MAX_PEAK_FACTOR - 1.0) * normalize_to_range(swing, 0.0..DEADLINE - SETPOINT);
         let gain = peak_factor * self.read_guard.get_pace_factor() * compute_gain(backlog);
         let age_pace = self.age_limit.compute_pace(now, sample, settings.max_record_age);
-        let disk_queue_delay = compute_disk_queue_delay(
-            backlog,
-            sample.write_buffer_usage,
-            self.read_guard.get_disk_severity(),
-        );
+        let disk_queue_delay = compute_disk_queue_delay(backlog, sample.write_buffer_usage);
         let write_limit = self.overload_limiter.compute_limit(&delta, sample, settings);
         if gain.is_infinite() || write_limit.is_some() {
             self.cursor = sample.replayed;

@@ -17,7 +17,6 @@ const MIN_PACE_FACTOR: f64 = 0.7;
 #[derive(Default)]
 pub(super) struct ReadGuard {
     wait_fraction: SmoothedRatio,
-    disk_wait_fraction: SmoothedRatio,
 }
 
 impl ReadGuard {
@@ -26,24 +25,11 @@ impl ReadGuard {
         let age = delta.seconds / FILTER_SECONDS;
         // Adding `age` lets the fraction decay when reads stop.
         self.wait_fraction.add_sample(wait_count, delta.read_count + age, age);
-        self.disk_wait_fraction.add_sample(
-            delta.read_waits.disk as f64,
-            delta.read_count + age,
-            age,
-        );
     }
 
     /// Returns the factor by which replay slows down.
     pub fn get_pace_factor(&self) -> f64 {
-        1.0 - (1.0 - MIN_PACE_FACTOR) * compute_severity(&self.wait_fraction)
+        let severity = self.wait_fraction.get_ratio().unwrap_or(0.0) / SATURATING_WAIT_FRACTION;
+        1.0 - (1.0 - MIN_PACE_FACTOR) * severity.min(1.0)
     }
-
-    /// Returns how much reads suffer from the disk, from 0 to 1.
-    pub fn get_disk_severity(&self) -> f64 {
-        compute_severity(&self.disk_wait_fraction)
-    }
-}
-
-fn compute_severity(wait_fraction: &SmoothedRatio) -> f64 {
-    (wait_fraction.get_ratio().unwrap_or(0.0) / SATURATING_WAIT_FRACTION).min(1.0)
 }
