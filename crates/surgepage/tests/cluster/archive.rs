@@ -207,7 +207,7 @@ async fn pages_survive_export_import_and_restore() {
 }
 
 #[tokio::test]
-async fn lost_archive_is_replaced_while_the_cluster_runs() {
+async fn lost_archive_is_replaced_online() {
     let cluster = TestCluster::start_with(ClusterLayout::default(), shorten_intervals).await;
     let (client, mut history) = (cluster.connect(), PageHistory::new());
     let writer = client.open_writer().await.unwrap();

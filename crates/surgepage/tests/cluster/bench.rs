@@ -228,7 +228,7 @@ fn bad_usage_exits_with_status_2() {
 }
 
 #[test]
-fn scripts_of_init_bench_run_a_checked_load_over_tls() {
+fn init_bench_scripts_run_a_checked_load_over_tls() {
     let directory = BenchDirectory::new();
     let ports = [(); 2].map(|()| PortReservation::acquire().unwrap());
     run_command(&[
