@@ -44,6 +44,10 @@ struct Arguments {
     /// The duration of each read pattern
     #[arg(long, default_value = "3s")]
     duration: humantime::Duration,
+    /// Keep the readers from sleeping. Over loopback the server's core pays for waking them, which
+    /// it does not for readers on other machines (journal/socket-cpu.md). It needs five free CPUs
+    #[arg(long)]
+    polling_readers: bool,
     /// The stages to run
     #[arg(long, value_delimiter = ',', default_value = "cached,disk,index")]
     stages: Vec<Stage>,
@@ -97,12 +101,10 @@ async fn main() -> Result<()> {
     tokio::time::sleep(Duration::from_secs(2)).await;
 
     let cached_page_count = page_count.min((memory_limit.as_u64() / 4 / PAGE_SIZE as u64) as u32);
-    for stage in arguments.stages {
+    for &stage in &arguments.stages {
         match stage {
-            Stage::Cached => {
-                benchmark.measure_reads(stage, cached_page_count, *arguments.duration).await?
-            }
-            Stage::Disk => benchmark.measure_reads(stage, page_count, *arguments.duration).await?,
+            Stage::Cached => benchmark.measure_reads(stage, cached_page_count, &arguments).await?,
+            Stage::Disk => benchmark.measure_reads(stage, page_count, &arguments).await?,
             Stage::Index => {
                 benchmark.measure_indexing(arguments.backlog.as_u64(), arguments.write_skew).await?
             }
@@ -135,9 +137,20 @@ impl Benchmark {
         }
     }
 
-    async fn measure_reads(&self, stage: Stage, page_count: u32, duration: Duration) -> Result<()> {
+    async fn measure_reads(
+        &self,
+        stage: Stage,
+        page_count: u32,
+        arguments: &Arguments,
+    ) -> Result<()> {
         let config = self.cluster.get_config();
-        let warm_up = ReadPattern { page_count, pages_per_request: 4, depth: 1, duration };
+        let warm_up = ReadPattern {
+            page_count,
+            pages_per_request: 4,
+            depth: 1,
+            duration: *arguments.duration,
+            is_polling: arguments.polling_readers,
+        };
         run_readers(config, &self.database, warm_up)?;
         let shapes = match stage {
             Stage::Cached => [(1, 1), (1, 4), (1, 8), (8, 1)].as_slice(),
@@ -155,10 +168,10 @@ impl Benchmark {
             println!(
                 "{stage:?}, {depth} x {pages_per_request} pages in flight: {:.0} pages/s, p99 {:.2?}, \
                  {:.1} us of CPU, {:.0} disk reads/s",
-                read_count / duration.as_secs_f64(),
+                read_count / pattern.duration.as_secs_f64(),
                 latencies[latencies.len() * 99 / 100],
                 (after.process.cpu_seconds - before.process.cpu_seconds) * 1e6 / read_count,
-                disk_read_count as f64 / duration.as_secs_f64(),
+                disk_read_count as f64 / pattern.duration.as_secs_f64(),
             );
         }
         Ok(())

@@ -25,6 +25,8 @@ pub struct ReadPattern {
     /// The requests in flight on each connection.
     pub depth: usize,
     pub duration: Duration,
+    /// Whether the threads poll their sockets instead of sleeping.
+    pub is_polling: bool,
 }
 
 struct Request {
@@ -42,6 +44,13 @@ pub fn run_readers(
     let run_thread = || {
         let readers = (0..CONNECTIONS_PER_THREAD).map(|_| run_reader(config, database, pattern));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        if pattern.is_polling {
+            runtime.spawn(async {
+                loop {
+                    tokio::task::yield_now().await;
+                }
+            });
+        }
         anyhow::Ok(runtime.block_on(try_join_all(readers))?.concat())
     };
     std::thread::scope(|scope| {
