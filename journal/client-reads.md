@@ -75,6 +75,7 @@ cores. Client CPU for each read, in us:
 The guess was wrong for plaintext. Shared buffers stay: they won three of four runs with TLS, and an
 idle connection no longer holds 16 KiB (80 KiB with TLS), which counts with 1,000 servers. The direct
 write is in the history ("Share receive buffers, and send a lone request directly") and was removed.
+A profile later showed its gain, and it is back (`socket-cpu.md`).
 
 What is left is the kernel's cost for each message. One connection for each server instead of each
 worker would batch more, but would add a hop between threads in the server. It was not tried.

@@ -12,7 +12,7 @@ Whatever arrived during a turn is the next batch, so there is no batching timer.
 
 - The scheduler is a spawned task, not the `block_on` future. tokio polls that future before the tasks that the same `epoll` call woke, which would put one more replay quantum before every read.
 - Strict priority for reads would starve replay long before the core is full, because single reads are served at their most expensive. Background work therefore runs at least every 300 us.
-- io_uring for sockets was not built. In the profile, the time is in TCP and in waking the receiver (14-18%), not in system call entry.
+- io_uring for sockets was not built. In the profile, the time is in TCP and in waking the receiver (14-18%), not in system call entry. `socket-cpu.md` measures it.
 
 ## Changes
 
