@@ -24,3 +24,11 @@ The first seconds of the reference run had windows of 11-38 ms, long after the p
 The test file system is mounted with `discard`, and unlinking one 16 MiB file took 3.4-3.8 ms. Truncating it in steps of 1 MiB took 0.3-0.5 ms a step.
 When the archive catches up after a bulk load, every log replica removes its surplus segments at once, so they now go through `remove_file_gradually`.
 Afterwards the worst second of the first phase was 0.6 ms. That is one run, and the slow ones had other work beside them, so the gain is not isolated.
+
+That was still too fast. In three block traces of pulse.toml on an idle machine, each of the worst 50 ms intervals had disk reads of 3-6 ms and 10-25 MB of discards, from three replicas at about 200 MB/s each.
+The steps are now 32 ms apart, unless 128 files wait. In one run each, pulse.toml had slow windows of 5, 5 and 10 ms before, and one of 4.5 ms after, together with another fix.
+
+## The target is not constant
+
+On a virtual disk whose latency varies by more than 0.5 ms without any queue, the window stays at its minimum of about three requests, and writers get pushback from a mostly idle device.
+The controller therefore raises the target to 1.5 ms as the backlog nears pushback. `replay-controller.md` has the figures.

@@ -31,7 +31,7 @@ this first pass happens earlier, and that the whole urgent queue should limit wr
 
 | Variant | Read p99, ms | `saved_rate_cv` |
 |---|---|---|
-| Urgent first; the first 128 urgent chains limit writers (kept) | 1.1, 2.8 | 0.15, 0.22 |
+| Urgent first; the first 128 urgent chains limit writers | 1.1, 2.8 | 0.15, 0.22 |
 | Up to half of the quanta reserved for oldest-first replay | 99, 95 | 0.53, 0.59 |
 | A sampled estimate of the whole urgent queue limits writers | 1.1, 5.1 | 0.14, 0.63 |
 | Both | 5.2, 5.4 | 0.58, 0.56 |
@@ -39,6 +39,42 @@ this first pass happens earlier, and that the whole urgent queue should limit wr
 The first row was measured with that limit off, which it almost is on this workload. The reserve
 moves the debt onto hot chains, where readers pay for it. The queue limit oscillates whenever it is
 the binding one. Both were removed before they were committed.
+
+## The root cause of the dip
+
+With records of 28 or 40 us, writers fell to 0.8 and 0.2 MB/s, from steady rates of 3.7 and 2.6. At
+40 us the worst window was 823 ms. These are two faults.
+
+**Readers.** The urgent queue was first in, first out. Once it fell behind, every page waited equally
+long, so the most written pages collected the longest chains. It now takes the longest chain first,
+and the hot page limit counts every chain above twice the chain limit. That limit had oscillated
+because its time constant was 31 ms, about the report delay. It is now 175 ms. On a single hot page
+this changes nothing (`saved_rate_cv` 0.07 against 0.08).
+
+**Writers.** Lag measures positions, not work. When it first reaches 87%, far more redo is pending
+than in the steady state at that lag, and the remaining 13% cannot cover the difference. No rate law
+in that range can help: with half the gain, the lag rose to 99% and writers still fell to 0.8 MB/s.
+
+| Option | Verdict |
+|---|---|
+| Throttle from half of the bound, by the applied rate | Not built. The applied rate is also low at the start of a burst that replay can sustain, so rated load would get pushback. |
+| **Hold the pending redo time constant, once redo alone needs the whole core** | Chosen. More lag cannot reduce redo, so the overload is certain. |
+
+| Variant | Machine | Lowest / steady MB/s | `saved_rate_cv` | Worst window, ms |
+|---|---|---|--:|--:|
+| 28 us, first version | 8 cores | 0.8 / 3.7 | 0.22 | 36 |
+| 28 us, longest first | the same | 0.9 / 3.6 | 0.17 | 4.9 |
+| 28 us, longest first, half the gain | the same | 0.8 / 3.3 | 0.22 | 8.4 |
+| 28 us, with the limit on pending redo | idle, data in memory | 3.9 / 4.2 | 0.02 | 1.7 |
+| 40 us, first version | 8 cores | 0.2 / 2.6 | 0.49 | 823 |
+| 40 us, longest first | 8 cores | 0.9 / 3.0 | 0.31 | 2.6 |
+| 40 us, with the limit on pending redo (kept) | idle, data in memory | 2.6 / 3.1 | 0.14 | 3.9 |
+| The same, counting chains from 4 times the limit | the same | 2.3 / 3.1 | 0.17 | 31 |
+
+At 40 us the rest of the variation comes from the first 10 s, in which the hot page limit still
+allows 1.5 times the steady rate. The cost is that pushback starts at about 65% of the bound instead
+of 87%. In alternating runs of overload.toml with data in memory, `feedback` saved 5.20 and
+5.32 MB/s, `idle` 5.34 and `age` 5.37. An overload of the disk still has only the lag limit.
 
 ## The rate law by itself
 

@@ -33,7 +33,7 @@ groups:
         annotations:
           summary: Writers are being slowed. `surgepage top` names the server and the resource.
       - alert: SurgepageApplyLagHigh
-        # Replay holds the lag at half of the bound while it keeps up.
+        # Replay holds the lag at 50-60% of the bound while it keeps up.
         expr: max by (job, instance) (surgepage_apply_lag_bytes / surgepage_max_apply_lag_bytes) > 0.7
         for: 30s
         labels: { severity: warning }
