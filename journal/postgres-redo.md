@@ -37,3 +37,16 @@ Two differences were PostgreSQL's own. 18.6's GiST delete redo sets a flag that 
 
 A wrong guess: `recovery_target_action = shutdown` does not write dirty buffers, so the standby's files were stale. A session
 would have set hint bits. The test now promotes a copy, and a failing `recovery_end_command` stops it after its checkpoint.
+
+## A second review
+
+A model that had not written the code read every redo routine beside PostgreSQL 18.6's, and found no difference. The GiST flag is
+`F_TUPLES_DELETED`, which only `pageinspect` reads. The test had masked it on every GiST page; it now requires it after a delete
+record and compares it everywhere else. The review's findings were around redo:
+
+| Finding | Fix |
+|---|---|
+| Right after an import, the stream had no WAL to compare, and accepted a clone with the same system id and timeline. A test reproduced it. | Compare the last segment, imported WAL included. Checking only the first record's back link would pass for two idle servers, whose records have equal offsets. If the log ends at a segment boundary and the primary has removed that segment, there is still nothing to compare. |
+| A backup with a missing or truncated file was imported, and its pages were absent. | Check lengths against `backup_manifest`. Page checksums already cover the contents. |
+| A capture starts with 16 MB of padding, so the load test in CI and the first phase of month-end replayed almost no records. | Preload the first segment. |
+| The import read and wrote 8 KiB for each WAL record: 25 to 27 s for a backup with 450 MB of WAL. | Group 128 MiB of WAL by page, rewrite pages on every core, and upload WAL concurrently: 6.5 to 7.1 s. The three were not measured apart. Most of the remaining CPU time is the kernel's. |
