@@ -139,7 +139,9 @@ that leave memory: a disk that cannot keep up makes reads slower until the lag b
 
 ## Open
 
-- pulse.toml's first window had 4.5 ms from disk waits on an idle machine.
+- pulse.toml's first window had 4.5 ms from disk waits on an idle machine. Two traced starts on
+  another machine had worst windows of 2.2 and 2.5 ms. With equal I/O, the device's slowest reads took
+  about 0.8 ms in one and 2.3 ms in the other, so the host may still be writing back the preload.
 - overload.toml had 8 windows of 4 to 29 ms in its last run there, and one of 22 ms with the first
   version. A profile of another run showed no pause of the worker above 5.3 ms. The cause is unknown.
 - Read p99 under CPU overload was suspected to have risen between a448af9 and ffef6f0. Those commits
