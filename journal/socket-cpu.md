@@ -53,6 +53,21 @@ Not built:
 
 A worker now spends about 21 us on each read outside the store, against the C program's 14.
 
+## One core's read rate
+
+In the disk stage of `stages`, half of the server's core went to `send`, and almost half of that to one unlock, which we
+take for the interrupt that wakes a sleeping reader. A server does not pay that for readers on other machines.
+`--polling-readers` removes it from the measurement; it changes nothing in the server. Pages a second (p99 in ms), one
+run each, on eight cores of a busy machine:
+
+| In flight on each of 48 connections | Sleeping readers | Polling readers |
+|---|---|---|
+| Cached, 1 page | 57,000 (1.7) | 91,000 (1.2) |
+| Cached, 4 requests of 1 page | 162,000 (2.4) | 174,000 (1.9) |
+| Cached, 1 request of 8 pages | 167,000 (4.0) | 219,000 (2.2) |
+| Disk, 2 requests of 1 page | 46,000 (3.9) | 47,000 (4.0) |
+| Disk, 1 request of 2 pages | 33,000 (4.8) | 48,000 (3.2) |
+
 ## Read overload
 
 With 80,000 reads a second offered to each worker, every refusal had a receive and a send of its own, about as costly
