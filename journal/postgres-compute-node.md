@@ -51,3 +51,6 @@ PostgreSQL's WAL source, and listed the promises in `docs/postgres.md`. It found
 only counted each client's commits, applied one fault at a time, and never partitioned the primary. The `promises` test records
 every transaction and what every reader saw. Its proxy can hold back only the log's replies, so that commits are saved without
 the primary's knowledge. Page servers' addresses come from the shard map, so the proxy cuts off only the log.
+
+Two runs of 30 rounds (110,965 acknowledged commits) and two of the pgbench test's 45 (56,253) passed. With a planted bug, a flush
+that gives up waiting after 50 ms, both tests failed.
