@@ -47,3 +47,9 @@ its archive on a 1.5 GB file system, filled it from outside for about 20 s in mi
 |---|---|
 | ext4 on a loop device, with a page server and the log leader killed and restarted while it was full | Page servers, a log replica and the archive met the full disk. No read failed, nothing was wrong or lost, and writes resumed unaided. |
 | tmpfs | The same, without the kills: `bench` could not write a restarted node's process id file. |
+
+## A blind spot of the simulator
+
+Seed 8468 reported a log that started after the trim position. The replica had trimmed and then met a disk error in the
+same step, and the checker observed only steps that succeeded. It now records that trim too, so the trim is also checked
+against the page servers' checkpoints. The release build aborted without naming the seed, which took a search to find.

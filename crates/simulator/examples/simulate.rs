@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use surgepage_simulator::{run_seed, run_seeds};
+use surgepage_simulator::{get_current_seed, run_seed, run_seeds};
 
 #[derive(Parser)]
 struct Options {
@@ -19,6 +19,11 @@ struct Options {
 
 fn main() -> ExitCode {
     let Options { first_seed, seeds, trace } = Options::parse();
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        eprintln!("seed {} fails", get_current_seed());
+        print_panic(panic)
+    }));
     let result =
         if trace { run_seed(first_seed, true) } else { run_seeds(first_seed..first_seed + seeds) };
     match result {

@@ -9,6 +9,7 @@ mod log;
 mod page_server;
 mod world;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -36,8 +37,18 @@ pub struct Violation {
     pub message: String,
 }
 
+thread_local! {
+    static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Returns the seed that this thread runs. A build that aborts on a panic gets no [`Violation`].
+pub fn get_current_seed() -> u64 {
+    CURRENT_SEED.get()
+}
+
 /// Runs one seed on the current thread. With `is_traced`, it prints every event.
 pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, Violation> {
+    CURRENT_SEED.set(seed);
     std::panic::catch_unwind(|| cluster::Cluster::new(seed, is_traced).run_to_end()).map_err(
         |panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -71,7 +71,6 @@ impl LogChecker {
         }
         self.observe_commit(replica.get_log().get_commit());
         self.horizon = self.horizon.max(status.horizon);
-        self.trim_position = self.trim_position.max(replica.get_trim_position());
     }
 
     fn observe_commit(&mut self, commit: LogPoint) {

@@ -108,7 +108,11 @@ impl ReplicaMachine {
             (Some(process), event) => {
                 let elapsed = world.now - process.start_time;
                 process.replica.advance_time(elapsed.mul_f64(self.clock_rate));
-                process.apply_event(event, world).map_err(StorageError::from)
+                let result = process.apply_event(event, world);
+                // A step that ends in a disk error may have trimmed the log first.
+                checker.trim_position =
+                    checker.trim_position.max(process.replica.get_trim_position());
+                result.map_err(StorageError::from)
             }
         };
         if let Err(error) = result {
