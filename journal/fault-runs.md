@@ -13,7 +13,10 @@ or two copies, three or five replicas, with and without an archive) and about 14
 |---|---|---|---|
 | First | about 200 | 0 | The first four below, in about 40% of the runs |
 | After the first fixes | 84 | 0 | None |
-| On commit 26cadb8 | 48, and 5 seeds that had failed | 0 | The last one below, once |
+| On commit 26cadb8 | 48, and 5 seeds that had failed | 0 | The fifth one below, once |
+| 20-second runs on ccdae76, real disks | 116 | 0 | None |
+| On 55be5e1, where copies first took their history along | 28, and 17 of `promise_check` | 0 | The last one below, three times |
+| After its fix, up to 148bd6c | about 175, and 50 of `promise_check` | 0 | None |
 
 | Finding | Outcome |
 |---|---|
@@ -22,6 +25,13 @@ or two copies, three or five replicas, with and without an archive) and about 14
 | Memory reached 208 of 134 MB after a restart with very hot pages. | Fixed: replay copied a whole chain |
 | Memory passed its limit after a partition healed, and while catching up an image-heavy log. | The same seeds pass now |
 | Just after a wipe, a status sample can show received - applied above the bound (5.5 of 4 MB, with one copy). | A worker with nothing pending took its next frame whatever it spanned, and with few shards loaded a frame spans megabytes. Frames are now indexed in parts of a quarter of the bound. |
+| A rebuild that was interrupted logged "loaded shards" and never served them. With both copies wiped, 474 shards stayed unavailable. | Fixed: a shard whose history was being copied was not dropped for the retry |
+
+`bench` exercises only shared writers and page reads. Listing the documents' promises showed that fencing, conditional
+appends, the meaning of each refusal, subscriptions, truncation, file sizes, leases and the order of
+`get_saved_position` had no check from outside. `python/promise_check` covers them with a replay of its own. Its runs
+add drains, wipes of every page server, and a `retention` of 2 s. Two of its reported hangs were false: the wheel was
+older than a change to the shard map's encoding.
 
 Wrong guess: restarted page servers failed with "Address already in use", and io_uring's teardown was blamed. Those
 VMs' ephemeral ports start at 16384, inside the range from which local clusters picked ports. Ports now come from below
@@ -35,7 +45,20 @@ The check on 15 machines passed twice: on commit 4a26656 with about 37 randomly 
 A 20-minute rehearsal on 11ef566 (16 machines, TLS, S3, four one-worker servers at 8,000 reads a second each, 10 MB/s,
 one power loss) gave 40 million right pages, no failed read and level memory, but did not hold: read p99 was 22 ms, and
 one server on a contended host caused 366 s of pushback while its worker averaged 60% busy. A third of its reads waited
-for the disk, and oldest-first replay got 16 s of CPU. It was not repeated on a later commit.
+for the disk, and oldest-first replay got 16 s of CPU. It was not repeated at that size.
+
+The check passed again on 148bd6c, and the rehearsal was repeated on 26f0e03. Steps of 40 s on ccdae76 first showed that
+these machines replay a 22nd of the rated load for each server without pushback, but 20 minutes of appended pages fit
+their disks only at a 40th. Mistake: the client machines were then cut from four cores to three to save machine time.
+They saturated, and issued reads 5.8 ms late at p99, against 1.3 ms in the steps. That probably explains 45 ms against
+12 ms at the same load, but the hosts and the commit differed too.
+
+## Repeated bursts
+
+Nine bursts on ccdae76 peaked at 181.5 of 194.2 MB and looked level. Eighteen on 26f0e03 did not: a page server's peak
+went from 173 to 185 MiB, with a constant index and cache. It stayed at 156 to 160 MiB over 20 short bursts on tmpfs
+without an archive, and the rehearsal's servers did not grow either. The cause is not traced. The candidates are heap
+fragmentation from snapshots, and connection buffers that keep their largest size on a machine that often stalls.
 
 ## Scale-out
 

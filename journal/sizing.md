@@ -1,6 +1,8 @@
 # Sizing
 
-**Model, not a trial run.** A scaled-down run would be more exact for the machine at hand, but takes
+## First: a model alone
+
+A scaled-down run would be more exact for the machine at hand, but takes
 minutes and says nothing about which resource limits at full scale. `plan` sums over the Zipf
 distribution in groups of ranks, and prices each operation with the probe.
 
@@ -18,3 +20,23 @@ The check in docs/sizing.md is from another machine and a later build.
 
 On a fourth VM, after the calibration, 0.029 was predicted and 0.0415 still held. A shared disk's
 speed changes by more than 30% between the probe and the run.
+
+## Then: a trial of the real servers
+
+Blaming the disk's variation was partly a wrong guess. At saturation the servers used 1.5 of 2 cores and
+half of the probed reads, because they keep the device's queue short while the probe keeps 64 reads in
+flight. No constant over the probe captures that, and each change to the store made the constants stale.
+
+| Option | Cost | Outcome |
+|---|---|---|
+| Probe the disk at a shorter queue | 1 s | Not built: it would copy the store's queue rule, which changed twice in a day |
+| Bisect over `bench` runs | 4 minutes | Not built: `holds` is not monotonic on a shared host. One VM held 0.03 and 0.04, but not 0.02 |
+| One overloaded run, whose saved rate corrects all costs | 30 s | Chosen. Pushback finds the capacity by itself |
+
+Under pushback the lag is at 0.9 of its bound, which makes replay cheaper than in a run that holds, so
+the model prices the trial at its measured lag. The corrections were 1.01, 1.21, 1.22, 1.27 and 1.42 on
+8-core VMs, and 1.79 on a busy 32-core VM: that is how far the probe alone overestimates. With 80% of
+the trial's load, one machine still had no pushback at 1.43 times the prediction, so the plan takes 90%.
+
+One factor corrects both CPU and disk, so the resource that did not limit the trial may be oversized.
+The accuracy on tmpfs was not measured again.
