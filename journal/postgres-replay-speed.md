@@ -39,3 +39,5 @@ We guessed that this limit caused the slow seconds. It does not: all 14 were the
 had none. The first phase, with 1,400 rewrites a second, had a p99 of 2.4 ms, and the last, with 14,000, had 0.94 ms. Commit latency
 rose in the same seconds, so the whole disk was slow. The files grow in those seconds, and the 12 GB preload has just ended. We did
 not separate first writes to new blocks of the virtual disk from the host's write-back of the preload.
+A machine whose disk had long been in
+use had no slow second at the start, which points to the first. It had 5 later ones, while other work loaded it.
