@@ -16,7 +16,7 @@ or two copies, three or five replicas, with and without an archive) and about 14
 | On commit 26cadb8 | 48, and 5 seeds that had failed | 0 | The fifth one below, once |
 | 20-second runs on ccdae76, real disks | 116 | 0 | None |
 | On 55be5e1, where copies first took their history along | 28, and 17 of `promise_check` | 0 | The last one below, three times |
-| After its fix, up to 148bd6c | about 175, and 50 of `promise_check` | 0 | None |
+| After its fix, up to 148bd6c | 187, and 54 of `promise_check` | 0 | None |
 
 | Finding | Outcome |
 |---|---|
@@ -57,7 +57,8 @@ They saturated, and issued reads 5.8 ms late at p99, against 1.3 ms in the steps
 
 Nine bursts on ccdae76 peaked at 181.5 of 194.2 MB and looked level. Eighteen on 26f0e03 did not: a page server's peak
 went from 173 to 185 MiB, with a constant index and cache. It stayed at 156 to 160 MiB over 20 short bursts on tmpfs
-without an archive, and the rehearsal's servers did not grow either. The cause is not traced. The candidates are heap
+without an archive, while a rehearsal server went from 577 to 590 MiB in 20 minutes.
+The cause is not traced. The candidates are heap
 fragmentation from snapshots, and connection buffers that keep their largest size on a machine that often stalls.
 
 ## Scale-out
