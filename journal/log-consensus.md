@@ -31,10 +31,11 @@ votes, commits and check-quorum, so a cold start needs no special case.
 |---|---|---|
 | Plain Raft | 3, 2, 2 | Loses a committed entry. |
 | Proof by catching up, without a new entry or a confirmation | 3, 2, 2 | Loses a committed entry. |
-| Shipped | 3, 2, 2 | Safe in 0.2 million states. This size runs in CI. |
-| Shipped | 3, 3, 3 | Safe in 5.5 million states. |
-| Shipped | 5, 1, 2 | Safe in 2.0 million states. |
-| Shipped | 5, 2, 1 | Safe in 66 million states. |
+| Shipped | 3, 2, 2 | Safe in 0.3 million states. This size runs in CI. |
+| Shipped | 3, 3, 3 | Safe in 9.2 million states. |
+| Counting a process that started after the entry or election | 5, 1, 2 | Loses a committed entry. |
+| Shipped | 5, 1, 2 | Safe in 9.7 million states. |
+| Shipped | 5, 2, 1 | Not finished: no violation in 30 CPU minutes. With the timeouts below it was safe in 66 million states. |
 
 Five replicas with two terms and two entries did not fit in 9 GB.
 

@@ -7,9 +7,7 @@ versions (load, swap, drop), so a new leader needs no other state. Consistent ha
 at 1,000 servers a server has about eight copies, and random placement would overload some
 severalfold. Counting copies keeps workers within two of each other.
 
-`rereplication_timeout` is only 20 s because a repair is cancelled if the server returns. The
-replacement of a dead copy serves as soon as it is loaded: waiting for it to cover the horizon
-would leave a shard without a copy for as long as the longest lease.
+`rereplication_timeout` is only 20 s because a repair is cancelled if the server returns.
 
 ## Pacing
 
@@ -36,6 +34,22 @@ slow reads were waiting for the disk. It now deletes them after the run.
 | Zone, files deleted, separate VM | 1.44 ms | 28.4 ms | 4 |
 | Zone, files kept, shared VM | 1.47 ms | 2.4 ms | 3, two before the loss |
 
-Two spikes remain, and neither was profiled. All four runs have 3.8 to 5.9 ms in a second at the
-start of re-replication; the suspect is parsing the new shard map on the worker's core. Both server
-runs have about 5 ms two seconds after the loss.
+## The spike at the start of re-replication
+
+All four runs above had 3.8 to 5.9 ms in that second. The map's JSON listed the copies of each of
+4,096 shards. Every page server parsed it on its worker's core, each of the 48 clients parsed it, and
+each replica did so three times. It now lists each distinct copy set once, and readers of a log
+entry's batches skip it.
+
+| Run, on a separate 32-core VM | Second of the loss | Two seconds later | First second of copying | Seconds over 4 ms |
+|---|---|---|---|---|
+| Server | 0.8 ms | 0.7 ms | 1.1 ms | 0 |
+| Zone, directly after that run | 1.1 ms | 0.9 ms | 1.6 ms | 13, none in the 67 s after the loss |
+| Zone | 1.5 ms | 1.0 ms | 2.1 ms | 1 (5.8 ms), between the loss and the copying |
+
+The old encoding was not run beside these, and the store and the loader changed too, so the
+encoding's own gain is not isolated. The 5 ms that two earlier runs had two seconds after the loss did
+not recur. A guess: Linux reports a killed process's memory to the hypervisor after 2 s.
+
+In the second row, the slow reads waited for the disk on all four servers. The second run on another such
+VM also began with 24 slow seconds. The suspect is the deletion of the previous run's 30 GB.
