@@ -35,7 +35,7 @@ votes, commits and check-quorum, so a cold start needs no special case.
 | Shipped | 3, 3, 3 | Safe in 9.2 million states. |
 | Counting a process that started after the entry or election | 5, 1, 2 | Loses a committed entry. |
 | Shipped | 5, 1, 2 | Safe in 9.7 million states. |
-| Shipped | 5, 2, 1 | Not finished: no violation in 30 CPU minutes. With the timeouts below it was safe in 66 million states. |
+| Shipped | 5, 2, 1 | Not finished: no violation in 30 minutes and 5 GB. With the timeouts below it was safe in 66 million states. |
 
 Five replicas with two terms and two entries did not fit in 9 GB.
 
