@@ -84,3 +84,9 @@ A new node's first sequential scan in a 3 GB database, in MB/s:
 | The same through eight I/O workers | 377, 424, 378 |
 
 PostgreSQL 18's read streams already know the next blocks, so the library has no prefetch cache of its own to invalidate.
+
+## A reader thread without a shard map
+
+Each page reader thread first fetched the shard map on its first read. The partition test failed once on an idle
+32-core machine, where there are more such threads: a new session's read got no answer while the log was cut off.
+Every thread now fetches the map before the node serves any page.

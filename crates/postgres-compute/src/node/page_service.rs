@@ -47,9 +47,10 @@ pub async fn serve_pages(
 ) -> Result<()> {
     let state = SharedState { context, config, delayed_position: Arc::default() };
     let mut threads = JoinSet::new();
-    let senders =
-        (0..count_polling_threads().max(1)).map(|_| spawn_thread(state.clone(), &mut threads));
-    let senders = senders.collect::<Result<Vec<_>>>()?;
+    let mut senders = Vec::new();
+    for _ in 0..count_polling_threads().max(1) {
+        senders.push(spawn_thread(state.clone(), &mut threads).await?);
+    }
     let mut timer = tokio::time::interval(RECEIVE_DELAY);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut previous_saved, mut connection_count) = (Position(0), 0);
@@ -70,27 +71,34 @@ pub async fn serve_pages(
     }
 }
 
-/// Starts a thread that runs until the returned sender is dropped.
-fn spawn_thread(
+/// Starts a thread that runs until the returned sender is dropped. Waits until it has the shard
+/// map, so that its first read does not depend on the log.
+async fn spawn_thread(
     state: SharedState,
     threads: &mut JoinSet<Result<()>>,
 ) -> Result<mpsc::Sender<net::UnixStream>> {
     let ((sender, sockets), (result_sender, result)) = (mpsc::channel(64), oneshot::channel());
+    let (ready_sender, ready) = oneshot::channel();
     let run_thread = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        LocalSet::new().block_on(&runtime, accept_sockets(state, sockets))
+        LocalSet::new().block_on(&runtime, accept_sockets(state, sockets, ready_sender))
     };
     let builder = std::thread::Builder::new().name("page-reader".to_owned());
     builder.spawn(move || drop(result_sender.send(run_thread())))?;
     threads.spawn(async { result.await.map_err(std::io::Error::other)? });
+    // `threads` reports a thread that has failed instead.
+    let _ = ready.await;
     Ok(sender)
 }
 
 async fn accept_sockets(
     state: SharedState,
     mut sockets: mpsc::Receiver<net::UnixStream>,
+    ready_sender: oneshot::Sender<()>,
 ) -> Result<()> {
     let client = Client::new(&state.config)?.with_timeout(READ_TIMEOUT);
+    client.get_shard_map().await?;
+    let _ = ready_sender.send(());
     let reader = Rc::new(PageReader { state, client, activity: Notify::new() });
     let poller = reader.clone();
     tokio::task::spawn_local(
