@@ -87,6 +87,6 @@ PostgreSQL 18's read streams already know the next blocks, so the library has no
 
 ## A reader thread without a shard map
 
-Each page reader thread first fetched the shard map on its first read. The partition test failed once on an idle
-32-core machine, where there are more such threads: a new session's read got no answer while the log was cut off.
+Each page reader thread first fetched the shard map on its first read. The partition test had only run on 16
+cores or fewer, and failed twice in two runs on 32, where there are four such threads: a new session's read got no answer while the log was cut off.
 Every thread now fetches the map before the node serves any page.
