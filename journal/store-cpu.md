@@ -63,3 +63,11 @@ Inlining the entry decoder and the page lookup then took another 8% off indexing
 - **Replay as a cyclic sweep in page order** makes I/O more sequential, but writes more images at the same lag: up
   to 26% more for a page that gets about one record in each cycle.
 - **One copy rewriting a page for both** replaces a 3 us file read with a more expensive transfer over TCP.
+
+## Where it stands
+
+Alternately on one VM, the full-rate burst saved 212-228 MB/s on e887f43 and 242-261 after these changes and those
+in `socket-cpu.md`. That is less than the loop promised. With all 32 virtual CPUs busy, the store's own code runs
+about half as fast as in the loop. I guessed that the VM has only 16 physical cores, but 32 copies of a
+compute-bound cipher each ran at 82% of the speed of one. The rest is probably caches and TLBs, which the TCP
+stack keeps flushing; I did not establish that.
