@@ -84,7 +84,10 @@ class Writer:
         """Like `append`, but return once the batch is among the 64 that may be in flight."""
 
     def close(self) -> None:
-        """Wait for the submitted batches, within the client's timeout, and end the session."""
+        """Wait for the submitted batches, within the client's timeout, and end the session.
+
+        It raises the error of a batch whose PendingAppend was discarded without a `wait`.
+        """
 
     def __enter__(self) -> Self: ...
     def __exit__(self, *_exception: object) -> None: ...

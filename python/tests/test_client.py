@@ -70,6 +70,11 @@ def test_errors_have_types_and_fields(client: Client, cluster_file: Path) -> Non
         Client(cluster_file.with_name("missing"))
 
 
+def test_close_reports_a_refused_batch_that_nobody_waited_for(client: Client) -> None:
+    with pytest.raises(errors.PositionMismatchError), client.open_writer() as writer:
+        writer.submit(Batch().write((3, 1), 0, b"a"), expected_start=2**60)
+
+
 def test_signal_interrupts_a_waiting_call(client: Client) -> None:
     signal.signal(signal.SIGALRM, signal.default_int_handler)
     with pytest.raises(KeyboardInterrupt):

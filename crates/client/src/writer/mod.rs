@@ -4,8 +4,8 @@ mod session;
 mod window;
 
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -35,16 +35,36 @@ pub struct Writer {
     /// `window_slots` bounds its length.
     submissions: mpsc::UnboundedSender<Submission>,
     window_slots: Arc<Semaphore>,
-    counters: Arc<Counters>,
+    state: Arc<SharedState>,
     task: JoinHandle<Result<(), ClientError>>,
     close_guard: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
-struct Counters {
+struct SharedState {
     pushback_count: AtomicU64,
     /// The highest [`Outcome::refusal_count`] that the caller has received.
     observed_refusal_count: AtomicU64,
+    /// The first outcome of the latest refusal whose [`PendingAppend`] was dropped.
+    dropped_failure: Mutex<Option<Outcome>>,
+}
+
+impl SharedState {
+    fn record_dropped_outcome(&self, outcome: Outcome) {
+        if outcome.result.is_err() {
+            let mut failure = self.dropped_failure.lock().expect("the lock is never poisoned");
+            failure.take_if(|earlier| earlier.refusal_count < outcome.refusal_count);
+            failure.get_or_insert(outcome);
+        }
+    }
+
+    /// Fails if a batch failed, its outcome was dropped, and no other outcome has told the caller.
+    fn check_dropped_outcomes(&self) -> Result<(), ClientError> {
+        let failure = self.dropped_failure.lock().expect("the lock is never poisoned").take();
+        failure
+            .filter(|outcome| outcome.refusal_count > self.observed_refusal_count.load(Relaxed))
+            .map_or(Ok(()), |outcome| outcome.result.map(drop))
+    }
 }
 
 struct Submission {
@@ -78,12 +98,12 @@ impl Writer {
         let opened = client.call_leader(&request).await?;
         client.shared.log_service.set_epoch(opened.epoch);
         let (submissions, receiver) = mpsc::unbounded_channel();
-        let counters = Arc::new(Counters::default());
-        let session = Session::new(client.clone(), opened.writer, receiver, counters.clone());
+        let state = Arc::new(SharedState::default());
+        let session = Session::new(client.clone(), opened.writer, receiver, state.clone());
         let window_slots = Arc::new(Semaphore::new(MAX_APPENDS_IN_FLIGHT));
         let (close_guard, closed) = oneshot::channel();
         let task = tokio::spawn(session.run(closed));
-        Ok(Self { opened, submissions, window_slots, counters, task, close_guard })
+        Ok(Self { opened, submissions, window_slots, state, task, close_guard })
     }
 
     /// Returns the session's id.
@@ -98,7 +118,7 @@ impl Writer {
 
     /// Returns how many times the log leader has answered this writer with pushback.
     pub fn get_pushback_count(&self) -> u64 {
-        self.counters.pushback_count.load(Relaxed)
+        self.state.pushback_count.load(Relaxed)
     }
 
     /// Saves `batch` atomically and returns its positions. Cancelling the call does not withdraw a
@@ -129,18 +149,22 @@ impl Writer {
         let _ = self.submissions.send(Submission {
             batch,
             expected_start,
-            observed_refusal_count: self.counters.observed_refusal_count.load(Relaxed),
+            observed_refusal_count: self.state.observed_refusal_count.load(Relaxed),
             outcome,
             _window_slots: window_slots.expect("the semaphore is never closed"),
         });
-        Ok(PendingAppend { receiver, counters: self.counters.clone() })
+        Ok(PendingAppend { receiver, state: self.state.clone() })
     }
 
     /// Waits for the outcome of every submitted batch and ends the session, within the client's
     /// timeout for each step. Dropping a writer does the same in the background.
+    ///
+    /// It returns the error of a batch whose [`PendingAppend`] was dropped, unless the caller has
+    /// received that refusal through another batch.
     pub async fn close(self) -> Result<(), ClientError> {
         drop((self.submissions, self.close_guard));
-        self.task.await.unwrap_or_else(|_| Err(create_abandoned_error()))
+        let result = self.task.await.unwrap_or_else(|_| Err(create_abandoned_error()));
+        self.state.check_dropped_outcomes().and(result)
     }
 }
 
@@ -148,7 +172,7 @@ impl Writer {
 #[must_use = "only the outcome says whether the batch was saved"]
 pub struct PendingAppend {
     receiver: oneshot::Receiver<Outcome>,
-    counters: Arc<Counters>,
+    state: Arc<SharedState>,
 }
 
 impl Future for PendingAppend {
@@ -158,9 +182,18 @@ impl Future for PendingAppend {
         let outcome = ready!(Pin::new(&mut self.receiver).poll(context));
         let outcome = outcome.map_err(|_| create_abandoned_error())?;
         if outcome.result.is_err() {
-            self.counters.observed_refusal_count.fetch_max(outcome.refusal_count, Relaxed);
+            self.state.observed_refusal_count.fetch_max(outcome.refusal_count, Relaxed);
         }
         Poll::Ready(outcome.result)
+    }
+}
+
+impl Drop for PendingAppend {
+    fn drop(&mut self) {
+        self.receiver.close();
+        if let Ok(outcome) = self.receiver.try_recv() {
+            self.state.record_dropped_outcome(outcome);
+        }
     }
 }
 

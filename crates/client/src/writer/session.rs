@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::window::Window;
-use super::{Counters, Submission};
+use super::{SharedState, Submission};
 use crate::log_service::{LEADER_CHECK_INTERVAL, LogService};
 use crate::{Client, ClientError};
 
@@ -25,7 +25,7 @@ pub(super) struct Session {
     client: Client,
     writer: WriterId,
     submissions: mpsc::UnboundedReceiver<Submission>,
-    counters: Arc<Counters>,
+    state: Arc<SharedState>,
     window: Window,
     /// How long the leader asked the writer to wait before it resends.
     resend_delay: Duration,
@@ -36,10 +36,10 @@ impl Session {
         client: Client,
         writer: WriterId,
         submissions: mpsc::UnboundedReceiver<Submission>,
-        counters: Arc<Counters>,
+        state: Arc<SharedState>,
     ) -> Self {
-        let window = Window::new(writer);
-        Self { client, writer, submissions, counters, window, resend_delay: Duration::ZERO }
+        let window = Window::new(writer, state.clone());
+        Self { client, writer, submissions, state, window, resend_delay: Duration::ZERO }
     }
 
     /// Saves batches until the handle is gone, which `closed` signals, and then ends the session.
@@ -136,7 +136,7 @@ impl Session {
                 return Err(error.into());
             }
             Err(ServiceError::Pushback { retry_after_micros, .. }) => {
-                self.counters.pushback_count.fetch_add(1, Relaxed);
+                self.state.pushback_count.fetch_add(1, Relaxed);
                 if self.resend_delay.is_zero() {
                     self.resend_delay =
                         Duration::from_micros(retry_after_micros).min(MAX_PUSHBACK_DELAY);

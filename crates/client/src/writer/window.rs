@@ -8,11 +8,12 @@
 //! Otherwise a delayed copy of the old batch could be saved in place of the new one.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use surgepage_protocol::message::{Append, Appended, MAX_APPENDS_IN_FLIGHT};
 use surgepage_protocol::{DecodeError, ServiceError, WriterId};
 
-use super::{Outcome, Submission};
+use super::{Outcome, SharedState, Submission};
 use crate::ClientError;
 
 struct Entry {
@@ -23,6 +24,7 @@ struct Entry {
 
 pub(super) struct Window {
     writer: WriterId,
+    state: Arc<SharedState>,
     entries: VecDeque<Entry>,
     /// The sequence number of the first entry.
     first_sequence: u64,
@@ -42,9 +44,10 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn new(writer: WriterId) -> Self {
+    pub fn new(writer: WriterId, state: Arc<SharedState>) -> Self {
         Self {
             writer,
+            state,
             entries: VecDeque::new(),
             first_sequence: 1,
             sent_count: 0,
@@ -176,8 +179,10 @@ impl Window {
     }
 
     fn report_outcome(&self, submission: Submission, result: Result<Appended, ClientError>) {
-        // The caller may have dropped its `PendingAppend`.
-        let _ = submission.outcome.send(Outcome { result, refusal_count: self.refusal_count });
+        let outcome = Outcome { result, refusal_count: self.refusal_count };
+        if let Err(outcome) = submission.outcome.send(outcome) {
+            self.state.record_dropped_outcome(outcome);
+        }
     }
 }
 

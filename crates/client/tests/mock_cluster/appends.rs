@@ -55,3 +55,22 @@ async fn fencing_after_a_lost_reply_is_an_unknown_outcome() {
     assert_eq!(outcome, Err(ClientError::OutcomeUnknown { cause: cause.clone() }));
     assert_eq!(writer.append(vec![2]).await, Err(cause.into()));
 }
+
+#[tokio::test]
+async fn close_reports_only_a_refusal_that_the_caller_has_not_received() {
+    let mut cluster = MockCluster::start().await;
+    let cause = ServiceError::invalid("the batch is malformed");
+    for (awaits_later_batch, expected) in [(false, Err(cause.clone().into())), (true, Ok(()))] {
+        let writer = cluster.client.open_writer().await.unwrap();
+        let scenario = async {
+            drop(writer.submit(vec![1], None).await.unwrap());
+            if awaits_later_batch {
+                let aborted = ClientError::Aborted { cause: cause.clone() };
+                assert_eq!(writer.append(vec![2]).await, Err(aborted));
+            }
+            writer.close().await
+        };
+        let refuse_request = |request: Request| request.send_error(WHOLE_REQUEST, cause.clone());
+        assert_eq!(cluster.run_with(scenario, refuse_request).await, expected);
+    }
+}

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use surgepage_client::{Client, ClusterConfig, Endpoint, ServiceError};
 use surgepage_protocol::config::{LogReplicaConfig, PageServerConfig};
-use surgepage_protocol::control::log::{GetShardMap, GetShardMapVersion, OpenWriter, OpenedWriter};
+use surgepage_protocol::control::log::{
+    CloseWriter, GetShardMap, GetShardMapVersion, OpenWriter, OpenedWriter,
+};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, encode_error};
 use surgepage_protocol::shard::ShardMap;
@@ -132,6 +134,7 @@ async fn serve_connection(
             GetShardMapVersion::METHOD => {
                 GetShardMapVersion::encode_reply(output, id, &Ok(map.version))
             }
+            CloseWriter::METHOD => CloseWriter::encode_reply(output, id, &Ok(())),
             _ => OpenWriter::encode_reply(output, id, &Ok(opened)),
         });
     }

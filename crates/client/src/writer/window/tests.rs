@@ -87,7 +87,7 @@ fn log_holds_exactly_the_batches_reported_as_saved_in_order() {
     for seed in 0..3000 {
         let mut simulation = Simulation {
             random: fastrand::Rng::with_seed(seed),
-            window: Window::new(WriterId(1)),
+            window: Window::new(WriterId(1), Arc::default()),
             outcomes: Vec::new(),
             requests: VecDeque::new(),
             replies: VecDeque::new(),
