@@ -28,6 +28,8 @@ pub enum OpenFile {
     InitForkCopy,
     /// A WAL segment, with the two numbers that follow the timeline in its name.
     Wal { high_bits: u64, index: u64 },
+    /// A file with an absolute path, such as a backup that the server writes. It outlasts the node.
+    External,
 }
 
 /// An open segment file of a main fork, a visibility map or an init fork.
@@ -74,6 +76,9 @@ pub fn is_unlogged(path: &str) -> bool {
 
 impl OpenFile {
     pub fn from_path(descriptor: c_int, path: &str) -> Option<Self> {
+        if path.starts_with('/') {
+            return Some(Self::External);
+        }
         let Some(name) = path.strip_prefix("pg_wal/") else {
             let segment = Segment::from_path(descriptor, path)?;
             let is_init_fork = segment.first_page.fork == INIT_FORK;

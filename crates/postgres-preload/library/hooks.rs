@@ -162,14 +162,18 @@ unsafe extern "C" fn posix_fadvise(
 extern "C" fn fdatasync(descriptor: c_int) -> c_int {
     match get_open_file(descriptor) {
         Some(OpenFile::Wal { .. }) => convert_result(agent::flush_wal().map(|()| 0)) as c_int,
-        _ => 0,
+        _ => fsync(descriptor),
     }
 }
 
-/// No local file is used after a crash, so none needs to reach the disk.
+/// No file of the data directory is used after a crash, so none needs to reach the disk.
 #[unsafe(no_mangle)]
-extern "C" fn fsync(_descriptor: c_int) -> c_int {
-    0
+extern "C" fn fsync(descriptor: c_int) -> c_int {
+    match get_open_file(descriptor) {
+        // SAFETY: the call takes no pointer.
+        Some(OpenFile::External) => unsafe { libc::fsync(descriptor) },
+        _ => 0,
+    }
 }
 
 #[unsafe(no_mangle)]

@@ -58,6 +58,7 @@ declare_originals! {
     ftruncate(descriptor: c_int, length: i64) -> c_int;
     posix_fallocate(descriptor: c_int, offset: i64, length: i64) -> c_int;
     posix_fadvise(descriptor: c_int, offset: i64, length: i64, advice: c_int) -> c_int;
+    fsync(descriptor: c_int) -> c_int;
     unlink(path: *const c_char) -> c_int;
 }
 
