@@ -6,6 +6,8 @@
 
 mod clients;
 mod replies;
+#[cfg(test)]
+mod tests;
 mod waiting;
 
 use std::rc::Rc;

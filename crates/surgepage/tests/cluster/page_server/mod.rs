@@ -24,7 +24,7 @@ use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::{ServerId, WorkerId};
-use surgepage_transport::Endpoint;
+use surgepage_transport::{Connection, Endpoint};
 use tokio::time::timeout;
 
 use crate::harness::{TIMEOUT, TestCluster, encode_write, run_command, wait_until};

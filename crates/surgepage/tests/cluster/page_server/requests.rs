@@ -2,6 +2,25 @@
 
 use super::*;
 
+impl Scenario {
+    async fn connect_to_worker(&self) -> Connection {
+        open_connection(self.cluster.get_config(), Endpoint::Worker(WORKER)).await
+    }
+
+    /// Requests the first `page_count` pages at the end of the log.
+    fn send_request(&self, connection: &Connection, kind: FrameKind, id: u64, page_count: u32) {
+        let page_ids: Vec<_> =
+            (0..page_count).map(|block| PageId::new(1, block).to_bytes()).collect();
+        let request = GetPages {
+            position: self.history.end,
+            epoch: ANY_EPOCH,
+            wait_timeout: TIMEOUT,
+            page_ids: &page_ids,
+        };
+        connection.sender.send(|output| request.encode_as(kind, output, id));
+    }
+}
+
 #[tokio::test]
 async fn read_waits_for_its_position_without_blocking_others() {
     let Scenario { cluster: _cluster, client, writer, .. } = Scenario::start(1, LONG_HISTORY).await;
@@ -35,17 +54,9 @@ async fn overloaded_worker_refuses_new_reads_at_once() {
     let delay_micros = LONG_HISTORY.as_micros() as u64;
     scenario.inject_fault(InjectedFault::SlowDisk { delay_micros }, LONG_HISTORY).await;
 
-    let mut connection =
-        open_connection(scenario.cluster.get_config(), Endpoint::Worker(WORKER)).await;
-    let page_ids: Vec<_> = (0..64).map(|block| PageId::new(1, block).to_bytes()).collect();
-    let request = GetPages {
-        position: scenario.history.end,
-        epoch: ANY_EPOCH,
-        wait_timeout: TIMEOUT,
-        page_ids: &page_ids,
-    };
+    let mut connection = scenario.connect_to_worker().await;
     let error: ServiceError = wait_until("a read is refused", async || {
-        connection.sender.send(|output| request.encode(output, 0));
+        scenario.send_request(&connection, FrameKind::GetPages, 0, 64);
         loop {
             let frame = timeout(Duration::from_millis(150), connection.reader.read_frame())
                 .await
@@ -63,26 +74,17 @@ async fn overloaded_worker_refuses_new_reads_at_once() {
 #[tokio::test]
 async fn slow_client_gets_every_reply_intact() {
     const REQUEST_COUNT: u64 = 16;
+    const PAGE_COUNT: u32 = 256;
     let mut scenario = Scenario::start(1, LONG_HISTORY).await;
     scenario.append_records(MAX_APPLY_LAG_BYTES).await;
-    let mut connection =
-        open_connection(scenario.cluster.get_config(), Endpoint::Worker(WORKER)).await;
-    let page_ids: Vec<_> = (0..256).map(|block| PageId::new(1, block).to_bytes()).collect();
-    let request = GetPages {
-        position: scenario.history.end,
-        epoch: ANY_EPOCH,
-        wait_timeout: TIMEOUT,
-        page_ids: &page_ids,
-    };
+    let mut connection = scenario.connect_to_worker().await;
     // The 32 MiB of replies exceed the socket's buffers. Copies are never refused for overload.
     for request_id in 0..REQUEST_COUNT {
-        connection
-            .sender
-            .send(|output| request.encode_as(FrameKind::CopyPages, output, request_id));
+        scenario.send_request(&connection, FrameKind::CopyPages, request_id, PAGE_COUNT);
     }
     tokio::time::sleep(Duration::from_millis(300)).await;
     let mut answered_items = BTreeSet::new();
-    while answered_items.len() < REQUEST_COUNT as usize * page_ids.len() {
+    while answered_items.len() < REQUEST_COUNT as usize * PAGE_COUNT as usize {
         let frame = timeout(TIMEOUT, connection.reader.read_frame()).await.unwrap().unwrap();
         assert_eq!(frame.kind, FrameKind::Page);
         assert!(answered_items.insert((frame.request_id, frame.item_index)));
