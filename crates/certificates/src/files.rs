@@ -1,19 +1,16 @@
 //! Reading and writing PEM files.
 
 use std::error::Error;
-use std::fs::{File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::File;
 use std::path::Path;
 use std::time::SystemTime;
 
 use rcgen::KeyPair;
-use surgepage_protocol::config::read_text;
+use surgepage_protocol::config::{read_text, write_text};
 use x509_parser::prelude::{GeneralName, parse_x509_certificate};
 
 use crate::{CertificateError, describe_file_error};
 
-pub const PUBLIC_MODE: u32 = 0o644;
 pub const PRIVATE_MODE: u32 = 0o600;
 
 pub struct Certificate {
@@ -28,19 +25,8 @@ pub fn read_file(path: &Path) -> Result<String, CertificateError> {
     File::open(path).and_then(read_text).map_err(describe_file_error(path))
 }
 
-/// Replaces the file at `path` atomically and durably.
-pub fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), CertificateError> {
-    let write = || -> io::Result<()> {
-        let directory = path.with_file_name(".");
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(&directory)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(directory)?.sync_all()
-    };
-    write().map_err(describe_file_error(path))
+pub fn write_file(path: &Path, text: &str, new_file_mode: u32) -> Result<(), CertificateError> {
+    write_text(path, text, new_file_mode).map_err(describe_file_error(path))
 }
 
 /// Reads the file's first certificate.

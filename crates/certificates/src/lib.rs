@@ -20,13 +20,11 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use surgepage_protocol::NodeId;
-use surgepage_protocol::config::{ClusterConfig, TlsConfig, format_certificate_name};
+use surgepage_protocol::config::{ClusterConfig, PUBLIC_MODE, TlsConfig, format_certificate_name};
 use surgepage_protocol::control::Role;
 use uuid::Uuid;
 
-use crate::files::{
-    PRIVATE_MODE, PUBLIC_MODE, read_certificate, read_file, read_private_key, write_file,
-};
+use crate::files::{PRIVATE_MODE, read_certificate, read_file, read_private_key, write_file};
 
 /// How long a credential is valid, unless the caller chooses.
 pub const DEFAULT_VALIDITY: Duration = Duration::from_hours(365 * 24);

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use humantime_serde::re::humantime::format_duration;
 use serde::{Deserialize, Serialize, Serializer};
 use surgepage_format::Position;
@@ -16,6 +15,7 @@ use uuid::Uuid;
 pub use crate::archive_config::ArchiveConfig;
 use crate::node_config::validate_addresses;
 pub use crate::node_config::{NodeConfig, parse_host};
+pub use crate::text_file::{PUBLIC_MODE, read_text, write_text};
 pub use crate::tls_config::{TlsConfig, format_certificate_name};
 use crate::{ReplicaId, ServerId};
 
@@ -201,10 +201,7 @@ impl ClusterConfig {
         let mut config = self.clone();
         config.edit_paths(|path| *path = path.strip_prefix(base_directory).unwrap_or(path).into());
         let text = toml::to_string(&config).map_err(|error| to_error(error.to_string()))?;
-        let temporary_path = path.with_added_extension("tmp");
-        std::fs::write(&temporary_path, text)
-            .and_then(|()| std::fs::rename(&temporary_path, path))
-            .map_err(|error| to_error(error.to_string()))
+        write_text(path, &text, PUBLIC_MODE).map_err(|error| to_error(error.to_string()))
     }
 
     /// Makes this process's connections use the credential `name`, if the cluster has TLS.
@@ -296,13 +293,6 @@ fn read_config_file(path: &Path) -> io::Result<String> {
         )));
     }
     text
-}
-
-/// Reads UTF-8 text, or text in the encoding that its byte order mark names.
-pub fn read_text(input: impl io::Read) -> io::Result<String> {
-    io::read_to_string(
-        DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input),
-    )
 }
 
 fn check_unique<T: Ord + std::fmt::Display>(

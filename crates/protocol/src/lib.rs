@@ -19,6 +19,7 @@ pub mod placement;
 pub mod planted_bug;
 pub mod records;
 pub mod shard;
+mod text_file;
 mod tls_config;
 
 pub use error::{DecodeError, ServiceError};

@@ -1,6 +1,6 @@
 //! What `import`, `export` and `restore` share.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -8,7 +8,8 @@ use bytesize::ByteSize;
 use surgepage_archive::{Archive, ReconstructOptions, TransferSummary};
 use surgepage_client::Client;
 use surgepage_format::{PAGE_SIZE, Position};
-use surgepage_protocol::config::{ClusterConfig, read_text};
+use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use surgepage_protocol::config::{ClusterConfig, PUBLIC_MODE, read_text, write_text};
 
 use crate::record_format::create_record_format;
 
@@ -72,7 +73,20 @@ pub fn update_config_file(path: &Path, config: &ClusterConfig) -> anyhow::Result
     document["record_format"] = toml_edit::value(&config.record_format);
     document["start_position"] = toml_edit::value(i64::try_from(config.start_position.0)?);
     document["is_imported"] = toml_edit::value(true);
-    let staged_path = path.with_added_extension("tmp");
-    std::fs::write(&staged_path, document.to_string())?;
-    Ok(std::fs::rename(staged_path, path)?)
+    Ok(write_text(path, &document.to_string(), PUBLIC_MODE)?)
+}
+
+/// Returns the configuration file of the local cluster in `directory`. If there is none, it creates
+/// one with the changes of `edit_config`.
+pub fn prepare_local_cluster(
+    directory: &Path,
+    edit_config: impl FnOnce(&mut ClusterConfig),
+) -> anyhow::Result<PathBuf> {
+    let binary = std::env::current_exe()?;
+    let cluster = if LocalCluster::exists(directory) {
+        LocalCluster::open(&binary, directory)?
+    } else {
+        LocalCluster::create(&binary, directory, &ClusterLayout::default(), edit_config)?
+    };
+    Ok(cluster.get_config_path())
 }

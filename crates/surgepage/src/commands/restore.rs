@@ -1,18 +1,18 @@
 //! `surgepage restore`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Context;
 use surgepage_archive::restore_cluster;
 use surgepage_format::Position;
-use surgepage_local_cluster::{ClusterLayout, LocalCluster};
 use surgepage_postgres_compute::RestoredDatabase;
 use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::transfer::{
-    build_reconstruct_options, format_summary, open_archive_at, update_config_file,
+    build_reconstruct_options, format_summary, open_archive_at, prepare_local_cluster,
+    update_config_file,
 };
 
 /// Create a new cluster from the pages of an archived position
@@ -51,7 +51,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     archive.check_archived(position).await?;
     let database = RestoredDatabase::prepare(&source_config, position).await?;
     let target_path = match local_directory {
-        Some(directory) => prepare_local_cluster(&directory, &source_config)?,
+        Some(directory) => prepare_local_cluster(&directory, |config| {
+            config.record_format.clone_from(&source_config.record_format);
+            config.shard_count = source_config.shard_count;
+        })?,
         None => std::path::absolute(target.expect("clap requires --target without --dir"))?,
     };
     let target_config =
@@ -69,18 +72,4 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let text = format_summary("restored", summary, start_time);
         format!("{text}\nstart the new cluster's nodes from {}", target_path.display())
     })
-}
-
-/// Returns the configuration file of the local cluster in `directory`, creating it if needed.
-fn prepare_local_cluster(directory: &Path, source: &ClusterConfig) -> anyhow::Result<PathBuf> {
-    let binary = std::env::current_exe()?;
-    let cluster = if LocalCluster::exists(directory) {
-        LocalCluster::open(&binary, directory)?
-    } else {
-        LocalCluster::create(&binary, directory, &ClusterLayout::default(), |config| {
-            config.record_format.clone_from(&source.record_format);
-            config.shard_count = source.shard_count;
-        })?
-    };
-    Ok(cluster.get_config_path())
 }

@@ -1,9 +1,10 @@
 //! `dev`, `init`, `append`, `get-page` and `status`, as a user runs them.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 
+use surgepage_client::{ClusterConfig, PAGE_SIZE};
 use surgepage_local_cluster::{LocalCluster, PortReservation};
 
 use crate::harness::{
@@ -128,4 +129,25 @@ async fn init_writes_a_working_cluster_with_private_keys_for_each_host() {
     };
     append("writer").expect_success();
     append("reader").expect_error(1, "needs the writer role");
+}
+
+#[test]
+fn import_updates_the_target_of_a_linked_configuration_and_keeps_its_mode() {
+    let cluster = TestCluster::create(Default::default(), |_| {});
+    let config_path = cluster.get_config_path();
+    let [link_path, pages_path] =
+        ["link.toml", "pages"].map(|name| config_path.with_file_name(name));
+    symlink(&config_path, &link_path).unwrap();
+    fs::set_permissions(&config_path, fs::Permissions::from_mode(0o640)).unwrap();
+    fs::create_dir(&pages_path).unwrap();
+    fs::write(pages_path.join("1"), [1; PAGE_SIZE]).unwrap();
+    run_command(&[
+        "import",
+        pages_path.to_str().unwrap(),
+        "--cluster",
+        link_path.to_str().unwrap(),
+    ])
+    .expect_success();
+    assert!(link_path.is_symlink() && ClusterConfig::load(&config_path).unwrap().is_imported);
+    assert_eq!(fs::metadata(&config_path).unwrap().permissions().mode() & 0o777, 0o640);
 }

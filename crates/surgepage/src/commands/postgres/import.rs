@@ -1,16 +1,15 @@
 //! `surgepage postgres import`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use serde_json::json;
-use surgepage_local_cluster::{ClusterLayout, LocalCluster};
 use surgepage_postgres::Lsn;
 use surgepage_postgres_compute::Backup;
 use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::OutputArguments;
-use crate::transfer::update_config_file;
+use crate::transfer::{prepare_local_cluster, update_config_file};
 
 /// Load a base backup into a cluster that has never started
 ///
@@ -38,7 +37,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let backup = Backup::open(&arguments.backup)?;
     let config_path = match &arguments.directory {
-        Some(directory) => open_local_cluster(directory)?.get_config_path(),
+        Some(directory) => prepare_local_cluster(directory, |_| {})?,
         None => arguments.cluster.expect("clap requires --cluster without --dir"),
     };
     let mut config = ClusterConfig::load(&config_path)?;
@@ -58,12 +57,4 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             )
         },
     )
-}
-
-fn open_local_cluster(directory: &Path) -> anyhow::Result<LocalCluster> {
-    let binary = std::env::current_exe()?;
-    Ok(match LocalCluster::exists(directory) {
-        true => LocalCluster::open(&binary, directory)?,
-        false => LocalCluster::create(&binary, directory, &ClusterLayout::default(), |_| {})?,
-    })
 }
