@@ -13,6 +13,7 @@ use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::page_server::{GetServerStatus, ServerStatus, WorkerStatus};
+use surgepage_protocol::control::statistics::LatencyHistogram;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -79,6 +80,11 @@ impl NodeStatus {
             (Counter::ImagesWritten, _) => sum_workers(|worker| worker.images_written),
             (Counter::DiskReadBytes, _) => sum_workers(|worker| worker.disk_read_bytes),
             (Counter::DiskWrittenBytes, _) => sum_workers(|worker| worker.disk_written_bytes),
+            (Counter::PositionWaits, _) => sum_workers(|worker| worker.reads.waits.position),
+            (Counter::ChainWaits, _) => sum_workers(|worker| worker.reads.waits.chain),
+            (Counter::DiskWaits, _) => sum_workers(|worker| worker.reads.waits.disk),
+            (Counter::CpuWaits, _) => sum_workers(|worker| worker.reads.waits.cpu),
+            (Counter::StandbyLogBytes, _) => sum_workers(|worker| worker.standby_log_bytes),
             _ => 0.0,
         }
     }
@@ -93,15 +99,25 @@ pub(crate) enum Counter {
     ImagesWritten,
     DiskReadBytes,
     DiskWrittenBytes,
+    PositionWaits,
+    ChainWaits,
+    DiskWaits,
+    CpuWaits,
+    StandbyLogBytes,
 }
 
-const COUNTERS: [Counter; 6] = [
+const COUNTERS: [Counter; 11] = [
     Counter::PageServerCpuSeconds,
     Counter::LogServerCpuSeconds,
     Counter::PushbackSeconds,
     Counter::ImagesWritten,
     Counter::DiskReadBytes,
     Counter::DiskWrittenBytes,
+    Counter::PositionWaits,
+    Counter::ChainWaits,
+    Counter::DiskWaits,
+    Counter::CpuWaits,
+    Counter::StandbyLogBytes,
 ];
 
 /// The cluster at one time.
@@ -110,6 +126,8 @@ pub(crate) struct Sample {
     pub time: Instant,
     /// Indexed by [`Counter`].
     pub totals: [f64; COUNTERS.len()],
+    /// The time that reads have spent inside the page servers.
+    pub server_latencies: LatencyHistogram,
     /// The largest of any worker.
     pub apply_lag_bytes: u64,
     /// The mean over all workers.
@@ -144,6 +162,7 @@ pub(crate) struct Observations {
     /// The latest status of each node that answers, and when it was requested.
     statuses: BTreeMap<NodeId, (Instant, NodeStatus)>,
     totals: [f64; COUNTERS.len()],
+    server_latencies: LatencyHistogram,
     term: u64,
     saved: Position,
 }
@@ -156,6 +175,9 @@ impl Observations {
             // A counter decreases only when its process restarts.
             self.totals[counter as usize] +=
                 if value < previous { value } else { value - previous };
+        }
+        for (worker, previous) in status.get_workers().iter().zip(previous_status.get_workers()) {
+            self.server_latencies.add_difference(&worker.reads.latency, &previous.reads.latency);
         }
         match status {
             NodeStatus::LogReplica(replica) => {
@@ -197,6 +219,7 @@ impl Observations {
         self.samples.push(Sample {
             time: Instant::now(),
             totals: self.totals,
+            server_latencies: self.server_latencies,
             apply_lag_bytes: lags.max().unwrap_or(0),
             replay_budget: total_budget / self.list_workers().count().max(1) as f64,
             memory_bytes: memory_sizes.max().unwrap_or(0),

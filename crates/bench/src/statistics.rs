@@ -107,6 +107,8 @@ pub(crate) struct PhaseStatistics {
     pub future_reads: Latencies,
     /// The time from a read's scheduled time until the generator issued it.
     pub send_delays: Latencies,
+    /// The CPU time of the client threads.
+    pub client_cpu_time: Duration,
     pub offered_bytes: u64,
     pub saved_record_count: u64,
     pub saved_bytes_by_writer: Vec<u64>,
@@ -175,6 +177,7 @@ impl LoadStatistics {
             phase.hot_page_reads.merge(&other.hot_page_reads);
             phase.future_reads.merge(&other.future_reads);
             phase.send_delays.merge(&other.send_delays);
+            phase.client_cpu_time += other.client_cpu_time;
             phase.offered_bytes += other.offered_bytes;
             phase.saved_record_count += other.saved_record_count;
             let saved_bytes = phase.saved_bytes_by_writer.iter_mut();

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
+use rustix::time::{ClockId, clock_gettime};
 use surgepage_checker::generator::Random;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
@@ -65,7 +66,10 @@ pub(crate) async fn run_phases(
         }
     }
     for phase_index in 0..run.workload.phases.len() {
+        let initial_cpu_time = get_thread_cpu_time();
         scheduler.run_phase(phase_index).await.name_operation("wait for a timer")?;
+        scheduler.measurement.statistics.borrow_mut().phases[phase_index].client_cpu_time =
+            get_thread_cpu_time() - initial_cpu_time;
     }
     scheduler.append_queues.clear();
     let resolution_timeout = RESOLUTION_TIMEOUT + longest_fault;
@@ -78,6 +82,10 @@ pub(crate) async fn run_phases(
         sleep(Duration::from_millis(5)).await;
     }
     Ok((scheduler.measurement.statistics.take(), fill_offsets.into_iter().max().unwrap_or(0)))
+}
+
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
 /// Draws one Poisson process for all of a thread's clients, and gives each arrival to a random

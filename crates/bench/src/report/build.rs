@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use surgepage_checker::Verdict;
 use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::statistics::{LatencyHistogram, ReadWaitCounts};
 
 use super::{FaultReport, PhaseReport, Report, WindowReport, holds};
 use crate::load::Batching;
@@ -138,6 +139,15 @@ impl Measurements {
             future_reads: phase.future_reads.get_count(),
             future_read_failures: phase.future_reads.failure_count,
             send_delay_p99_ms: phase.send_delays.get_quantile_ms(0.99),
+            server_read_p99_ms: self.estimate_server_p99_ms(&span),
+            slow_reads: ReadWaitCounts {
+                position: get_increase(Counter::PositionWaits) as u64,
+                chain: get_increase(Counter::ChainWaits) as u64,
+                disk: get_increase(Counter::DiskWaits) as u64,
+                cpu: get_increase(Counter::CpuWaits) as u64,
+            },
+            standby_log_bytes: get_increase(Counter::StandbyLogBytes) as u64,
+            client_cpu_seconds: phase.client_cpu_time.as_secs_f64(),
             peak_apply_lag_bytes: samples
                 .iter()
                 .map(|sample| sample.apply_lag_bytes)
@@ -205,11 +215,20 @@ impl Measurements {
 
     fn get_increase(&self, counter: Counter, span: &Range<f64>) -> f64 {
         let get_total = |seconds| {
-            let sample =
-                self.cluster.samples.get(self.count_samples_until(seconds).saturating_sub(1));
-            sample.map_or(0.0, |sample| sample.totals[counter as usize])
+            self.find_sample(seconds).map_or(0.0, |sample| sample.totals[counter as usize])
         };
         get_total(span.end) - get_total(span.start)
+    }
+
+    fn find_sample(&self, seconds: f64) -> Option<&Sample> {
+        self.cluster.samples.get(self.count_samples_until(seconds).saturating_sub(1))
+    }
+
+    fn estimate_server_p99_ms(&self, span: &Range<f64>) -> Option<f64> {
+        let (first, last) = (self.find_sample(span.start)?, self.find_sample(span.end)?);
+        let mut latencies = LatencyHistogram::default();
+        latencies.add_difference(&last.server_latencies, &first.server_latencies);
+        Some(latencies.estimate_quantile(0.99)?.as_secs_f64() * 1000.0)
     }
 
     fn compute_saved_rate_cv(&self, span: &Range<f64>) -> Option<f64> {

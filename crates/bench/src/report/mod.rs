@@ -15,6 +15,7 @@ use std::path::Path;
 
 use serde::Serialize;
 use surgepage_checker::Verdict;
+use surgepage_protocol::control::statistics::ReadWaitCounts;
 
 pub(crate) use build::Measurements;
 pub(crate) use holds::READ_P99_LIMIT_MS;
@@ -73,6 +74,10 @@ pub struct PhaseReport {
     pub future_reads: u64,
     pub future_read_failures: u64,
     pub send_delay_p99_ms: Option<f64>,
+    pub server_read_p99_ms: Option<f64>,
+    pub slow_reads: ReadWaitCounts,
+    pub standby_log_bytes: u64,
+    pub client_cpu_seconds: f64,
     pub peak_apply_lag_bytes: u64,
     pub images_written: u64,
     pub page_server_cpu_seconds: f64,

@@ -46,6 +46,7 @@ const PHASE_ROWS: &[PhaseRow] = &[
     ("Read p99.9", |phase| format_milliseconds(phase.read_p999_ms)),
     ("Read p99, worst second", |phase| format_milliseconds(phase.worst_window_p99_ms)),
     ("Read p99, hot pages", |phase| format_milliseconds(phase.hot_page_read_p99_ms)),
+    ("Read p99 inside servers", |phase| format_milliseconds(phase.server_read_p99_ms)),
     ("Client send delay p99", |phase| format_milliseconds(phase.send_delay_p99_ms)),
     ("Peak apply lag", |phase| format_bytes(phase.peak_apply_lag_bytes)),
     ("Images written", |phase| format_count_rate(phase, phase.images_written)),
@@ -53,6 +54,7 @@ const PHASE_ROWS: &[PhaseRow] = &[
     ("Disk writes / log", |phase| format_number(phase.disk_written_bytes_per_log_byte, "x")),
     ("Page server CPU", |phase| format_rate(phase, phase.page_server_cpu_seconds, " cores")),
     ("Log replica CPU", |phase| format_rate(phase, phase.log_server_cpu_seconds, " cores")),
+    ("Client CPU", |phase| format_rate(phase, phase.client_cpu_seconds, " cores")),
 ];
 
 impl Report {
