@@ -6,7 +6,7 @@ use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetLineage, GetMinimumLeaseTag,
     GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion, OpenWriter, ReleaseLease,
-    SetReplicaAddress, Subscribe,
+    SetReplicaAddress, Subscribe, Unsubscribe,
 };
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::overrides::ChangeOverrides;
@@ -124,6 +124,10 @@ impl Session {
                     call.parse_params()?,
                 );
                 self.subscription = Some(subscription.await?);
+            }
+            Unsubscribe::METHOD => {
+                self.subscription = None;
+                self.answer_call(request_id, call, |Unsubscribe {}| Ok(()))
             }
             GetShardMap::METHOD => {
                 let json = handle.inspect_replica(Replica::get_shard_map_json)?;

@@ -208,18 +208,24 @@ impl<Target: FrameTarget> Fanout<Target> {
 
 impl<Target> Router<Target> {
     fn build_routes(&mut self) {
-        let mut routes_by_shard = vec![Vec::new(); self.shard_count as usize + 1];
+        let mut pairs = Vec::new();
         for (index, subscriber) in (0..).zip(&self.subscribers) {
             match &subscriber.shards {
-                Some(shards) => (shards.0.range(..ShardId(self.shard_count)))
-                    .for_each(|shard| routes_by_shard[shard.0 as usize].push(index)),
-                None => routes_by_shard[self.shard_count as usize].push(index),
+                Some(shards) => pairs.extend(
+                    shards.0.range(..ShardId(self.shard_count)).map(|shard| (shard.0, index)),
+                ),
+                None => pairs.push((self.shard_count, index)),
             }
         }
-        self.routes.clear();
-        for shard_routes in routes_by_shard {
-            self.route_starts.push(self.routes.len() as u32);
-            self.routes.extend::<Vec<u32>>(shard_routes);
+        // A counting sort by shard, since standby subscribers join and leave often.
+        let starts = &mut self.route_starts;
+        starts.resize(self.shard_count as usize + 1, 0);
+        pairs.iter().for_each(|(shard, _)| starts[*shard as usize] += 1);
+        (1..starts.len()).for_each(|shard| starts[shard] += starts[shard - 1]);
+        self.routes.resize(pairs.len(), 0);
+        for (shard, index) in pairs {
+            starts[shard as usize] -= 1;
+            self.routes[starts[shard as usize] as usize] = index;
         }
     }
 }

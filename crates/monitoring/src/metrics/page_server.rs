@@ -45,6 +45,8 @@ const WORKER_METRICS: &[MetricDefinition<WorkerStatus>] = &[
         |worker| worker.requests_refused as f64),
     ("surgepage_records_indexed_total", "Records indexed.",
         |worker| worker.records_indexed as f64),
+    ("surgepage_standby_log_bytes_total", "Log that the standby replica delivered first.",
+        |worker| worker.standby_log_bytes as f64),
     ("surgepage_cached_pages", "Pages in the cache.",
         |worker| worker.cached_page_count as f64),
     ("surgepage_checksum_failures_total", "Stored data that failed its checksum.",

@@ -41,12 +41,20 @@ impl SourceClass {
 pub(crate) struct ReplicaHealth(BTreeMap<ReplicaId, SourceClass>);
 
 impl ReplicaHealth {
-    /// Returns the best of `candidates`. Consecutive servers get different ones of equal quality.
-    pub fn choose_source(&self, server: ServerId, candidates: &[ReplicaId]) -> Option<ReplicaId> {
+    /// Returns the best of `candidates`, and the second best if that is healthy. Consecutive
+    /// servers get different ones of equal quality.
+    pub fn choose_sources(
+        &self,
+        server: ServerId,
+        mut candidates: Vec<ReplicaId>,
+    ) -> [Option<ReplicaId>; 2] {
         let get_class = |id: &ReplicaId| *self.0.get(id).unwrap_or(&SourceClass::Unreachable);
-        let best_class = candidates.iter().map(get_class).min()?;
-        let mut best = candidates.iter().filter(|id| get_class(id) == best_class);
-        best.nth(server.0 as usize % best.clone().count()).copied()
+        candidates.sort_by_key(get_class);
+        for group in candidates.chunk_by_mut(|left, right| get_class(left) == get_class(right)) {
+            group.rotate_left(server.0 as usize % group.len());
+        }
+        let second_best = candidates.get(1).filter(|id| get_class(id) <= SourceClass::Leader);
+        [candidates.first().copied(), second_best.copied()]
     }
 }
 
@@ -74,9 +82,9 @@ mod tests {
     fn servers_spread_over_followers_and_fall_back_on_the_leader() {
         let ids = [0, 1, 2].map(ReplicaId);
         let health = ReplicaHealth(ids.into_iter().zip([Follower, Leader, Follower]).collect());
-        assert_eq!(health.choose_source(ServerId(0), &ids), Some(ids[0]));
-        assert_eq!(health.choose_source(ServerId(1), &ids), Some(ids[2]));
+        assert_eq!(health.choose_sources(ServerId(0), ids.into()), [Some(ids[0]), Some(ids[2])]);
+        assert_eq!(health.choose_sources(ServerId(1), ids.into()), [Some(ids[2]), Some(ids[0])]);
         let health = ReplicaHealth(ids.into_iter().zip([Recovering, Leader]).collect());
-        assert_eq!(health.choose_source(ServerId(0), &ids), Some(ids[1]));
+        assert_eq!(health.choose_sources(ServerId(0), ids.into()), [Some(ids[1]), None]);
     }
 }

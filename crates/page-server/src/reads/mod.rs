@@ -157,6 +157,11 @@ impl ReadQueue {
         self.waiting.get_next_deadline()
     }
 
+    /// Returns the arrival time of the request that waits for the lowest position after `position`.
+    pub fn find_wait_start(&self, position: Position) -> Option<Instant> {
+        self.waiting.find_request_after(position).map(|request| request.arrival_time)
+    }
+
     /// Returns how long the client's oldest ready request has waited, if there is one.
     pub fn get_queue_delay(&self, client: ClientId, now: Instant) -> Option<Duration> {
         Some(now - self.clients.get_client(client)?.requests.front()?.ready_time)

@@ -38,6 +38,10 @@ impl WaitingRequests {
             .insert((request.position, self.next_sequence), (client, request, deadline));
     }
 
+    pub fn find_request_after(&self, position: Position) -> Option<&PageRequest> {
+        self.by_position.range((position, u64::MAX)..).next().map(|(_, (_, request, _))| request)
+    }
+
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.by_deadline.first_key_value().map(|((deadline, _), _)| *deadline)
     }

@@ -108,6 +108,9 @@ async fn read_requests(
             }
             Ok::<_, DecodeError>(true)
         })?;
+        if cell.read_state(|worker| worker.reads.get_next_deadline().is_some()) {
+            cell.has_waiting_read.notify_one();
+        }
         if !can_accept_more {
             cell.wait_until(|worker| worker.reads.has_short_queue(client)).await;
             sender

@@ -20,11 +20,14 @@ pub(crate) struct WorkerCell {
     pub(super) has_work: Notify,
     /// Notified after each turn of the scheduler.
     pub(super) has_changed: Notify,
+    /// Notified when requests have arrived and some read waits for its position.
+    pub(super) has_waiting_read: Notify,
 }
 
 impl WorkerCell {
     pub(super) fn new(worker: Worker) -> Self {
-        Self { state: RefCell::new(worker), has_work: Notify::new(), has_changed: Notify::new() }
+        let (has_work, has_changed, has_waiting_read) = Default::default();
+        Self { state: RefCell::new(worker), has_work, has_changed, has_waiting_read }
     }
 
     pub fn read_state<T>(&self, read: impl FnOnce(&Worker) -> T) -> T {

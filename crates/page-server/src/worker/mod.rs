@@ -63,6 +63,8 @@ pub(crate) struct LogState {
     /// The leader's latest reply.
     pub progress: ProgressReply,
     pub last_frame_time: Instant,
+    /// The log bytes that the standby source delivered before the primary.
+    pub standby_bytes: u64,
     /// Increases whenever the store's shards change, which needs a new subscription.
     pub shard_epoch: u64,
     /// The horizon stays at or before this position, so that images from it can be installed.

@@ -81,6 +81,7 @@ impl Worker {
             disk_write_count: disk.write_count,
             is_disk_full: self.io.is_disk_full(),
             busy_seconds: self.replay.get_busy_time().as_secs_f64(),
+            standby_log_bytes: self.log.standby_bytes,
             records_indexed: counters.records_indexed,
             requests_refused: self.reads.get_counters().requests_refused,
             index_bytes: usage.index_bytes,

@@ -101,6 +101,7 @@ fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError>
             is_lineage_current,
             progress: Default::default(),
             last_frame_time: now,
+            standby_bytes: 0,
             shard_epoch: 0,
             max_horizon: Position::MAX,
             is_paused: false,

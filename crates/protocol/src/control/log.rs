@@ -85,6 +85,11 @@ pub struct Subscribe {
 }
 define_method!(Subscribe, "subscribe", Reader, Lineage);
 
+/// Ends the connection's subscription, if it has one. No record frame follows the reply.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unsubscribe {}
+define_method!(Unsubscribe, "unsubscribe", Reader, ());
+
 /// Asks any replica for the lineage of its whole log, uncommitted entries included.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetLineage {}

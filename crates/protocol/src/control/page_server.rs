@@ -136,6 +136,8 @@ pub struct WorkerStatus {
     pub busy_seconds: f64,
     /// The per-page records that it has indexed.
     pub records_indexed: u64,
+    /// The log bytes that came from a second replica because the first was behind a waiting read.
+    pub standby_log_bytes: u64,
     /// The requests that it has refused as a whole.
     pub requests_refused: u64,
     /// The memory of its page index.

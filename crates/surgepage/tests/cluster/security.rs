@@ -73,6 +73,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
             "list_pages",
             "release_lease",
             "subscribe",
+            "unsubscribe",
         ]
     );
 }

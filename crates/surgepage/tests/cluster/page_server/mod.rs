@@ -3,6 +3,7 @@
 //! Most clusters have no archive, so a rebuild or a repair can only come from the other copy.
 
 mod disk_faults;
+mod log_sources;
 mod rebuilds;
 mod requests;
 

@@ -1,0 +1,66 @@
+//! Decides when a worker also subscribes at its standby source (journal/standby-source.md).
+//!
+//! A commit needs only the faster follower, so a reader can know a position that a worker's primary
+//! source lacks.
+
+use std::time::{Duration, Instant};
+
+use surgepage_format::Position;
+use tokio::time::sleep_until;
+
+use crate::worker::WorkerCell;
+
+const MIN_DELAY: Duration = Duration::from_millis(1);
+
+/// Hedges that deliver nothing, as for reads past the end of the log, raise the delay to this.
+const MAX_DELAY: Duration = Duration::from_millis(64);
+
+/// How long a hedge lasts if the standby delivers nothing first.
+const DELIVERY_TIMEOUT: Duration = Duration::from_millis(15);
+
+pub(super) struct HedgePolicy {
+    /// How long a read waits for its position before a hedge starts.
+    delay: Duration,
+    /// When the last hedge started or ended. Waiting before that does not count.
+    last_change_time: Instant,
+    /// Whether the standby has advanced the received position during the current hedge.
+    has_delivered: bool,
+}
+
+impl HedgePolicy {
+    pub fn new() -> Self {
+        Self { delay: MIN_DELAY, last_change_time: Instant::now(), has_delivered: false }
+    }
+
+    /// Returns once a read has waited for the delay, for a position after `min_position`. The
+    /// received position must not change during the call.
+    pub async fn wait_for_overdue_read(&self, cell: &WorkerCell, min_position: Option<Position>) {
+        let Some(min_position) = min_position else { return std::future::pending().await };
+        loop {
+            match cell.read_state(|worker| worker.reads.find_wait_start(min_position)) {
+                Some(arrival_time) => {
+                    let deadline = arrival_time.max(self.last_change_time) + self.delay;
+                    return sleep_until(deadline.into()).await;
+                }
+                None => cell.has_waiting_read.notified().await,
+            }
+        }
+    }
+
+    pub fn record_hedge_start(&mut self) {
+        (self.last_change_time, self.has_delivered) = (Instant::now(), false);
+    }
+
+    pub fn can_end_hedge(&self) -> bool {
+        self.has_delivered || self.last_change_time.elapsed() >= DELIVERY_TIMEOUT
+    }
+
+    pub fn record_delivery(&mut self) {
+        self.has_delivered = true;
+    }
+
+    pub fn record_hedge_end(&mut self) {
+        self.last_change_time = Instant::now();
+        self.delay = if self.has_delivered { MIN_DELAY } else { MAX_DELAY.min(self.delay * 5 / 4) };
+    }
+}
