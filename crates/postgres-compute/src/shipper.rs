@@ -21,14 +21,22 @@ use crate::snapshot::MetadataStore;
 const BATCH_BYTES: usize = 512 << 10;
 const _: () = assert!(MAX_PART_BYTES <= MAX_BATCH_BYTES);
 
+/// A prefix of the WAL.
+#[derive(Clone, Copy)]
+struct WalPrefix {
+    /// The end of its last whole record.
+    record_end: Position,
+    /// The start of the last identifying record that this shipper has added to it.
+    identifying_record: Option<Position>,
+}
+
 pub struct WalShipper {
     writer: Writer,
     cutter: WalCutter,
     identity: WalIdentity,
-    /// Each has the end of the last whole record up to it. The writer's window bounds the
-    /// unfinished ones.
-    pending_appends: VecDeque<(PendingAppend, Position)>,
-    saved: Position,
+    /// Each has the prefix that it completes. The writer's window bounds the unfinished ones.
+    pending_appends: VecDeque<(PendingAppend, WalPrefix)>,
+    saved: WalPrefix,
 }
 
 impl WalShipper {
@@ -46,6 +54,7 @@ impl WalShipper {
             saved = log.get_record_end();
         }
         let cutter = WalCutter::new(identity, saved);
+        let saved = WalPrefix { record_end: saved, identifying_record: None };
         Ok(Self { writer, cutter, identity, pending_appends: VecDeque::new(), saved })
     }
 
@@ -61,32 +70,42 @@ impl WalShipper {
 
     /// Returns the end of the last saved record.
     pub fn get_saved_position(&self) -> Position {
-        self.saved
+        self.saved.record_end
+    }
+
+    /// Returns the start of the last identifying record that this shipper has saved.
+    pub fn get_saved_identifying_record(&self) -> Option<Position> {
+        self.saved.identifying_record
+    }
+
+    fn get_submitted_prefix(&self) -> WalPrefix {
+        let identifying_record = self.cutter.get_last_identifying_record();
+        WalPrefix { record_end: self.cutter.get_position(), identifying_record }
     }
 
     /// Removes the whole records from `wal`, which starts at the submitted position, and submits
     /// them. The records before an invalid one are submitted too.
     pub async fn submit_records(&mut self, wal: &mut BytesMut) -> Result<()> {
         loop {
-            let start = self.cutter.get_position();
+            let previous = self.get_submitted_prefix();
+            let start = previous.record_end;
             let batch_bytes = self.cutter.cut_batch(wal, BATCH_BYTES)?;
             if batch_bytes == 0 {
                 return Ok(());
             }
             let mut batch = wal.split_to(batch_bytes);
             if batch_bytes > MAX_PART_BYTES {
-                // This frees the cutter's copy of the record.
-                self.cutter = WalCutter::new(self.identity, self.cutter.get_position());
+                self.cutter.free_record_buffer();
             }
             let saved_bytes = self.get_initial_log_end().bytes_since(start) as usize;
             let part_lengths = encode_parts(start, &mut batch, saved_bytes)?;
             batch.advance(saved_bytes);
             for length in part_lengths {
-                let end = self.cutter.get_position();
-                let part_start = Position(end.0 - batch.len() as u64);
+                let submitted = self.get_submitted_prefix();
+                let part_start = Position(submitted.record_end.0 - batch.len() as u64);
                 let append = self.writer.submit(batch.split_to(length), Some(part_start)).await?;
                 self.pending_appends
-                    .push_back((append, if batch.is_empty() { end } else { start }));
+                    .push_back((append, if batch.is_empty() { submitted } else { previous }));
             }
         }
     }

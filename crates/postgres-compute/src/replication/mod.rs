@@ -1,6 +1,7 @@
 //! Both ends of PostgreSQL's physical replication protocol.
 
 mod connection;
+mod continuity;
 pub mod sender;
 mod stream;
 mod wire;

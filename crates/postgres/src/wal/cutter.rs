@@ -19,6 +19,7 @@ pub struct WalCutter {
 struct CutState {
     position: Position,
     last_record_start: Option<Position>,
+    last_identifying_record: Option<Position>,
     /// Whether zeros from `position` to the end of its segment are padding.
     allows_padding: bool,
 }
@@ -27,13 +28,29 @@ impl WalCutter {
     /// Creates a cutter at `start`, which is the start of a record or the end of a batch.
     pub fn new(identity: WalIdentity, start: Position) -> Self {
         let allows_padding = start.0.is_multiple_of(WAL_PAGE_BYTES);
-        let state = CutState { position: start, last_record_start: None, allows_padding };
+        let state = CutState {
+            position: start,
+            last_record_start: None,
+            last_identifying_record: None,
+            allows_padding,
+        };
         Self { identity, state, scratch: Vec::new() }
     }
 
     /// Returns the end of the last batch.
     pub fn get_position(&self) -> Position {
         self.state.position
+    }
+
+    /// Returns the start of the last cut record that a forked clone of its server would not also
+    /// write: the end of a transaction or a checkpoint, which have timestamps, or a backup's end.
+    pub fn get_last_identifying_record(&self) -> Option<Position> {
+        self.state.last_identifying_record
+    }
+
+    /// Frees the buffer that joins records, which has the size of the largest one so far.
+    pub fn free_record_buffer(&mut self) {
+        self.scratch = Vec::new();
     }
 
     /// Returns the length of the next batch in `bytes`, which begin at [`Self::get_position`], and
@@ -75,7 +92,11 @@ impl WalCutter {
                     let reason = format!("the record does not link back to {}", Lsn(expected));
                     return Err(WalError::corrupt(start, reason));
                 }
-                state.allows_padding = RecordType::from_record(bytes) == RecordType::SEGMENT_SWITCH;
+                let record_type = RecordType::from_record(bytes);
+                if record_type.is_identifying() {
+                    state.last_identifying_record = Some(start);
+                }
+                state.allows_padding = record_type == RecordType::SEGMENT_SWITCH;
                 let bytes_to_page_end = reader.get_position().0.wrapping_neg() % WAL_PAGE_BYTES;
                 if state.allows_padding { bytes_to_page_end } else { 0 }
             }

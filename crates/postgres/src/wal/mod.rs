@@ -71,6 +71,11 @@ impl WalIdentity {
         (identity.segment_bytes as usize == segment.len()).then_some(identity)
     }
 
+    /// Returns the start of the segment that holds `position`.
+    pub fn get_segment_start(&self, position: Position) -> Position {
+        Position(position.0 - position.0 % u64::from(self.segment_bytes))
+    }
+
     /// Returns the file name of the segment that holds `position`.
     pub fn format_segment_name(&self, position: Position) -> String {
         let segment_index = position.0 as u32 / self.segment_bytes;

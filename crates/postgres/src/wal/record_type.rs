@@ -110,6 +110,21 @@ impl RecordType {
         self.get_operation_name().is_some()
     }
 
+    /// See [`super::WalCutter::get_last_identifying_record`].
+    #[inline]
+    pub(crate) fn is_identifying(self) -> bool {
+        const COMMIT: u8 = 0;
+        const ABORT_PREPARED: u8 = 4;
+        const SHUTDOWN_CHECKPOINT: u8 = 0;
+        const ONLINE_CHECKPOINT: u8 = 1;
+        const BACKUP_END: u8 = 5;
+        matches!(
+            (self.manager, self.opcode),
+            (manager::TRANSACTION, COMMIT..=ABORT_PREPARED)
+                | (manager::XLOG, SHUTDOWN_CHECKPOINT | ONLINE_CHECKPOINT | BACKUP_END)
+        )
+    }
+
     /// Returns the name of the resource manager.
     pub fn get_manager_name(self) -> &'static str {
         MANAGERS.get(usize::from(self.manager)).map_or("custom", |(name, _)| name)

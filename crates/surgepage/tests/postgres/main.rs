@@ -10,4 +10,5 @@ mod promises;
 mod read_node;
 mod retention;
 mod stream;
+mod stream_continuity;
 mod suites;

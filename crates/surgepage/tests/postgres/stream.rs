@@ -10,14 +10,13 @@ use anyhow::Result;
 use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer, run_command};
 
 use crate::harness::{
-    BINARY, ChildGuard, Session, TestDatabase, assert_error_contains, run_amcheck, wait_until,
-    wait_until_true,
+    BINARY, ChildGuard, Session, TestDatabase, assert_error_contains, run_amcheck, wait_until_true,
 };
 
 const HAS_WAITING_COMMIT: &str =
     "select count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep'";
 
-fn create_stream_command(database: &TestDatabase, primary: &Endpoint) -> Command {
+pub fn create_stream_command(database: &TestDatabase, primary: &Endpoint) -> Command {
     let mut command = database.create_command("stream");
     let host = primary.socket_directory.display();
     command.arg(format!("--primary=host={host} port={}", primary.port));
@@ -134,30 +133,6 @@ fn pushback_delays_the_commits_of_a_stock_primary() -> Result<()> {
     assert!(!commit.is_finished(), "19 MB of WAL were confirmed with max_apply_lag = 8 MiB");
     page_servers.iter().for_each(|&server| database.cluster.resume(server));
     commit.join().unwrap().map(drop)
-}
-
-#[test]
-fn stream_refuses_a_clone_that_forked_before_the_backup() -> Result<()> {
-    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
-    let primary =
-        TemporaryServer::start_new(&installation, &["fsync = off", "wal_keep_size = 1GB"])?;
-    // Without a signal file, the clone keeps the system id and the timeline.
-    let mut clone = primary.take_base_backup()?;
-    clone.start()?;
-    let database = TestDatabase::import(&primary.take_base_backup()?, |_| {})?;
-    for index in 0..4 {
-        clone.endpoint.run_sql(&format!("create table t{index} (); select pg_switch_wal()"))?;
-    }
-    let mut command = create_stream_command(&database, &clone.endpoint);
-    let mut stream = ChildGuard::spawn(command.stderr(Stdio::piped()))?;
-    wait_until("the stream exits or accepts the clone", || {
-        let has_slot = clone.endpoint.run_sql("select count(*) from pg_replication_slots")? != "0";
-        assert!(!has_slot, "the stream accepted the clone");
-        Ok(stream.0.try_wait()?.is_some())
-    })?;
-    let message = std::io::read_to_string(stream.0.stderr.take().unwrap())?;
-    assert!(message.contains("WAL differs from the cluster's log"), "{message}");
-    Ok(())
 }
 
 #[test]

@@ -1,0 +1,129 @@
+//! A stream accepts only the server whose WAL it has saved, and none of that server's clones.
+//!
+//! A base backup that starts without a signal file keeps the system id and the timeline.
+
+use std::process::Stdio;
+
+use anyhow::Result;
+use surgepage_postgres::Lsn;
+use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer};
+
+use crate::harness::{ChildGuard, TestDatabase, wait_until, wait_until_true};
+use crate::stream::create_stream_command;
+
+const WAL_DIFFERS: &str = "WAL differs from the cluster's log";
+
+/// Starts a server with 1 MiB segments that keeps them all.
+fn start_primary(installation: &Installation) -> Result<TemporaryServer> {
+    let mut primary = TemporaryServer::create(installation, &["--wal-segsize=1"])?;
+    primary.append_settings(&["fsync = off", "autovacuum = off", "wal_keep_size = 1GB"])?;
+    primary.start()?;
+    Ok(primary)
+}
+
+fn write_segments(server: &Endpoint, segment_count: usize) -> Result<()> {
+    let script = "create table filler (); drop table filler; select pg_switch_wal();";
+    Ok(server.run_sql(&script.repeat(segment_count)).map(drop)?)
+}
+
+/// Removes every segment so far that no slot retains.
+fn remove_old_segments(server: &mut TemporaryServer) -> Result<()> {
+    server.append_settings(&["wal_keep_size = 0"])?;
+    server.stop()?;
+    server.start()?;
+    write_segments(&server.endpoint, 8)?;
+    Ok(server.endpoint.run_sql("checkpoint; checkpoint").map(drop)?)
+}
+
+fn start_stream(database: &TestDatabase, server: &Endpoint) -> Result<ChildGuard> {
+    ChildGuard::spawn(create_stream_command(database, server).stderr(Stdio::piped()))
+}
+
+/// Runs `script`, and waits until the stream has saved its WAL.
+fn run_and_wait_until_saved(server: &Endpoint, script: &str) -> Result<()> {
+    server.run_sql(script)?;
+    let lsn = server.run_sql("select pg_current_wal_flush_lsn()")?;
+    wait_until_true(
+        server,
+        &format!("select bool_or(write_lsn >= '{lsn}') from pg_stat_replication"),
+    )
+}
+
+fn assert_refusal(mut stream: ChildGuard, clone: &Endpoint, expected: &str) -> Result<()> {
+    wait_until("the stream exits or accepts the clone", || {
+        let has_slot = clone.run_sql("select count(*) from pg_replication_slots")? != "0";
+        assert!(!has_slot, "the stream accepted the clone");
+        Ok(stream.0.try_wait()?.is_some())
+    })?;
+    let message = std::io::read_to_string(stream.0.stderr.take().unwrap())?;
+    assert!(message.contains(expected), "expected {expected:?} in: {message}");
+    Ok(())
+}
+
+#[test]
+fn stream_refuses_a_clone_that_forked_before_the_backup() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let primary = start_primary(&installation)?;
+    let mut clone = primary.take_base_backup()?;
+    clone.start()?;
+    let database = TestDatabase::import(&primary.take_base_backup()?, |_| {})?;
+    let log_end = database.cluster.get_config().start_position;
+    assert!(log_end.0.is_multiple_of(1 << 20), "{} is no segment boundary", Lsn(log_end));
+
+    write_segments(&clone.endpoint, 8)?;
+    assert_refusal(start_stream(&database, &clone.endpoint)?, &clone.endpoint, WAL_DIFFERS)?;
+    remove_old_segments(&mut clone)?;
+    assert_refusal(
+        start_stream(&database, &clone.endpoint)?,
+        &clone.endpoint,
+        "has removed its WAL",
+    )
+}
+
+#[test]
+fn stream_refuses_a_clone_that_replaces_the_primary_at_its_address() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut primary = start_primary(&installation)?;
+    primary.endpoint.run_sql("create table t (n int)")?;
+    let backup = primary.take_base_backup()?;
+    let database = TestDatabase::import(&backup, |_| {})?;
+    let stream = start_stream(&database, &primary.endpoint)?;
+    // The two servers' last segments have equal records at equal positions.
+    let format_script = |value| {
+        let message =
+            "select pg_switch_wal(); select pg_logical_emit_message(false, '', '', true);";
+        format!("insert into t values ({value}); {}", message.repeat(2))
+    };
+    run_and_wait_until_saved(&primary.endpoint, &format_script(1))?;
+    primary.stop_immediately()?;
+
+    let mut clone = backup;
+    clone.start()?;
+    clone.endpoint.run_sql(&format_script(2))?;
+    write_segments(&clone.endpoint, 4)?;
+    clone.stop()?;
+    clone.endpoint = primary.endpoint.clone();
+    clone.start()?;
+    assert_refusal(stream, &clone.endpoint, WAL_DIFFERS)
+}
+
+#[test]
+fn slot_retains_the_wal_that_the_next_connection_compares() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut primary = start_primary(&installation)?;
+    let database = TestDatabase::import(&primary.take_base_backup()?, |_| {})?;
+    let stream = start_stream(&database, &primary.endpoint)?;
+    run_and_wait_until_saved(
+        &primary.endpoint,
+        "create table t (); select pg_logical_emit_message(false, '', repeat('x', 3000000));
+         select pg_switch_wal()",
+    )?;
+    let has_retained_wal =
+        "select write_lsn - restart_lsn > 1000000 from pg_stat_replication, pg_replication_slots";
+    wait_until_true(&primary.endpoint, has_retained_wal)?;
+    drop(stream);
+    remove_old_segments(&mut primary)?;
+
+    let _stream = ChildGuard::spawn(&mut create_stream_command(&database, &primary.endpoint))?;
+    run_and_wait_until_saved(&primary.endpoint, "drop table t")
+}
