@@ -39,6 +39,10 @@ impl PageKey {
         (self.0 >> (64 - BUCKET_BITS)) as usize
     }
 
+    fn get_file_and_block(self) -> (u32, u32) {
+        (self.get_file_index(), self.get_block())
+    }
+
     pub(super) fn get_file_index(self) -> u32 {
         (self.0.rotate_left(BUCKET_BITS) >> 32) as u32
     }
@@ -111,6 +115,7 @@ fn is_truncation(change: &Change) -> bool {
     matches!(change.operation, Operation::Stored(opcode::TRUNCATE, _))
 }
 
+/// Returns the truncations, sorted by file and block.
 fn list_truncations(history: &History) -> Vec<Change<'_>> {
     let mut truncations = Vec::new();
     for append in history.appends.iter().filter(|append| matches!(append.batch, Batch::Bytes(_))) {
@@ -118,6 +123,7 @@ fn list_truncations(history: &History) -> Vec<Change<'_>> {
             truncations.extend(Some(change).filter(is_truncation))
         });
     }
+    truncations.sort_by_key(|truncation| truncation.page.get_file_and_block());
     truncations
 }
 
@@ -166,21 +172,25 @@ fn check_bucket<'a>(
         };
         let page_changes = take_prefix(&mut changes, |change| change.page == page);
         let page_reads = take_prefix(&mut reads, |read| PageKey::for_read(read) == page);
-        let removes_page = |truncation: &&Change| {
-            truncation.page.get_file_index() == page.get_file_index()
-                && truncation.page.get_block() <= page.get_block()
-        };
-        let mut merged_changes: Vec<Change> =
-            truncations.iter().filter(removes_page).copied().collect();
-        let all_changes = if merged_changes.is_empty() || page_changes.is_empty() {
+        let page_truncations = find_truncations(truncations, page);
+        let mut merged_changes;
+        let all_changes = if page_truncations.is_empty() || page_changes.is_empty() {
             page_changes
         } else {
-            merged_changes.extend_from_slice(page_changes);
+            merged_changes = [page_truncations, page_changes].concat();
             merged_changes.sort_by_key(|change| change.position);
             &merged_changes
         };
         PageCheck { history, page, changes: all_changes }.check_reads(page_reads, &mut verdict);
     }
+}
+
+/// Returns those of the sorted `truncations` that remove `page`.
+fn find_truncations<'a, 'b>(truncations: &'b [Change<'a>], page: PageKey) -> &'b [Change<'a>] {
+    let key = page.get_file_and_block();
+    let start = truncations.partition_point(|change| change.page.get_file_index() < key.0);
+    let end = truncations.partition_point(|change| change.page.get_file_and_block() <= key);
+    &truncations[start..end]
 }
 
 fn take_prefix<'a, T>(items: &mut &'a [T], is_member: impl Fn(&T) -> bool) -> &'a [T] {
