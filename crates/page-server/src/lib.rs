@@ -17,4 +17,5 @@ mod worker;
 
 pub use error::ServerError;
 pub use inspect::{ServerInspection, WorkerInspection, inspect_server};
+pub use memory::check_memory_limit;
 pub use server::run;

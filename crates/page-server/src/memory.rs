@@ -48,6 +48,11 @@ impl MemoryBudget {
     }
 }
 
+/// Fails if the `memory_limit` of `server` is too small for its workers.
+pub fn check_memory_limit(server: &PageServerConfig) -> Result<(), ServerError> {
+    MemoryBudget::compute(server).map(drop)
+}
+
 /// Makes glibc return large freed blocks to the kernel. By default its thresholds grow with the
 /// largest block freed so far, and each thread's heap then retains up to 64 MiB.
 pub(crate) fn limit_heap_retention() {

@@ -112,20 +112,24 @@ impl Arguments {
             batch = read_input(path, MAX_BATCH_BYTES)?;
         } else if let Some(path) = &self.records {
             let bytes = read_input(path, MAX_RECORDS_FILE_BYTES)?;
-            let text = read_text(&bytes[..]).with_context(|| path.display().to_string())?;
-            for (number, line) in
-                (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty())
-            {
-                let record = serde_json::from_str::<RecordDescription>(line).map_err(Into::into);
-                let result = record.and_then(|record| record.encode(&mut batch));
-                result.with_context(|| format!("{}:{number}", path.display()))?;
-            }
+            batch = encode_records(&bytes).with_context(|| path.display().to_string())?;
         } else {
             self.record.encode(&mut batch)?;
         }
         check_batch_size(batch.len())?;
         Ok(batch)
     }
+}
+
+/// Encodes a sequence of JSON objects. An error names the line.
+fn encode_records(json: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let (text, mut batch) = (read_text(json)?, Vec::new());
+    let mut records = serde_json::Deserializer::from_str(&text).into_iter::<RecordDescription>();
+    while let Some(record) = records.next() {
+        let count_lines = || text[..records.byte_offset()].lines().count();
+        record?.encode(&mut batch).with_context(|| format!("line {}", count_lines()))?;
+    }
+    Ok(batch)
 }
 
 impl RecordDescription {

@@ -1,6 +1,6 @@
 //! `surgepage check-config`.
 
-use crate::arguments::{ClusterArguments, OutputArguments, check_names};
+use crate::arguments::{ClusterArguments, OutputArguments, check_node_settings};
 
 /// Validate a configuration file without contacting the cluster
 #[derive(clap::Args)]
@@ -14,7 +14,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.cluster.load_config()?;
-    check_names(&config)?;
+    check_node_settings(&config)?;
     arguments.output.print(&config, |config| {
         format!(
             "cluster {} is valid: {} log replicas, {} page servers",

@@ -6,11 +6,10 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde_json::json;
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
-use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
 
-use crate::arguments::OutputArguments;
+use crate::arguments::{OutputArguments, check_node_settings};
 use crate::exit_status::UsageError;
-use crate::record_format::create_record_format;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -44,7 +43,7 @@ struct UpArguments {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     page_servers: Option<u32>,
     /// How many workers each page server runs [default: 1]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     cores_per_server: Option<u16>,
     /// The memory limit of each page server [default: 512MiB for each core]
     #[arg(long, value_name = "SIZE")]
@@ -133,7 +132,12 @@ impl UpArguments {
         };
         let mut template = ClusterConfig::default();
         template.record_format = self.record_format.clone().unwrap_or(template.record_format);
-        create_record_format(&template)?;
+        template.page_servers.push(PageServerConfig {
+            worker_count: workers_per_server,
+            memory_limit: layout.memory_limit,
+            ..PageServerConfig::default()
+        });
+        check_node_settings(&template)?;
         Ok(LocalCluster::create(&binary, &self.directory, &layout, |config| {
             config.record_format = template.record_format;
         })?)

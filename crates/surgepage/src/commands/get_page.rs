@@ -3,12 +3,13 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use surgepage_format::{PageId, Position};
 
 use super::postgres::relation::RelationArguments;
 use crate::arguments::{ClientArguments, OutputArguments};
+use crate::exit_status::UsageError;
 
 const BYTES_PER_LINE: usize = 16;
 
@@ -38,8 +39,13 @@ pub struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.client.create_client()?;
-    let page_id =
-        arguments.page.or(arguments.relation.get_page_id()).context("no page is named")?;
+    let (relation_page_id, format) =
+        (arguments.relation.get_page_id(), &client.get_config().record_format);
+    ensure!(
+        relation_page_id.is_none() || format == "postgres",
+        UsageError(format!("--relation needs record_format \"postgres\", not {format:?}"))
+    );
+    let page_id = arguments.page.or(relation_page_id).context("no page is named")?;
     let requested_position = arguments.position.or(arguments.relation.lsn.map(|lsn| lsn.0));
     let position = match requested_position {
         Some(position) => position,

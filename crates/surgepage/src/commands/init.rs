@@ -14,9 +14,8 @@ use surgepage_protocol::config::{
 };
 use surgepage_protocol::{NodeId, ReplicaId, ServerId};
 
-use crate::arguments::OutputArguments;
+use crate::arguments::{OutputArguments, check_node_settings};
 use crate::exit_status::UsageError;
-use crate::record_format::create_record_format;
 use crate::table::format_table;
 
 const FIRST_LOG_PORT: u16 = 7400;
@@ -92,7 +91,7 @@ pub fn write_cluster(
     let mut config = arguments.build_config();
     edit_config(&mut config);
     config.validate().map_err(UsageError)?;
-    create_record_format(&config)?;
+    check_node_settings(&config)?;
     for path in ["cluster.toml", "certificates", "hosts"].map(|name| directory.join(name)) {
         ensure!(!path.exists(), UsageError(format!("{} already exists", path.display())));
     }

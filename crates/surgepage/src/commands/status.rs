@@ -50,6 +50,7 @@ fn summarize_cluster(cluster: &ClusterStatus) -> Vec<String> {
         format!("log: saved up to position {}, readable from {}", leader.saved, leader.horizon),
         format!("pushback: {pushback}"),
     ];
+    lines.extend(leader.overrides.iter().map(|entry| format!("override: {entry}")));
     lines.extend(leader.placement.as_ref().map(|placement| format!("shards: {placement}")));
     let replicas = cluster.log_replicas.iter().filter_map(|replica| replica.status.as_ref());
     let archives = replicas.filter_map(|replica| replica.archive.clone());
@@ -63,11 +64,13 @@ fn format_replica(replica: &NodeStatus<ReplicaId, ReplicaStatus>) -> Vec<String>
         let state = match status.leader {
             _ if status.is_recovering => "recovering",
             Some(leader) if leader == status.id => "leader",
+            Some(_) if !status.is_current => "follower, catching up",
             Some(_) => "follower",
             None => "electing",
         };
         let log_size = format_size(status.saved.bytes_since(status.trimmed));
-        [status.term.to_string(), status.saved.to_string(), log_size, state.to_owned()]
+        let state = format!("{state}{}", if status.is_disk_full { ", disk full" } else { "" });
+        [status.term.to_string(), status.saved.to_string(), log_size, state]
     })
 }
 

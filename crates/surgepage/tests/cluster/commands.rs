@@ -30,6 +30,7 @@ fn dev_cluster_keeps_its_pages_across_down_and_up() {
     };
     run_dev(&["down"]).expect_error(2, "cluster.toml");
     run_dev(&["up", "--log-replicas", "2"]).expect_error(2, "expected 1, 3 or 5");
+    run_dev(&["up", "--memory-limit", "1MB"]).expect_error(2, "memory_limit");
     let started = run_dev(&["up"]).expect_json();
     assert_eq!(run_dev(&["up"]).expect_json(), started);
     run_dev(&["up", "--page-servers", "3"]).expect_error(2, "--page-servers is 3");
@@ -42,7 +43,10 @@ fn dev_cluster_keeps_its_pages_across_down_and_up() {
 
     run_dev(&["up"]).expect_success();
     assert!(run(&["get-page", "--page", "1:0"]).expect_success().contains("|hello...........|"));
-    assert_eq!(run(&["status"]).expect_success().matches("serving").count(), 2);
+    run(&["override", "pause-scrub"]).expect_success();
+    let status = run(&["status"]).expect_success();
+    assert_eq!(status.matches("serving").count(), 2);
+    assert!(status.contains("override: pause-scrub"), "{status}");
     assert_eq!(fs::read_dir(&parent).unwrap().count(), 1, "a file is outside the directory");
 }
 
@@ -69,7 +73,13 @@ async fn records_file_gives_the_same_page_however_it_was_saved() {
 
     fs::write(&path, "{\"page\": \"2:0\", \"text\": \"a\"}\n{\"page\": \"2:0\", \"txet\": \"a\"}")
         .unwrap();
-    append().expect_error(2, "records.jsonl:2: unknown field `txet`");
+    append().expect_error(2, "records.jsonl: unknown field `txet`");
+    append().expect_error(2, "at line 2");
+    fs::write(&path, "{\n\"page\": \"2:0\", \"text\": \"a\"\n}\n{\"page\": \"2:0\"}\n").unwrap();
+    append().expect_error(2, "records.jsonl: line 4: a write takes data");
+    cluster
+        .run_command(&["get-page", "--relation", "base/5/1", "--block", "0"])
+        .expect_error(2, "needs record_format");
     assert!(get_hex("2:0").is_null());
     cluster
         .run_command(&["append", "--page", "2:0", "--offset", "8192", "--text", "a"])
@@ -102,6 +112,9 @@ async fn init_writes_a_working_cluster_with_private_keys_for_each_host() {
         "--memory-limit=512 MiB",
         "--no-archive",
     ];
+    let replace_limit =
+        |text| if text == "--memory-limit=512 MiB" { "--memory-limit=8" } else { text };
+    run_command(&arguments.map(replace_limit)).expect_error(2, "memory_limit");
     run_command(&arguments).expect_success();
     run_command(&arguments).expect_error(2, "already exists");
 
