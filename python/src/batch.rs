@@ -1,8 +1,7 @@
 //! Building native records, and reading slotted pages.
 
-use std::borrow::Cow;
-
 use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyMemoryView};
 use surgepage_client::native::{Operation, encode_record, slotted};
 use surgepage_client::{PAGE_SIZE, PageId};
 
@@ -27,17 +26,25 @@ impl Batch {
         batch: PyRefMut<'py, Self>,
         page_id: PageTuple,
         offset: u16,
-        data: Cow<'_, [u8]>,
+        data: &Bound<'_, PyAny>,
     ) -> PyResult<BatchRef<'py>> {
-        push_record(batch, page_id, Operation::Write { offset, data: &data })
+        push_record(
+            batch,
+            page_id,
+            Operation::Write { offset, data: convert_buffer(data)?.as_bytes() },
+        )
     }
 
     fn write_image<'py>(
         batch: PyRefMut<'py, Self>,
         page_id: PageTuple,
-        image: Cow<'_, [u8]>,
+        image: &Bound<'_, PyAny>,
     ) -> PyResult<BatchRef<'py>> {
-        push_record(batch, page_id, Operation::Image(check_page_size(&image)?))
+        push_record(
+            batch,
+            page_id,
+            Operation::Image(check_page_size(convert_buffer(image)?.as_bytes())?),
+        )
     }
 
     #[pyo3(signature = (page_id, key, value, *, split = false))]
@@ -45,10 +52,11 @@ impl Batch {
         batch: PyRefMut<'py, Self>,
         page_id: PageTuple,
         key: u64,
-        value: Cow<'_, [u8]>,
+        value: &Bound<'_, PyAny>,
         split: bool,
     ) -> PyResult<BatchRef<'py>> {
-        let value = &*value;
+        let bytes = convert_buffer(value)?;
+        let value = bytes.as_bytes();
         let operation = if split {
             Operation::InsertOrSplit { key, value }
         } else {
@@ -84,6 +92,15 @@ fn push_record<'py>(
     Ok(batch)
 }
 
+/// Returns the memory of any bytes-like `object`. PyO3's own conversion would instead take one byte
+/// for each item of an array of wider integers.
+pub fn convert_buffer<'py>(object: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
+    match object.cast::<PyBytes>() {
+        Ok(bytes) => Ok(bytes.clone()),
+        Err(_) => Ok(PyMemoryView::from(object)?.call_method0("tobytes")?.cast_into()?),
+    }
+}
+
 fn check_page_size(bytes: &[u8]) -> PyResult<&[u8; PAGE_SIZE]> {
     bytes.try_into().map_err(|_| {
         create_error(
@@ -94,8 +111,8 @@ fn check_page_size(bytes: &[u8]) -> PyResult<&[u8; PAGE_SIZE]> {
 }
 
 #[pyfunction]
-pub fn list_entries(page: Cow<'_, [u8]>) -> PyResult<Vec<(u64, Vec<u8>)>> {
-    Ok(slotted::list_entries(check_page_size(&page)?)
+pub fn list_entries(page: &Bound<'_, PyAny>) -> PyResult<Vec<(u64, Vec<u8>)>> {
+    Ok(slotted::list_entries(check_page_size(convert_buffer(page)?.as_bytes())?)
         .map(|(key, value)| (key, value.to_vec()))
         .collect())
 }

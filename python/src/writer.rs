@@ -4,19 +4,12 @@ use std::time::Duration;
 
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyTuple};
+use pyo3::types::PyTuple;
 use surgepage_client::{ClientError, Position, ServiceError};
 use tokio::sync::{Mutex, OnceCell, RwLock};
 
-use crate::batch::Batch;
+use crate::batch::{Batch, convert_buffer};
 use crate::runtime::{BlockingRuntime, ProcessLocal, convert_seconds};
-
-#[derive(FromPyObject)]
-enum BatchArgument<'py> {
-    Batch(PyRef<'py, Batch>),
-    #[pyo3(annotation = "bytes")]
-    Encoded(Bound<'py, PyBytes>),
-}
 
 #[pyclass(module = "surgepage", frozen)]
 pub struct Writer {
@@ -39,7 +32,7 @@ impl Writer {
     fn append(
         &self,
         py: Python<'_>,
-        batch: BatchArgument<'_>,
+        batch: &Bound<'_, PyAny>,
         expected_start: Option<u64>,
     ) -> PyResult<Appended> {
         self.submit(py, batch, expected_start)?.wait(py, None)
@@ -49,12 +42,12 @@ impl Writer {
     fn submit(
         &self,
         py: Python<'_>,
-        batch: BatchArgument<'_>,
+        batch: &Bound<'_, PyAny>,
         expected_start: Option<u64>,
     ) -> PyResult<PendingAppend> {
-        let bytes = match batch {
-            BatchArgument::Batch(batch) => batch.bytes.clone(),
-            BatchArgument::Encoded(bytes) => bytes.as_bytes().to_vec(),
+        let bytes = match batch.cast::<Batch>() {
+            Ok(batch) => batch.try_borrow()?.bytes.clone(),
+            Err(_) => convert_buffer(batch)?.as_bytes().to_vec(),
         };
         let (writer, runtime) = self.state.get()?;
         let pending = runtime.wait_for(py, async {

@@ -2,6 +2,8 @@ from collections.abc import Iterable
 from os import PathLike
 from typing import Any, Final, Self, final
 
+from typing_extensions import Buffer
+
 __all__ = [
     "PAGE_SIZE",
     "Appended",
@@ -74,13 +76,13 @@ class Writer:
     def initial_log_end(self) -> int:
         """The end of the log when the session opened."""
 
-    def append(self, batch: Batch | bytes, *, expected_start: int | None = None) -> Appended:
+    def append(self, batch: Batch | Buffer, *, expected_start: int | None = None) -> Appended:
         """Save `batch`, waiting through pushback and outages without a time limit.
 
         With `expected_start`, the batch is saved only if the log ends there.
         """
 
-    def submit(self, batch: Batch | bytes, *, expected_start: int | None = None) -> PendingAppend:
+    def submit(self, batch: Batch | Buffer, *, expected_start: int | None = None) -> PendingAppend:
         """Like `append`, but return once the batch is among the 64 that may be in flight."""
 
     def close(self) -> None:
@@ -116,14 +118,14 @@ class Batch:
     """Native records that are saved together. Each method adds one and returns the batch."""
 
     def __new__(cls) -> Self: ...
-    def write(self, page_id: tuple[int, int], offset: int, data: bytes | bytearray) -> Self:
+    def write(self, page_id: tuple[int, int], offset: int, data: Buffer) -> Self:
         """Overwrite the bytes at `offset`. An unwritten page starts as zeros."""
 
-    def write_image(self, page_id: tuple[int, int], image: bytes | bytearray) -> Self:
+    def write_image(self, page_id: tuple[int, int], image: Buffer) -> Self:
         """Replace the page with PAGE_SIZE bytes."""
 
     def insert(
-        self, page_id: tuple[int, int], key: int, value: bytes | bytearray, *, split: bool = False
+        self, page_id: tuple[int, int], key: int, value: Buffer, *, split: bool = False
     ) -> Self:
         """Insert an entry into a slotted page, if it fits.
 
@@ -141,5 +143,5 @@ class Batch:
 
     def __bytes__(self) -> bytes: ...
 
-def list_entries(page: bytes | bytearray) -> list[tuple[int, bytes]]:
+def list_entries(page: Buffer) -> list[tuple[int, bytes]]:
     """Return the keys and values of a slotted page, in key order."""

@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+from array import array
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -23,6 +24,15 @@ def test_page_is_exact_at_each_position(client: Client) -> None:
     assert client.get_page(page_id, second.end) == b"ab".ljust(PAGE_SIZE, b"a")
     assert client.get_page(page_id) is None
     assert client.get_file_size(page_id.file, second.end) == 6
+
+
+def test_data_is_the_memory_of_any_buffer() -> None:
+    balances = array("q", [1, 2])
+    expected = Batch().write((1, 0), 0, balances.tobytes()).insert((1, 1), 7, balances.tobytes())
+    batch = Batch().write((1, 0), 0, balances).insert((1, 1), 7, memoryview(balances))
+    assert bytes(batch) == bytes(expected)
+    with pytest.raises(TypeError, match="bytes-like"):
+        batch.write((1, 0), 0, [1, 2])  # type: ignore[arg-type]
 
 
 def test_pipelined_batches_keep_their_order(client: Client) -> None:
