@@ -2,15 +2,16 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
 use tokio::task::JoinSet;
 
-use crate::Request;
 use crate::file::is_memory_backed;
 use crate::ring::{Ring, create_io_uring};
+use crate::{Operation, Request};
 
 /// How a [`crate::Disk`] performs operations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,15 +50,22 @@ pub(crate) struct Job<Buffer> {
 /// A job and the result of its latest system call.
 pub(crate) type FinishedPart<Buffer> = (Job<Buffer>, io::Result<usize>);
 
-impl<Buffer: AsMut<[u8]>> Job<Buffer> {
+impl<Buffer: AsRef<[u8]> + AsMut<[u8]>> Job<Buffer> {
     pub fn get_part_offset(&self) -> u64 {
         self.request.offset + self.finished_bytes as u64
     }
 
+    pub fn get_part_range(&self) -> Range<usize> {
+        self.finished_bytes..self.finished_bytes + self.part_bytes
+    }
+
     fn run_part(mut self) -> FinishedPart<Buffer> {
-        let offset = self.get_part_offset();
-        let part = &mut self.request.buffer.as_mut()[self.finished_bytes..][..self.part_bytes];
-        let result = self.request.file.run_system_call(self.request.operation, offset, part);
+        let (offset, range) = (self.get_part_offset(), self.get_part_range());
+        let Request { file, operation, buffer, .. } = &mut self.request;
+        let result = match operation {
+            Operation::Read => file.run_read_call(offset, &mut buffer.as_mut()[range]),
+            _ => file.run_update_call(*operation, offset, &buffer.as_ref()[range]),
+        };
         (self, result)
     }
 }
@@ -68,7 +76,7 @@ pub(crate) enum Backend<Buffer> {
     Inline(VecDeque<FinishedPart<Buffer>>),
 }
 
-impl<Buffer: AsMut<[u8]> + Send + 'static> Backend<Buffer> {
+impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Backend<Buffer> {
     pub fn new(engine: Engine) -> io::Result<Self> {
         Ok(match engine {
             Engine::IoUring => Self::IoUring(Box::new(Ring::new()?)),

@@ -4,7 +4,6 @@ use std::fs::{File, OpenOptions};
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -87,31 +86,39 @@ impl DiskFile {
     pub fn run_operation(
         &self,
         operation: Operation,
-        mut offset: u64,
-        mut buffer: &mut [u8],
+        offset: u64,
+        buffer: &mut [u8],
     ) -> io::Result<()> {
+        let mut finished_bytes = 0;
         loop {
-            let byte_count = self.run_system_call(operation, offset, buffer)?;
-            let byte_count = count_finished_bytes(operation, buffer, byte_count)?;
-            offset += byte_count as u64;
-            buffer = &mut buffer[byte_count..];
-            if buffer.is_empty() {
+            let (offset, part) = (offset + finished_bytes as u64, &mut buffer[finished_bytes..]);
+            let byte_count = match operation {
+                Operation::Read => self.run_read_call(offset, part)?,
+                _ => self.run_update_call(operation, offset, part)?,
+            };
+            finished_bytes = count_finished_bytes(operation, buffer, finished_bytes, byte_count)?;
+            if finished_bytes == buffer.len() {
                 return Ok(());
             }
         }
     }
 
-    /// Performs one blocking system call, and returns the bytes that it transferred.
-    pub(crate) fn run_system_call(
+    /// Performs one blocking read, and returns the bytes that it transferred.
+    pub(crate) fn run_read_call(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::io::pread(&self.0.file, buffer, offset)?)
+    }
+
+    /// The same for any operation other than a read.
+    pub(crate) fn run_update_call(
         &self,
         operation: Operation,
         offset: u64,
-        buffer: &mut [u8],
+        buffer: &[u8],
     ) -> io::Result<usize> {
         let file = &self.0.file;
         match operation {
-            Operation::Read => return file.read_at(buffer, offset),
-            Operation::Write => return file.write_at(buffer, offset),
+            Operation::Read => unreachable!("a read needs a mutable buffer"),
+            Operation::Write => return Ok(rustix::io::pwrite(file, buffer, offset)?),
             Operation::DurableWrite => {
                 let slices = [IoSlice::new(buffer)];
                 return Ok(rustix::io::pwritev2(file, &slices, offset, ReadWriteFlags::DSYNC)?);
@@ -145,20 +152,22 @@ impl AsRawFd for DiskFile {
     }
 }
 
-/// Returns how many leading bytes of `remaining` need no further system call, after one that
-/// transferred `byte_count`. A read that reached the end of the file zeroes the rest.
+/// Returns how many leading bytes of `buffer` need no further system call, after one that
+/// transferred `byte_count` from `start`. A read that reached the end of the file zeroes the rest.
 pub(crate) fn count_finished_bytes(
     operation: Operation,
-    remaining: &mut [u8],
+    buffer: &mut (impl AsRef<[u8]> + AsMut<[u8]> + ?Sized),
+    start: usize,
     byte_count: usize,
 ) -> io::Result<usize> {
-    if !operation.is_transfer() || remaining.is_empty() {
-        return Ok(remaining.len());
+    let length = buffer.as_ref().len();
+    if !operation.is_transfer() || start == length {
+        return Ok(length);
     }
     if operation == Operation::Read && (byte_count == 0 || !byte_count.is_multiple_of(BLOCK_BYTES))
     {
-        remaining[byte_count..].fill(0);
-        return Ok(remaining.len());
+        buffer.as_mut()[start + byte_count..].fill(0);
+        return Ok(length);
     }
-    if byte_count == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(byte_count) }
+    if byte_count == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(start + byte_count) }
 }

@@ -20,9 +20,6 @@ use crate::{Completion, Engine, Operation, Priority, Request};
 const MAX_FOREGROUND_PART_BYTES: usize = 64 << 20;
 const MAX_BACKGROUND_PART_BYTES: usize = 256 << 10;
 
-/// How long one submission of the inline engine spends on background requests.
-const INLINE_BACKGROUND_QUANTUM: Duration = Duration::from_micros(150);
-
 /// Counters since a [`Disk`] was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DiskStatistics {
@@ -54,7 +51,7 @@ pub struct Disk<Buffer> {
     statistics: DiskStatistics,
 }
 
-impl<Buffer: AsMut<[u8]> + Send + 'static> Disk<Buffer> {
+impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
     /// Creates a queue on the current tokio runtime. `get_delay` returns the latency to add to an
     /// operation, for fault injection.
     pub fn new(engine: Engine, get_delay: fn() -> Option<Duration>) -> io::Result<Self> {
@@ -79,13 +76,16 @@ impl<Buffer: AsMut<[u8]> + Send + 'static> Disk<Buffer> {
         self.window.target_queue_delay = delay;
     }
 
-    /// Queues `request` for the next [`Self::submit_requests`].
+    /// Queues `request` for the next [`Self::submit_requests`]. The inline engine runs it at once.
     ///
     /// A write near the end of its file also extends the file with zeros, on another thread,
     /// because a write that allocates space excludes all other I/O on the file.
     pub fn push_request(&mut self, mut request: Request<Buffer>) {
-        if request.operation.is_write() && !matches!(self.backend, Backend::Inline(_)) {
-            let written = request.offset..request.offset + request.buffer.as_mut().len() as u64;
+        let is_inline = matches!(self.backend, Backend::Inline(_));
+        if is_inline {
+            request.priority = Priority::Foreground;
+        } else if request.operation.is_write() {
+            let written = request.offset..request.offset + request.buffer.as_ref().len() as u64;
             if let Some(range) = request.file.plan_preallocation(written) {
                 let (file, operation) =
                     (request.file.clone(), Operation::Allocate(range.end - range.start));
@@ -97,7 +97,11 @@ impl<Buffer: AsMut<[u8]> + Send + 'static> Disk<Buffer> {
         }
         let part_start_time = self.background_busy_until;
         let job = Job { request, finished_bytes: 0, part_bytes: 0, part_start_time };
-        self.select_queue(&job).push_back(job);
+        if is_inline {
+            self.start_part(job, part_start_time);
+        } else {
+            self.select_queue(&job).push_back(job);
+        }
     }
 
     /// Completes `request` with `error` without performing it, for fault injection.
@@ -121,12 +125,6 @@ impl<Buffer: AsMut<[u8]> + Send + 'static> Disk<Buffer> {
             && let Some(job) = self.background_jobs.pop_front()
         {
             self.start_part(job, now);
-            if matches!(self.backend, Backend::Inline(_)) {
-                self.reap_parts();
-                if now.elapsed() > INLINE_BACKGROUND_QUANTUM {
-                    break;
-                }
-            }
         }
         self.backend.submit_parts();
     }
@@ -196,7 +194,7 @@ impl<Buffer: AsMut<[u8]> + Send + 'static> Disk<Buffer> {
     }
 
     fn start_part(&mut self, mut job: Job<Buffer>, now: Instant) {
-        let remaining_bytes = job.request.buffer.as_mut().len() - job.finished_bytes;
+        let remaining_bytes = job.request.buffer.as_ref().len() - job.finished_bytes;
         job.part_bytes = remaining_bytes.min(MAX_FOREGROUND_PART_BYTES);
         if is_paced(&job.request) {
             job.part_bytes = remaining_bytes.min(MAX_BACKGROUND_PART_BYTES);
@@ -241,14 +239,15 @@ impl<Buffer: AsMut<[u8]> + Send + 'static> Disk<Buffer> {
                 now - job.part_start_time.max(self.background_busy_until);
             self.background_busy_until = now;
         }
-        let buffer = job.request.buffer.as_mut();
+        let length = job.request.buffer.as_ref().len();
         let result = result.and_then(|byte_count| {
             self.statistics.count_transfer(operation, byte_count as u64);
-            let remaining = &mut buffer[job.finished_bytes..];
-            job.finished_bytes += count_finished_bytes(operation, remaining, byte_count)?;
+            let buffer = &mut job.request.buffer;
+            job.finished_bytes =
+                count_finished_bytes(operation, buffer, job.finished_bytes, byte_count)?;
             Ok(())
         });
-        if result.is_ok() && job.finished_bytes < buffer.len() {
+        if result.is_ok() && job.finished_bytes < length {
             self.select_queue(&job).push_front(job);
         } else {
             self.completions.push_back(Completion { request: job.request, result });

@@ -49,7 +49,7 @@ pub struct Request<Buffer> {
     /// The file offset, a multiple of [`crate::BLOCK_BYTES`].
     pub offset: u64,
     /// The data, aligned to [`crate::BLOCK_BYTES`] in address and length. The type can also carry
-    /// whatever identifies the request to its caller.
+    /// whatever identifies the request to its caller. Only a read borrows it mutably.
     pub buffer: Buffer,
     /// The scheduling class.
     pub priority: Priority,

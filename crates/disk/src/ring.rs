@@ -31,7 +31,7 @@ pub(crate) fn create_io_uring() -> io::Result<IoUring> {
     IoUring::builder().setup_coop_taskrun().setup_submit_all().build(MAX_IN_FLIGHT as u32)
 }
 
-impl<Buffer: AsMut<[u8]>> Ring<Buffer> {
+impl<Buffer: AsRef<[u8]> + AsMut<[u8]>> Ring<Buffer> {
     pub fn new() -> io::Result<Self> {
         let io_uring = create_io_uring()?;
         Ok(Self {
@@ -105,14 +105,17 @@ impl<Buffer> Drop for Ring<Buffer> {
     }
 }
 
-fn build_entry<Buffer: AsMut<[u8]>>(job: &mut Job<Buffer>) -> squeue::Entry {
+fn build_entry<Buffer: AsRef<[u8]> + AsMut<[u8]>>(job: &mut Job<Buffer>) -> squeue::Entry {
     let file = types::Fd(job.request.file.as_raw_fd());
     let offset = job.get_part_offset();
-    let part = &mut job.request.buffer.as_mut()[job.finished_bytes..][..job.part_bytes];
-    let (address, length) = (part.as_mut_ptr(), part.len() as u32);
-    let write = opcode::Write::new(file, address, length).offset(offset);
+    let (range, length) = (job.get_part_range(), job.part_bytes as u32);
+    let source = job.request.buffer.as_ref()[range.clone()].as_ptr();
+    let write = opcode::Write::new(file, source, length).offset(offset);
     match job.request.operation {
-        Operation::Read => opcode::Read::new(file, address, length).offset(offset).build(),
+        Operation::Read => {
+            let destination = job.request.buffer.as_mut()[range].as_mut_ptr();
+            opcode::Read::new(file, destination, length).offset(offset).build()
+        }
         Operation::Write => write.build(),
         Operation::DurableWrite => write.rw_flags(ReadWriteFlags::DSYNC.bits() as _).build(),
         Operation::Sync => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),

@@ -36,6 +36,12 @@ impl AlignedBuffer {
         self.length = byte_count.next_multiple_of(BLOCK_BYTES);
     }
 
+    /// Shortens the buffer to `byte_count`, rounded up to [`BLOCK_BYTES`].
+    #[inline]
+    pub fn truncate(&mut self, byte_count: usize) {
+        self.length = self.length.min(byte_count.next_multiple_of(BLOCK_BYTES));
+    }
+
     /// Returns the greatest length that needs no allocation.
     #[inline]
     pub fn get_capacity(&self) -> usize {

@@ -164,8 +164,10 @@ impl Driver {
         loop {
             while self.store.run_maintenance_step() {}
             self.finish_stage("maintenance");
-            while self.store.run_urgent_step() || self.store.run_oldest_step(max_position) {}
-            self.finish_stage("replay");
+            while self.store.run_urgent_step() || self.store.run_oldest_step(max_position) {
+                self.finish_stage("replay");
+                self.run_io();
+            }
             if !self.run_io() {
                 return;
             }

@@ -188,12 +188,13 @@ impl Store {
         let page_id = self.catalog.pages.get_page_id(ordinal);
         let content =
             match self.format.apply_record(page_id, position, payload, image.as_page_mut()) {
-                Ok(()) => self.write_image(image),
+                Ok(()) => self.write_image(image.as_page()),
                 Err(error) => {
                     self.count_redo_failure(page_id, position, error);
                     Content::RedoFailed
                 }
             };
+        self.io.recycle_buffer(image);
         self.supersede_page(ordinal, position, content, false);
     }
 

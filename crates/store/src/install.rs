@@ -186,10 +186,7 @@ impl Store {
             PageContent::Absent => Content::Absent,
             PageContent::RedoFailed => Content::RedoFailed,
             PageContent::Damaged => Content::Damaged,
-            PageContent::Image(image) => {
-                let image = self.io.copy_to_buffer(&image[..]);
-                self.write_image(image)
-            }
+            PageContent::Image(image) => self.write_image(image),
         }
     }
 }

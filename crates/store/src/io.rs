@@ -1,6 +1,8 @@
 //! The disk requests that a store emits.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 
 use surgepage_format::PAGE_SIZE;
 pub use surgepage_format::{AlignedBuffer, BLOCK_BYTES};
@@ -82,7 +84,43 @@ pub struct IoRequest {
     /// Its offset in the file.
     pub offset: u64,
     /// Its data. Empty for a sync.
-    pub buffer: AlignedBuffer,
+    pub buffer: IoBuffer,
+}
+
+/// The data of an [`IoRequest`].
+pub enum IoBuffer {
+    /// Data that only the request uses.
+    Owned(AlignedBuffer),
+    /// Images that the store still reads while they are written. A mutable borrow copies them.
+    Shared(Arc<AlignedBuffer>),
+}
+
+impl Deref for IoBuffer {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Owned(buffer) => buffer,
+            Self::Shared(buffer) => buffer,
+        }
+    }
+}
+
+impl DerefMut for IoBuffer {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [u8] {
+        match self {
+            Self::Owned(buffer) => buffer,
+            Self::Shared(buffer) => Arc::<AlignedBuffer>::make_mut(buffer),
+        }
+    }
+}
+
+impl From<AlignedBuffer> for IoBuffer {
+    fn from(buffer: AlignedBuffer) -> Self {
+        Self::Owned(buffer)
+    }
 }
 
 /// Identifies an [`IoRequest`] to its store.
@@ -162,7 +200,7 @@ impl IoQueue {
         offset: u64,
         byte_count: usize,
     ) {
-        let buffer = self.take_buffer(byte_count);
+        let buffer = self.take_buffer(byte_count).into();
         let tag = self.create_tag(purpose, IoKind::Read);
         self.requests.push_back(IoRequest { tag, kind: tag.kind, priority, file, offset, buffer });
     }
@@ -172,9 +210,9 @@ impl IoQueue {
         purpose: IoPurpose,
         file: StoreFile,
         offset: u64,
-        buffer: AlignedBuffer,
+        buffer: impl Into<IoBuffer>,
     ) {
-        let tag = self.create_tag(purpose, IoKind::Write);
+        let (tag, buffer) = (self.create_tag(purpose, IoKind::Write), buffer.into());
         self.unfinished_writes.insert(tag.sequence);
         self.unfinished_write_bytes += buffer.len();
         self.unsynced_files.insert(file);
@@ -183,7 +221,7 @@ impl IoQueue {
 
     pub fn push_sync(&mut self, file: StoreFile) {
         let tag = self.create_tag(IoPurpose::Commit, IoKind::Sync);
-        self.push_background_request(tag, file, 0, AlignedBuffer::default());
+        self.push_background_request(tag, file, 0, AlignedBuffer::default().into());
     }
 
     fn push_background_request(
@@ -191,7 +229,7 @@ impl IoQueue {
         tag: IoTag,
         file: StoreFile,
         offset: u64,
-        buffer: AlignedBuffer,
+        buffer: IoBuffer,
     ) {
         let priority = IoPriority::Background;
         self.requests.push_back(IoRequest { tag, kind: tag.kind, priority, file, offset, buffer });

@@ -48,7 +48,9 @@ mod store;
 pub use catalog::ShardState;
 pub use config::StoreConfig;
 pub use error::{IngestError, InstallError, OpenError, ReadError};
-pub use io::{AlignedBuffer, BLOCK_BYTES, IoKind, IoPriority, IoRequest, IoTag, StoreFile};
+pub use io::{
+    AlignedBuffer, BLOCK_BYTES, IoBuffer, IoKind, IoPriority, IoRequest, IoTag, StoreFile,
+};
 pub use read::{ReadKind, ReadReply, ReadRequest, WaitCause};
 pub use status::{StoreCounters, StorePositions, StoreUsage};
 pub use store::Store;

@@ -6,10 +6,10 @@
 
 use std::collections::BTreeSet;
 
-use surgepage_format::{PageId, Position};
+use surgepage_format::Position;
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
-use crate::catalog::{Ordinal, Update, list_ordinals};
+use crate::catalog::{Update, list_ordinals};
 use crate::{ShardState, Store};
 
 impl Store {
@@ -26,18 +26,6 @@ impl Store {
     /// Returns the shards that are loading or ready, whose records the store needs.
     pub fn list_shards(&self) -> ShardSet {
         self.catalog.summary.list_shards()
-    }
-
-    /// Returns every page of `shard` that exists at some retained position, and possibly more.
-    pub fn list_pages(&self, shard: ShardId) -> impl Iterator<Item = PageId> {
-        let table = &self.catalog.pages;
-        self.list_shard_ordinals(shard)
-            .filter(|ordinal| table.has_history(*ordinal))
-            .map(|ordinal| table.get_page_id(ordinal))
-    }
-
-    fn list_shard_ordinals(&self, shard: ShardId) -> impl Iterator<Item = Ordinal> {
-        self.directory.list_shard_stripes(shard).flat_map(list_ordinals)
     }
 
     /// Returns the oldest position at which a ready `shard` can be read.

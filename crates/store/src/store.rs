@@ -14,7 +14,7 @@ use crate::commit::Commit;
 use crate::gathered_records::GatheredRecords;
 use crate::images::ImageWriter;
 use crate::ingest::IngestState;
-use crate::io::{AlignedBuffer, IoKind, IoPurpose, IoQueue, IoRequest, IoTag};
+use crate::io::{IoBuffer, IoKind, IoPurpose, IoQueue, IoRequest, IoTag};
 use crate::journal::{Address, Journal, NewEntry};
 use crate::maintenance::Maintenance;
 use crate::manifest::Manifest;
@@ -100,7 +100,14 @@ impl Store {
     }
 
     /// Takes back the `tag` and `buffer` of a finished request. Only a read may be unsuccessful.
-    pub fn complete_io(&mut self, tag: IoTag, mut buffer: AlignedBuffer, is_successful: bool) {
+    pub fn complete_io(&mut self, tag: IoTag, buffer: IoBuffer, is_successful: bool) {
+        if let IoPurpose::WriteImages { first_slot } = tag.purpose {
+            self.images.finish_write(first_slot);
+        }
+        let mut buffer = match buffer {
+            IoBuffer::Owned(buffer) => buffer,
+            IoBuffer::Shared(buffer) => Arc::unwrap_or_clone(buffer),
+        };
         if !is_successful {
             assert_eq!(tag.kind, IoKind::Read, "a failed write or sync cannot be completed");
             // Zeros fail the checksum that every read is subject to.
@@ -120,10 +127,9 @@ impl Store {
             IoPurpose::LoadSegment { address } => {
                 self.complete_segment_load(address, &buffer, is_successful)
             }
-            IoPurpose::WriteImages { first_slot } => {
-                self.images.finish_write(first_slot, buffer.len(), &mut self.io)
-            }
-            IoPurpose::WriteJournal | IoPurpose::WriteCheckpoint => {}
+            IoPurpose::WriteImages { .. }
+            | IoPurpose::WriteJournal
+            | IoPurpose::WriteCheckpoint => {}
             IoPurpose::Commit => self.complete_commit_io(),
         }
         self.io.recycle_buffer(buffer);

@@ -162,11 +162,6 @@ impl FrameSender {
     pub async fn wait_until_below(&self, max_queued_bytes: usize) {
         self.queue.wait_until_below(max_queued_bytes).await;
     }
-
-    /// Returns whether a write has failed.
-    pub fn has_failed(&self) -> bool {
-        self.queue.lock_state().has_failed
-    }
 }
 
 /// Writes and flushes `bytes`, advancing past what was written. It is cancel-safe.

@@ -29,7 +29,7 @@ use self::clients::ClientTable;
 pub(crate) use self::replies::convert_read_error;
 use self::replies::{PageRead, ReadTimes};
 use self::waiting::WaitingRequests;
-use crate::worker::AssignedShards;
+use crate::worker::{AssignedShards, StoreIo};
 
 /// A client whose oldest ready request has waited this long gets its new requests refused.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
@@ -238,6 +238,7 @@ impl ReadQueue {
     pub fn serve_requests(
         &mut self,
         store: &mut Store,
+        io: &mut StoreIo,
         shards: &AssignedShards,
         deadline: Instant,
     ) -> bool {
@@ -266,6 +267,7 @@ impl ReadQueue {
             if !self.serve_next_client(store, shards, now) && !has_continued {
                 return has_served;
             }
+            io.exchange_requests(store);
             has_served = true;
         }
     }

@@ -32,7 +32,7 @@ pub(crate) use self::handle::{WorkerCell, WorkerHandle};
 use self::readiness::Readiness;
 use self::replay::ReplayDriver;
 use self::scrub::Scrubber;
-use self::store_io::StoreIo;
+pub(crate) use self::store_io::StoreIo;
 pub(crate) use self::thread::spawn_worker;
 use crate::reads::ReadQueue;
 use crate::server::Server;

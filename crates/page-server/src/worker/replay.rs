@@ -10,6 +10,7 @@ use surgepage_format::Position;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::progress::ResourceLimit;
 use surgepage_protocol::control::statistics::ReplayStatistics;
+use surgepage_store::Store;
 
 use super::Worker;
 use super::hot_pages::HotPageTracker;
@@ -78,24 +79,29 @@ impl ReplayDriver {
     }
 }
 
-/// Repeats `run_step` until it has no work or `deadline` passes. Returns the end time, if it had any.
-fn run_steps(deadline: Instant, mut run_step: impl FnMut() -> bool) -> Option<Instant> {
-    let mut end = None;
-    while end.is_none_or(|end| end < deadline) && run_step() {
-        end = Some(Instant::now());
-    }
-    end
-}
-
 impl Worker {
+    /// Repeats `run_step` until it has no work or `deadline` passes. Returns the end time, if it had any.
+    fn run_steps(
+        &mut self,
+        deadline: Instant,
+        run_step: impl Fn(&mut Store) -> bool,
+    ) -> Option<Instant> {
+        let mut end = None;
+        while end.is_none_or(|end| end < deadline) && run_step(&mut self.store) {
+            self.io.exchange_requests(&mut self.store);
+            end = Some(Instant::now());
+        }
+        end
+    }
+
     /// Runs maintenance, urgent replay and oldest-first replay until `deadline`. Each gets at
     /// least one step, so none can starve another. Returns whether there was work.
     pub(super) fn run_background_quantum(&mut self, start: Instant, deadline: Instant) -> bool {
         let maintenance_end =
-            run_steps(start + (deadline - start) / 2, || self.store.run_maintenance_step());
+            self.run_steps(start + (deadline - start) / 2, Store::run_maintenance_step);
         let urgent_start = maintenance_end.unwrap_or(start);
         let earlier_cost_nanos = self.store.get_counters().replayed_cost_nanos;
-        let urgent_end = run_steps(deadline, || self.store.run_urgent_step());
+        let urgent_end = self.run_steps(deadline, Store::run_urgent_step);
         let oldest_start = urgent_end.unwrap_or(urgent_start);
         self.replay.sample.urgent_replay_time += oldest_start - urgent_start;
         self.replay.sample.urgent_redo_time += Duration::from_nanos(
@@ -106,14 +112,15 @@ impl Worker {
 
     /// Runs oldest-first replay until `deadline`, if it has budget. Returns whether there was work.
     pub(super) fn run_oldest_quantum(&mut self, start: Instant, deadline: Instant) -> bool {
-        let Self { replay, store, .. } = self;
-        if replay.get_budget_deadline(start).is_some() {
+        if self.replay.get_budget_deadline(start).is_some() {
             return false;
         }
-        let max_position = replay.get_plan().replay_up_to;
-        let Some(end) = run_steps(deadline, || store.run_oldest_step(max_position)) else {
+        let max_position = self.replay.get_plan().replay_up_to;
+        let Some(end) = self.run_steps(deadline, |store| store.run_oldest_step(max_position))
+        else {
             return false;
         };
+        let replay = &mut self.replay;
         replay.sample.oldest_replay_time += end - start;
         replay.controller.charge_quantum(end - replay.start, end - start);
         true

@@ -81,7 +81,7 @@ async fn wait_for_work(cell: &WorkerCell, mut timer: Pin<&mut Sleep>, deadline: 
 impl Scheduler {
     /// Returns whether there was work.
     fn run_turn(&mut self, worker: &mut Worker, start: Instant) -> Result<bool, ServerError> {
-        let mut has_worked = worker.io.deliver_completions(&mut worker.store)?;
+        let mut has_worked = worker.io.deliver_completions(&mut worker.store);
         if start - self.last_tick >= UPDATE_INTERVAL {
             self.last_tick = start;
             worker.run_periodic_work(start);
@@ -106,6 +106,7 @@ impl Scheduler {
             self.last_background_turn = now;
         }
         worker.io.submit_requests(&mut worker.store);
+        worker.io.check_failure()?;
         Ok(self.prefault_memory(worker, start) || has_worked)
     }
 
@@ -136,7 +137,7 @@ impl Scheduler {
 
 impl Worker {
     fn serve_reads(&mut self, deadline: Instant) -> bool {
-        self.reads.serve_requests(&mut self.store, &self.assignment.shards, deadline)
+        self.reads.serve_requests(&mut self.store, &mut self.io, &self.assignment.shards, deadline)
     }
 
     fn run_periodic_work(&mut self, now: Instant) {

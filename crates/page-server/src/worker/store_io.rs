@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use surgepage_disk::{Completion, Disk, Engine, Operation, Priority, Request};
-use surgepage_store::{AlignedBuffer, IoKind, IoPriority, IoTag, Store};
+use surgepage_store::{IoBuffer, IoKind, IoPriority, IoTag, Store};
 use surgepage_transport::fault::{get_disk_delay, is_disk_full, is_sync_failing};
 
 use crate::ServerError;
@@ -17,7 +17,13 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct TaggedBuffer {
     tag: IoTag,
-    bytes: AlignedBuffer,
+    bytes: IoBuffer,
+}
+
+impl AsRef<[u8]> for TaggedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl AsMut<[u8]> for TaggedBuffer {
@@ -32,6 +38,8 @@ pub(crate) struct StoreIo {
     /// The writes that found the disk full. The store bounds its unfinished writes.
     refused_writes: Vec<Request<TaggedBuffer>>,
     last_refusal: Option<Instant>,
+    /// The first fatal error. The store never sees its request complete.
+    failure: Option<ServerError>,
 }
 
 fn push_request(disk: &mut Disk<TaggedBuffer>, request: Request<TaggedBuffer>) {
@@ -49,7 +57,7 @@ fn push_request(disk: &mut Disk<TaggedBuffer>, request: Request<TaggedBuffer>) {
 impl StoreIo {
     pub fn new(engine: Engine, files: StoreFiles) -> io::Result<Self> {
         let disk = Disk::new(engine, get_disk_delay)?;
-        Ok(Self { disk, files, refused_writes: Vec::new(), last_refusal: None })
+        Ok(Self { disk, files, refused_writes: Vec::new(), last_refusal: None, failure: None })
     }
 
     pub fn is_disk_full(&self) -> bool {
@@ -58,6 +66,22 @@ impl StoreIo {
 
     /// Submits the store's new requests.
     pub fn submit_requests(&mut self, store: &mut Store) {
+        self.queue_requests(store);
+        self.disk.submit_requests();
+    }
+
+    /// Queues the store's new requests, and gives it those that have finished. It submits nothing,
+    /// so it is cheap enough to follow every step.
+    pub fn exchange_requests(&mut self, store: &mut Store) {
+        self.queue_requests(store);
+        self.deliver_completions(store);
+    }
+
+    pub fn check_failure(&mut self) -> Result<(), ServerError> {
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn queue_requests(&mut self, store: &mut Store) {
         while let Some(request) = store.poll_io() {
             push_request(
                 &mut self.disk,
@@ -77,20 +101,19 @@ impl StoreIo {
                 },
             );
         }
-        self.disk.submit_requests();
     }
 
     /// Gives the store its finished requests. Returns whether there were any.
-    pub fn deliver_completions(&mut self, store: &mut Store) -> Result<bool, ServerError> {
+    pub fn deliver_completions(&mut self, store: &mut Store) -> bool {
         let mut has_delivered = false;
         while let Some(Completion { request, result }) = self.disk.take_completion() {
             has_delivered = true;
             match result {
                 Ok(()) => store.complete_io(request.buffer.tag, request.buffer.bytes, true),
-                Err(error) => self.handle_failure(store, request, error)?,
+                Err(error) => self.handle_failure(store, request, error),
             }
         }
-        Ok(has_delivered)
+        has_delivered
     }
 
     #[cold]
@@ -99,7 +122,7 @@ impl StoreIo {
         store: &mut Store,
         request: Request<TaggedBuffer>,
         error: io::Error,
-    ) -> Result<(), ServerError> {
+    ) {
         let path = request.file.get_path().to_owned();
         match (request.operation, error.kind()) {
             (Operation::Read, _) => {
@@ -114,12 +137,11 @@ impl StoreIo {
                 }
                 self.refused_writes.push(request);
             }
-            (Operation::Write, _) => {
-                return Err(ServerError::Disk { operation: "write", path, error });
+            (operation, _) => {
+                let operation = if operation == Operation::Write { "write" } else { "sync" };
+                self.failure.get_or_insert(ServerError::Disk { operation, path, error });
             }
-            _ => return Err(ServerError::Disk { operation: "sync", path, error }),
         }
-        Ok(())
     }
 
     pub fn retry_refused_writes(&mut self, now: Instant) {

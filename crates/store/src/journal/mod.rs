@@ -199,8 +199,9 @@ impl Journal {
     /// Returns the record at `address`, if it is in memory and undamaged.
     #[inline]
     pub fn get_resident_record(&self, address: Address) -> Option<Record<'_>> {
-        let bytes = self.get_resident_bytes(address)?;
-        if self.get_segment(address)?.is_original || address >= self.sealed {
+        let segment = self.get_segment(address)?;
+        let bytes = &segment.memory.as_ref()?[self.get_segment_offset(address)..];
+        if segment.is_original || address >= self.sealed {
             entry::decode_unverified_record(bytes)
         } else {
             decode_record(bytes, address)

@@ -91,6 +91,13 @@ impl Store {
     ///
     /// A task that has started holds the applied position back until further steps finish it.
     pub fn run_oldest_step(&mut self, max_position: Position) -> bool {
+        // Unless the newest task waits for the disk, tasks finish while they are in the CPU cache.
+        let newest_task = self.replay.newest_task.and_then(|task_id| self.tasks.get(task_id));
+        if newest_task.is_none_or(|task| !task.is_waiting_for_disk)
+            && self.continue_first_task(|replay| &mut replay.oldest_tasks)
+        {
+            return true;
+        }
         // Tasks start in batches, because submitting one disk read costs as much as several.
         self.replay.is_starting_batch = (self.replay.is_starting_batch
             || self.replay.task_counts[ReplayCause::Age as usize] <= BATCH_START_TASK_COUNT)
@@ -114,6 +121,7 @@ impl Store {
             && !self.replay.tasks.contains_key(&ordinal)
         {
             let task_id = self.start_replay(ordinal, ReplayCause::Age);
+            self.replay.newest_task = Some(task_id);
             self.continue_replay(task_id);
         } else {
             return false;

@@ -1,8 +1,9 @@
 //! Which page replay takes next: urgent pages, whose chains are above the limit, and otherwise
 //! the page with the oldest pending record.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
+use hashbrown::HashMap;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
@@ -27,7 +28,7 @@ pub(crate) struct ReplayQueue {
     /// The entries that left the front of `oldest_pages` while their shards were loading.
     blocked_pages: Vec<(Position, Ordinal)>,
     pub urgent_pages: UrgentQueue,
-    pub tasks: BTreeMap<Ordinal, TaskId>,
+    pub tasks: HashMap<Ordinal, TaskId>,
     /// How many of `tasks` have each [`crate::replay::ReplayCause`].
     pub task_counts: [usize; 3],
     /// The tasks that may be able to continue. Entries may be stale or repeated.
@@ -35,7 +36,9 @@ pub(crate) struct ReplayQueue {
     pub urgent_tasks: VecDeque<TaskId>,
     pub spill_tasks: VecDeque<TaskId>,
     pub oldest_tasks: VecDeque<TaskId>,
-    /// Whether the last step of oldest-first replay started a task.
+    /// The last task that oldest-first replay started.
+    pub newest_task: Option<TaskId>,
+    /// Whether the last attempt to start an oldest-first task succeeded.
     pub is_starting_batch: bool,
     /// The page and the record count of recently started urgent tasks.
     pub urgent_history: Vec<(PageId, u64)>,
@@ -50,12 +53,13 @@ impl ReplayQueue {
             prefetched_count: 0,
             blocked_pages: Vec::new(),
             urgent_pages: UrgentQueue::default(),
-            tasks: BTreeMap::new(),
+            tasks: HashMap::new(),
             task_counts: [0; 3],
             awaited_tasks: VecDeque::new(),
             urgent_tasks: VecDeque::new(),
             spill_tasks: VecDeque::new(),
             oldest_tasks: VecDeque::new(),
+            newest_task: None,
             is_starting_batch: false,
             urgent_history: Vec::new(),
         };

@@ -2,14 +2,12 @@
 
 use std::collections::VecDeque;
 
-use surgepage_format::Position;
+use surgepage_format::{Page, Position};
 
 use super::{ReplayCause, ReplayQueue};
 use crate::Store;
 use crate::cache::Admission;
 use crate::catalog::{ChainLength, Content, Ordinal, Pending, Stamp, Update, Version};
-use crate::history::RecordGroup;
-use crate::io::AlignedBuffer;
 use crate::reconstruction::{PageData, Preparation, Task, TaskId, TaskPurpose};
 
 pub(crate) struct ReplayTask {
@@ -156,46 +154,51 @@ impl Store {
             .collect();
         self.runnable_reads.extend(ready_reads.into_iter().map(|(_, read_id)| read_id));
         let group = self.write_record_group(task_id);
+        let content = self.write_task_image(task_id);
         let Task { ordinal, state, .. } = &self.tasks[task_id];
-        let data = match &state.data {
-            PageData::Loaded(page) => PageData::Loaded(self.io.copy_to_buffer(page)),
-            PageData::Unloaded(content) => PageData::Unloaded(*content),
-        };
-        self.add_replayed_version(*ordinal, (state.stamp, group), data, applied, next_position);
+        self.add_replayed_version(
+            *ordinal,
+            Version { stamp: state.stamp, content, group },
+            applied,
+            next_position,
+        );
     }
 
     fn finish_replay(&mut self, task_id: TaskId) {
         let ReplayTask { is_urgent, head, remaining, .. } = *self.get_replay_task(task_id);
         let ordinal = self.tasks[task_id].ordinal;
         let group = self.write_record_group(task_id);
+        let content = self.write_task_image(task_id);
         self.detach_task(ordinal);
         let data = self
             .finish_task(task_id, if is_urgent { Admission::Always } else { Admission::OnReuse });
+        if let PageData::Loaded(page) = data {
+            self.io.recycle_buffer(page);
+        }
         let next_position = self.catalog.pages.activate_page(ordinal).queued_position;
-        self.add_replayed_version(ordinal, (head, group), data, remaining, next_position);
+        self.add_replayed_version(
+            ordinal,
+            Version { stamp: head, content, group },
+            remaining,
+            next_position,
+        );
         self.replay.check_chain_length(ordinal, self.catalog.pages.activate_page(ordinal));
     }
 
     fn add_replayed_version(
         &mut self,
         ordinal: Ordinal,
-        (stamp, group): (Stamp, RecordGroup),
-        data: PageData,
+        version: Version,
         replayed: ChainLength,
         next_position: Position,
     ) {
-        let content = match data {
-            PageData::Loaded(image) => self.write_image(image),
-            PageData::Unloaded(content) => content,
-        };
-        self.rebase_reads(ordinal, stamp.position);
-        if content == Content::Damaged {
+        self.rebase_reads(ordinal, version.stamp.position);
+        if version.content == Content::Damaged {
             self.report_damaged_page(self.catalog.pages.get_page_id(ordinal));
         }
         let length =
             self.catalog.pages.activate_page(ordinal).pending.length.saturating_sub(replayed);
-        let (version, pending) =
-            (Version { stamp, content, group }, Pending { length, oldest: next_position });
+        let pending = Pending { length, oldest: next_position };
         self.update_catalog(Update::AddVersion {
             ordinal,
             version,
@@ -204,7 +207,17 @@ impl Store {
         });
     }
 
-    pub(crate) fn write_image(&mut self, image: AlignedBuffer) -> Content {
+    fn write_task_image(&mut self, task_id: TaskId) -> Content {
+        match &self.tasks[task_id].state.data {
+            PageData::Loaded(page) => {
+                self.counters.images_written += 1;
+                self.images.write_image(page.as_page(), &mut self.io)
+            }
+            PageData::Unloaded(content) => *content,
+        }
+    }
+
+    pub(crate) fn write_image(&mut self, image: &Page) -> Content {
         self.counters.images_written += 1;
         self.images.write_image(image, &mut self.io)
     }
