@@ -183,7 +183,8 @@ impl Archive {
         &self,
         path: &Path,
     ) -> Result<Vec<ObjectMeta>, ArchiveError> {
-        Ok(self.backend.store.list(Some(path)).try_collect().await?)
+        let objects = self.backend.store.list(Some(path)).try_collect().await?;
+        self.backend.check_mounted().map(|()| objects)
     }
 
     pub(crate) async fn read_body(&self, path: &Path) -> Result<Bytes, ArchiveError> {
@@ -193,7 +194,12 @@ impl Archive {
 
     async fn find_body(&self, path: &Path) -> Result<Option<Bytes>, ArchiveError> {
         match self.read_body(path).await {
-            Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => Ok(None),
+            Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {
+                if path.as_ref() != IDENTITY_PATH {
+                    self.backend.check_mounted()?;
+                }
+                Ok(None)
+            }
             result => result.map(Some),
         }
     }

@@ -78,6 +78,19 @@ impl Backend {
         if self.directory.is_some() { 1 } else { MAX_WRITES_IN_FLIGHT }
     }
 
+    /// Fails if a directory archive has disappeared. It would otherwise read as an empty one, from
+    /// which retention would conclude that no snapshot needs the packs.
+    pub fn check_mounted(&self) -> Result<(), ArchiveError> {
+        let Some(root) = &self.directory else { return Ok(()) };
+        check_identity_file(root).map_err(ArchiveError::for_file(root))
+    }
+
+    /// Returns the directories that are directly under `path`.
+    pub async fn list_subdirectories(&self, path: &Path) -> Result<Vec<Path>, ArchiveError> {
+        let listing = self.store.list_with_delimiter(Some(path)).await?;
+        self.check_mounted().map(|()| listing.common_prefixes)
+    }
+
     /// Writes an object atomically and durably. With [`PutMode::Create`], an existing object is
     /// kept and the call succeeds.
     pub async fn put(
@@ -124,23 +137,40 @@ fn configure_s3(
         .with_retry(RetryConfig { max_retries: 5, retry_timeout, ..RetryConfig::default() }))
 }
 
+fn check_identity_file(root: &FilePath) -> io::Result<()> {
+    if fs::exists(root.join(IDENTITY_PATH))? {
+        return Ok(());
+    }
+    Err(io::Error::other("the archive has disappeared; is its file system mounted?"))
+}
+
+/// Like [`fs::create_dir_all`], but never creates `root`, which may have just disappeared.
+fn create_subdirectory(root: &FilePath, directory: &FilePath) -> io::Result<()> {
+    let Some(parent) = directory.parent().filter(|_| directory != root) else { return Ok(()) };
+    create_subdirectory(root, parent)?;
+    match fs::create_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        result => result,
+    }
+}
+
 fn write_file(
     root: &FilePath,
     destination: &FilePath,
     bytes: &[u8],
     mode: &PutMode,
 ) -> io::Result<()> {
-    if *destination != root.join(IDENTITY_PATH) && !fs::exists(root.join(IDENTITY_PATH))? {
-        return Err(io::Error::other("the archive has disappeared; is its file system mounted?"));
+    if *destination != root.join(IDENTITY_PATH) {
+        check_identity_file(root)?;
     }
     let staging_directory = root.join(STAGING_DIRECTORY);
-    fs::create_dir_all(&staging_directory)?;
+    create_subdirectory(root, &staging_directory)?;
     let staged = tempfile::NamedTempFile::new_in(staging_directory)?;
     write_direct(staged.as_file(), 0, bytes)?;
     staged.as_file().set_len(bytes.len() as u64)?;
     staged.as_file().sync_all()?;
     let directory = destination.parent().unwrap_or(root);
-    fs::create_dir_all(directory)?;
+    create_subdirectory(root, directory)?;
     let persisted = match mode {
         PutMode::Create => staged.persist_noclobber(destination),
         _ => staged.persist(destination),
@@ -151,5 +181,7 @@ fn write_file(
         return Err(failure.error);
     }
     let mut directories = directory.ancestors().take_while(|ancestor| ancestor.starts_with(root));
-    directories.try_for_each(|directory| File::open(directory)?.sync_all())
+    directories.try_for_each(|directory| File::open(directory)?.sync_all())?;
+    // After an unmount since the first check, the object is in the mount point's own file system.
+    check_identity_file(root)
 }

@@ -49,7 +49,16 @@ impl Archive {
         shards: &ShardSet,
         position: Position,
     ) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
-        let mut names = self.list_snapshots(position).await?.into_iter().rev();
+        self.select_snapshots(shards, &self.list_snapshots(position).await?).await
+    }
+
+    /// Returns, for each of `shards` that has one, the last of `names` that holds it.
+    pub(crate) async fn select_snapshots(
+        &self,
+        shards: &ShardSet,
+        names: &[SnapshotName],
+    ) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
+        let mut names = names.iter().copied().rev();
         let mut missing_shards = shards.0.clone();
         let mut snapshots = BTreeMap::new();
         loop {

@@ -22,8 +22,9 @@ impl Archive {
     pub async fn find_restorable_range(&self) -> Result<RestorableRange, ArchiveError> {
         let (log_start, newest) = (self.read_log_start().await?, self.find_log_end().await?);
         let ends = self.list_snapshots(newest).await?.into_iter().map(|name| name.end);
-        let candidates: Vec<_> =
+        let mut candidates: Vec<_> =
             std::iter::once(log_start).chain(ends.filter(|end| *end > log_start)).collect();
+        candidates.sort();
         let (mut low, mut high) = (0, candidates.len());
         while low < high {
             let middle = low.midpoint(high);

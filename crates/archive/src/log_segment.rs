@@ -214,8 +214,7 @@ impl Archive {
 
     /// Returns the directories of segments in log order.
     pub(crate) async fn list_log_directories(&self) -> Result<Vec<Path>, ArchiveError> {
-        let listing = self.backend.store.list_with_delimiter(Some(&LOG_DIRECTORY.into())).await?;
-        let mut directories = listing.common_prefixes;
+        let mut directories = self.backend.list_subdirectories(&LOG_DIRECTORY.into()).await?;
         directories.sort();
         Ok(directories)
     }

@@ -39,10 +39,9 @@ impl Archive {
 
         let segments = self.list_old_segments(now, protected).await?;
         if let Some((last, _)) = segments.last() {
-            // Listing first keeps a snapshot that is published during the selection.
             let names = self.list_snapshots(last.end).await?;
             let shards = self.list_shards();
-            let needed = self.find_snapshots(&shards, last.end).await?;
+            let needed = self.select_snapshots(&shards, &names).await?;
             let starts = shards.0.iter().map(|shard| self.get_replay_start(needed.get(shard)));
             let needed_start = starts.min().unwrap_or_default();
             let unneeded_count = segments.partition_point(|(range, _)| range.end <= needed_start);
@@ -92,11 +91,11 @@ impl Archive {
     /// Deletes what crashed writers have left.
     async fn delete_abandoned(&self, now: SystemTime) -> Result<(), ArchiveError> {
         let is_abandoned = |object: &ObjectMeta| compute_age(object, now) > ABANDONED_AGE;
-        let listing = self.backend.store.list_with_delimiter(Some(&PACK_DIRECTORY.into())).await?;
+        let directories = self.backend.list_subdirectories(&PACK_DIRECTORY.into()).await?;
         let names = self.list_snapshots(Position::MAX).await?;
         let published: BTreeSet<_> =
             names.iter().map(|name| build_pack_directory(name.id)).collect();
-        for directory in listing.common_prefixes.iter().filter(|path| !published.contains(path)) {
+        for directory in directories.iter().filter(|path| !published.contains(path)) {
             let packs = self.list_directory(directory).await?;
             if packs.iter().all(is_abandoned) {
                 self.delete_all(packs).await?;

@@ -46,11 +46,12 @@ pub struct StoredPage {
     pub image: Option<Box<Page>>,
 }
 
-/// The fields of a manifest's name. Newer snapshots sort later.
+/// The fields of a manifest's name. Snapshots sort by `start`, so a later one needs less log. In
+/// order of `end`, a slow snapshot would supersede one whose earlier log retention has deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SnapshotName {
-    pub end: Position,
     pub start: Position,
+    pub end: Position,
     pub first_shard: ShardId,
     pub last_shard: ShardId,
     pub id: u64,

@@ -66,6 +66,40 @@ async fn retention_deletes_only_what_no_retained_position_needs() -> Result<()> 
 }
 
 #[tokio::test]
+async fn slow_snapshot_does_not_supersede_one_that_started_later() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..RECORD_COUNT, 100).await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 600..700).await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 200..1000).await?;
+    let next_month = SystemTime::now() + Duration::from_hours(30 * 24);
+    for protected_count in [800, 1500] {
+        fixture.archive.delete_expired(next_month, fixture.get_position(protected_count)).await?;
+        fixture.assert_pages_match(protected_count).await?;
+        fixture.assert_pages_match(RECORD_COUNT).await?;
+    }
+    let range = fixture.archive.find_restorable_range().await?;
+    assert_eq!(range.oldest, Some(fixture.get_position(700)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn unmounted_directory_does_not_read_as_an_empty_archive() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fill_archive(&fixture).await?;
+    let [path, moved_path] = ["archive", "moved"].map(|name| fixture.directory.path().join(name));
+    fs::rename(&path, &moved_path)?;
+    fs::create_dir(&path)?;
+    let archive = &fixture.archive;
+    assert_error(archive.find_log_end().await, "has disappeared");
+    assert_error(archive.list_objects("").await, "has disappeared");
+    assert_error(archive.get_object("name").await, "has disappeared");
+    assert_error(archive.put_object("name", "contents".into()).await, "has disappeared");
+    assert_error(archive.delete_expired(SystemTime::now(), Position::MAX).await, "has disappeared");
+    fs::rename(&moved_path, &path)?;
+    fixture.assert_pages_match(RECORD_COUNT).await
+}
+
+#[tokio::test]
 async fn damaged_objects_give_errors() -> Result<()> {
     let fixture = Fixture::create().await?;
     fixture.upload_log(0..200, 200).await?;
