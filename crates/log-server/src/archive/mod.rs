@@ -109,9 +109,12 @@ async fn estimate_time_left(handle: &LogHandle) {
             let growth_bytes = backlog_bytes.saturating_sub(old_backlog_bytes);
             let free_bytes = replica.disk_free_bytes + status.archived.bytes_since(replica.trimmed);
             let is_behind = status.error.is_some() || backlog_bytes > MAX_NORMAL_BACKLOG_BYTES;
-            status.seconds_until_log_full = (is_behind && growth_bytes > 0).then(|| {
+            let estimate = (growth_bytes > 0).then(|| {
                 old_time.elapsed().as_secs_f64() * free_bytes as f64 / growth_bytes as f64
             });
+            // A full log no longer grows, which must not end the alert on this value.
+            status.seconds_until_log_full =
+                replica.is_disk_full.then_some(0.0).or(estimate).filter(|_| is_behind);
         });
     }
 }
