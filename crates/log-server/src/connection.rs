@@ -5,8 +5,8 @@ use surgepage_log::{Message, Replica, Request};
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetLineage, GetMinimumLeaseTag,
-    GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion, OpenWriter, ReleaseLease,
-    SetReplicaAddress, Subscribe, Unsubscribe,
+    GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion, OfferShardMap, OpenWriter,
+    ReleaseLease, SetReplicaAddress, Subscribe, Unsubscribe,
 };
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::overrides::ChangeOverrides;
@@ -159,6 +159,9 @@ impl Session {
             }
             GetLineage::METHOD => self.answer_call(request_id, call, |GetLineage {}| {
                 Ok(handle.inspect_replica(Replica::compute_end_lineage))
+            }),
+            OfferShardMap::METHOD => self.answer_call(request_id, call, |OfferShardMap { map }| {
+                handle.step_replica(|driver| driver.replica.offer_shard_map(map))
             }),
             ForceTrust::METHOD => self.answer_call(request_id, call, |ForceTrust {}| {
                 tracing::warn!("an operator forces trust in this replica's disk");

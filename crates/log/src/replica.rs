@@ -11,6 +11,7 @@ use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::{DiskTrust, ReplicaStatus};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ReplicaId, ServiceError};
 
 use crate::consensus::Consensus;
@@ -49,6 +50,8 @@ pub struct Replica {
     service: Option<LeaderService>,
     saved_history: SavedHistory,
     archived: Position,
+    /// See [`Self::offer_shard_map`]. It has version 0 without an offer.
+    offered_map: ShardMap,
     /// The time during which this replica slowed writers in its earlier terms.
     earlier_pushback_time: Duration,
     replies: Vec<(RequestToken, Reply)>,
@@ -71,6 +74,7 @@ impl Replica {
             format,
             limits,
             service: None,
+            offered_map: ShardMap::default(),
             saved_history: SavedHistory::default(),
             earlier_pushback_time: Duration::ZERO,
             replies: Vec::new(),
@@ -160,6 +164,19 @@ impl Replica {
     pub fn begin_shutdown(&mut self) {
         self.consensus.is_stopping = true;
         self.handle_tick();
+    }
+
+    /// Makes an epoch that this replica starts continue from `map`, unless the log has a newer one.
+    pub fn offer_shard_map(&mut self, map: ShardMap) -> Result<(), ServiceError> {
+        if map.shards.len() != self.config.shard_count as usize {
+            return Err(ServiceError::invalid(format!(
+                "the shard map has {} shards, but shard_count is {}",
+                map.shards.len(),
+                self.config.shard_count
+            )));
+        }
+        self.offered_map = map;
+        Ok(())
     }
 
     /// Declares this replica's disk current without proof, which can lose saved records.
@@ -288,8 +305,13 @@ impl Replica {
         }
         if leader_term.is_some() && self.service.is_none() {
             let (config, format) = (self.config.clone(), self.format.clone());
-            self.service =
-                Some(LeaderService::new(config, format, self.limits, &mut self.consensus));
+            self.service = Some(LeaderService::new(
+                config,
+                format,
+                self.limits,
+                &self.offered_map,
+                &mut self.consensus,
+            ));
         }
     }
 }

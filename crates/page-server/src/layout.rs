@@ -15,6 +15,9 @@ use crate::ServerError;
 pub(crate) const FORMAT_VERSION: u32 = 1;
 const METADATA_FILE: &str = "server.toml";
 
+/// Holds the newest shard map, for a forced recovery of the log.
+pub(crate) const SHARD_MAP_FILE: &str = "shard-map.toml";
+
 /// The contents of `server.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ServerMetadata {

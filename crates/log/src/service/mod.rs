@@ -58,6 +58,7 @@ pub(crate) struct LeaderService {
 /// Proposes a new leader's first commands. Returns the log's epoch.
 fn propose_term_start(
     config: &ClusterConfig,
+    offered_map: &ShardMap,
     proposer: &mut Proposer,
     consensus: &mut Consensus,
 ) -> u64 {
@@ -71,8 +72,9 @@ fn propose_term_start(
     proposer.propose_control(ControlCommand::StartTerm(start, Origin { epoch, term }));
     let map = proposer.state.get_shard_map();
     if map.epoch != epoch {
+        let map = if offered_map.version > map.version { offered_map } else { map };
         let version = map.version + 1;
-        let map = if version == 1 { ShardMap::build_initial(config) } else { ShardMap::clone(map) };
+        let map = if version == 1 { ShardMap::build_initial(config) } else { map.clone() };
         let map = ShardMap { version, epoch, ..map };
         proposer.propose_control(ControlCommand::SetShardMap(map.into()));
     }
@@ -84,10 +86,11 @@ impl LeaderService {
         config: Arc<ClusterConfig>,
         format: Arc<dyn RecordFormat>,
         limits: Limits,
+        offered_map: &ShardMap,
         consensus: &mut Consensus,
     ) -> Self {
         let (now, mut proposer) = (consensus.get_time(), Proposer::new(consensus));
-        let epoch = propose_term_start(&config, &mut proposer, consensus);
+        let epoch = propose_term_start(&config, offered_map, &mut proposer, consensus);
         let map = consensus.log.get_state().get_shard_map();
         let limiter =
             WriteLimiter::new(now, proposer.get_log_end(), config.max_apply_lag.as_u64(), map);

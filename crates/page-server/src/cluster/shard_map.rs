@@ -9,7 +9,7 @@ use surgepage_protocol::shard::ShardMap;
 use tokio::time::{sleep, timeout};
 
 use super::ClusterView;
-use crate::layout::ServerMetadata;
+use crate::layout::{SHARD_MAP_FILE, ServerMetadata};
 use crate::server::Server;
 use crate::worker::AssignedShards;
 
@@ -64,6 +64,9 @@ pub(crate) async fn follow_shard_map(
 
 async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetadata) {
     if map.version > metadata.shard_map_version {
+        if let Err(error) = server.directory.write_metadata(SHARD_MAP_FILE, &map) {
+            return tracing::warn!(%error, "cannot store the shard map");
+        }
         let new_metadata = ServerMetadata { shard_map_version: map.version, ..metadata.clone() };
         if let Err(error) = new_metadata.save(&server.directory) {
             return tracing::warn!(%error, "cannot store the shard map's version");

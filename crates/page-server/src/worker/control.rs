@@ -9,7 +9,7 @@ use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::page_server::{
-    GetFileSize, GetServerStatus, ListPages, PageList, ServerStatus,
+    GetFileSize, GetServerStatus, GetStoredShardMap, ListPages, PageList, ServerStatus,
 };
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
@@ -17,6 +17,7 @@ use surgepage_transport::FrameSender;
 use surgepage_transport::fault::inject_fault;
 
 use super::{Worker, WorkerCell};
+use crate::layout::SHARD_MAP_FILE;
 use crate::reads::convert_read_error;
 use crate::server::Server;
 
@@ -55,6 +56,12 @@ pub(super) async fn answer_control_request(
         }
         GetFileSize::METHOD => responder.respond(|request| get_file_size(&cell, request)).await,
         ListPages::METHOD => responder.respond(|request| list_pages(&cell, request)).await,
+        GetStoredShardMap::METHOD => {
+            let map = server.directory.read_metadata(SHARD_MAP_FILE);
+            responder
+                .respond(async |GetStoredShardMap {}| map.map_err(ServiceError::unavailable))
+                .await
+        }
         InjectFault::METHOD => {
             responder.respond(async |request| inject_fault(&server.config, request)).await
         }

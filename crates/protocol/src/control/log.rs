@@ -154,6 +154,15 @@ pub struct SetReplicaAddress {
 }
 define_method!(SetReplicaAddress, "set_replica_address", Admin, ());
 
+/// Gives a replica the shard map from which the next epoch continues, unless the log has a newer
+/// one. The map of a surviving log may name copies that have since been dropped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OfferShardMap {
+    /// The newest map that a page server has followed.
+    pub map: ShardMap,
+}
+define_method!(OfferShardMap, "offer_shard_map", Admin, ());
+
 /// Makes a replica trust its disk without proof. It can lose saved records.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ForceTrust {}

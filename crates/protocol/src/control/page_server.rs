@@ -8,7 +8,7 @@ use super::node::ProcessUsage;
 use super::statistics::{ReadStatistics, ReplayStatistics};
 use crate::ServerId;
 use crate::lineage::Origin;
-use crate::shard::{STRIPE_PAGES, ShardId};
+use crate::shard::{STRIPE_PAGES, ShardId, ShardMap};
 
 /// Asks a worker for 1 + the highest block of a file that it holds at a position, or 0.
 /// The file's size is the maximum over workers that together hold every shard.
@@ -26,6 +26,11 @@ pub struct GetFileSize {
     pub shard_map_version: u64,
 }
 define_method!(GetFileSize, "get_file_size", Reader, u64);
+
+/// Asks a server for the newest shard map that it has followed, which survives its restarts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetStoredShardMap {}
+define_method!(GetStoredShardMap, "get_stored_shard_map", Admin, Option<ShardMap>);
 
 /// Asks a worker for the next part of a list that has every page of a shard at a position. The
 /// list may also have pages that do not exist there.

@@ -3,12 +3,17 @@
 use anyhow::{Context, ensure};
 use serde_json::json;
 use surgepage_archive::Archive;
-use surgepage_client::{ClusterStatus, NodeStatus};
+use surgepage_client::{Client, ClusterStatus, NodeStatus};
 use surgepage_format::Position;
 use surgepage_log::has_quorum;
+use surgepage_protocol::WorkerId;
 use surgepage_protocol::config::ClusterConfig;
-use surgepage_protocol::control::log::{DiskTrust, ForceTrust, GetLineage, ReplicaStatus};
+use surgepage_protocol::control::log::{
+    DiskTrust, ForceTrust, GetLineage, OfferShardMap, ReplicaStatus,
+};
+use surgepage_protocol::control::page_server::GetStoredShardMap;
 use surgepage_protocol::lineage::Lineage;
+use surgepage_protocol::shard::ShardMap;
 
 use crate::arguments::{ClientArguments, OutputArguments};
 
@@ -42,6 +47,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "log replica {survivor} has the longest log, and any record saved after its end is lost; to \
          continue, add --accept-loss-after {log_end}"
     );
+    if let Some(map) = find_newest_shard_map(&client).await? {
+        let offer = OfferShardMap { map };
+        for replica in &replicas {
+            client.call_replica(replica.id, &offer).await?;
+        }
+    }
     // Just enough replicas become trusted for one quorum, so that quorum includes the survivor.
     let mut trust_levels: Vec<_> = replicas.iter().map(|replica| replica.disk_trust).collect();
     for (index, replica) in replicas.iter().enumerate() {
@@ -104,6 +115,17 @@ async fn check_no_other_log(
         );
     }
     Ok(())
+}
+
+/// Asks the servers of `cluster.toml`, since the surviving log may not name the newest ones.
+async fn find_newest_shard_map(client: &Client) -> anyhow::Result<Option<ShardMap>> {
+    let mut maps = Vec::new();
+    for server in &client.get_config().page_servers {
+        let worker = WorkerId { server: server.id, index: 0 };
+        let reply = client.call_worker(worker, &GetStoredShardMap {}).await;
+        maps.extend(reply.with_context(|| format!("page server {} must be running", server.id))?);
+    }
+    Ok(maps.into_iter().max_by_key(|map| map.version))
 }
 
 fn require_status<'a, Id: std::fmt::Display, Status>(

@@ -4,13 +4,14 @@ use std::fs;
 
 use serde_json::{Value, json};
 use surgepage_client::{PageId, Position};
-use surgepage_local_cluster::{NodeId, PortReservation};
-use surgepage_protocol::control::log::OpenWriter;
+use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
+use surgepage_protocol::control::log::{GetShardMap, OpenWriter};
+use surgepage_protocol::control::page_server::{GetServerStatus, GetStoredShardMap};
 use surgepage_protocol::message::Append;
-use surgepage_protocol::{ReplicaId, ServerId};
+use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
 
 use super::{LogCluster, append_batch, generate_batch};
-use crate::harness::{encode_write, wait_until};
+use crate::harness::{CommandOutput, encode_write, wait_until};
 
 #[tokio::test]
 async fn dump_prints_the_same_log_online_and_offline() {
@@ -90,6 +91,58 @@ async fn forced_recovery_needs_confirmation_and_a_log_as_long_as_the_page_server
     cluster.run_command(&arguments).expect_error(1, &format!("has received position {end}"));
 }
 
+#[tokio::test]
+async fn forced_recovery_keeps_the_shard_moves_that_the_survivor_missed() {
+    let mut cluster = LogCluster::start_with(3, |config| config.shard_count = 16).await;
+    cluster.start_and_wait().await;
+    let (writer, page_id) = (cluster.client.open_writer().await.unwrap(), PageId::new(1, 1));
+    let batch = append_batch(&writer, encode_write(page_id, 0, b"first")).await;
+    let [leader, follower, survivor] = cluster.find_roles().await;
+    cluster.kill_replica(follower);
+    // The survivor is part of this commit's quorum, so its disk holds the batch.
+    cluster.client.open_writer().await.unwrap();
+    cluster.kill_replica(survivor);
+    cluster.start_replica(follower);
+    cluster.client.get_saved_position().await.unwrap();
+    cluster.add_page_server(&ClusterLayout::default()).unwrap();
+    cluster.cluster.start(NodeId::PageServer(ServerId(2))).unwrap();
+    cluster.run_command(&["servers", "add", "2"]).expect_success();
+    cluster.run_command(&["servers", "drain", "0"]).expect_success();
+    let lost_map = wait_until("the drained server follows the last map", async || {
+        let map = cluster.client.call_worker(WorkerId::default(), &GetStoredShardMap {}).await;
+        map.ok()?.filter(|map| map.count_shards(ServerId(0)) == 0)
+    })
+    .await;
+
+    cluster.kill_all();
+    [leader, follower].into_iter().for_each(|id| cluster.wipe_replica(id));
+    force_recovery(&cluster, batch.end).await.expect_success();
+    cluster.start_and_wait().await;
+    let client = cluster.connect();
+    let writer = client.open_writer().await.unwrap();
+    let map = client.call_leader(&GetShardMap {}).await.unwrap();
+    assert_eq!((map.version, map.shards), (lost_map.version + 1, lost_map.shards));
+    assert_ne!(map.epoch, lost_map.epoch);
+    let end = append_batch(&writer, encode_write(page_id, 5, b" second")).await.end;
+    cluster.kill(NodeId::PageServer(ServerId(1)));
+    assert!(client.get_page(page_id, end).await.unwrap().unwrap().starts_with(b"first second"));
+}
+
+/// Starts every node, and runs `log force-recover` once all of them answer.
+async fn force_recovery(cluster: &LogCluster, log_end: Position) -> CommandOutput {
+    cluster.start_all().unwrap();
+    let client = cluster.connect();
+    for id in cluster.list_replicas() {
+        cluster.wait_for_status(id, "answers", |_| true).await;
+    }
+    for server in &cluster.get_config().page_servers {
+        let worker = WorkerId { server: server.id, index: 0 };
+        let get_status = async || client.call_worker(worker, &GetServerStatus {}).await.ok();
+        wait_until("every page server answers", get_status).await;
+    }
+    cluster.run_command(&["log", "force-recover", "--accept-loss-after", &log_end.to_string()])
+}
+
 /// Leaves a batch in the log of one replica only. Returns that replica, and every node is stopped.
 async fn append_uncommitted_batch(cluster: &LogCluster, records: &[u8]) -> ReplicaId {
     // An attempt fails if the leader notices the loss of its followers before the batch arrives.
@@ -127,24 +180,13 @@ async fn forced_recovery_detects_a_survivor_whose_tail_diverged() {
     cluster.stop(server).await.unwrap();
 
     others.into_iter().for_each(|id| cluster.wipe_replica(id));
-    let force_recovery = async || {
-        cluster.start_all().unwrap();
-        wait_until("every node answers", async || {
-            let status = cluster.client.get_cluster_status().await;
-            (status.log_replicas.iter().all(|node| node.status.is_some())
-                && status.page_servers.iter().all(|node| node.status.is_some()))
-            .then_some(())
-        })
-        .await;
-        cluster.run_command(&["log", "force-recover", "--accept-loss-after", &end.to_string()])
-    };
-    force_recovery().await.expect_error(1, "differ from the end of the surviving log");
+    force_recovery(&cluster, end).await.expect_error(1, "differ from the end of the surviving log");
 
     // The server's disk is absent during the recovery, and then comes back.
     let directory = &cluster.get_config().page_servers[0].data_directory;
     cluster.kill(server);
     fs::rename(directory, directory.with_extension("old")).unwrap();
-    force_recovery().await.expect_success();
+    force_recovery(&cluster, end).await.expect_success();
     assert!(writer.append(encode_write(page_id, 0, b"fenced")).await.is_err());
     cluster.wait_for_all_replicas().await;
     assert!(cluster.connect().get_page(page_id, end).await.unwrap().unwrap().starts_with(b"tail"));
