@@ -1,30 +1,30 @@
 //! A heap buffer with the alignment that direct I/O requires.
+//!
+//! It is aligned inside a plain allocation. glibc cannot reuse a freed aligned block for the next
+//! request of the same size, so aligned allocations fragment its heap without bound. See
+//! `journal/page-server-memory.md`.
 
-use std::ops::{Deref, DerefMut};
-
-use bytemuck::{Pod, Zeroable};
+use std::ops::{Deref, DerefMut, Range};
 
 use crate::Page;
 
 /// The alignment of every disk request's offset, length and buffer.
 pub const BLOCK_BYTES: usize = 4096;
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(4096))]
-struct Block([u8; BLOCK_BYTES]);
-
 /// Bytes whose address and length are multiples of [`BLOCK_BYTES`]. They do not move when it does.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct AlignedBuffer {
-    blocks: Box<[Block]>,
-    length: usize,
+    bytes: Box<[u8]>,
+    range: Range<usize>,
 }
 
 impl AlignedBuffer {
     /// Creates a buffer of zeros, with `byte_count` rounded up to [`BLOCK_BYTES`].
     pub fn new(byte_count: usize) -> Self {
-        let block_count = byte_count.div_ceil(BLOCK_BYTES);
-        Self { blocks: bytemuck::zeroed_slice_box(block_count), length: block_count * BLOCK_BYTES }
+        let length = byte_count.next_multiple_of(BLOCK_BYTES);
+        let bytes = vec![0; length + BLOCK_BYTES].into_boxed_slice();
+        let start = bytes.as_ptr().align_offset(BLOCK_BYTES);
+        Self { bytes, range: start..start + length }
     }
 
     /// Sets the length to `byte_count`, rounded up to [`BLOCK_BYTES`]. The contents become arbitrary.
@@ -33,19 +33,19 @@ impl AlignedBuffer {
         if byte_count > self.get_capacity() {
             *self = Self::new(byte_count);
         }
-        self.length = byte_count.next_multiple_of(BLOCK_BYTES);
+        self.range.end = self.range.start + byte_count.next_multiple_of(BLOCK_BYTES);
     }
 
     /// Shortens the buffer to `byte_count`, rounded up to [`BLOCK_BYTES`].
     #[inline]
     pub fn truncate(&mut self, byte_count: usize) {
-        self.length = self.length.min(byte_count.next_multiple_of(BLOCK_BYTES));
+        self.reset_length(byte_count.min(self.len()));
     }
 
     /// Returns the greatest length that needs no allocation.
     #[inline]
     pub fn get_capacity(&self) -> usize {
-        self.blocks.len() * BLOCK_BYTES
+        self.bytes.len().saturating_sub(BLOCK_BYTES)
     }
 
     /// Returns the buffer's first page. It panics if the buffer is shorter.
@@ -61,19 +61,27 @@ impl AlignedBuffer {
     }
 }
 
+impl Clone for AlignedBuffer {
+    fn clone(&self) -> Self {
+        let mut copy = Self::new(self.len());
+        copy.copy_from_slice(self);
+        copy
+    }
+}
+
 impl Deref for AlignedBuffer {
     type Target = [u8];
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        &bytemuck::cast_slice(&self.blocks)[..self.length]
+        &self.bytes[self.range.clone()]
     }
 }
 
 impl DerefMut for AlignedBuffer {
     #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut bytemuck::cast_slice_mut(&mut self.blocks)[..self.length]
+        &mut self.bytes[self.range.clone()]
     }
 }
 

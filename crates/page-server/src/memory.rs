@@ -1,4 +1,14 @@
-//! Divides a server's `memory_limit` among its parts.
+//! Keeps a server within `memory_limit`.
+//!
+//! [`MemoryBudget`] divides the limit among the server's parts. Those shares are estimates, so
+//! [`MemoryGovernor`] measures the process, and takes any excess from the page cache.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use surgepage_protocol::config::PageServerConfig;
 
@@ -16,6 +26,16 @@ const MAX_NETWORK_BYTES: u64 = 256 << 20;
 
 /// The buffer of a worker's snapshot.
 const SNAPSHOT_BYTES: u64 = 5 << 20;
+
+/// The part of a worker's share that stays free, for growth between two measurements.
+const HEADROOM_BYTES: u64 = 16 << 20;
+
+/// The time constant with which a peak of unevictable memory is forgotten. It keeps the cache from
+/// shrinking and growing with every snapshot buffer.
+const PEAK_DECAY_TIME: Duration = Duration::from_secs(60);
+
+/// The sum of `Store::get_evictable_bytes` over the workers of this process.
+static TOTAL_EVICTABLE_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// The memory of one worker.
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +73,57 @@ pub fn check_memory_limit(server: &PageServerConfig) -> Result<(), ServerError> 
     MemoryBudget::compute(server).map(drop)
 }
 
+/// Sizes one worker's evictable memory from the resident memory of the process.
+pub(crate) struct MemoryGovernor {
+    statm_file: File,
+    limit_bytes: u64,
+    worker_count: u64,
+    /// This worker's part of [`TOTAL_EVICTABLE_BYTES`].
+    evictable_bytes: u64,
+    peak_unevictable_bytes: f64,
+    last_update: Instant,
+}
+
+impl MemoryGovernor {
+    pub fn new(server: &PageServerConfig, now: Instant) -> io::Result<Self> {
+        Ok(Self {
+            statm_file: File::open("/proc/self/statm").map_err(|error| {
+                io::Error::new(error.kind(), format!("cannot open /proc/self/statm: {error}"))
+            })?,
+            limit_bytes: server.memory_limit.as_u64(),
+            worker_count: server.worker_count.into(),
+            evictable_bytes: 0,
+            peak_unevictable_bytes: 0.0,
+            last_update: now,
+        })
+    }
+
+    /// Takes the worker's `evictable_bytes`, and returns how many it may have.
+    pub fn update_limit(&mut self, evictable_bytes: u64, now: Instant) -> u64 {
+        let change = evictable_bytes.wrapping_sub(self.evictable_bytes);
+        self.evictable_bytes = evictable_bytes;
+        let total_bytes = TOTAL_EVICTABLE_BYTES.fetch_add(change, Relaxed).wrapping_add(change);
+        let resident_bytes = self.read_resident_bytes().unwrap_or(0);
+        self.compute_limit(resident_bytes.saturating_sub(total_bytes), now)
+    }
+
+    fn compute_limit(&mut self, unevictable_bytes: u64, now: Instant) -> u64 {
+        let elapsed = now - std::mem::replace(&mut self.last_update, now);
+        let decay_factor = (-elapsed.div_duration_f64(PEAK_DECAY_TIME)).exp();
+        let excess_bytes = (self.peak_unevictable_bytes - unevictable_bytes as f64).max(0.0);
+        self.peak_unevictable_bytes = unevictable_bytes as f64 + excess_bytes * decay_factor;
+        let free_bytes = self.limit_bytes.saturating_sub(self.peak_unevictable_bytes as u64);
+        (free_bytes / self.worker_count).saturating_sub(HEADROOM_BYTES)
+    }
+
+    fn read_resident_bytes(&self) -> Option<u64> {
+        let mut buffer = [0; 128];
+        let length = self.statm_file.read_at(&mut buffer, 0).ok()?;
+        let field = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?;
+        Some(field.parse::<u64>().ok()? * rustix::param::page_size() as u64)
+    }
+}
+
 /// Makes glibc return large freed blocks to the kernel. By default its thresholds grow with the
 /// largest block freed so far, and each thread's heap then retains up to 64 MiB.
 pub(crate) fn limit_heap_retention() {
@@ -61,5 +132,24 @@ pub(crate) fn limit_heap_retention() {
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 3 << 19);
         libc::mallopt(libc::M_TRIM_THRESHOLD, 3 << 20);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn evictable_limit_falls_at_once_and_recovers_slowly() {
+        let memory_limit = "256MiB".parse().unwrap();
+        let config = PageServerConfig { memory_limit, worker_count: 2, ..Default::default() };
+        let start = Instant::now();
+        let mut governor = MemoryGovernor::new(&config, start).unwrap();
+        assert!(governor.read_resident_bytes().unwrap() > 1 << 20);
+        let limits_mib =
+            [(24, 0), (124, 1), (24, 2), (24, 3600), (300, 3601)].map(|(mib, seconds)| {
+                governor.compute_limit(mib << 20, start + Duration::from_secs(seconds)) >> 20
+            });
+        assert_eq!(limits_mib, [100, 50, 50, 100, 0]);
     }
 }

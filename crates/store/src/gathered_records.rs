@@ -59,10 +59,15 @@ impl GatheredRecords {
         records.map(|record| (record.stamp.position, &self.payloads[record.payload_range]))
     }
 
+    #[inline]
+    pub fn get_memory_bytes(&self) -> usize {
+        self.payloads.len() + size_of_val(&self.records[..])
+    }
+
     /// If the list is full, empties it and returns the stamps of its oldest and newest records.
     #[inline]
     pub fn discard_full_piece(&mut self) -> Option<(Stamp, Stamp)> {
-        if self.payloads.len() + size_of_val(&self.records[..]) < MAX_PIECE_BYTES {
+        if self.get_memory_bytes() < MAX_PIECE_BYTES {
             return None;
         }
         let stamps = (self.records.last()?.stamp, self.records.first()?.stamp);

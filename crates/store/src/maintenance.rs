@@ -68,6 +68,7 @@ impl Store {
         // Every job gets a turn, so that none can starve another.
         self.shrink_memory()
             | self.expire_versions()
+            | self.catalog.pages.compact_active_pages(self.config.memory_limit_bytes as usize / 8)
             | self.reclaim_journal()
             | self.reclaim_history(self.maintenance.reclaim_horizon)
             | self.spill_journal()
@@ -98,8 +99,9 @@ impl Store {
     pub(crate) fn update_region_limit(&mut self) {
         let available_bytes =
             self.config.memory_limit_bytes.saturating_sub(self.get_pinned_bytes());
-        self.regions.max_region_count =
-            (available_bytes as usize / self.journal.segment_bytes).max(MIN_REGION_COUNT);
+        self.regions.max_region_count = (available_bytes.min(self.regions.max_bytes) as usize
+            / self.journal.segment_bytes)
+            .max(MIN_REGION_COUNT);
     }
 
     /// A resident record saves a disk read for a fraction of a cached page's memory, so the journal

@@ -17,11 +17,19 @@ pub(crate) struct RegionPool {
     pub region_count: usize,
     /// How many regions fit in the memory limit beside the index.
     pub max_region_count: usize,
+    /// See [`Store::set_max_evictable_bytes`].
+    pub max_bytes: u64,
 }
 
 impl RegionPool {
     pub fn new(region_bytes: usize) -> Self {
-        Self { region_bytes, idle_regions: Vec::new(), region_count: 0, max_region_count: 0 }
+        Self {
+            region_bytes,
+            idle_regions: Vec::new(),
+            region_count: 0,
+            max_region_count: 0,
+            max_bytes: u64::MAX,
+        }
     }
 
     pub fn has_room(&self) -> bool {
@@ -55,6 +63,16 @@ impl RegionPool {
 }
 
 impl Store {
+    /// Returns the memory of the resident journal and the page cache.
+    pub fn get_evictable_bytes(&self) -> u64 {
+        (self.regions.region_count * self.regions.region_bytes) as u64
+    }
+
+    /// Caps [`Self::get_evictable_bytes`], for a caller that measures the rest of the process.
+    pub fn set_max_evictable_bytes(&mut self, max_bytes: u64) {
+        self.regions.max_bytes = max_bytes;
+    }
+
     /// Faults in one huge page ahead of its use, until the store has as much memory as pages or
     /// is at its limit. Returns whether it did.
     ///

@@ -11,6 +11,9 @@ use crate::maintenance::MAX_SPILLED_RECORDS;
 use crate::reconstruction::{PageData, Preparation, Reconstruction, Task, TaskId, TaskPurpose};
 use crate::{ReadError, ShardState, Store};
 
+/// A read of a long chain starts over later if other reads hold more gathered records than this.
+const MAX_GATHERED_READ_BYTES: usize = 2 << 20;
+
 /// Who reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadKind {
@@ -82,6 +85,11 @@ impl Store {
 
     /// Does one step of a read that can continue. Returns whether there was one.
     pub fn run_read_step(&mut self, reply: impl FnOnce(ReadReply<'_>)) -> bool {
+        if !self.deferred_reads.is_empty()
+            && self.sum_gathered_read_bytes() < MAX_GATHERED_READ_BYTES / 2
+        {
+            self.runnable_reads.extend(self.deferred_reads.pop_front());
+        }
         let Some(task_id) = self.runnable_reads.pop_front() else {
             return self.run_awaited_step();
         };
@@ -206,7 +214,12 @@ impl Store {
                 self.get_read_task(task_id).wait_cause.get_or_insert(WaitCause::Disk);
                 return;
             }
-            Preparation::Unfinished => {}
+            Preparation::Unfinished => {
+                let own_bytes = self.tasks[task_id].state.records.get_memory_bytes();
+                if self.sum_gathered_read_bytes() - own_bytes > MAX_GATHERED_READ_BYTES {
+                    return self.defer_read(task_id);
+                }
+            }
             Preparation::Ready if self.prepare_interval(task_id) => {
                 let read = *self.get_read_task(task_id);
                 let mut task = self.tasks.remove(task_id).expect("the task exists");
@@ -220,6 +233,20 @@ impl Store {
             }
         }
         self.runnable_reads.push_back(task_id);
+    }
+
+    /// Returns the memory of the records that running reads have gathered.
+    pub fn sum_gathered_read_bytes(&self) -> usize {
+        let reads = self.tasks.values().filter(|task| matches!(task.purpose, TaskPurpose::Read(_)));
+        reads.map(|task| task.state.records.get_memory_bytes()).sum()
+    }
+
+    fn defer_read(&mut self, task_id: TaskId) {
+        self.tasks[task_id].state = Reconstruction::default();
+        let read = self.get_read_task(task_id);
+        read.needs_plan = true;
+        read.wait_cause.get_or_insert(WaitCause::Chain);
+        self.deferred_reads.push_back(task_id);
     }
 
     /// Makes a page urgent whose pending records left memory before replay could get to them.

@@ -47,6 +47,8 @@ pub struct Store {
     pub(crate) tasks: DenseSlotMap<TaskId, Task>,
     pub(crate) idle_record_lists: Vec<GatheredRecords>,
     pub(crate) runnable_reads: VecDeque<TaskId>,
+    /// The reads that wait for others to free their gathered records.
+    pub(crate) deferred_reads: VecDeque<TaskId>,
     pub(crate) replay: ReplayQueue,
     pub(crate) maintenance: Maintenance,
     pub(crate) checkpointer: Checkpointer,
@@ -83,6 +85,7 @@ impl Store {
             tasks: DenseSlotMap::default(),
             idle_record_lists: Vec::new(),
             runnable_reads: VecDeque::new(),
+            deferred_reads: VecDeque::new(),
             maintenance: Maintenance::new(),
             checkpointer: Checkpointer::new(manifest.checkpoint),
             committed: manifest,

@@ -34,6 +34,7 @@ use self::replay::ReplayDriver;
 use self::scrub::Scrubber;
 pub(crate) use self::store_io::StoreIo;
 pub(crate) use self::thread::spawn_worker;
+use crate::memory::MemoryGovernor;
 use crate::reads::ReadQueue;
 use crate::server::Server;
 
@@ -49,6 +50,7 @@ pub(crate) struct Worker {
     commits: CommitPacer,
     readiness: Readiness,
     scrubber: Scrubber,
+    memory_governor: MemoryGovernor,
     /// When a client last connected or read.
     last_client_activity: Instant,
 }

@@ -141,6 +141,8 @@ impl Worker {
     }
 
     fn run_periodic_work(&mut self, now: Instant) {
+        let max_bytes = self.memory_governor.update_limit(self.store.get_evictable_bytes(), now);
+        self.store.set_max_evictable_bytes(max_bytes);
         self.update_plan(now);
         self.commits.request_commit_if_due(&mut self.store, now);
         self.io.retry_refused_writes(now);

@@ -28,6 +28,7 @@ use super::subscription::follow_log;
 use super::{Assignment, LogState, Worker, WorkerCell};
 use crate::ServerError;
 use crate::layout::{get_store_path, open_store};
+use crate::memory::MemoryGovernor;
 use crate::reads::ReadQueue;
 use crate::server::Server;
 
@@ -111,6 +112,7 @@ fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError>
         commits: CommitPacer::new(config.max_apply_lag.as_u64(), now),
         readiness: Readiness::CatchingUp,
         scrubber: Scrubber::new(config.shard_count, now),
+        memory_governor: MemoryGovernor::new(&server.own_config, now)?,
         last_client_activity: now,
         server,
     })

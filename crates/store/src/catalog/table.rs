@@ -26,6 +26,9 @@ const ACTIVE: u32 = u32::MAX - 3;
 /// The memory of an older version and its expiry entry, with spare capacity.
 const VERSION_MEMORY_BYTES: usize = 96;
 
+/// The memory of an element of `active_pages`, with its ordinal and its unused index.
+const ACTIVE_PAGE_MEMORY_BYTES: usize = size_of::<ActivePage>() + 2 * size_of::<u32>();
+
 #[derive(Clone, Copy)]
 struct Entry {
     /// An image slot, or one of the constants above.
@@ -63,7 +66,11 @@ pub(crate) struct PageTable {
     entries: Vec<Entry>,
     /// Not a slab, whose lookup reads the element's tag and so cannot be prefetched.
     active_pages: Vec<ActivePage>,
+    /// The page that last used each element of `active_pages`.
+    active_ordinals: Vec<Ordinal>,
+    active_count: usize,
     /// The elements of `active_pages` that belong to no page, and have the default value.
+    /// Compaction leaves indexes that are past the end.
     unused_active_indexes: Vec<u32>,
     /// Each version's position and page. Its predecessor expires when the horizon gets there.
     /// The order is only roughly by position, which can delay an expiry by up to `history`.
@@ -78,7 +85,7 @@ impl PageTable {
     }
 
     pub fn get_active_count(&self) -> usize {
-        self.active_pages.len() - self.unused_active_indexes.len()
+        self.active_count
     }
 
     pub fn get_index_bytes(&self) -> usize {
@@ -86,7 +93,8 @@ impl PageTable {
     }
 
     pub fn get_backlog_bytes(&self) -> usize {
-        size_of_val(&self.active_pages[..]) + self.expiry_queue.len() * VERSION_MEMORY_BYTES
+        self.active_pages.len() * ACTIVE_PAGE_MEMORY_BYTES
+            + self.expiry_queue.len() * VERSION_MEMORY_BYTES
     }
 
     pub fn get_page_id(&self, ordinal: Ordinal) -> PageId {
@@ -193,13 +201,43 @@ impl PageTable {
 
     fn insert_active(&mut self, ordinal: Ordinal) {
         let PageState::Settled(content) = self.get_state(ordinal) else { return };
-        let index = self.unused_active_indexes.pop().unwrap_or_else(|| {
+        self.active_count += 1;
+        self.assign_active_element(ordinal).latest.content = content;
+    }
+
+    #[inline]
+    fn assign_active_element(&mut self, ordinal: Ordinal) -> &mut ActivePage {
+        let length = self.active_pages.len() as u32;
+        let mut unused_indexes = std::iter::from_fn(|| self.unused_active_indexes.pop());
+        let index = unused_indexes.find(|index| *index < length).unwrap_or_else(|| {
             self.active_pages.push(ActivePage::default());
-            self.active_pages.len() as u32 - 1
+            self.active_ordinals.push(ordinal);
+            length
         });
-        self.active_pages[index as usize].latest.content = content;
+        self.active_ordinals[index as usize] = ordinal;
         let entry = &mut self.entries[ordinal as usize];
         (entry.slot_or_tag, entry.value) = (ACTIVE, index);
+        &mut self.active_pages[index as usize]
+    }
+
+    /// Frees some elements of `active_pages`, if its unused ones exceed `max_unused_bytes`. They
+    /// count as pinned, and would otherwise slow writers for good. Returns whether it did.
+    pub fn compact_active_pages(&mut self, max_unused_bytes: usize) -> bool {
+        const ELEMENTS_PER_STEP: usize = 256;
+        let unused_count = self.active_pages.len() - self.active_count;
+        if unused_count < max_unused_bytes / ACTIVE_PAGE_MEMORY_BYTES + ELEMENTS_PER_STEP {
+            return false;
+        }
+        for _ in 0..ELEMENTS_PER_STEP {
+            let last = self.active_pages.pop().zip(self.active_ordinals.pop());
+            let (page, ordinal) = last.expect("unused elements remain");
+            let index = self.entries[ordinal as usize].value as usize;
+            if self.is_active(ordinal) && index == self.active_pages.len() {
+                *self.assign_active_element(ordinal) = page;
+            }
+        }
+        self.active_pages.shrink_to_fit();
+        true
     }
 
     pub fn plan_read(&self, ordinal: Ordinal, position: Position) -> Option<ReadPlan> {
@@ -256,7 +294,7 @@ impl PageTable {
     /// Starts to load the memory of the next `page_count` pages that become active.
     pub fn prefetch_unused_pages(&self, page_count: usize) {
         for index in self.unused_active_indexes.iter().rev().take(page_count) {
-            prefetch(&self.active_pages[*index as usize]);
+            self.active_pages.get(*index as usize).inspect(|page| prefetch(*page));
         }
     }
 
@@ -292,6 +330,7 @@ impl PageTable {
     }
 
     fn remove_active(&mut self, index: u32) -> ActivePage {
+        self.active_count -= 1;
         self.unused_active_indexes.push(index);
         std::mem::take(&mut self.active_pages[index as usize])
     }

@@ -1,0 +1,66 @@
+//! The store's memory after a backlog, under a caller's cap, and with long chains.
+
+use surgepage_format::native::Operation;
+use surgepage_format::{PageId, Position};
+use surgepage_store::ReadKind;
+
+use crate::harness::Harness;
+
+#[test]
+fn pinned_memory_falls_after_a_backlog_on_many_pages() {
+    const PAGE_COUNT: u32 = 12_000;
+    let mut harness = Harness::new(21, 2 << 20);
+    for block in 0..PAGE_COUNT {
+        harness.log.append_record(PageId::new(1, block), Operation::Delete { key: 0 });
+    }
+    harness.ingest_frame(usize::MAX);
+    let peak_bytes = harness.store.get_usage().pinned_memory_bytes;
+    harness.apply_everything();
+    harness.horizon = harness.log.end;
+    // These pages stay active, so compaction has to move them.
+    let page_ids = (0..PAGE_COUNT).step_by(100).map(|block| PageId::new(1, block));
+    page_ids.clone().for_each(|page_id| harness.append_insert(page_id));
+    harness.ingest_frame(usize::MAX);
+    harness.run_until_idle(Position(0));
+    let usage = harness.store.get_usage();
+    assert_eq!(usage.active_page_count, 120);
+    assert!(usage.pinned_memory_bytes < peak_bytes / 2, "{usage:?} after {peak_bytes}");
+    (0..PAGE_COUNT).step_by(3).for_each(|block| harness.append_insert(PageId::new(1, block)));
+    harness.ingest_frame(usize::MAX);
+    page_ids.for_each(|page_id| assert_eq!(harness.read_page(page_id, harness.log.end), Ok(())));
+}
+
+#[test]
+fn cache_shrinks_to_the_callers_cap() {
+    let mut harness = Harness::new(22, 64 << 20);
+    (0..1000).for_each(|block| harness.append_insert(PageId::new(1, block)));
+    harness.apply_everything();
+    let [uncapped_bytes, capped_bytes] = [u64::MAX, 1 << 20].map(|max_bytes| {
+        harness.store.set_max_evictable_bytes(max_bytes);
+        for page_id in harness.list_page_ids() {
+            assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
+        }
+        harness.store.get_evictable_bytes()
+    });
+    assert!(uncapped_bytes > 7 << 20 && capped_bytes <= 1 << 20);
+}
+
+#[test]
+fn concurrent_reads_of_long_chains_gather_bounded_memory() {
+    const READ_COUNT: u64 = 240;
+    let mut harness = Harness::new(23, 64 << 20);
+    let page_id = PageId::new(1, 0);
+    harness.store.set_chain_limit(None);
+    (0..30_000).for_each(|key| harness.log.append_record(page_id, Operation::Delete { key }));
+    harness.apply_everything();
+    for index in 1..=READ_COUNT {
+        let position = Position(harness.log.end.0 * index / READ_COUNT);
+        harness.start_read(page_id, position, ReadKind::Client);
+    }
+    let mut peak_bytes = 0;
+    while harness.complete_request() || harness.run_read_step() {
+        peak_bytes = peak_bytes.max(harness.store.sum_gathered_read_bytes());
+    }
+    assert_eq!(harness.replies.checked_count as u64, READ_COUNT);
+    assert!((1 << 20..3 << 20).contains(&peak_bytes), "{peak_bytes}");
+}
