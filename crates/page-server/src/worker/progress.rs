@@ -58,7 +58,9 @@ impl Worker {
         let (counters, disk) = (self.store.get_counters(), self.io.disk.get_statistics());
         WorkerStatus {
             is_serving: self.is_serving(),
-            is_in_sync: self.log.progress.is_in_sync,
+            // The leader does not track a worker without shards, which cannot be behind.
+            is_in_sync: self.log.progress.is_in_sync
+                || (self.is_serving() && self.assignment.shards.held.is_empty()),
             ready_shard_count: self.assignment.get_ready_count(),
             loading_shard_count: self.assignment.loading_count,
             // A store without shards skips ahead, which is not lag.
