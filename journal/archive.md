@@ -45,3 +45,12 @@ leave a gap after a crash, so the archive's end is the first gap, not the last s
 
 Compression of snapshots, a scrub of the archive, and repair of one page from the archive when every
 copy is damaged. The last needs the whole log since the shard's snapshot; wiping the server does it.
+
+## Two ways to lose data, found by reading
+
+- A shard's newest snapshot was the one that ended last. If two copies wrote snapshots at once, retention could delete the
+  log before the later start, and the slower snapshot, which needs that log, then superseded the other. Snapshots now sort by
+  their start.
+- `object_store` lists a missing directory as empty. An unmount during a retention pass would have made every pack look
+  abandoned, and a write that raced with it created the directory again and counted as archived. Listings, missing objects
+  and finished writes now check that the identity file is still there.

@@ -58,8 +58,7 @@ They saturated, and issued reads 5.8 ms late at p99, against 1.3 ms in the steps
 Nine bursts on ccdae76 peaked at 181.5 of 194.2 MB and looked level. Eighteen on 26f0e03 did not: a page server's peak
 went from 173 to 185 MiB, with a constant index and cache. It stayed at 156 to 160 MiB over 20 short bursts on tmpfs
 without an archive, while a rehearsal server went from 577 to 590 MiB in 20 minutes.
-The cause is not traced. The candidates are heap
-fragmentation from snapshots, and connection buffers that keep their largest size on a machine that often stalls.
+The cause was heap fragmentation: see `page-server-memory.md`.
 
 ## Scale-out
 

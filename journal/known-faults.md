@@ -53,3 +53,21 @@ its archive on a 1.5 GB file system, filled it from outside for about 20 s in mi
 Seed 8468 reported a log that started after the trim position. The replica had trimmed and then met a disk error in the
 same step, and the checker observed only steps that succeeded. It now records that trim too, so the trim is also checked
 against the page servers' checkpoints. The release build aborted without naming the seed, which took a search to find.
+
+## A forced recovery that loses shard moves
+
+Page servers ignored the surviving log's shard map if its version was below theirs, and had to be wiped.
+
+| Option | Outcome |
+|---|---|
+| A new epoch skips many versions | Rejected. Servers would follow the old placement and drop the only copies of moved shards. |
+| `force-recover` replaces the map after the election | Rejected. An interruption between the two steps cannot be resumed. |
+| Page servers store the whole map, and `force-recover` gives the newest to every replica before the election | Chosen. The new epoch's first entry holds it. |
+
+Its test also found that a drained server never counted as in sync.
+
+## A transient status
+
+`outage_costs_log_space_and_then_pushback` timed out once at load average 120, and its output was not kept. Its only wait
+for a state that ends by itself was for `seconds_until_log_full`, which disappeared 10 s after a full log had stopped growing.
+That also ended the alert on it. It is now 0 while the log is full.

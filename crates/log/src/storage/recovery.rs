@@ -1,4 +1,4 @@
-//! Opening a data directory after a start, and judging whether it is current.
+//! Opening a data directory after a start, and determining whether it is current.
 //!
 //! Recovery reads every segment header, the newest snapshot and the entries after it. A torn tail
 //! and a damaged tail look the same here: the high-water mark tells them apart.
@@ -63,7 +63,7 @@ impl LogStorage {
             }
         }
         let mark = HighWaterMark::decode_record(&storage.disk.read_mark()?)?;
-        recovered.vote.trust = judge_disk(&recovered, newest_header, mark);
+        recovered.vote.trust = classify_disk(&recovered, newest_header, mark);
         Ok((Arc::new(storage), recovered))
     }
 
@@ -139,7 +139,7 @@ fn read_snapshot(disk: &dyn LogDisk, segment: &Segment) -> Result<Option<LogStat
     Ok(is_intact.then(|| postcard::from_bytes(&bytes).ok()).flatten())
 }
 
-fn judge_disk(
+fn classify_disk(
     recovered: &RecoveredLog,
     newest_header: Option<SegmentHeader>,
     mark: Option<HighWaterMark>,

@@ -12,11 +12,9 @@ use surgepage_transport::TransportError;
 
 use super::TransferError;
 use super::pacer::TransferPacer;
-use super::peer::Peer;
+use super::peer::{PAGES_PER_REQUEST, Peer};
 use super::target::{CopiedInterval, IntervalId};
 use crate::worker::WorkerHandle;
-
-const PAGES_PER_REQUEST: usize = 32;
 
 pub(super) struct PageCopier<'a> {
     /// Whether a page that is damaged on the peer is marked as damaged, instead of failing the copy.

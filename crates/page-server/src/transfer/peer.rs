@@ -19,6 +19,8 @@ use super::target::IntervalId;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
+pub(super) const PAGES_PER_REQUEST: usize = 32;
+
 /// Returns the workers other than `own_id` that should have `shard`.
 pub(crate) fn list_peers(
     map: &ShardMap,

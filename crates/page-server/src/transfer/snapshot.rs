@@ -14,14 +14,13 @@ use surgepage_protocol::shard::{ShardId, ShardMap, ShardSet};
 use tokio::time::sleep;
 
 use super::TransferError;
-use super::peer::Peer;
+use super::peer::{PAGES_PER_REQUEST, Peer};
 use crate::server::Server;
 use crate::worker::{Worker, WorkerHandle};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 const PACING_INTERVAL: Duration = Duration::from_millis(10);
-const PAGES_PER_REQUEST: usize = 32;
 
 /// The rate of a snapshot while the log is idle.
 const MIN_BYTES_PER_SECOND: f64 = 4e6;
