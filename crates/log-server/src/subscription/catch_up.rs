@@ -11,12 +11,13 @@ use std::time::{Duration, Instant};
 
 use surgepage_format::Position;
 use surgepage_log::fanout::{Fanout, Subscriber};
-use surgepage_log::storage::{ReadError, ReadStart};
+use surgepage_log::storage::ReadError;
 use surgepage_protocol::ServiceError;
 use tokio::sync::mpsc;
 use tokio::task::{self, JoinSet};
 
 use super::live::MAX_JOIN_GAP_BYTES;
+use super::read_ahead::SequentialReader;
 use super::{
     Subscribers, Target, convert_split_error, create_fanout, end_subscriptions, get_queue_limit,
     update_progress,
@@ -31,27 +32,32 @@ const STEP_DURATION: Duration = Duration::from_millis(20);
 /// How often the sockets of waiting subscribers are checked.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+const MAX_IDLE_READERS: usize = 4;
+
 pub(super) struct CatchUp {
     handle: LogHandle,
     join_sender: mpsc::Sender<Subscribers>,
     waiting: Subscribers,
-    steps: JoinSet<Subscribers>,
+    steps: JoinSet<(Subscribers, SequentialReader)>,
+    /// The readers that have read ahead for a waiting subscriber, newest first.
+    idle_readers: Vec<SequentialReader>,
     /// The positions of each running step's members when it started.
     step_ranges: HashMap<task::Id, RangeInclusive<Position>>,
 }
 
 impl CatchUp {
     pub fn new(handle: LogHandle, join_sender: mpsc::Sender<Subscribers>) -> Self {
-        let (waiting, steps, step_ranges) = Default::default();
-        Self { handle, join_sender, waiting, steps, step_ranges }
+        let (waiting, steps, idle_readers, step_ranges) = Default::default();
+        Self { handle, join_sender, waiting, steps, idle_readers, step_ranges }
     }
 
     pub async fn feed_subscribers(mut self, mut receiver: mpsc::UnboundedReceiver<Subscribers>) {
         loop {
             tokio::select! {
                 Some(subscribers) = receiver.recv() => self.waiting.extend(subscribers),
-                Some(Ok((id, subscribers))) = self.steps.join_next_with_id() => {
+                Some(Ok((id, (subscribers, reader)))) = self.steps.join_next_with_id() => {
                     self.step_ranges.remove(&id);
+                    self.idle_readers.insert(0, reader);
                     self.waiting.extend(subscribers);
                 }
                 () = tokio::time::sleep(QUEUE_POLL_INTERVAL), if !self.waiting.is_empty() => {}
@@ -78,10 +84,23 @@ impl CatchUp {
                 // The two merge when that step ends.
                 self.waiting.extend(cohort);
             } else {
-                let step = run_step(self.handle.clone(), cohort, self.join_sender.clone());
+                let is_matching =
+                    |reader: &mut SequentialReader| reader.has_read_ahead(*range.start());
+                let mut reader =
+                    self.idle_readers.extract_if(.., is_matching).next().unwrap_or_default();
+                let (handle, join_sender) = (self.handle.clone(), self.join_sender.clone());
+                let step = async move {
+                    (run_step(handle, cohort, &mut reader, join_sender).await, reader)
+                };
                 self.step_ranges.insert(self.steps.spawn(step).id(), range);
             }
         }
+        self.idle_readers.retain(|reader| {
+            self.waiting
+                .iter()
+                .any(|subscriber| reader.has_read_ahead(subscriber.get_sent_position()))
+        });
+        self.idle_readers.truncate(MAX_IDLE_READERS);
     }
 }
 
@@ -105,13 +124,14 @@ fn form_cohorts(mut subscribers: Subscribers) -> Vec<Subscribers> {
 async fn run_step(
     handle: LogHandle,
     cohort: Subscribers,
+    reader: &mut SequentialReader,
     join_sender: mpsc::Sender<Subscribers>,
 ) -> Subscribers {
     let mut fanout = create_fanout(&handle, Position::MAX, cohort);
     let (start_time, saved) = (Instant::now(), handle.watch_saved_position());
     let queue_limit = get_queue_limit(&handle);
     let has_caught_up = loop {
-        if let Err(error) = push_next_batches(&handle, &mut fanout).await {
+        if let Err(error) = push_next_batches(&handle, reader, &mut fanout).await {
             return end_failed_subscriptions(fanout, &error);
         }
         let has_caught_up =
@@ -133,10 +153,11 @@ async fn run_step(
 
 async fn push_next_batches(
     handle: &LogHandle,
+    reader: &mut SequentialReader,
     fanout: &mut Fanout<Target>,
 ) -> Result<(), ServiceError> {
     let position = fanout.get_position();
-    let entries = handle.read_entries(ReadStart::AfterPosition(position)).await;
+    let entries = reader.read_entries(handle, position).await;
     update_progress(handle, fanout);
     match entries {
         Err(ReadError::Trimmed { log_start }) if handle.get_config().no_archive => {

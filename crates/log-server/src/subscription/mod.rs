@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod live;
+mod read_ahead;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
