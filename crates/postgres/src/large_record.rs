@@ -16,7 +16,7 @@ use surgepage_format::{FileId, MAX_PAGE_RECORD_BYTES, PageId, Position, RecordSi
 
 use crate::bytes::{self, Cursor, Fields, check_field, reject_field};
 use crate::split::split_batch;
-use crate::wal::{Frame, WAL_PAGE_BYTES, WalError, WalReader};
+use crate::wal::{Frame, WAL_PAGE_BYTES, WalError, WalReader, get_page_header_length};
 
 /// The size above which a batch of one record is cut into parts.
 pub const MAX_PART_BYTES: usize = 20 << 20;
@@ -75,7 +75,7 @@ pub fn decode_part(start: Position, batch: &[u8]) -> Option<Vec<u8>> {
     let mut remaining_bytes = batch.read_u32(16).ok()?;
     for slot in iterate_slots(batch.len()) {
         let page_offset = slot.start - 8;
-        let header_bytes = get_header_length(&batch[page_offset - PAGE_BYTES..]);
+        let header_bytes = get_page_header_length(&batch[page_offset - PAGE_BYTES..]);
         remaining_bytes = remaining_bytes.wrapping_sub((PAGE_BYTES - header_bytes) as u32);
         let fields = [start.0 + page_offset as u64, remaining_bytes.into()];
         wal[slot].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
@@ -91,7 +91,8 @@ pub fn find_incomplete_record(start: Position, batch: &[u8]) -> Option<Position>
     if let Some(descriptor) = Descriptor::from_part(start, batch) {
         return descriptor.effects.is_empty().then_some(descriptor.record_start);
     }
-    let offset = if start.0.is_multiple_of(WAL_PAGE_BYTES) { get_header_length(batch) } else { 0 };
+    let offset =
+        if start.0.is_multiple_of(WAL_PAGE_BYTES) { get_page_header_length(batch) } else { 0 };
     let is_first_part = start.0.is_multiple_of(8)
         && batch.read_u32(offset).is_ok_and(|length| length >= MIN_RECORD_BYTES)
         && matches!(
@@ -143,11 +144,6 @@ impl Descriptor {
 fn iterate_slots(part_bytes: usize) -> impl Iterator<Item = Range<usize>> {
     let inner_pages = 1..part_bytes.div_ceil(PAGE_BYTES).saturating_sub(1);
     inner_pages.map(|index| index * PAGE_BYTES + 8..index * PAGE_BYTES + 24)
-}
-
-fn get_header_length(page: &[u8]) -> usize {
-    const XLP_LONG_HEADER: u16 = 0x2;
-    if page.read_u16(2).is_ok_and(|flags| flags & XLP_LONG_HEADER != 0) { 40 } else { 24 }
 }
 
 /// Splits `batch` and compresses the output into at most `capacity` bytes.

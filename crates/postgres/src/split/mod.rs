@@ -22,8 +22,6 @@ use crate::wal::{
     decode_common_layout, manager,
 };
 
-const PARAMETER_CHANGE: RecordType = RecordType { manager: manager::XLOG, opcode: 6 };
-const HINT_IMAGE: RecordType = RecordType { manager: manager::XLOG, opcode: 10 };
 const WAL_LEVEL_OFFSET: usize = 20;
 
 /// Why a record is refused.
@@ -133,7 +131,9 @@ fn split_record(bytes: &[u8], output: &mut Output) -> Result<(), SplitError> {
     if !record.blocks.is_empty() {
         return Err(SplitError::UnknownType(record_type));
     }
-    if record_type == PARAMETER_CHANGE && record.main_data.read_u32(WAL_LEVEL_OFFSET)? == 0 {
+    if record_type == RecordType::PARAMETER_CHANGE
+        && record.main_data.read_u32(WAL_LEVEL_OFFSET)? == 0
+    {
         return Err(SplitError::MinimalWalLevel);
     }
     storage::split_file_changes(&record, output)
@@ -179,7 +179,7 @@ fn split_blocks(record: &Record, output: &mut Output) -> Result<(), InvalidField
         }
         let is_visibility_map = is_heap && block.file.fork == Fork::VisibilityMap;
         // With `full_page_writes = off`, a hint record names its page but has no image.
-        let is_empty_hint = record.record_type == HINT_IMAGE;
+        let is_empty_hint = record.record_type == RecordType::HINT_IMAGE;
         if is_visibility_map || is_empty_hint || hash::is_only_locked(record.record_type, block) {
             continue;
         }

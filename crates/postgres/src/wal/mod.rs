@@ -9,6 +9,7 @@ use std::fmt;
 use std::str::FromStr;
 
 pub use cutter::WalCutter;
+pub(crate) use reader::get_page_header_length;
 pub use reader::{Frame, WalReader};
 pub use record::{BlockList, BlockReference, Record};
 pub(crate) use record::{MAX_BLOCK_REFERENCES, decode_common_layout, take_relation};

@@ -5,6 +5,7 @@
 use surgepage_format::{Position, compute_pair_checksum};
 
 use super::{Lsn, RECORD_HEADER_BYTES, WAL_PAGE_BYTES, WalError, WalIdentity};
+use crate::bytes::Fields;
 
 const PAGE_MAGIC: u16 = 0xd118;
 const SHORT_PAGE_HEADER_BYTES: usize = 24;
@@ -151,6 +152,7 @@ impl<'a> WalReader<'a> {
         let assembly = self.visit_fragments(offset, length, |_| {})?;
         if let Assembly::Complete { .. } = assembly {
             output.clear();
+            output.reserve(length);
             self.visit_fragments(offset, length, |fragment| output.extend_from_slice(fragment))?;
         }
         Ok(assembly)
@@ -231,6 +233,12 @@ impl<'a> WalReader<'a> {
         check_field("timeline", timeline, |identity| identity.timeline.into())?;
         Ok(Some(PageHeader { length, flags, remaining_record_bytes: third as u32 as usize }))
     }
+}
+
+/// Returns the length of the unvalidated header of the WAL `page`.
+pub(crate) fn get_page_header_length(page: &[u8]) -> usize {
+    let is_long = page.read_u16(2).is_ok_and(|flags| flags & LONG_HEADER != 0);
+    if is_long { LONG_PAGE_HEADER_BYTES } else { SHORT_PAGE_HEADER_BYTES }
 }
 
 fn describe_page_magic(magic: u16) -> String {

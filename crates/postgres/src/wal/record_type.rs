@@ -80,10 +80,16 @@ pub struct RecordType {
 impl RecordType {
     /// The record that ends a WAL segment early.
     pub(crate) const SEGMENT_SWITCH: Self = Self { manager: manager::XLOG, opcode: 4 };
+    /// The record from which a base backup is consistent.
+    pub const BACKUP_END: Self = Self { manager: manager::XLOG, opcode: 5 };
+    /// The record of a change to a setting that standbys depend on.
+    pub const PARAMETER_CHANGE: Self = Self { manager: manager::XLOG, opcode: 6 };
+    /// The page image that precedes a change of hint bits.
+    pub(crate) const HINT_IMAGE: Self = Self { manager: manager::XLOG, opcode: 10 };
 
     /// Reads the type from a `record` that holds at least the fixed header.
     #[inline]
-    pub(crate) fn from_record(record: &[u8]) -> Self {
+    pub fn from_record(record: &[u8]) -> Self {
         use manager::{BRIN, HEAP, HEAP2, TRANSACTION};
         let (info, manager) = (record[16], record[17]);
         let has_flag_bit = matches!(manager, TRANSACTION | HEAP | HEAP2 | BRIN);
@@ -117,12 +123,12 @@ impl RecordType {
         const ABORT_PREPARED: u8 = 4;
         const SHUTDOWN_CHECKPOINT: u8 = 0;
         const ONLINE_CHECKPOINT: u8 = 1;
-        const BACKUP_END: u8 = 5;
-        matches!(
-            (self.manager, self.opcode),
-            (manager::TRANSACTION, COMMIT..=ABORT_PREPARED)
-                | (manager::XLOG, SHUTDOWN_CHECKPOINT | ONLINE_CHECKPOINT | BACKUP_END)
-        )
+        self == Self::BACKUP_END
+            || matches!(
+                (self.manager, self.opcode),
+                (manager::TRANSACTION, COMMIT..=ABORT_PREPARED)
+                    | (manager::XLOG, SHUTDOWN_CHECKPOINT | ONLINE_CHECKPOINT)
+            )
     }
 
     /// Returns the name of the resource manager.
