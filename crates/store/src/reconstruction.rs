@@ -84,6 +84,8 @@ pub(crate) struct Reconstruction {
     pub is_chain_broken: bool,
     /// Where to gather instead if the records have left memory.
     pub group: RecordGroup,
+    /// Whether the first step's records were prefetched together with those of other pages.
+    pub is_prefetched: bool,
     pub window: JournalWindow,
     pub reread_count: u8,
     /// How many disk reads of records there have been.
@@ -131,11 +133,11 @@ impl Store {
     /// Does one step of gathering the task's records and loading its base.
     pub(crate) fn prepare_task(&mut self, task_id: TaskId) -> Preparation {
         for index in 0..MAX_GATHERED_RECORDS_PER_STEP {
-            let state = &self.tasks[task_id].state;
+            let state = &mut self.tasks[task_id].state;
             if state.next_record <= state.floor.last_record {
                 return self.load_base(task_id);
             }
-            if index == MIN_PREFETCHED_CHAIN_RECORDS {
+            if index == MIN_PREFETCHED_CHAIN_RECORDS && !std::mem::take(&mut state.is_prefetched) {
                 let (address, floor) = (state.next_record, state.floor.last_record);
                 self.journal.prefetch_chains([ChainPart { address, floor }]);
             }

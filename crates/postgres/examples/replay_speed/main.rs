@@ -70,6 +70,12 @@ impl Log {
     }
 }
 
+/// Reads `path` once. The kernel charges a file's first read for activating its cached pages.
+fn warm_up_file(path: &Path) -> Result<()> {
+    std::io::copy(&mut fs::File::open(path)?, &mut std::io::sink())?;
+    Ok(())
+}
+
 /// Returns the number after `marker` on the first line of `log` that contains `message`.
 fn parse_logged_seconds(log: &str, message: &str, marker: &str) -> Option<f64> {
     let line = log.lines().find(|line| line.contains(message))?;
@@ -84,6 +90,12 @@ fn run_postgres(installation: &Installation, capture_directory: &Path) -> Result
     run_command(Command::new("cp").arg("-a").arg(capture_directory).arg(&server.data_directory))?;
     installation.account.take_ownership(&server.data_directory)?;
     server.append_settings(&["shared_buffers = 4GB", "recovery_prefetch = off"])?;
+    for entry in fs::read_dir(server.data_directory.join("pg_wal"))? {
+        let path = entry?.path();
+        if path.is_file() {
+            warm_up_file(&path)?;
+        }
+    }
     server.start()?;
     let log = server.read_log();
     let get_seconds = |message, marker| {
@@ -103,6 +115,7 @@ fn main() -> Result<()> {
     let backup = PageSet::read_directory(&options.capture_directory)?;
     let mut expected = backup.clone();
     let log = Log::read_capture(&options.capture_directory, &mut expected)?;
+    warm_up_file(log.file.path())?;
     println!("{} pages, {} records", backup.pages.len(), log.record_count);
     for _ in 0..options.runs {
         if !options.skip_postgres {

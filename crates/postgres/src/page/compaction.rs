@@ -1,44 +1,15 @@
 //! Removes many items at once, and packs the rest against the special space in item order.
 
-use std::hint::select_unpredictable;
-use std::ops::Range;
-
-use arrayvec::ArrayVec;
 use surgepage_format::Page;
 
+use super::offsets::{Runs, assign_offsets};
 use super::{
-    Bounds, FLAGS, HEADER_BYTES, LINE_POINTER_BYTES, LinePointer, MAX_ITEMS, UPPER, delete_item,
+    Bounds, FLAGS, HEADER_BYTES, LINE_POINTER_BYTES, LinePointer, UPPER, delete_item,
     get_line_pointers_mut, set_header_field, set_lower,
 };
 use crate::bytes::{Fields, PageBuffer, Result, check_field, extend_buffer, reject_field};
 
 const HAS_FREE_LINE_POINTERS: u16 = 0x1;
-
-/// The storage ranges of consecutive items that are already adjacent, and so move together.
-type Runs = ArrayVec<Range<u16>, { MAX_ITEMS + 1 }>;
-
-/// Gives the items new offsets from `special` down, and lists their old storage in `runs`, of
-/// which the first does not move. Returns the items' total length.
-#[inline(never)]
-fn assign_offsets(pointers: &mut [[u8; 4]], special: usize, runs: &mut Runs) -> usize {
-    let (mut run_start, mut run_end, mut upper) = (special, special, special);
-    for slot in pointers {
-        let pointer = LinePointer(u32::from_le_bytes(*slot));
-        let (offset, length) = (pointer.get_offset(), pointer.get_padded_length());
-        // Pointers without storage are scattered, so a branch on them would often be mispredicted.
-        let start = select_unpredictable(length == 0, run_start, offset);
-        if start + length != run_start {
-            runs.push(run_start as u16..run_end as u16);
-            run_end = start + length;
-        }
-        run_start = start;
-        upper = upper.wrapping_sub(length);
-        *slot =
-            select_unpredictable(length == 0, pointer, pointer.with_offset(upper)).0.to_le_bytes();
-    }
-    runs.push(run_start as u16..run_end as u16);
-    special.wrapping_sub(upper)
-}
 
 /// Packs the items so that item 1 has the highest offset.
 fn pack_items(page: &mut Page) -> Result {

@@ -6,6 +6,7 @@
 pub(crate) mod checksum;
 mod compaction;
 mod items;
+mod offsets;
 
 pub(crate) use compaction::{compact_heap_page, delete_items, trim_line_pointers};
 pub(crate) use items::{

@@ -6,7 +6,7 @@ use std::iter::zip;
 
 use hashbrown::HashTable;
 use surgepage_format::{FileId, PageId};
-use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, hash_stripe};
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
 use super::table::{Ordinal, PageTable};
 use crate::prefetch::{BATCH_PAGES, prefetch};
@@ -28,9 +28,15 @@ pub(crate) fn get_first_page(page_id: PageId) -> PageId {
     PageId { block: page_id.block - page_id.block % STRIPE_PAGES, ..page_id }
 }
 
-/// Rotates the stripe hash, whose high bits select the shard and so repeat within one store.
+/// Hashes the page's stripe, at a third of the cost of the hash that selects its shard.
 fn hash_page(page_id: PageId) -> u64 {
-    hash_stripe(page_id).rotate_right(7)
+    const FACTOR: u128 = 0x9e37_79b9_7f4a_7c15;
+    let stripe = page_id.block / STRIPE_PAGES;
+    let words = [(page_id.file.0 >> 64) as u64, page_id.file.0 as u64, stripe.into()];
+    words.into_iter().fold(0, |hash, word| {
+        let product = u128::from(hash ^ word) * FACTOR;
+        (product >> 64) as u64 ^ product as u64
+    })
 }
 
 impl StripeDirectory {
@@ -78,8 +84,9 @@ impl StripeDirectory {
 
     #[inline]
     fn find_hashed_page(&self, page_id: PageId, hash: u64) -> Option<Ordinal> {
-        let key = get_first_page(page_id).to_bytes();
-        let (_, stripe_index) = self.by_page.find(hash, |entry| entry.0 == key)?;
+        let first_page = get_first_page(page_id);
+        let (_, stripe_index) =
+            self.by_page.find(hash, |entry| PageId::from_bytes(&entry.0) == first_page)?;
         Some(stripe_index * STRIPE_PAGES + page_id.block % STRIPE_PAGES)
     }
 

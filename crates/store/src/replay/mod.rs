@@ -121,6 +121,7 @@ impl Store {
             && !self.replay.tasks.contains_key(&ordinal)
         {
             let task_id = self.start_replay(ordinal, ReplayCause::Age);
+            self.tasks[task_id].state.is_prefetched = true;
             self.replay.newest_task = Some(task_id);
             self.continue_replay(task_id);
         } else {
