@@ -7,14 +7,18 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{LazyLock, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 const STEP_BYTES: u64 = 1 << 20;
-const STEP_INTERVAL: Duration = Duration::from_millis(32);
 
-/// The interval while the queue is over half full. It slows some reads by milliseconds.
-const MIN_STEP_INTERVAL: Duration = Duration::from_millis(4);
+/// A step can stall the whole device, so the pause after it is this many times its duration.
+const PAUSE_RATIO: u32 = 100;
+const MIN_PAUSE: Duration = Duration::from_millis(32);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+/// The pause while the queue is over half full. It slows some reads by milliseconds.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(4);
 
 /// A file that does not fit in the queue is freed at once.
 const MAX_QUEUED_FILES: usize = 256;
@@ -47,9 +51,11 @@ pub fn remove_file_gradually(path: &Path) -> io::Result<()> {
 
 fn shrink_file(file: &File) -> io::Result<()> {
     for step_index in (0..file.metadata()?.len().div_ceil(STEP_BYTES)).rev() {
+        let start = Instant::now();
         file.set_len(step_index * STEP_BYTES)?;
+        let pause = (start.elapsed() * PAUSE_RATIO).clamp(MIN_PAUSE, MAX_PAUSE);
         let is_behind = QUEUED_FILE_COUNT.load(Relaxed) > MAX_QUEUED_FILES / 2;
-        thread::sleep(if is_behind { MIN_STEP_INTERVAL } else { STEP_INTERVAL });
+        thread::sleep(if is_behind { BACKLOG_PAUSE } else { pause });
     }
     Ok(())
 }
