@@ -17,9 +17,6 @@ const TMPFS_MAGIC: u64 = 0x0102_1994;
 const MIN_PREALLOCATION_BYTES: u64 = 2 << 20;
 const MAX_PREALLOCATION_BYTES: u64 = 64 << 20;
 
-pub(crate) const PUNCH_HOLE_FLAGS: FallocateFlags =
-    FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
-
 /// A shared handle to a file that bypasses the page cache, unless its file system is in memory.
 #[derive(Clone)]
 pub struct DiskFile(Arc<OpenFile>);
@@ -126,9 +123,6 @@ impl DiskFile {
             Operation::Sync => file.sync_data()?,
             Operation::Allocate(length) => {
                 rustix::fs::fallocate(file, FallocateFlags::empty(), offset, length)?
-            }
-            Operation::PunchHole(length) => {
-                rustix::fs::fallocate(file, PUNCH_HOLE_FLAGS, offset, length)?
             }
         }
         Ok(0)

@@ -17,8 +17,6 @@ pub enum Operation {
     Sync,
     /// Reserves this many bytes at the offset and extends the file. It ignores the buffer.
     Allocate(u64),
-    /// Frees this many bytes at the offset, which then read as zero. It ignores the buffer.
-    PunchHole(u64),
 }
 
 impl Operation {

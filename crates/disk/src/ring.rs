@@ -14,7 +14,6 @@ use tokio::io::unix::AsyncFd;
 
 use crate::Operation;
 use crate::backend::{FinishedPart, Job};
-use crate::file::PUNCH_HOLE_FLAGS;
 
 /// The limit on operations in flight.
 pub(crate) const MAX_IN_FLIGHT: usize = 512;
@@ -120,9 +119,5 @@ fn build_entry<Buffer: AsRef<[u8]> + AsMut<[u8]>>(job: &mut Job<Buffer>) -> sque
         Operation::DurableWrite => write.rw_flags(ReadWriteFlags::DSYNC.bits() as _).build(),
         Operation::Sync => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),
         Operation::Allocate(length) => opcode::Fallocate::new(file, length).offset(offset).build(),
-        Operation::PunchHole(length) => opcode::Fallocate::new(file, length)
-            .offset(offset)
-            .mode(PUNCH_HOLE_FLAGS.bits() as _)
-            .build(),
     }
 }

@@ -66,8 +66,8 @@ async fn large_read_returns_data_holes_and_zeros_past_the_end() {
         let file = DiskFile::open(&directory.path().join(engine_index.to_string())).unwrap();
         let mut disk = Disk::new(engine, || None).unwrap();
         for request in [
-            create_request(&file, Operation::DurableWrite, 0, MEBIBYTE, 7),
-            create_request(&file, Operation::PunchHole(8192), 4096, 0, 0),
+            create_request(&file, Operation::Write, 0, 4096, 7),
+            create_request(&file, Operation::DurableWrite, 3 * 4096, MEBIBYTE - 3 * 4096, 7),
         ] {
             run_requests(&mut disk, [request]).await.remove(0).result.unwrap();
         }
