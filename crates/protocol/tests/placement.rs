@@ -72,6 +72,15 @@ fn server_shares_shards_with_every_server_of_other_zones() {
     assert_eq!(partners.len(), 1 + 12);
 }
 
+#[test]
+fn worker_shares_shards_with_every_worker_of_other_servers() {
+    let map = build_map(&[4; 4], 0);
+    let worker = WorkerId { server: ServerId(0), index: 3 };
+    let shared_shards = map.shards.iter().filter(|copies| copies.serving[0] == worker);
+    let partners: BTreeSet<WorkerId> = shared_shards.map(|copies| copies.serving[1]).collect();
+    assert_eq!(partners.len(), 12);
+}
+
 fn build_input(failed_ids: &[u32]) -> PlannerInput {
     let failed_servers: BTreeSet<_> = failed_ids.iter().copied().map(ServerId).collect();
     PlannerInput {

@@ -1,7 +1,7 @@
 //! Counts the copies on each server and worker, and picks the least loaded one for a new copy.
 //!
 //! Ties are broken by a hash of the server's id and copy count. The result is deterministic, and a
-//! server shares its shards with many others, so that many servers take over its reads.
+//! worker shares its shards with many others, so that many workers can take over its reads.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +17,12 @@ struct ServerLoad {
     entry: ServerEntry,
     worker_copy_counts: Vec<u32>,
     copy_count: u32,
+}
+
+impl ServerLoad {
+    fn compute_hash(&self) -> u64 {
+        mix_bits(u64::from(self.entry.id.0) << 32 | u64::from(self.copy_count))
+    }
 }
 
 /// The copy counts of the servers that may receive copies.
@@ -70,8 +76,16 @@ impl LoadTable {
         };
         let server = candidates.clone().find(is_in_unused_zone).or_else(|| candidates.next())?;
         let workers = (0..).zip(&server.worker_copy_counts);
-        let (index, _) = workers.min_by_key(|&(_, &count)| count)?;
+        let (index, _) = workers.min_by_key(|&(index, &count)| {
+            (count, mix_bits(server.compute_hash() ^ u64::from(index)))
+        })?;
         Some(WorkerId { server: server.entry.id, index })
+    }
+
+    /// Returns the copy count of `worker`, if its server is in the table.
+    pub fn get_copy_count(&self, worker: WorkerId) -> Option<u32> {
+        let server = &self.servers[self.find_index(worker.server)?];
+        Some(server.worker_copy_counts[usize::from(worker.index)])
     }
 
     /// Returns whether the server `id` keeps its copies.
@@ -113,8 +127,8 @@ impl LoadTable {
 
     /// Ranks a server by the load that it would have with one more copy.
     fn compute_rank(&self, index: usize) -> Rank {
-        let ServerLoad { entry, copy_count, .. } = &self.servers[index];
-        let load = self.predict_load(entry.id, 1).expect("the server is in the table");
-        (load, mix_bits(u64::from(entry.id.0) << 32 | u64::from(*copy_count)), index)
+        let server = &self.servers[index];
+        let load = self.predict_load(server.entry.id, 1).expect("the server is in the table");
+        (load, server.compute_hash(), index)
     }
 }

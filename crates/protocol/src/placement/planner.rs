@@ -5,6 +5,7 @@
 //! that covers the horizon replaces a live one. The map holds all state, so a new leader continues
 //! a move.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::load::LoadTable;
@@ -122,9 +123,12 @@ impl Planner<'_> {
         if !self.input.has_archive && copies.serving.iter().all(has_failed) {
             return;
         }
-        // A failed copy goes before a draining one, which still answers.
+        // A failed copy goes before a draining one, which still answers. A zone conflict is
+        // ended at the more loaded worker.
         let mut sources = copies.serving.clone();
-        sources.sort_by_key(|worker| !has_failed(worker));
+        sources.sort_by_key(|worker| {
+            (!has_failed(worker), self.loads.get_copy_count(*worker).map(Reverse))
+        });
         for source in sources {
             if let Some(target) = self.loads.choose_worker(&list_other_copies(copies, source))
                 && self.is_repair(copies, source, target)
