@@ -19,6 +19,7 @@ const ITEMS_PER_STEP: usize = 128;
 const IO_MEMORY_BYTES: u64 = 3 * MAX_UNFINISHED_WRITE_BYTES as u64;
 
 const MIN_REGION_COUNT: usize = 4;
+const REGIONS_PER_SLACK_REGION: usize = 32;
 
 /// A page is replayed early if more of its pending records than this would have to be read from disk.
 pub(crate) const MAX_SPILLED_RECORDS: u8 = 2;
@@ -99,9 +100,12 @@ impl Store {
     pub(crate) fn update_region_limit(&mut self) {
         let available_bytes =
             self.config.memory_limit_bytes.saturating_sub(self.get_pinned_bytes());
-        self.regions.max_region_count = (available_bytes.min(self.regions.max_bytes) as usize
-            / self.journal.segment_bytes)
-            .max(MIN_REGION_COUNT);
+        let fitting_count =
+            available_bytes.min(self.regions.max_bytes) as usize / self.journal.segment_bytes;
+        // Pinned memory fluctuates. Without hysteresis, regions would be unmapped and faulted in again.
+        let min_count = fitting_count - fitting_count.div_ceil(REGIONS_PER_SLACK_REGION);
+        self.regions.max_region_count =
+            self.regions.max_region_count.clamp(min_count, fitting_count).max(MIN_REGION_COUNT);
     }
 
     /// A resident record saves a disk read for a fraction of a cached page's memory, so the journal
