@@ -6,9 +6,11 @@
 
 mod capture;
 mod cpus;
+pub mod demand;
 mod demo;
 mod error;
 mod faults;
+mod file_layout;
 mod load;
 mod monitor;
 mod options;

@@ -20,6 +20,7 @@ use crate::capture::Capture;
 use crate::cpus::{list_allowed_cpus, pin_thread};
 use crate::error::{IoContext, Result};
 use crate::faults::{Fault, FaultInjector, load_schedule};
+use crate::file_layout::allocate_store_files;
 use crate::load::{LoadPool, RunContext};
 use crate::monitor::{Monitor, Observations};
 use crate::peers::Peers;
@@ -125,13 +126,22 @@ impl<'a> Run<'a> {
     async fn execute(&mut self) -> Result<Report> {
         let (options, machine) = (self.options, self.options.get_machine());
         pin_thread(&self.cpus.clients).name_operation("set the CPU affinity mask")?;
-        if let Some(TemporaryCluster { processes, .. }) = &self.local_cluster {
+        if let Some(TemporaryCluster { processes, directory, .. }) = &self.local_cluster {
             self.progress.print_line(format!(
                 "Starting the cluster of {}",
                 processes.get_config_path().display()
             ));
             processes.start_all()?;
             processes.wait_until_ready(START_TIMEOUT).await?;
+            if self.capture.is_none() {
+                allocate_store_files(
+                    directory.path(),
+                    &self.workload,
+                    &self.config,
+                    &self.allowed_cpus,
+                )
+                .name_operation("allocate the page servers' files")?;
+            }
         }
         let mut peers =
             Peers::connect(machine, options.coordinator.as_deref(), self.config.cluster_id).await?;

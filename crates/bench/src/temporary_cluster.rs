@@ -51,7 +51,7 @@ fn get_stored_bytes(workload: &Workload, copies: u32) -> u64 {
 /// Dropping it ends the nodes, saves their logs and deletes their data.
 pub(crate) struct TemporaryCluster {
     pub processes: Arc<LocalCluster>,
-    directory: TempDir,
+    pub directory: TempDir,
     log_directory: PathBuf,
 }
 
@@ -160,9 +160,13 @@ pub(crate) fn remove_volatile_state(config: &ClusterConfig, node: NodeId) {
     }
 }
 
+pub(crate) fn get_free_bytes(directory: &Path) -> std::io::Result<u64> {
+    let usage = rustix::fs::statvfs(directory)?;
+    Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
+}
+
 fn check_free_space(directory: &Path, required_bytes: u64) -> Result<()> {
-    let usage = rustix::fs::statvfs(directory).name_operation("measure the free disk space")?;
-    let free_bytes = usage.f_bavail.saturating_mul(usage.f_frsize);
+    let free_bytes = get_free_bytes(directory).name_operation("measure the free disk space")?;
     if free_bytes >= required_bytes {
         return Ok(());
     }

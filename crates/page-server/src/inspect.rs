@@ -64,7 +64,7 @@ pub fn inspect_server(
     let config = StoreConfig::new(metadata.shard_count, Position(0), 0);
     let mut workers = Vec::new();
     for worker_index in 0..metadata.worker_count {
-        let path = get_store_path(&directory, worker_index);
+        let path = get_store_path(directory.get_path(), worker_index);
         let store = StoreFiles::open(&path, DiskFile::open_read_only)?
             .read_store(config, format.clone())
             .map_err(|error| ServerError::Open { path, error })?;

@@ -75,8 +75,9 @@ pub(crate) fn open_data_directory(
     Ok((directory, stored))
 }
 
-pub(crate) fn get_store_path(directory: &DataDirectory, worker_index: u16) -> PathBuf {
-    directory.get_path().join(format!("worker-{worker_index}"))
+/// Returns the directory of a worker's store in its server's `data_directory`.
+pub fn get_store_path(data_directory: &Path, worker_index: u16) -> PathBuf {
+    data_directory.join(format!("worker-{worker_index}"))
 }
 
 /// The open files of one store.

@@ -5,9 +5,8 @@
 
 use serde::Serialize;
 use surgepage_bench::Options;
+use surgepage_bench::demand::Demand;
 use surgepage_probe::MachineLimits;
-
-use crate::demand::Demand;
 
 /// The fraction of the saturating load up to which a run holds.
 const MAX_UTILIZATION: f64 = 0.9;

@@ -2,18 +2,17 @@
 //! of one machine. Each resource is sized for the phase that needs the most of it.
 
 mod cost;
-mod demand;
-mod popularity;
 mod text;
 mod trial;
 
 use std::time::Duration;
 
 use serde::Serialize;
+use surgepage_bench::demand::Demand;
 use surgepage_bench::{Options, Workload};
+use surgepage_format::PAGE_SIZE;
 
 pub use crate::cost::CostModel;
-use crate::demand::{Demand, PAGE_BYTES};
 pub use crate::trial::{TrialResult, calibrate_model};
 
 const MEMORY_FRACTION_OF_DATA: f64 = 0.1;
@@ -94,7 +93,7 @@ pub fn compute_plan(workload: &Workload, model: &CostModel, options: SizingOptio
     let retained_bytes = written_bytes * options.history.as_secs_f64()
         + copies * workload.max_apply_lag.as_u64() as f64;
     let network_bytes =
-        find_peak(&|demand| (demand.page_reads * PAGE_BYTES).max(demand.log_bytes * copies));
+        find_peak(&|demand| (demand.page_reads * PAGE_SIZE as f64).max(demand.log_bytes * copies));
     let cores = divide(required_cores).max(1.0);
     let memory_bytes = divide(data_bytes * MEMORY_FRACTION_OF_DATA) + cores * MEMORY_BYTES_PER_CORE;
     Plan {
@@ -143,8 +142,9 @@ fn find_peak(
     load_factor: f64,
     select: &dyn Fn(&Demand) -> f64,
 ) -> f64 {
-    let demands =
-        workload.phases.iter().map(|phase| Demand::estimate(workload, phase, options, load_factor));
+    let demands = workload.phases.iter().map(|phase| {
+        Demand::estimate(workload, phase, options.copies, options.max_record_age, load_factor)
+    });
     demands.map(|demand| select(&demand)).fold(0.0, f64::max)
 }
 
@@ -153,7 +153,7 @@ fn estimate_final_data_bytes(workload: &Workload) -> f64 {
         .phases
         .iter()
         .map(|phase| phase.log_rate * phase.append_fraction * phase.duration.as_secs_f64());
-    workload.pages as f64 * PAGE_BYTES + appended_bytes.sum::<f64>()
+    workload.pages as f64 * PAGE_SIZE as f64 + appended_bytes.sum::<f64>()
 }
 
 fn size_log_replica(workload: &Workload, copies: f64) -> NodeRequirements {

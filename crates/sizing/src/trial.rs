@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::Serialize;
+use surgepage_bench::demand::Demand;
 use surgepage_bench::report::WindowReport;
 use surgepage_bench::{BenchError, Options, Phase, Report, Workload, run_workload};
 
 use crate::cost::CostModel;
-use crate::demand::Demand;
 use crate::{SizingOptions, find_largest_value};
 
 /// With fewer pages, the 128 MiB that each worker gets would cache too many of them.
@@ -67,7 +67,10 @@ pub fn calibrate_model(
     let mut trial_count = 0;
     loop {
         let estimate_load = |workload: &Workload, phase: &Phase| {
-            model.estimate_local_load(&Demand::estimate(workload, phase, &options, 1.0), cluster)
+            model.estimate_local_load(
+                &Demand::estimate(workload, phase, options.copies, options.max_record_age, 1.0),
+                cluster,
+            )
         };
         let mut trial = build_workload(workload, page_count, estimate_load);
         // A run confines its thread to the clients' CPUs.

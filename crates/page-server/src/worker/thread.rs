@@ -79,7 +79,7 @@ fn pin_thread(cpu: usize) -> io::Result<()> {
 
 fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError> {
     let config = &server.config;
-    let path = get_store_path(&server.directory, id.index);
+    let path = get_store_path(server.directory.get_path(), id.index);
     let store_config =
         StoreConfig::new(config.shard_count, config.start_position, server.memory.store_bytes);
     let start = Instant::now();

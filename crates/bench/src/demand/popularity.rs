@@ -1,9 +1,9 @@
 //! Sums over a Zipf distribution of pages, in time logarithmic in the page count.
 
-use crate::find_largest_value;
-
 /// Each group of ranks is at most this much larger than the ranks before it.
 const GROUP_GROWTH: f64 = 0.05;
+
+const LIFETIME_ITERATIONS: u32 = 50;
 
 /// Groups of pages with nearly equal probability.
 pub(crate) struct Popularity {
@@ -32,9 +32,9 @@ impl Popularity {
     /// Returns the access count for which an LRU cache of `cached_page_count` pages keeps a page
     /// (Che's approximation). A page of probability p then misses with probability exp(-p x count).
     pub fn compute_cache_lifetime(&self, cached_page_count: f64) -> f64 {
-        find_largest_value(|lifetime| {
-            self.sum_over_pages(|probability| -(-probability * lifetime).exp_m1())
-                < cached_page_count
+        (0..LIFETIME_ITERATIONS).fold(cached_page_count, |lifetime, _| {
+            let page_count = self.sum_over_pages(|probability| -(-probability * lifetime).exp_m1());
+            lifetime * cached_page_count / page_count
         })
     }
 }

@@ -1,14 +1,17 @@
 //! The operations that one phase of a workload causes on all page servers together.
 
+mod popularity;
+
+use std::time::Duration;
+
 use bytesize::ByteSize;
-use surgepage_bench::{Phase, Workload};
 use surgepage_controller::replay::CHAIN_LIMIT;
 use surgepage_format::PAGE_SIZE;
 
-use crate::SizingOptions;
-use crate::popularity::Popularity;
+use self::popularity::Popularity;
+use crate::{Phase, Workload};
 
-pub(crate) const PAGE_BYTES: f64 = PAGE_SIZE as f64;
+const PAGE_BYTES: f64 = PAGE_SIZE as f64;
 
 /// The lag, as a fraction of its bound, when replay is close to its capacity.
 const LAG_FRACTION: f64 = 0.55;
@@ -21,7 +24,8 @@ const CACHED_FRACTION: f64 = 0.06;
 
 /// Rates per second. Writes count every copy.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Demand {
+#[allow(missing_docs, reason = "each field is the rate of what it names")]
+pub struct Demand {
     pub log_bytes: f64,
     pub page_reads: f64,
     pub records: f64,
@@ -37,7 +41,8 @@ impl Demand {
     pub fn estimate(
         workload: &Workload,
         phase: &Phase,
-        options: &SizingOptions,
+        copies: u32,
+        max_record_age: Duration,
         load_factor: f64,
     ) -> Self {
         let (log_bytes, page_reads) = (phase.log_rate * load_factor, phase.read_rate * load_factor);
@@ -53,7 +58,7 @@ impl Demand {
         let get_chain_length =
             |cost: f64| (CHAIN_LIMIT.as_secs_f64() / cost).clamp(1.0, MAX_CHAIN_RECORDS);
         let pending_seconds = (LAG_FRACTION * workload.max_apply_lag.as_u64() as f64 / log_bytes)
-            .min(options.max_record_age.as_secs_f64());
+            .min(max_record_age.as_secs_f64());
         // An image takes its first record and all that follow while that one is pending.
         let rewrites = Popularity::new(workload.pages as f64, phase.write_skew).sum_over_pages(
             |probability| {
@@ -64,7 +69,7 @@ impl Demand {
         let other_images = hot_records / get_chain_length(hot_cost)
             + appended_records / get_chain_length(record_cost).min(PAGE_BYTES / record_bytes);
 
-        let copies = f64::from(options.copies);
+        let copies = f64::from(copies);
         Self {
             log_bytes,
             page_reads,
@@ -81,10 +86,12 @@ impl Demand {
         ByteSize((lag_bytes / LAG_FRACTION) as u64)
     }
 
+    /// Returns the disk reads for clients and for replay.
     pub fn get_disk_reads(&self) -> f64 {
         self.client_disk_reads + self.replay_disk_reads
     }
 
+    /// Returns the bytes of the images and of `copies` copies of the log.
     pub fn get_written_bytes(&self, copies: u32) -> f64 {
         self.image_writes * PAGE_BYTES + self.log_bytes * f64::from(copies)
     }
@@ -101,8 +108,6 @@ fn estimate_miss_fraction(page_count: f64, phase: &Phase) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
@@ -121,14 +126,8 @@ mod tests {
             read_skew = 0
         "#;
         let workload = Workload::parse(text).unwrap();
-        let options = SizingOptions {
-            zone_count: 1,
-            copies: 2,
-            max_cores_per_server: 1,
-            max_record_age: Duration::from_secs(30),
-            history: Duration::ZERO,
-        };
-        let demand = Demand::estimate(&workload, &workload.phases[0], &options, 1.0);
+        let demand =
+            Demand::estimate(&workload, &workload.phases[0], 2, Duration::from_secs(30), 1.0);
         // A page gets 3 more records in 30 s, so 1000 records a second make 250 images on each copy.
         assert!((demand.image_writes - 500.0).abs() < 0.1, "{demand:?}");
         assert!((demand.client_disk_reads - 940.0).abs() < 1.0, "{demand:?}");
