@@ -6,12 +6,14 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
 
 use bytes::BytesMut;
 use slab::Slab;
 use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::frame::Frame;
 use surgepage_transport::{
     Connection, Connector, Endpoint, FrameSender, TransportError, parse_reply,
@@ -22,6 +24,9 @@ use crate::ClientError;
 
 /// A larger reply, such as a shard map, takes milliseconds to parse, which would stall reads.
 const MAX_INLINE_PARSE_BYTES: usize = 64 << 10;
+
+/// No other request has this id.
+const WATCH_LOAD_REQUEST_ID: u64 = u64::MAX;
 
 /// An endpoint and the means to connect to it.
 #[derive(Clone)]
@@ -51,6 +56,8 @@ impl Target {
 pub(crate) struct Channel {
     pub target: Target,
     state: Mutex<ChannelState>,
+    /// The last pressure that a worker reported on the current connection.
+    pressure: AtomicU8,
 }
 
 #[derive(Default)]
@@ -87,7 +94,11 @@ impl RequestState {
 
 impl Channel {
     pub fn new(target: Target) -> Arc<Self> {
-        Arc::new(Self { target, state: Mutex::default() })
+        Arc::new(Self { target, state: Mutex::default(), pressure: AtomicU8::new(0) })
+    }
+
+    pub fn get_pressure(&self) -> u8 {
+        self.pressure.load(Relaxed)
     }
 
     /// Sends the request that `encode` writes with the given request id.
@@ -175,6 +186,7 @@ async fn run_connection(channel: Weak<Channel>, target: Target) {
         && let Some(channel) = channel.upgrade()
     {
         tracing::debug!(%error, "connection ended");
+        channel.pressure.store(0, Relaxed);
         channel.lock_state().fail_requests(error);
     }
 }
@@ -184,12 +196,20 @@ async fn deliver_replies(channel: &Weak<Channel>, target: &Target) -> Result<(),
     if let Some(channel) = channel.upgrade() {
         let mut state = channel.lock_state();
         sender.send(|output| output.unsplit(std::mem::take(&mut state.unsent_frames)));
+        if matches!(target.endpoint, Endpoint::Worker(_)) {
+            sender.send(|output| WatchLoad {}.encode(output, WATCH_LOAD_REQUEST_ID));
+        }
         state.sender = Some(sender);
     }
     loop {
         let frame = reader.read_frame().await.map_err(|error| target.convert_error(error))?;
         let Some(channel) = channel.upgrade() else { return Ok(()) };
-        channel.lock_state().deliver_reply(frame);
+        if frame.request_id == WATCH_LOAD_REQUEST_ID {
+            let load: WorkerLoad = parse_reply(&frame).unwrap_or_default();
+            channel.pressure.store(load.pressure, Relaxed);
+        } else {
+            channel.lock_state().deliver_reply(frame);
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use surgepage_format::PageId;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::{GetShardMap, GetShardMapVersion};
-use surgepage_protocol::shard::{ShardId, ShardMap};
+use surgepage_protocol::shard::{ShardId, ShardMap, hash_stripe};
 use surgepage_protocol::{ServerId, ServiceError, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
 use tokio::time::{Instant, timeout};
@@ -23,6 +23,9 @@ use crate::log_service::LogService;
 use crate::retry_budget::RetryBudget;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The reads that stay with a worker under pressure carry the news of its recovery.
+const MAX_MOVED_PERCENT: u8 = 80;
 
 /// One worker of a page server. It keeps its connection and health across shard map versions.
 pub(crate) struct Worker {
@@ -48,6 +51,24 @@ impl Worker {
 /// The serving copies of a shard. Every client prefers the first, so that the copies' caches hold
 /// different pages.
 pub(crate) type CopySet = SmallVec<[Arc<Worker>; 2]>;
+
+/// Returns `copy_set` in order of preference for `page_id`.
+///
+/// A first copy under more pressure than another leaves that copy the difference, as a percentage
+/// of its reads. Every client moves the same stripes, so that the caches still hold different pages.
+pub(crate) fn rank_copies(copy_set: &CopySet, page_id: PageId) -> SmallVec<[&Arc<Worker>; 2]> {
+    let mut workers: SmallVec<[_; 2]> = copy_set.iter().collect();
+    let first_pressure = workers.first().map_or(0, |worker| worker.channel.get_pressure());
+    let pressures = workers.iter().map(|worker| worker.channel.get_pressure());
+    if first_pressure > 0
+        && let Some((min_pressure, rank)) = pressures.zip(0..).min()
+        && hash_stripe(page_id) % 100
+            < (first_pressure.saturating_sub(min_pressure)).min(MAX_MOVED_PERCENT).into()
+    {
+        workers.swap(0, rank);
+    }
+    workers
+}
 
 /// One version of the shard map, in the form that reads need.
 pub(crate) struct Routes {

@@ -20,7 +20,7 @@ use super::probe::start_probe;
 use super::{PageSlot, Read, RoundFailure};
 use crate::ClientError;
 use crate::channel::PendingRequest;
-use crate::routing::{Routes, Worker};
+use crate::routing::{Routes, Worker, rank_copies};
 
 /// A worker that answers nothing for this many hedge delays is bypassed even without budget.
 const SILENCE_FACTOR: u32 = 2;
@@ -73,10 +73,10 @@ impl<'a> Round<'a> {
         Self {
             read,
             routes,
+            untried_workers: rank_copies(copy_set, slots[usize::from(slot_indexes[0])].page_id),
             slots,
             missing_count: slot_indexes.len(),
             slot_indexes,
-            untried_workers: copy_set.iter().collect(),
             attempts: SmallVec::new(),
             failure: RoundFailure { error: None, is_retryable: false },
         }

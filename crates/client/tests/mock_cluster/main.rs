@@ -11,6 +11,7 @@ use surgepage_protocol::config::{LogReplicaConfig, PageServerConfig};
 use surgepage_protocol::control::log::{
     CloseWriter, GetShardMap, GetShardMapVersion, OpenWriter, OpenedWriter,
 };
+use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, encode_error};
 use surgepage_protocol::shard::ShardMap;
@@ -42,6 +43,10 @@ struct MockCluster {
 
 impl MockCluster {
     async fn start() -> Self {
+        Self::start_with_pressures([0; 3]).await
+    }
+
+    async fn start_with_pressures(pressures: [u8; 3]) -> Self {
         let address = || "127.0.0.1:0".to_owned();
         let build_server =
             |id| PageServerConfig { id, address: address(), worker_count: 1, ..Default::default() };
@@ -71,6 +76,7 @@ impl MockCluster {
                     tokio::spawn(serve_connection(
                         endpoint,
                         connection,
+                        pressures,
                         shard_map.clone(),
                         request_sender.clone(),
                     ));
@@ -117,11 +123,19 @@ impl MockCluster {
 async fn serve_connection(
     endpoint: Endpoint,
     connection: Connection,
+    pressures: [u8; 3],
     shard_map: Arc<Mutex<ShardMap>>,
     requests: mpsc::UnboundedSender<Request>,
 ) {
     let Connection { mut reader, sender } = connection;
     while let Ok(frame) = reader.read_frame().await {
+        if let Endpoint::Worker(worker) = endpoint
+            && frame.parse_json::<ControlCall>().is_ok_and(|call| call.method == WatchLoad::METHOD)
+        {
+            let load = WorkerLoad { pressure: pressures[worker.server.0 as usize] };
+            sender.send(|output| WatchLoad::encode_reply(output, frame.request_id, &Ok(load)));
+            continue;
+        }
         if frame.kind != FrameKind::Control || matches!(endpoint, Endpoint::Worker(_)) {
             let _ = requests.send(Request { endpoint, frame, sender: sender.clone() });
             continue;

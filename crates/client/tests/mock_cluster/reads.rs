@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use surgepage_client::{
     ClientError, Endpoint, PAGE_SIZE, PageId, Position, ReadOptions, ServiceError,
 };
@@ -239,4 +240,26 @@ async fn outage_causes_few_retries_and_fails_no_read() {
         cluster.run_with(futures_util::future::join(reads, end_outage), handle_request).await;
     assert_eq!(servers, Ok(vec![0; 2000]));
     assert!(refusal_count.get() < 3000, "{refusal_count:?}");
+}
+
+#[tokio::test]
+async fn difference_in_pressure_moves_that_share_of_reads_to_the_other_copy() {
+    for (pressures, expected) in
+        [([30, 50, 0], 0..1), ([90, 40, 0], 80..120), ([200, 0, 0], 145..175)]
+    {
+        let mut cluster = MockCluster::start_with_pressures(pressures).await;
+        let client = cluster.client.clone();
+        // Each copy refuses twice. The second refusal follows its report of the pressure.
+        for _ in 0..2 {
+            let refuse = |request: Request| request.send_pages(|_| Some(create_corrupt_error()));
+            cluster.run_with(client.get_page(PAGE, POSITION), refuse).await.unwrap_err();
+        }
+        let mut moved_count = 0;
+        for file in 0..200 {
+            // A read that is polled only once cannot hedge.
+            assert!(client.get_page(PageId::new(file, 0), POSITION).now_or_never().is_none());
+            moved_count += cluster.requests.recv().await.unwrap().get_server();
+        }
+        assert!(expected.contains(&moved_count), "{pressures:?}: {moved_count}");
+    }
 }

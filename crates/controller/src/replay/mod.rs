@@ -9,16 +9,25 @@ mod limits;
 mod policy;
 mod sample;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::control::overrides::ActiveOverrides;
+use surgepage_protocol::control::page_server::WorkerLoad;
 use surgepage_protocol::control::progress::ResourceLimit;
 
 use self::limits::LimitEstimator;
 pub use self::policy::{CHAIN_LIMIT, PolicyError, ReplayPolicy, parse_policy};
 pub use self::sample::{ReadWaitCounts, SLOW_READ_THRESHOLD, WorkerSample};
 use crate::token_bucket::TokenBucket;
+
+/// The lags, as fractions of the bound, with a pressure of 0 and 100. They lie between the feedback
+/// policy's setpoint and the start of pushback.
+const PRESSURE_LAG_FRACTIONS: Range<f64> = 0.55..0.72;
+
+/// Each change of pressure is a message to every client.
+const PRESSURE_STEP: u8 = 5;
 
 /// How often a worker with pending records updates its plan. Longer gaps are allowed.
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
@@ -101,6 +110,15 @@ impl ReplayController {
     /// Takes the live controls of a progress reply. They apply from the next update.
     pub fn set_overrides(&mut self, overrides: ActiveOverrides) {
         self.overrides = overrides;
+    }
+
+    /// Returns the load by which clients divide their reads among the copies of a shard.
+    pub fn compute_load(&self, sample: &WorkerSample) -> WorkerLoad {
+        let lag_fraction = sample.saved.bytes_since(sample.replayed) as f64
+            / self.settings.max_apply_lag_bytes.max(1) as f64;
+        let Range { start, end } = PRESSURE_LAG_FRACTIONS;
+        let pressure = (100.0 * (lag_fraction - start) / (end - start)) as u8;
+        WorkerLoad { pressure: pressure - pressure % PRESSURE_STEP }
     }
 
     /// Returns the lag bound in force.

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use bytes::BytesMut;
 use slotmap::SlotMap;
 use surgepage_format::{PAGE_SIZE, PageId};
+use surgepage_protocol::control::page_server::WorkerLoad;
 use surgepage_transport::FrameSender;
 use tokio::sync::Notify;
 
@@ -32,6 +33,8 @@ pub(super) struct ClientState {
     pub waiting_page_count: usize,
     pub queued_page_count: usize,
     pub started_page_count: usize,
+    /// The id of the client's `watch_load` request, and the last reply to it.
+    pub load_watch: Option<(u64, WorkerLoad)>,
     /// Whether it is in `turns` or has the turn.
     is_scheduled: bool,
 }
@@ -68,6 +71,7 @@ impl ClientTable {
             waiting_page_count: 0,
             queued_page_count: 0,
             started_page_count: 0,
+            load_watch: None,
             is_scheduled: false,
         });
         self.update_window();

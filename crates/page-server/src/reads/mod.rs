@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use smallvec::SmallVec;
 use surgepage_format::{PageId, Position, RecordFormat};
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::page_server::WorkerLoad;
 use surgepage_protocol::control::statistics::ReadStatistics;
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
 use surgepage_protocol::message::GetPages;
@@ -90,6 +91,7 @@ pub(crate) struct ReadQueue {
     scrub_read_count: usize,
     /// The cluster's horizon. A rebuilt copy's own history can start later.
     horizon: Position,
+    load: WorkerLoad,
     counters: ReadCounters,
 }
 
@@ -102,6 +104,7 @@ impl ReadQueue {
             started_reads: slab::Slab::new(),
             scrub_read_count: 0,
             horizon: Position(0),
+            load: WorkerLoad::default(),
             counters: ReadCounters::default(),
         }
     }
@@ -133,6 +136,18 @@ impl ReadQueue {
     /// Returns how many bytes of replies each client may have unsent.
     pub fn get_max_reply_bytes(&self) -> usize {
         self.clients.get_max_reply_bytes()
+    }
+
+    /// Returns the worker's load, and reports its changes to the client as replies to `request_id`.
+    pub fn watch_load(&mut self, client: ClientId, request_id: u64) -> WorkerLoad {
+        if let Some(state) = self.clients.get_client_mut(client) {
+            state.load_watch = Some((request_id, self.load));
+        }
+        self.load
+    }
+
+    pub fn set_load(&mut self, load: WorkerLoad) {
+        self.load = load;
     }
 
     pub fn advance_horizon(&mut self, horizon: Position) {

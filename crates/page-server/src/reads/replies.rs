@@ -6,6 +6,8 @@ use bytes::{BufMut, BytesMut};
 use surgepage_controller::replay::{ReadWaitCounts, SLOW_READ_THRESHOLD};
 use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::page_server::WatchLoad;
 use surgepage_protocol::frame::{FrameKind, encode_error, encode_frame};
 use surgepage_protocol::message::REDO_FAILURE_BODY;
 use surgepage_store::{ReadError, ReadKind, ReadReply, ReadRequest, WaitCause};
@@ -64,6 +66,11 @@ impl ReadQueue {
         }
         let Some(state) = self.clients.get_client_mut(client) else { return };
         state.started_page_count -= 1;
+        if let Some((watch_id, reported_load)) = &mut state.load_watch
+            && std::mem::replace(reported_load, self.load) != self.load
+        {
+            state.sender.send(|output| WatchLoad::encode_reply(output, *watch_id, &Ok(self.load)));
+        }
         let encode_reply = |output: &mut BytesMut| match reply.result {
             Ok(page) => encode_frame(output, FrameKind::Page, request_id, item_index, |body| {
                 let Some(page) = page else {

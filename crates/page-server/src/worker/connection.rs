@@ -92,7 +92,7 @@ async fn read_requests(
                         worker.accept_read(client, &frame, ReadKind::History, now)
                     }
                     FrameKind::Control => {
-                        spawn_control_task(&mut control_tasks, cell, sender, frame)
+                        spawn_control_task(&mut control_tasks, cell, client, sender, frame)
                     }
                     kind => {
                         Err(ServiceError::invalid(format!("a page server takes no {kind:?} frame")))
@@ -131,6 +131,7 @@ async fn read_requests(
 fn spawn_control_task(
     tasks: &mut JoinSet<()>,
     cell: &Rc<WorkerCell>,
+    client: ClientId,
     sender: &FrameSender,
     frame: Frame,
 ) -> Result<(), ServiceError> {
@@ -141,7 +142,13 @@ fn spawn_control_task(
         )));
     }
     let call = frame.parse_json()?;
-    tasks.spawn_local(answer_control_request(cell.clone(), sender.clone(), frame.request_id, call));
+    tasks.spawn_local(answer_control_request(
+        cell.clone(),
+        client,
+        sender.clone(),
+        frame.request_id,
+        call,
+    ));
     Ok(())
 }
 

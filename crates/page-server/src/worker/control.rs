@@ -9,7 +9,7 @@ use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::page_server::{
-    GetFileSize, GetServerStatus, GetStoredShardMap, ListPages, PageList, ServerStatus,
+    GetFileSize, GetServerStatus, GetStoredShardMap, ListPages, PageList, ServerStatus, WatchLoad,
 };
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
@@ -18,7 +18,7 @@ use surgepage_transport::fault::inject_fault;
 
 use super::{Worker, WorkerCell};
 use crate::layout::SHARD_MAP_FILE;
-use crate::reads::convert_read_error;
+use crate::reads::{ClientId, convert_read_error};
 use crate::server::Server;
 
 const STRIPES_PER_LIST: usize = 128;
@@ -44,6 +44,7 @@ impl Responder {
 
 pub(super) async fn answer_control_request(
     cell: Rc<WorkerCell>,
+    client: ClientId,
     sender: FrameSender,
     request_id: u64,
     call: ControlCall,
@@ -61,6 +62,10 @@ pub(super) async fn answer_control_request(
             responder
                 .respond(async |GetStoredShardMap {}| map.map_err(ServiceError::unavailable))
                 .await
+        }
+        WatchLoad::METHOD => {
+            let watch_load = |worker: &mut Worker| worker.reads.watch_load(client, request_id);
+            responder.respond(async |WatchLoad {}| Ok(cell.update_state(watch_load))).await
         }
         InjectFault::METHOD => {
             responder.respond(async |request| inject_fault(&server.config, request)).await

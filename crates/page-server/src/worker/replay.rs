@@ -136,6 +136,7 @@ impl Worker {
         let plan = self.replay.controller.update_plan(now - self.replay.start, &sample);
         self.store.set_chain_limit(plan.chain_limit);
         self.io.disk.set_target_queue_delay(plan.disk_queue_delay);
+        self.reads.set_load(self.replay.controller.compute_load(&sample));
         self.replay.hot_page_tracker.add_replays(now, self.store.take_urgent_replays());
     }
 

@@ -32,6 +32,19 @@ define_method!(GetFileSize, "get_file_size", Reader, u64);
 pub struct GetStoredShardMap {}
 define_method!(GetStoredShardMap, "get_stored_shard_map", Admin, Option<ShardMap>);
 
+/// Asks a worker for its [`WorkerLoad`]. After a change, the worker repeats the reply ahead of the
+/// connection's next page.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WatchLoad {}
+define_method!(WatchLoad, "watch_load", Reader, WorkerLoad);
+
+/// How far a worker's replay has fallen behind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerLoad {
+    /// 0 while replay keeps up, and 100 where pushback is about to start.
+    pub pressure: u8,
+}
+
 /// Asks a worker for the next part of a list that has every page of a shard at a position. The
 /// list may also have pages that do not exist there.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -74,6 +74,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
             "release_lease",
             "subscribe",
             "unsubscribe",
+            "watch_load",
         ]
     );
 }

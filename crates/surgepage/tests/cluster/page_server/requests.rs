@@ -1,5 +1,8 @@
 //! Position waits, overload and slow clients.
 
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
+
 use super::*;
 
 impl Scenario {
@@ -89,4 +92,26 @@ async fn slow_client_gets_every_reply_intact() {
         assert_eq!(frame.kind, FrameKind::Page);
         assert!(answered_items.insert((frame.request_id, frame.item_index)));
     }
+}
+
+#[tokio::test]
+async fn lagging_worker_reports_its_pressure_ahead_of_the_next_page() {
+    let mut scenario = Scenario::start_with(1, LONG_HISTORY, |config| {
+        (config.no_archive, config.policy) = (true, "lazy".to_owned());
+    })
+    .await;
+    let mut connection = scenario.connect_to_worker().await;
+    connection.sender.send(|output| WatchLoad {}.encode(output, 7));
+    let frame = connection.reader.read_frame().await.unwrap();
+    assert_eq!(frame.parse_json(), Ok(WorkerLoad { pressure: 0 }));
+
+    scenario.append_records(MAX_APPLY_LAG_BYTES * 65 / 100).await;
+    let load: WorkerLoad = wait_until("the pressure is reported", async || {
+        scenario.send_request(&connection, FrameKind::GetPages, 0, 1);
+        let frame = connection.reader.read_frame().await.unwrap();
+        (frame.request_id == 7).then(|| frame.parse_json().unwrap())
+    })
+    .await;
+    assert!((5..100).contains(&load.pressure), "{load:?}");
+    assert_eq!(connection.reader.read_frame().await.unwrap().kind, FrameKind::Page);
 }
