@@ -7,8 +7,8 @@ use crate::Store;
 use crate::catalog::list_ordinals;
 
 impl Store {
-    /// Returns the pages of [`Self::list_pages`] in at most `max_stripe_count` stripes, from
-    /// `cursor` on. A page that stays in that list is in exactly one part.
+    /// Returns the pages of `shard` that may exist at a retained position, in at most
+    /// `max_stripe_count` stripes from `cursor` on. A page that stays listed is in exactly one part.
     pub fn list_stripes(&self, shard: ShardId, cursor: u32, max_stripe_count: usize) -> PageList {
         let table = &self.catalog.pages;
         let mut indexes =
