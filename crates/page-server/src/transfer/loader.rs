@@ -149,7 +149,9 @@ impl Loader {
                     self.copy_batch(map, peer, &shards, &log).await?;
                 }
             } else {
-                self.check_archive_delay().await?;
+                if !is_new_cluster {
+                    self.check_archive_delay().await?;
+                }
                 let result = load_base_shards(&self.server, &self.worker, &shards, &log).await;
                 self.worker.end_loading().await;
                 result?;
