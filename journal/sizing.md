@@ -40,3 +40,10 @@ the trial's load, one machine still had no pushback at 1.43 times the prediction
 
 One factor corrects both CPU and disk, so the resource that did not limit the trial may be oversized.
 The accuracy on tmpfs was not measured again.
+
+## Then: the load that holds
+
+With 90% of the trial's load, the prediction matched the start of pushback, but latency misses its goal earlier. Seven loads from
+0.6 to 1.45 times the prediction ran on each of three 8-core VMs, with 36 s bursts. Two VMs held 0.88 times the prediction, had 5
+and 21 slow seconds at 1.0, and pushback from 1.15. The third was on a contended host: its clients issued reads 1 to 5 ms late at
+p99, and no load held. The plan now takes 80%.

@@ -9,7 +9,7 @@ use surgepage_bench::demand::Demand;
 use surgepage_probe::MachineLimits;
 
 /// The fraction of the saturating load up to which a run holds.
-const MAX_UTILIZATION: f64 = 0.9;
+const MAX_UTILIZATION: f64 = 0.8;
 
 /// A worker's CPU time over the sum of its bare steps. Most of the rest is small batches.
 const CPU_OVERHEAD_FACTOR: f64 = 2.0;
