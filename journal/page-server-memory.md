@@ -63,6 +63,12 @@ limit, an old position is up to 128 KiB of records from its image, and hundreds 
 A read that needs more than one gathering step now starts over later while other reads hold 2 MiB. That alone gave 386 MB,
 with 28,700 failed reads against 26,100 (one run each, one server on a busy machine).
 
+## One slow write
+
+Once the log fed a subscriber faster, the slow-disk test peaked at 135 to 172 of 134 MB. `smaps` every 2 ms showed journal regions.
+A segment is evicted only after every earlier write has completed, while ingest stopped only on the bytes of unfinished writes. So a
+single delayed write let the journal grow without bound. Ingest now also stops while the journals alone exceed the limit.
+
 ## Active pages
 
 Found by reading: the table of active pages never shrank, and all of it counted as pinned. After a backlog that reached

@@ -50,7 +50,7 @@ impl IngestState {
 impl Store {
     /// Returns whether the disk keeps up. While it does not, more input only costs memory.
     pub fn can_ingest(&self) -> bool {
-        self.io.unfinished_write_bytes < MAX_UNFINISHED_WRITE_BYTES
+        self.io.unfinished_write_bytes < MAX_UNFINISHED_WRITE_BYTES && !self.is_eviction_overdue()
     }
 
     /// Returns the unfinished writes as a fraction of those at which [`Self::can_ingest`] fails.

@@ -68,6 +68,13 @@ impl Store {
         (self.regions.region_count * self.regions.region_bytes) as u64
     }
 
+    /// Returns whether the journals alone exceed the memory limit while a write is unfinished. One
+    /// slow write keeps every later segment resident, however fast the later writes complete.
+    pub(crate) fn is_eviction_overdue(&self) -> bool {
+        self.journal.resident_count + self.history.resident_count > self.regions.max_region_count
+            && self.io.unfinished_write_bytes > 0
+    }
+
     /// Caps [`Self::get_evictable_bytes`], for a caller that measures the rest of the process.
     pub fn set_max_evictable_bytes(&mut self, max_bytes: u64) {
         self.regions.max_bytes = max_bytes;

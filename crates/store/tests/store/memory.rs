@@ -64,3 +64,20 @@ fn concurrent_reads_of_long_chains_gather_bounded_memory() {
     assert_eq!(harness.replies.checked_count as u64, READ_COUNT);
     assert!((1 << 20..3 << 20).contains(&peak_bytes), "{peak_bytes}");
 }
+
+#[test]
+fn one_slow_write_stops_ingest_at_the_memory_limit() {
+    const LIMIT_BYTES: u64 = 4 << 20;
+    let mut harness = Harness::new(24, LIMIT_BYTES);
+    harness.store.set_chain_limit(None);
+    (0..60_000).for_each(|index| harness.append_insert(PageId::new(1, index % 1000)));
+    harness.ingest_frame(2000);
+    let slow_write = harness.store.poll_io().unwrap();
+    while harness.store.can_ingest() {
+        harness.ingest_frame(500);
+        harness.run_until_idle(Position(0));
+        assert!(harness.store.get_evictable_bytes() < LIMIT_BYTES);
+    }
+    harness.store.complete_io(slow_write.tag, slow_write.buffer, true);
+    assert!(harness.store.can_ingest());
+}
