@@ -3,10 +3,25 @@
 //! `crc_fast` takes long inputs. Most records are shorter than 100 bytes, where its dispatch and
 //! byte loops cost more than the CRC itself, so x86-64 has a direct path for them.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+
 /// Returns the CRC-32C of `bytes`.
 #[inline]
 pub fn compute_checksum(bytes: &[u8]) -> u32 {
-    compute_short_checksum([bytes]).unwrap_or_else(|| crc_fast::crc32_iscsi(bytes))
+    compute_short_checksum([bytes]).unwrap_or_else(|| compute_long_checksum(bytes))
+}
+
+fn compute_long_checksum(bytes: &[u8]) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    if let Ok(page) = bytes.try_into()
+        && avx2::is_supported()
+        && !is_x86_feature_detected!("avx512vl")
+    {
+        // SAFETY: the CPU supports the function, as checked above.
+        return unsafe { avx2::compute_page_checksum(page) };
+    }
+    crc_fast::crc32_iscsi(bytes)
 }
 
 /// Returns the CRC-32C of `first` followed by `second`.
@@ -22,23 +37,31 @@ pub fn compute_pair_checksum(first: &[u8], second: &[u8]) -> u32 {
 
 /// Returns the CRC-32C of two concatenated strings from their checksums, without reading them.
 pub fn combine_checksums(first_checksum: u32, second_checksum: u32, second_length: usize) -> u32 {
-    // Appending a byte multiplies the first checksum by x^8. Bit 31 is the coefficient of x^0.
-    let (mut product, mut power) = (first_checksum, 1 << (31 - 8));
-    for bit in 0..usize::BITS - second_length.leading_zeros() {
-        if second_length >> bit & 1 == 1 {
-            product = multiply_polynomials(product, power);
+    shift_checksum(first_checksum, 8 * second_length) ^ second_checksum
+}
+
+/// Multiplies `checksum` by x to the power of `bit_count`. Bit 31 is the coefficient of x^0.
+const fn shift_checksum(mut checksum: u32, mut bit_count: usize) -> u32 {
+    let mut power = 1 << 30;
+    while bit_count > 0 {
+        if bit_count & 1 == 1 {
+            checksum = multiply_polynomials(checksum, power);
         }
         power = multiply_polynomials(power, power);
+        bit_count >>= 1;
     }
-    product ^ second_checksum
+    checksum
 }
 
 /// Multiplies modulo the CRC-32C polynomial.
-fn multiply_polynomials(left: u32, right: u32) -> u32 {
+const fn multiply_polynomials(left: u32, right: u32) -> u32 {
     const POLYNOMIAL: u32 = 0x82f6_3b78;
-    (0..32).fold(0, |product, bit| {
-        (product >> 1) ^ ((product & 1) * POLYNOMIAL) ^ ((left >> bit & 1) * right)
-    })
+    let (mut product, mut bit) = (0, 0);
+    while bit < 32 {
+        product = (product >> 1) ^ ((product & 1) * POLYNOMIAL) ^ ((left >> bit & 1) * right);
+        bit += 1;
+    }
+    product
 }
 
 #[cfg(not(target_arch = "x86_64"))]
