@@ -147,7 +147,8 @@ pub(crate) enum IoPurpose {
 pub(crate) struct IoQueue {
     requests: VecDeque<IoRequest>,
     next_sequence: u64,
-    unfinished_writes: BTreeSet<u64>,
+    /// In ascending order.
+    unfinished_writes: VecDeque<u64>,
     pub unfinished_write_bytes: usize,
     /// The files that were written since a commit last took this set.
     pub unsynced_files: BTreeSet<StoreFile>,
@@ -213,7 +214,7 @@ impl IoQueue {
         buffer: impl Into<IoBuffer>,
     ) {
         let (tag, buffer) = (self.create_tag(purpose, IoKind::Write), buffer.into());
-        self.unfinished_writes.insert(tag.sequence);
+        self.unfinished_writes.push_back(tag.sequence);
         self.unfinished_write_bytes += buffer.len();
         self.unsynced_files.insert(file);
         self.push_background_request(tag, file, offset, buffer);
@@ -245,7 +246,8 @@ impl IoQueue {
     }
 
     pub fn finish_write(&mut self, tag: IoTag, byte_count: usize) {
-        assert!(self.unfinished_writes.remove(&tag.sequence), "{tag:?} completed twice");
+        let index = self.unfinished_writes.binary_search(&tag.sequence);
+        self.unfinished_writes.remove(index.expect("a write completes once"));
         self.unfinished_write_bytes -= byte_count;
     }
 
@@ -256,7 +258,7 @@ impl IoQueue {
 
     /// Returns whether every write before `barrier` has completed.
     pub fn has_passed(&self, barrier: WriteBarrier) -> bool {
-        self.unfinished_writes.first().is_none_or(|sequence| *sequence >= barrier.0)
+        self.unfinished_writes.front().is_none_or(|sequence| *sequence >= barrier.0)
     }
 }
 

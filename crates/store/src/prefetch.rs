@@ -15,6 +15,9 @@ use crate::journal::{Address, Journal, get_stated_length, peek_links};
 /// The most pages in a batch.
 pub(crate) const BATCH_PAGES: usize = 32;
 
+/// A larger batch of replays leaves the CPU cache before its last page has its turn.
+const OLDEST_BATCH_PAGES: usize = 16;
+
 /// Every record links to the page's last anchor: a pending record whose index is a multiple of
 /// this. The parts of a chain between anchors can then be loaded side by side.
 pub(crate) const ANCHOR_INTERVAL: u64 = 8;
@@ -95,7 +98,7 @@ impl Store {
     pub(crate) fn prefetch_oldest_pages(&self, max_position: Position) -> usize {
         let table = &self.catalog.pages;
         let mut ordinals: ArrayVec<Ordinal, BATCH_PAGES> =
-            self.replay.list_oldest_pages(max_position).take(BATCH_PAGES).collect();
+            self.replay.list_oldest_pages(max_position).take(OLDEST_BATCH_PAGES).collect();
         self.prefetch_bases(&ordinals);
         let mut record_count = 0;
         ordinals.retain(|ordinal| {

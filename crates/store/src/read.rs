@@ -57,7 +57,7 @@ pub struct ReadReply<'a> {
     pub result: Result<Option<&'a Page>, ReadError>,
     /// For [`ReadKind::History`], the interval that ends at the position. `result` then has no page.
     pub interval: Option<&'a PageInterval>,
-    /// The first thing that the read waited for.
+    /// The cause of the read's first wait.
     pub wait_cause: Option<WaitCause>,
 }
 
