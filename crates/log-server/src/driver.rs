@@ -4,15 +4,14 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use bytes::{BufMut, BytesMut};
+use bytes::BytesMut;
 use surgepage_log::storage::StorageWrite;
 use surgepage_log::{
     EntryRead, Output, Replica, Reply, Request, RequestToken, Response, TICK_INTERVAL,
 };
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::frame::{
-    FrameKind, WHOLE_REQUEST, encode_error, encode_frame, encode_header,
-};
+use surgepage_protocol::control::encode_control_reply;
+use surgepage_protocol::frame::{FrameKind, encode_header};
 use surgepage_transport::FrameSender;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -34,12 +33,7 @@ pub(crate) enum Responder {
 fn encode_reply(output: &mut BytesMut, request_id: u64, reply: &Reply) {
     match reply {
         Ok(Response::Appended(appended)) => appended.encode(output, request_id),
-        Ok(response) => {
-            encode_frame(output, FrameKind::ControlReply, request_id, WHOLE_REQUEST, |body| {
-                serde_json::to_writer(body.writer(), response).expect("responses serialize")
-            })
-        }
-        Err(error) => encode_error(output, request_id, WHOLE_REQUEST, error),
+        reply => encode_control_reply(output, request_id, reply),
     }
 }
 

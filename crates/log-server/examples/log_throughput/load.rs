@@ -13,8 +13,8 @@ use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
-use surgepage_transport::{Connection, Connector, Endpoint};
+use surgepage_protocol::{ReplicaId, ServerId, ServiceError, WorkerId};
+use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::Options;
@@ -135,17 +135,37 @@ impl Subscriber {
         Ok(Self { connection, request, received })
     }
 
+    /// Retries while the replica is behind, so that its whole lag counts as delivery delay.
+    async fn subscribe(&mut self, start: Position) -> Result<(), TransportError> {
+        self.request.start = start;
+        loop {
+            match self.connection.call(&self.request).await {
+                Err(TransportError::Service(error)) if error.is_retryable() => {
+                    tokio::time::sleep(Duration::from_millis(10)).await
+                }
+                result => return result.map(drop),
+            }
+        }
+    }
+
     pub async fn receive_records(
         mut self,
         delay: Duration,
         final_position: watch::Receiver<Option<Position>>,
     ) -> anyhow::Result<SubscriberResult> {
         tokio::time::sleep(delay).await;
-        self.connection.call(&self.request).await?;
+        self.subscribe(Position(0)).await?;
         let (mut result, mut received) = (SubscriberResult::default(), Position(0));
         while *final_position.borrow() != Some(received) {
             let frame = self.connection.reader.read_frame().await?;
-            ensure!(frame.kind == FrameKind::Records, "the subscription ended: {:?}", frame.body);
+            if frame.kind == FrameKind::Error {
+                let error: ServiceError = frame.parse_json()?;
+                ensure!(error.is_retryable(), "the subscription ended: {error}");
+                self.subscribe(received).await?;
+            }
+            if frame.kind != FrameKind::Records {
+                continue;
+            }
             let RecordsFrame { header, mut entries } = RecordsFrame::decode(&frame.body)?;
             ensure!(header.start == received, "a frame starts at {}, not {received}", header.start);
             result.frames.push((header.end, Instant::now()));

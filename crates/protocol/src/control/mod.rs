@@ -39,14 +39,23 @@ pub trait ControlRequest: Serialize + DeserializeOwned {
         request_id: u64,
         result: &Result<Self::Response, ServiceError>,
     ) {
-        match result {
-            Ok(response) => {
-                encode_frame(output, FrameKind::ControlReply, request_id, WHOLE_REQUEST, |body| {
-                    write_json(body, response)
-                })
-            }
-            Err(error) => encode_error(output, request_id, WHOLE_REQUEST, error),
+        encode_control_reply(output, request_id, result)
+    }
+}
+
+/// Appends the frame that answers a control request with `result` to `output`.
+pub fn encode_control_reply(
+    output: &mut BytesMut,
+    request_id: u64,
+    result: &Result<impl Serialize, ServiceError>,
+) {
+    match result {
+        Ok(response) => {
+            encode_frame(output, FrameKind::ControlReply, request_id, WHOLE_REQUEST, |body| {
+                write_json(body, response)
+            })
         }
+        Err(error) => encode_error(output, request_id, WHOLE_REQUEST, error),
     }
 }
 
