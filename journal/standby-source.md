@@ -1,0 +1,49 @@
+# A standby log source
+
+## Problem
+
+A commit needs the leader and the faster follower. A reader can therefore know a position that the slower follower, and
+the half of the workers that it feeds, do not have yet. On 100 machines, 2% of reads waited for their position, and the
+burst's p99 was 14-22 ms above the floor. Workers changed replica only after about 100 ms.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Both copies of a shard follow different replicas, and the client hedges | Not built. A server shares shards with many others, so no assignment of two followers separates every pair. The hedge also starts only at the 98th percentile. |
+| Two permanent subscriptions | Not built. It doubles the frames, which are the log's main cost in a large cluster. |
+| Acknowledge only when both followers have the entry | Not built. It moves the stall to the writers. |
+| Change replica sooner | Not built. A change costs a handshake and a 3 s penalty, and most stalls last 5-50 ms. |
+| An idle connection to a second replica, with a subscription only while a read waits | Chosen. |
+
+The standby is the other follower rather than the leader: it splits each batch anyway, and with three replicas it must
+hold whatever the first lacks. A subscription starts after a read has waited 1 ms, but only for a position that the
+primary has not named as saved. Otherwise the stream or the worker is what is slow, and a second stream would add load.
+Reads past the end of the log would start subscriptions for nothing, so each useless one raises the delay by a quarter.
+
+Each subscription is checked against the lineage only at its start. After a forced recovery, two sources could be in
+different epochs and take turns. So the standby's frames count only while its lineage equals the primary's.
+
+## Results
+
+On six cores, in memory, with one copy so that no client hedge helps. One follower is paused ten times for 40 ms in a 7 s burst:
+
+```sh
+surgepage bench workloads/month-end.toml --scale 0.01 --time-scale 0.006 --data-scale 0.0001 --no-archive --copies 1 \
+    --faults faults/follower-stalls.toml
+```
+
+| Three alternating runs | Read p99, ms | Read p99.9, ms | Log replica cores |
+|---|---|---|---|
+| One source (479aa6c) | 13.9, 13.2, 14.2 | 35.6, 35.6, 35.6 | 0.65, 0.63, 0.83 |
+| With a standby | 0.65, 0.86, 0.62 | 4.3, 2.6, 2.4 | 0.68, 0.81, 0.67 |
+
+On 100 machines, without injected faults. Each row has the three bursts of one run, on the same machines:
+
+| Page servers | p99 above the preceding floor, ms | Reads that waited over 1 ms for their position | p99 inside the servers, ms |
+|---|---|---|---|
+| One source | 22.6, 3.3, 4.3 | 8.9%, 1.8%, 3.2% | 22.3, 3.4, 6.6 |
+| With a standby, which delivered 1% of the log | 3.5, 3.3, 2.0 | 0.9%, 0.8%, 0.5% | 3.5, 3.1, 3.2 |
+
+Every join and leave rebuilds a fan-out's routes, so that became a counting sort without an allocation for each shard.
+It was not measured by itself.
