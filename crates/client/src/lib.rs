@@ -11,6 +11,7 @@ mod channel;
 mod client;
 mod error;
 mod hedging;
+mod latency;
 mod log_service;
 mod read;
 mod retry_budget;

@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::ClientError;
 use crate::channel::{Channel, Target};
+use crate::latency::LatencyEstimate;
 use crate::log_service::LogService;
 use crate::retry_budget::RetryBudget;
 
@@ -34,6 +35,7 @@ pub(crate) struct Worker {
     is_suspect: AtomicBool,
     /// Whether a probe of the worker is in flight or has just failed.
     pub is_probed: AtomicBool,
+    pub latency: LatencyEstimate,
     /// For the reads of the shards whose first copy it holds.
     pub retry_budget: Arc<RetryBudget>,
 }
@@ -56,6 +58,7 @@ pub(crate) type CopySet = SmallVec<[Arc<Worker>; 2]>;
 ///
 /// A first copy under more pressure than another leaves that copy the difference, as a percentage
 /// of its reads. Every client moves the same stripes, so that the caches still hold different pages.
+/// A first copy that answers much more slowly also loses reads, but never to one under more pressure.
 pub(crate) fn rank_copies(copy_set: &CopySet, page_id: PageId) -> SmallVec<[&Arc<Worker>; 2]> {
     let mut workers: SmallVec<[_; 2]> = copy_set.iter().collect();
     let first_pressure = workers.first().map_or(0, |worker| worker.channel.get_pressure());
@@ -66,6 +69,12 @@ pub(crate) fn rank_copies(copy_set: &CopySet, page_id: PageId) -> SmallVec<[&Arc
             < (first_pressure.saturating_sub(min_pressure)).min(MAX_MOVED_PERCENT).into()
     {
         workers.swap(0, rank);
+    } else if let [first, second, ..] = workers[..]
+        && !first.is_suspect()
+        && second.channel.get_pressure() <= first_pressure
+        && first.latency.try_divert_read(&second.latency)
+    {
+        workers.swap(0, 1);
     }
     workers
 }
@@ -132,6 +141,7 @@ impl RouterState {
                     channel,
                     is_suspect: false.into(),
                     is_probed: false.into(),
+                    latency: LatencyEstimate::default(),
                     retry_budget: RetryBudget::new().into(),
                 };
                 self.workers.insert(id, Arc::new(worker));

@@ -53,6 +53,8 @@ pub(super) struct Round<'a> {
     missing_count: usize,
     /// In order of preference.
     untried_workers: SmallVec<[WorkerRef<'a>; 2]>,
+    /// The copy that was asked first.
+    first_worker: Option<WorkerRef<'a>>,
     /// The requests in flight, oldest first.
     attempts: SmallVec<[Attempt<'a>; 1]>,
     failure: RoundFailure,
@@ -77,6 +79,7 @@ impl<'a> Round<'a> {
             slots,
             missing_count: slot_indexes.len(),
             slot_indexes,
+            first_worker: None,
             attempts: SmallVec::new(),
             failure: RoundFailure { error: None, is_retryable: false },
         }
@@ -108,7 +111,12 @@ impl<'a> Round<'a> {
         if self.missing_count > 0 {
             return Err(RoundFailure { error: self.failure.error.take(), ..self.failure });
         }
-        shared.hedge_policy.record_latency(start_time.elapsed());
+        let latency = start_time.elapsed();
+        shared.hedge_policy.record_latency(latency);
+        // The latency of a batch, or of a long wait for a position, says little about the worker.
+        if let Some(worker) = self.first_worker.filter(|_| self.slot_indexes.len() == 1) {
+            worker.latency.record_latency(latency.min(SILENCE_FACTOR * hedge_delay));
+        }
         Ok(())
     }
 
@@ -162,6 +170,7 @@ impl<'a> Round<'a> {
             start_probe(self.read.client, worker, || self.send_request(worker, &slot_indexes[..1]));
         }
         let worker = self.untried_workers.remove(rank);
+        self.first_worker.get_or_insert(worker);
         let request = self.send_request(worker, &slot_indexes);
         let unanswered_count = slot_indexes.len();
         self.attempts.push(Attempt { worker, request, slot_indexes, unanswered_count });
