@@ -167,7 +167,9 @@ impl LogStorage {
         bytes: &mut Bytes,
     ) -> Result<Entry, ReadError> {
         if let Some(length) = Entry::peek_length(bytes).filter(|length| *length > bytes.len()) {
-            *bytes = self.disk.read_bytes(cursor.file, cursor.location.offset, length)?;
+            let offset = cursor.location.offset + bytes.len();
+            let remainder = self.disk.read_bytes(cursor.file, offset, length - bytes.len())?;
+            *bytes = [&bytes[..], &remainder].concat().into();
         }
         let entry = Entry::decode(bytes, cursor.checksum_mask).ok();
         entry
