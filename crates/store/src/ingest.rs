@@ -158,10 +158,6 @@ impl Store {
     #[inline]
     fn index_record(&mut self, ordinal: Ordinal, position: Position, payload: &[u8]) {
         let page = self.catalog.pages.activate_page(ordinal);
-        if position <= page.latest.stamp.position {
-            // An installed image already includes the record.
-            return;
-        }
         let (previous, anchor_distance) = (page.head.last_record, page.anchor_distance);
         let has_short_chain = page.pending.length.record_count < MIN_GROUP_RECORDS as u64;
         if !page.is_present() {
