@@ -71,3 +71,9 @@ Its test also found that a drained server never counted as in sync.
 `outage_costs_log_space_and_then_pushback` timed out once at load average 120, and its output was not kept. Its only wait
 for a state that ends by itself was for `seconds_until_log_full`, which disappeared 10 s after a full log had stopped growing.
 That also ended the alert on it. It is now 0 while the log is full.
+
+## The documents' commands
+
+Run from a fresh clone, with the deployment on five systemd containers over SSH. Three things failed: the service user could not
+write to the archive, `scp` could not replace a running binary, and draining a cluster without records took 49 s, because the
+loader skipped its peers and then waited for them. A rolling upgrade from 479aa6c under `promise_check` gave no violation.
