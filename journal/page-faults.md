@@ -43,6 +43,23 @@ Reference run, on a separate 32-core VM, one run each:
 The first version prefaulted only when the worker had no other work. After a bulk load it was then still running when the first reads came, and the first window had a p99 of 20 ms.
 Now it takes up to half of a quiet worker's time, during the load too, and a new connection stops it.
 
+## Files in memory
+
+On a VM whose memory had not been touched, the full-rate run saved 127 MB/s, and 24% of the workers' time was in the
+kernel's allocation of tmpfs pages. The workload reads 5 s into the past, so 6 s of versions stay on disk: each
+worker's image file grows from 1.8 to 4.3 GB in the burst's first seconds.
+
+I first let a quiet worker reserve that space. A trace of a real disk then showed that growth costs nothing there,
+so that code would have served only the benchmark, and taken gigabytes from every user. It was not committed.
+`bench` instead allocates the files before the run, as a disk benchmark lays out its files. That removes a cost
+that no disk has, and is not a gain of the server. The comparison with `baseline` therefore gives both the same files.
+
+## Regions that came and went
+
+The region limit followed pinned memory, which moves with every commit. A worker at constant size unmapped and faulted
+in two regions a second: 950 page faults, and huge pages turned into small ones. The limit now rises only past a
+margin of 3%.
+
 ## What remains
 
 The first read on an old connection after a quiet second can wait for one fault, while the server is still growing.

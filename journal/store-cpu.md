@@ -53,6 +53,30 @@ Inlining the entry decoder and the page lookup then took another 8% off indexing
 | Prefetching pages while a restart applies the journal | No gain (520 against 540-590 ms). The time was in expiry, which visited pages once for each version. One sweep instead gave 415-505 ms. |
 | A lag of 1.3 s instead of 0.7 s | 39,000 images a second instead of 47,000. |
 
+## Finishing a page while it is in the CPU cache
+
+Replay started 32 tasks, then read 32 images, then applied their records. A batch took about 0.5 ms, in which page
+copies push more than the L2 cache's size through it. The worker now hands the store its completions after every step,
+and a task that need not wait goes on at once. An image is copied straight into its write buffer, which reads share.
+
+| Change | Result by itself |
+|---|---|
+| The above | Not resolved. Side by side on a noisy machine: 165, 244, 271, 282 MB/s before, and 177, 242, 287, 268 with the bug below. |
+| Replays prefetched 4, 8, 16 or 32 at a time, alternating every 13 ms in one run | 16 is 2% cheaper than 32 for each image. Kept. |
+| Prefetching for a lone read, in the same run | No gain. |
+| A 256-bit CRC for pages on CPUs without AVX-512 | Checksums fell from 7.7-8.4% to 5.3% of a Zen 3 worker. Kept. |
+| Serializing metadata byte by byte, again | 2.6% of a worker instead of 2.1%. |
+| Fat LTO with one codegen unit | 344 and 330 MB/s against 333 and 306, but no gain in the PostgreSQL replay loop, and the build took 287 s instead of 100. Not kept. |
+| A background quantum that grows to 300 us with the lag | Reads queued: p50 1.4 ms instead of 0.2. |
+
+The first version continued only the newest task. An older one that needed a second step waited until 32 had piled
+up, which held the applied position back for a second. Writers stopped and surged, and read p99 was 24-127 ms. I first
+blamed the scheduler's shares, which is where the last row came from. The clue was a lag that fell faster than the
+core could replay.
+
+Sampling at 5 kHz with call graphs costs a virtual CPU enough to cause pushback. A dip that I attributed to the start
+of expiry began whenever `perf` did.
+
 ## Options not taken
 
 - **Mapping tmpfs files** instead of calling `pread` and `pwrite` would save an estimated 15-20% of a worker. Only
@@ -64,9 +88,9 @@ Inlining the entry decoder and the page lookup then took another 8% off indexing
   to 26% more for a page that gets about one record in each cycle.
 - **One copy rewriting a page for both** replaces a 3 us file read with a more expensive transfer over TCP.
 
-## Where it stands
+## The first full-rate comparison
 
-Alternately on one VM, the full-rate burst saved 212-228 MB/s on e887f43 and 242-261 after these changes and those
+Alternately on one VM, the full-rate burst saved 212-228 MB/s on e887f43 and 242-261 after the first two sets of changes and those
 in `socket-cpu.md`. That is less than the loop promised. With all 32 virtual CPUs busy, the store's own code runs
 about half as fast as in the loop. I guessed that the VM has only 16 physical cores, but 32 copies of a
 compute-bound cipher each ran at 82% of the speed of one. The rest is probably caches and TLBs, which the TCP
