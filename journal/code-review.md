@@ -6,7 +6,9 @@
 
 | Method | Code |
 |---|---|
-| Read in full | `surgepage` (source and examples), `postgres-compute`, `postgres-preload`, `postgres-process`, `simulator`, `checker`, `monitoring`, `certificates`, `python/`, and the source of `store` |
+| Read in full | `surgepage` (source and examples), `postgres-compute`, `postgres-preload`, `postgres-process`, `simulator`, `checker`, `monitoring`, `certificates`, `python/`, and the source of `store` and `controller` |
+| Read in part | `transport` (connections, TLS, HTTPS), `disk` (directories, the ring), `page-server` (reads, startup, readiness, scrub), `client` (the writer) |
+| Changes that were read | The source changes from 479aa6c to 638528e, except those of `bench`, `sizing`, `probe` and most of the command line. They showed no wrong page and no data loss. |
 | Tests of the binary that were read | Commands, help, security, invalid input, monitoring, page server requests, and those of compute nodes except import, stream and large records |
 | Tools | The whole workspace |
 | Used as a new user | The commands with valid and invalid input, both demos, the HTML report, and the Python client |
@@ -18,7 +20,8 @@
 | Runs of six equal or similar lines | 100 pairs. Of the 60 longest, one was logic, a test's request setup. The rest are trait signatures, constants and fields. |
 | Function bodies that share token sequences, and equal names | Three atomic file replacements, and two "open or create a local cluster". Both are merged. |
 | Uses of each `pub` function, constant and field | Two had none. Ten serve only tests or the client's users. |
-| Unused dependencies, functions over 72 lines, files over 400 lines, comments that tell history | None |
+| Unused dependencies | One, `bytemuck` in one crate. It is removed. |
+| Functions over 72 lines, files over 400 lines, comments that tell history | None |
 
 A search by name found neither unused function, because other items have the same names. Marking every `pub` item `#[deprecated]`
 with its own message, and counting the compiler's warnings, found both.
