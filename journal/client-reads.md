@@ -79,3 +79,38 @@ A profile later showed its gain, and it is back (`socket-cpu.md`).
 
 What is left is the kernel's cost for each message. One connection for each server instead of each
 worker would batch more, but would add a hop between threads in the server. It was not tried.
+
+## Slow copies
+
+Stepped runs held 3,500 reads a second for each of 10 servers at a p99 of 50 ms, but under 2,500 for each of 100. The tail
+belongs to the worst machine, and every client read a shard's first copy until it failed. Now a client keeps each worker's
+mean latency, and prefers the other copy while the first is slower by 1 ms and an eighth. The margin keeps the two caches
+disjoint on a healthy cluster. The other guess was that hedges start too late.
+
+32 one-core servers, variants in turn on the same machines, read p99 in ms:
+
+| Variant | Floor | Burst at 1,000 reads a second | 2,000 | 3,000 | 4,000 |
+|---|---|---|---|---|---|
+| Neither | 8.1, 7.3 | 11.8, 16.4 | 31, 34 | 50, 54 | 77, 92 |
+| Choice by latency (kept) | 8.1, 7.4 | 11.1, 8.3 | 33, 26 | 49, 45 | 64, 61 |
+| Hedges at the 95th percentile | 9.4 | 12.0 | 29 | 49 | 86 |
+| Both | 7.1, 8.0 | 12.5, 9.0 | 30, 29 | 49, 47 | 69, 65 |
+| Both, hedges at the 90th percentile | 8.1 | 11.0 | 27 | 47 | 64 |
+
+Earlier hedges gained nothing that these runs resolve. The price of the choice is cache misses on the second copy: at 2,000
+reads a second, 3.8-5.4% of reads waited over 1 ms for the disk, against 0.7-2.7%.
+
+## TLS, and small client machines
+
+Profiles of the generator at 25,000 reads and 22,000 appends a second, one run each:
+
+| Share of its CPU | Kernel | tokio | AES-GCM | rustls | `malloc` and copies | Client library | Generating and recording |
+|---|---|---|---|---|---|---|---|
+| Plaintext | 63% | 12% | | | 5% | 4% | 9% |
+| TLS | 54% | 9% | 6% | 5% | 7% | 4% | 8% |
+
+`send` alone is over a third. A record layer of our own, decrypting in place, could save at most the 5% of rustls and 2% of
+copies. That is too little to replace a reviewed implementation, so it was not built.
+
+Three-core client machines that saturated at 6,250 reads a second also sent 8,400 appends a second of eight records each.
+On such machines the tunnel and the VM's agent take over twice the client's own CPU, so the remedy is fewer writers.

@@ -33,9 +33,15 @@ Not built:
 
 - **Frames on demand.** A worker with 1,000 reads a second needs nearly every commit anyway, and a request for a frame
   adds a round trip to a read. It would pay only below about 100 reads a second for each worker.
-- **Holding the acknowledgement until both followers have the entry.** That only moves the stall from readers to writers.
-- **A standby subscription at the leader**, used once a read has waited a few milliseconds. This is the next step.
+
+`standby-source.md` has the fix for the slower follower.
 
 A failed attempt: in the first 100-machine run the restart script could not find the binary, so two log replicas and two
 page servers stayed down for minutes. Reads went on, 24 failed while both copies of a shard were down, and nothing was
 wrong or lost. The emptied server was still loading at the read-back.
+
+## What a frame costs a nearly idle worker
+
+50 processes on 12 cores, with 50 reads a second each, used 1.0 core without a log and 1.7-2.1 with one. The profile is
+flat: 28% of the workers' time is going to sleep and waking, 13% tokio, 15% `send` and `recv`, and 5% the store. So the
+cost is the wake-up itself, and the saturation above came from having only eight cores. Nothing was changed.

@@ -82,3 +82,24 @@ separate 32-core VM. The figures are acknowledgement to subscriber p99, two runs
 The guess was wrong: with 1 MiB the delay is no longer than the pause, and the change made it worse, so it was reverted.
 700 MB/s is 84-93% of what two cores for each replica can save, so a stall takes five to thirteen times its length to
 make up. Page servers then change to another replica; only the benchmark's subscribers cannot.
+
+## Catch-up reads
+
+A worker that indexed a backlog idled for up to half of the time, but not when all files were in memory (484 MB/s at 485 MB
+for each CPU second). The replica read 1 MiB, split it, queued it, and only then read again. Now a task reads up to 4 MiB ahead.
+
+The second guess was the worker's pacing of its own journal writes, so the same runs varied its target queue delay.
+`stages --stages index --data 300MB` on a 4-core VM, variants in turn, in MB/s:
+
+| Queue delay | Without read-ahead | With read-ahead |
+|---|---|---|
+| 0.5 ms | 389, 431, 299 | 488, 557, 430, 482, 386 |
+| 1.5 ms | 355, 261, 353 | 486, 484, 647, 430, 74 |
+| 5 ms | 386, 75, 355 | 643, 357, 557, 164, 643 |
+
+Read-ahead raises the median from 355 to 484 MB/s. The queue delay has no resolved effect, and is unchanged. The three
+slowest runs also needed three to four times the CPU for each record. On a machine whose disk and cores were busy,
+read-ahead gained nothing (431, 301, 277 against 389, 388, 390). There the worker's socket held 5 MB of unread frames,
+so it was not waiting for the log.
+
+An entry that crosses the end of a read was read again whole. Now only its remainder is. That was not measured by itself.
