@@ -103,3 +103,4 @@ read-ahead gained nothing (431, 301, 277 against 389, 388, 390). There the worke
 so it was not waiting for the log.
 
 An entry that crosses the end of a read was read again whole. Now only its remainder is. That was not measured by itself.
+With both changes and a faster store, a separate 32-core VM indexed 641, 647 and 644 MB/s with `--data 600MB`.
