@@ -18,5 +18,4 @@ mod worker;
 pub use error::ServerError;
 pub use inspect::{ServerInspection, WorkerInspection, inspect_server};
 pub use layout::get_store_path;
-pub use memory::check_memory_limit;
-pub use server::run;
+pub use server::{check_server_config, run};

@@ -68,11 +68,6 @@ impl MemoryBudget {
     }
 }
 
-/// Fails if the `memory_limit` of `server` is too small for its workers.
-pub fn check_memory_limit(server: &PageServerConfig) -> Result<(), ServerError> {
-    MemoryBudget::compute(server).map(drop)
-}
-
 /// Sizes one worker's evictable memory from the resident memory of the process.
 pub(crate) struct MemoryGovernor {
     statm_file: File,

@@ -38,6 +38,17 @@ pub(crate) struct Server {
     pub workers: Vec<WorkerHandle>,
 }
 
+/// Fails if the `cpus` or the `memory_limit` of `server` do not suit its `worker_count`.
+pub fn check_server_config(server: &PageServerConfig) -> Result<(), ServerError> {
+    let (id, cpu_count, worker_count) = (server.id, server.cpus.len(), server.worker_count);
+    if cpu_count != 0 && cpu_count != usize::from(worker_count) {
+        return Err(ServerError::Config(format!(
+            "cpus of page server {id} has {cpu_count} entries, but worker_count is {worker_count}"
+        )));
+    }
+    MemoryBudget::compute(server).map(drop)
+}
+
 /// Runs the page server `id` until SIGTERM, SIGINT or a fatal error. It blocks.
 pub fn run(
     config: ClusterConfig,
@@ -46,12 +57,8 @@ pub fn run(
 ) -> Result<(), ServerError> {
     let own_config = (config.page_servers.iter().find(|server| server.id == id).cloned())
         .ok_or_else(|| ServerError::Config(format!("no [[page_server]] table has id {id}")))?;
-    let (cpu_count, worker_count) = (own_config.cpus.len(), own_config.worker_count);
-    if cpu_count != 0 && cpu_count != usize::from(worker_count) {
-        return Err(ServerError::Config(format!(
-            "cpus of page server {id} has {cpu_count} entries, but worker_count is {worker_count}"
-        )));
-    }
+    check_server_config(&own_config)?;
+    let worker_count = own_config.worker_count;
     limit_heap_retention();
     let memory = MemoryBudget::compute(&own_config)?;
     let (directory, metadata) = open_data_directory(&config, &own_config)?;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::Serialize;
 use surgepage_client::Client;
 use surgepage_controller::replay::parse_policy;
-use surgepage_page_server::check_memory_limit;
+use surgepage_page_server::check_server_config;
 use surgepage_protocol::NodeId;
 use surgepage_protocol::config::{ClusterConfig, ConfigError};
 
@@ -79,7 +79,7 @@ impl NodeArguments {
 /// Checks what any node of the valid `config` would refuse at its start.
 pub fn check_node_settings(config: &ClusterConfig) -> Result<(), UsageError> {
     check_names(config)?;
-    let result = config.page_servers.iter().try_for_each(check_memory_limit);
+    let result = config.page_servers.iter().try_for_each(check_server_config);
     result.map_err(|error| UsageError(error.to_string()))
 }
 
