@@ -28,6 +28,9 @@ Afterwards the worst second of the first phase was 0.6 ms. That is one run, and 
 That was still too fast. In three block traces of pulse.toml on an idle machine, each of the worst 50 ms intervals had disk reads of 3-6 ms and 10-25 MB of discards, from three replicas at about 200 MB/s each.
 The steps are now 32 ms apart, unless 128 files wait. In one run each, pulse.toml had slow windows of 5, 5 and 10 ms before, and one of 4.5 ms after, together with another fix.
 
+A later trace of the reference run had 90 discards a second for a minute after the preload. 36 took over 2.5 ms, up to 7.5, and reads waited for them. Two windows reached 2.5 ms.
+The pause is now 100 times the last step's duration, from 32 ms to 1 s. Its gain was not measured apart.
+
 ## The target is not constant
 
 On a virtual disk whose latency varies by more than 0.5 ms without any queue, the window stays at its minimum of about three requests, and writers get pushback from a mostly idle device.

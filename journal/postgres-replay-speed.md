@@ -2,8 +2,8 @@
 
 ## Problem
 
-The target was five times stock recovery on one core: about 280 ns for each pgbench record, file reads included. We reached about
-four times. `docs/postgres-wal.md` has the final figures. The figures here are for 6.2 million records without full-page writes, on a
+The target was five times stock recovery on one core: about 280 ns for each pgbench record, file reads included. We reached 4.6
+times, and 4.0 with full-page writes. `docs/postgres-wal.md` has the final figures. The figures here are for 6.2 million records without full-page writes, on a
 busy machine where equal runs differ by 30%, so profile samples decided the small changes.
 
 ## Attempts
@@ -20,24 +20,33 @@ busy machine where equal runs differ by 30%, so profile samples decided the smal
 | No branch on line pointers without storage in page compaction | Between 120 and 200 ms of samples, against 170 before: within the noise. |
 | In the store: batched lookups, chains prefetched side by side, no verification of entries that never left memory (`store-cpu.md`) | With the two rows above, 3.7 / 3.7 / 3.9 s fell to 3.5 / 3.2 / 3.3 s, so about 0.25 s by itself. |
 
+Runs on two virtual CPUs differed by up to 60%. For the next rows, the old and the new program shared one CPU at the same time under
+`perf`, where unchanged functions mostly agree within 5%. A run had about 2,800 ms of samples.
+
+| Change | Result by itself |
+|---|---|
+| Page compaction's offsets as an AVX-512 prefix sum | 150 to 72 ms. An AVX2 version took 86 ms where this one took 60, which is too near the scalar loop to keep. |
+| No second prefetch of a chain that its batch has prefetched | 302 to 229 ms. |
+| A cheaper hash and key comparison in the stripe directory | 110 to 94 ms. |
+| A branch-free AVX-512 CRC for up to 256 bytes | 208 to 287 ms. We had blamed mispredicted loop exits. Not kept. |
+| Gathering a chain in one loop, without task lookups | 161 to 173 ms: it waits for memory. Not kept. |
+| Caching a full-page image when it is indexed | 75 ms less with full-page writes, but a bulk load would fill the cache. Not kept. |
+| Fat LTO with one codegen unit | No change. |
+
 ## The bottleneck
 
-Five times stock recovery is 1.86 s on an idle machine, and we take 2.17 s. The profile is flat. Its shares on a busy machine are
+Five times stock recovery is 1.65 s on an idle machine. We take 1.78 s, or 2.09 s with full-page writes, where PostgreSQL reads no
+pages but the store writes each image and reads it back. The profile is flat. Its shares on a busy machine are
 roughly: file reads 22%, indexing and journal appends 17%, following chains 14%, redo itself 14%, CRCs 9%, copies 9%, and decoding 6%.
 PostgreSQL applies each record once, to a buffer. The store first makes the record readable at its own position: it copies it into a
 checksummed journal, and later follows one link for each record, which is a cache miss and a TLB miss. Those misses cost more beside
-other work, where the ratio is 3.3. Not tried: AVX-512 for short CRCs and for page compaction, which we estimate at 3% each, and a
+other work, where the ratio is 3.3. Not tried: a
 journal that groups a page's records under one link and one checksum.
 
 ## Month-end on pgbench
 
 pgbench is harder than the native month-end workload at the same byte rate. Its account updates are uniform, so with 200 MB of
 allowed lag on 700,000 pages, few pages collect a second transaction before they are rewritten. The two copies rewrite 25,000 pages
-a second at 7 MB/s, which with the clients' reads is the limit of the one disk that they share.
+a second at 7 MB/s.
 
-We guessed that this limit caused the slow seconds. It does not: all 14 were the seconds 20 to 33, and the 105 s of burst that follow
-had none. The first phase, with 1,400 rewrites a second, had a p99 of 2.4 ms, and the last, with 14,000, had 0.94 ms. Commit latency
-rose in the same seconds, so the whole disk was slow. The files grow in those seconds, and the 12 GB preload has just ended. We did
-not separate first writes to new blocks of the virtual disk from the host's write-back of the preload.
-A machine whose disk had long been in
-use had no slow second at the start, which points to the first. It had 5 later ones, while other work loaded it.
+`slow-seconds.md` traces the slow seconds of these runs.
