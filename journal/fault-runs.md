@@ -53,6 +53,14 @@ their disks only at a 40th. Mistake: the client machines were then cut from four
 They saturated, and issued reads 5.8 ms late at p99, against 1.3 ms in the steps. That probably explains 45 ms against
 12 ms at the same load, but the hosts and the commit differed too.
 
+On 638528e the check passed a fourth time, and two rehearsals ran side by side, with clients at about half of their CPU.
+To fit a sixteenth of the rated load, one worker in four went on the machine's second file system, a loop device. A short trial
+saved all of its log that way, although its pushback already named that worker. In the full run, on other hosts, that worker
+limited writers to 73%. Fewer appended pages on one file system would have been the better departure.
+
+When the other server was killed there, 20,640 reads failed. 9,314 of them were refused as not yet received, while the apply
+lag was at its bound. It is not traced whether the leader admitted log that the last copy had no room to index.
+
 ## Repeated bursts
 
 Nine bursts on ccdae76 peaked at 181.5 of 194.2 MB and looked level. Eighteen on 26f0e03 did not: a page server's peak
