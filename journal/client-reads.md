@@ -100,6 +100,12 @@ disjoint on a healthy cluster. The other guess was that hedges start too late.
 Earlier hedges gained nothing that these runs resolve. The price of the choice is cache misses on the second copy: at 2,000
 reads a second, 3.8-5.4% of reads waited over 1 ms for the disk, against 0.7-2.7%.
 
+At 100 servers, p99 at 2,500 and 3,500 reads a second was 53 and 105 ms before the change, and 45 and 74 ms after it. At
+5,000 it was 234 ms before and 1,098 ms after, and at 6,000 the failed reads rose from 384 to 318,353. The machines differed
+(48 two-core clients, then 24 four-core ones), so neither difference is the change's own. The time inside the servers fell
+at those two steps, so the added delay is in the clients or the network. The 10-server runs also differed by this much
+between two sets of machines: 31 and 45 ms at 2,500. The scaling ratio rose from about 70% to 100% mostly for that reason.
+
 ## TLS, and small client machines
 
 Profiles of the generator at 25,000 reads and 22,000 appends a second, one run each:

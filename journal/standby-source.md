@@ -47,3 +47,6 @@ On 100 machines, without injected faults. Each row has the three bursts of one r
 
 Every join and leave rebuilds a fan-out's routes, so that became a counting sort without an allocation for each shard.
 It was not measured by itself.
+
+Unexplained: in the last 100-machine fault run, the p99 of consecutive seconds alternated between about 9 and 18 ms. Something
+with a period of 2 s, in the machines or in our code, sets that tail.
