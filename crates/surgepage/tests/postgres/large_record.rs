@@ -7,6 +7,7 @@ use surgepage_postgres_compute::request_promotion;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
 use crate::harness::{ChildGuard, TestDatabase, wait_until_true};
+use crate::stream::create_stream_command;
 
 /// With `wal_level = logical`, the record of an update of this row holds its old 45 MB.
 const SCHEMA: &str = "
@@ -62,9 +63,7 @@ fn stream_completes_a_partly_saved_record() -> Result<()> {
     let Some((database, server)) = save_parts_of_an_update(2)? else { return Ok(()) };
     let endpoint = &server.endpoint;
     let lsn = endpoint.run_sql("select pg_logical_emit_message(false, '', '', true)")?;
-    let host = endpoint.socket_directory.display();
-    let option = format!("--primary=host={host} port={}", endpoint.port);
-    let _stream = ChildGuard::spawn(database.create_command("stream").arg(option))?;
+    let _stream = ChildGuard::spawn(&mut create_stream_command(&database, endpoint))?;
     wait_until_true(endpoint, &format!("select flush_lsn >= '{lsn}' from pg_stat_replication"))?;
     assert_eq!(database.start_node(&["--read-node"])?.endpoint.run_sql("select n from t")?, "2");
     Ok(())

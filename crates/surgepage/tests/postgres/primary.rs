@@ -3,7 +3,9 @@
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::Result;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use rustix::fs::{CWD, Mode, mkfifoat};
 use surgepage_postgres_compute::local::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 
@@ -183,5 +185,32 @@ fn rewrite_keeps_its_rows_if_a_checkpoint_passes_between_logging_and_writing() -
     rewrite.join().unwrap()?;
     drop(primary);
     assert_eq!(database.start_node(&[])?.endpoint.run_sql("select count(*) from t")?, "1000");
+    Ok(())
+}
+
+/// Before it renames the manifest, PostgreSQL syncs the file that has the final name. The kernel
+/// refuses to sync a FIFO, so the error shows that the library passed the call on.
+#[test]
+fn server_side_backup_is_synced() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let endpoint = primary.endpoint.clone();
+    let query = "select pid from pg_stat_activity where backend_type = 'checkpointer'";
+    let checkpointer = Pid::from_raw(endpoint.run_sql(query)?.parse()?);
+    let backup_directory = endpoint.socket_directory.join("backup");
+    let target = format!("--target=server:{}", backup_directory.display());
+    // The backup creates its directory, which must be empty, and then waits for a checkpoint.
+    kill(checkpointer, Signal::SIGSTOP)?;
+    let backup = std::thread::spawn(move || {
+        endpoint.run_program("pg_basebackup", &[&target, "--wal-method=none", "--checkpoint=fast"])
+    });
+    let result = wait_until("the backup's directory exists", || {
+        let path = backup_directory.join("backup_manifest");
+        let is_created = mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).is_ok();
+        Ok(is_created && database.installation.account.take_ownership(&path).is_ok())
+    });
+    kill(checkpointer, Signal::SIGCONT)?;
+    result?;
+    assert_error_contains(backup.join().unwrap(), "could not fsync file");
     Ok(())
 }
