@@ -14,7 +14,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, PutMode, RetryConfig};
 use serde::Deserialize;
-use surgepage_protocol::config::ArchiveConfig;
+use surgepage_protocol::config::{ArchiveConfig, read_text};
 
 use crate::ArchiveError;
 use crate::archive::IDENTITY_PATH;
@@ -120,7 +120,7 @@ fn configure_s3(
     credentials_file: &FilePath,
 ) -> Result<AmazonS3Builder, ArchiveError> {
     let to_error = ArchiveError::for_file(credentials_file);
-    let text = fs::read_to_string(credentials_file).map_err(&to_error)?;
+    let text = File::open(credentials_file).and_then(read_text).map_err(&to_error)?;
     // The full TOML error quotes the line, which may hold the secret.
     let credentials: Credentials =
         toml::from_str(&text).map_err(|error| to_error(io::Error::other(error.message())))?;

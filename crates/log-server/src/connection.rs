@@ -17,7 +17,7 @@ use surgepage_protocol::message::Append;
 use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::{Connection, FrameSender, Listener, TransportError, fault};
 
-use crate::driver::Responder;
+use crate::driver::{Driver, Responder};
 use crate::subscription::{SubscriptionGuard, Subscriptions};
 use crate::{peer, placement, repair};
 
@@ -43,7 +43,8 @@ pub(crate) async fn accept_connections(mut listener: Listener, subscriptions: Su
 
 async fn serve_connection(connection: Connection, subscriptions: Subscriptions) -> TransportError {
     let Connection { mut reader, sender, .. } = connection;
-    let mut session = Session { sender, subscriptions, subscription: None, peer: None };
+    let mut session =
+        Session { sender, subscriptions, subscription: None, peer: None, has_logged_epoch: false };
     let mut unyielded_bytes = 0;
     let error = loop {
         let frame = match reader.read_frame().await {
@@ -78,6 +79,7 @@ struct Session {
     subscription: Option<SubscriptionGuard>,
     /// The replica whose messages arrive on this connection.
     peer: Option<ReplicaId>,
+    has_logged_epoch: bool,
 }
 
 impl Session {
@@ -87,10 +89,7 @@ impl Session {
                 self.submit_request(frame.request_id, Request::Append(Append::decode(frame.body)?))
             }
             FrameKind::Replication => {
-                let message = Message::decode(frame.body)?;
-                self.peer = Some(message.sender);
-                let handle = &self.subscriptions.handle;
-                handle.step_replica(|driver| driver.replica.handle_message(message));
+                self.handle_message(frame.request_id, Message::decode(frame.body)?)
             }
             FrameKind::Control => {
                 let call = frame.parse_json()?;
@@ -106,6 +105,20 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    fn handle_message(&mut self, peer_epoch: u64, message: Message) {
+        let peer = *self.peer.insert(message.sender);
+        let result = self.subscriptions.handle.step_replica(|Driver { replica, .. }| {
+            replica.accepts_peer_epoch(peer_epoch).then(|| replica.handle_message(message))
+        });
+        if result.is_none() && !std::mem::replace(&mut self.has_logged_epoch, true) {
+            tracing::error!(
+                %peer,
+                "ignoring a log replica whose log has another epoch; restart the replica whose log \
+                 is obsolete on an empty data directory"
+            );
+        }
     }
 
     /// Answers the control requests that any replica takes.

@@ -14,7 +14,7 @@ use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ReplicaId, ServiceError};
 
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::Entry;
 use crate::service::{LeaderService, SavedHistory};
 use crate::storage::{ReadError, RecoveredLog, StorageWrite};
@@ -100,7 +100,23 @@ impl Replica {
         }
     }
 
-    /// Takes a message from another replica.
+    /// Returns the epoch of the committed log, which must accompany each of [`Output::messages`].
+    pub fn get_epoch(&self) -> u64 {
+        self.get_log().get_state().get_lineage().get_epoch()
+    }
+
+    /// Returns whether a message from a replica in `peer_epoch` may be handled.
+    ///
+    /// Raft never compares committed entries, and those of two epochs can differ. So a replica
+    /// follows an unknown epoch only if it took part in a forced recovery, as its term shows.
+    pub fn accepts_peer_epoch(&self, peer_epoch: u64) -> bool {
+        let (lineage, term) =
+            (self.get_log().get_state().get_lineage(), self.consensus.get_vote().term);
+        lineage.includes_epoch(peer_epoch)
+            || lineage.get_epoch_start().is_none_or(|first| term >= first.term + TERMS_PER_EPOCH)
+    }
+
+    /// Takes a message from another replica, whose epoch has passed [`Self::accepts_peer_epoch`].
     pub fn handle_message(&mut self, message: Message) {
         self.consensus.handle_message(message);
         self.consensus.check_quorums();

@@ -44,7 +44,7 @@ pub enum FrameKind {
     Page = 7,
     /// A [`crate::records::RecordsFrame`].
     Records = 8,
-    /// A message between log replicas.
+    /// A message between log replicas. Its request id is the sender's epoch.
     Replication = 9,
     /// A [`crate::message::GetPages`] for stored images at background priority, to make a copy.
     CopyPages = 10,

@@ -37,6 +37,16 @@ impl Lineage {
         self.epochs.last().copied()
     }
 
+    /// Returns the id of the current epoch, or [`ANY_EPOCH`] before the first.
+    pub fn get_epoch(&self) -> u64 {
+        self.epochs.last().map_or(ANY_EPOCH, |origin| origin.epoch)
+    }
+
+    /// Returns the id of the epoch that began on empty disks, or [`ANY_EPOCH`] before that.
+    pub fn get_first_epoch(&self) -> u64 {
+        self.epochs.first().map_or(ANY_EPOCH, |origin| origin.epoch)
+    }
+
     /// Returns the newest leader.
     pub fn get_newest_origin(&self) -> Option<Origin> {
         self.terms.last().map(|(_, origin)| *origin)

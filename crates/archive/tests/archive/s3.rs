@@ -60,7 +60,10 @@ async fn archive_works_on_an_s3_server() -> Result<()> {
         result => result?,
     };
     let credentials_file = directory.path().join("credentials.toml");
-    fs::write(&credentials_file, "access_key_id = 'test-id'\r\nsecret_access_key = 'test-secret'")?;
+    fs::write(
+        &credentials_file,
+        "\u{feff}access_key_id = 'test-id'\r\nsecret_access_key = 'test-secret'",
+    )?;
     let config = ArchiveConfig {
         url: "s3://bucket/clusters/first".to_owned(),
         endpoint: Some(format!("http://{}", ports[0].get_address())),

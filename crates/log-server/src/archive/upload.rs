@@ -161,6 +161,10 @@ async fn upload_backlog(
             .await
             .map_err(|error| UploadError::Read(archived, error))?;
         let end = segment.get_end();
+        if end == archived {
+            // No batch of this log starts where the archived log ends.
+            return Err(UploadError::Diverged(archived));
+        }
         uploader.submit_segment(segment).await?;
         if uploader.get_archived() > archived {
             record_progress(handle, uploader.get_archived());

@@ -57,8 +57,7 @@ impl Target {
         }
         let lineage =
             handle.inspect_replica(|replica| replica.get_log().get_state().get_lineage().clone());
-        let is_same_epoch =
-            lineage.get_epoch_start().is_some_and(|first| first.epoch == self.epoch);
+        let is_same_epoch = lineage.get_epoch() == self.epoch;
         self.sender.send(|output| {
             if is_same_epoch && !self.is_closed() {
                 Subscribe::encode_reply(output, self.request_id, &Ok(lineage));

@@ -86,6 +86,7 @@ impl Consensus {
         seed: u64,
     ) -> Self {
         let replica_ids = config.log_replicas.iter().map(|replica| replica.id);
+        let commit_index = recovered.infer_commit_index();
         let mut consensus = Self {
             id,
             peer_ids: replica_ids.filter(|peer_id| *peer_id != id).collect(),
@@ -106,6 +107,7 @@ impl Consensus {
             last_current_time: None,
             outbox: Vec::new(),
         };
+        consensus.log.advance_commit(commit_index);
         consensus.schedule_election(Duration::ZERO, ELECTION_JITTER);
         consensus
     }

@@ -57,14 +57,17 @@ impl AppendAdmission {
         }
     }
 
-    pub fn enqueue_append(&mut self, token: RequestToken, append: Append) {
-        if self.backlog_bytes >= MAX_BACKLOG_BYTES {
+    pub fn enqueue_append(&mut self, token: RequestToken, append: Append, proposer: &mut Proposer) {
+        if self.backlog_bytes < MAX_BACKLOG_BYTES {
+            self.backlog_bytes += append.batch.len() + APPEND_OVERHEAD_BYTES;
+            self.backlog.push_back((token, append));
+        } else if let Ok(Some(_)) = proposer.state.check_sequence(append.writer, append.sequence) {
+            self.decide_append(token, &append, proposer);
+        } else {
             let reason = format!("{} bytes of appends await replication", self.backlog_bytes);
             let error = ServiceError::Pushback { retry_after_micros: BACKLOG_RETRY_MICROS, reason };
-            return self.refusals.push((token, Err(error)));
+            self.refusals.push((token, Err(error)));
         }
-        self.backlog_bytes += append.batch.len() + APPEND_OVERHEAD_BYTES;
-        self.backlog.push_back((token, append));
     }
 
     /// Proposes waiting appends while replication has room and pushback allows them.

@@ -6,6 +6,8 @@ mod overrides;
 mod proposer;
 mod reports;
 mod retention;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -138,7 +140,7 @@ impl LeaderService {
                 if let Some(error) = self.diverged_workers.values().next() {
                     return Some(Err(error.clone()));
                 }
-                self.admission.enqueue_append(token, append);
+                self.admission.enqueue_append(token, append, &mut self.proposer);
                 return None;
             }
             Request::ReportProgress(report) => return Some(self.handle_report(report, consensus)),
@@ -198,6 +200,7 @@ impl LeaderService {
         if map.version != self.shard_map_version {
             self.shard_map_version = map.version;
             self.reports.set_shard_map(map);
+            self.diverged_workers.retain(|worker, _| map.find_server(worker.server).is_some());
             self.proposer.group_commit.set_worker_count(self.reports.get_worker_count());
             let (now, log_end) = (consensus.get_time(), self.proposer.get_log_end());
             self.admission.limiter.set_shard_map(now, log_end, map);
@@ -241,8 +244,10 @@ impl LeaderService {
             let reason = format!("exclusive session {writer} is open");
             return Err(ServiceError::Fenced { reason });
         }
-        // A forced recovery skips many terms, so no session of the lost log shares an id with a new one.
-        let writer = WriterId((state.last_writer.0 + 1).max(self.term << 20));
+        // No session of a lost log may share an id with a new one. A start from empty disks draws
+        // another offset, and a forced recovery skips many terms. Ids stay below 2^53.
+        let first_id = state.get_lineage().get_first_epoch() / 2 + (self.term << 20);
+        let writer = WriterId((state.last_writer.0 + 1).max(first_id));
         self.proposer.propose_control(ControlCommand::OpenWriter { writer, is_exclusive });
         Ok(Response::OpenedWriter(OpenedWriter {
             writer,

@@ -128,8 +128,38 @@ async fn forced_recovery_keeps_the_shard_moves_that_the_survivor_missed() {
     assert!(client.get_page(page_id, end).await.unwrap().unwrap().starts_with(b"first second"));
 }
 
+#[tokio::test]
+async fn forced_recovery_needs_only_the_page_servers_of_the_shard_map() {
+    let mut cluster = LogCluster::start_with(3, |config| config.shard_count = 16).await;
+    cluster.add_page_server(&ClusterLayout::default()).unwrap();
+    for action in ["add", "drain", "remove"] {
+        cluster.run_command(&["servers", action, "2"]).expect_success();
+    }
+    let batch = append_batch(&cluster.client.open_writer().await.unwrap(), generate_batch(1)).await;
+    let [leader, follower, _] = cluster.find_roles().await;
+    cluster.wipe_replica(follower);
+    // The survivor is part of this commit's quorum, so its disk holds the batch.
+    cluster.client.get_saved_position().await.unwrap();
+    for server in [ServerId(0), ServerId(1)] {
+        cluster.cluster.start(NodeId::PageServer(server)).unwrap();
+        let worker = WorkerId { server, index: 0 };
+        let get_map =
+            async || cluster.client.call_worker(worker, &GetStoredShardMap {}).await.ok()?;
+        wait_until("the page server has stored the shard map", get_map).await;
+    }
+    cluster.wipe_replica(leader);
+    force_recovery(&cluster, Position(0)).await.expect_error(1, "add --accept-loss-after");
+
+    let arguments = ["log", "force-recover", "--accept-loss-after", &batch.end.to_string()];
+    cluster.kill(NodeId::PageServer(ServerId(1)));
+    cluster.run_command(&arguments).expect_error(1, "page server 1 must be running");
+    force_recovery(&cluster, Position(0)).await.expect_error(1, "add --accept-loss-after");
+    cluster.kill(NodeId::PageServer(ServerId(2)));
+    cluster.run_command(&arguments).expect_success();
+}
+
 /// Starts every node, and runs `log force-recover` once all of them answer.
-async fn force_recovery(cluster: &LogCluster, log_end: Position) -> CommandOutput {
+pub async fn force_recovery(cluster: &LogCluster, log_end: Position) -> CommandOutput {
     cluster.start_all().unwrap();
     let client = cluster.connect();
     for id in cluster.list_replicas() {

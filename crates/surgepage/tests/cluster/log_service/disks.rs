@@ -19,8 +19,20 @@ use super::requests::send_append;
 use super::{LogCluster, append_batch, append_megabytes, generate_batch};
 use crate::harness::{encode_write, wait_until};
 
+#[derive(PartialEq)]
+enum Disk {
+    Empty,
+    RolledBack,
+}
+
+#[derive(PartialEq)]
+enum Mark {
+    Kept,
+    Lost,
+}
+
 /// Commits on A and B, gives B an empty or older disk, and cuts off A.
-async fn check_stale_disk_loses_nothing(is_rolled_back: bool, keeps_mark: bool) {
+async fn check_stale_disk_loses_nothing(disk: Disk, mark: Mark) {
     let cluster = LogCluster::start().await;
     let writer = cluster.client.open_writer().await.unwrap();
     let first_batch = append_batch(&writer, generate_batch(1)).await;
@@ -38,10 +50,10 @@ async fn check_stale_disk_loses_nothing(is_rolled_back: bool, keeps_mark: bool) 
 
     cluster.pause(NodeId::LogReplica(replica_a));
     cluster.wipe_replica(replica_b);
-    if is_rolled_back {
+    if disk == Disk::RolledBack {
         fs::rename(&backup, &directory).unwrap();
     }
-    if !keeps_mark {
+    if mark == Mark::Lost {
         cluster.remove_mark(replica_b);
     }
     cluster.start_replica(replica_b);
@@ -63,22 +75,22 @@ async fn check_stale_disk_loses_nothing(is_rolled_back: bool, keeps_mark: bool) 
 
 #[tokio::test]
 async fn wiped_replica_with_its_mark_loses_nothing() {
-    check_stale_disk_loses_nothing(false, true).await;
+    check_stale_disk_loses_nothing(Disk::Empty, Mark::Kept).await;
 }
 
 #[tokio::test]
 async fn wiped_replica_without_its_mark_loses_nothing() {
-    check_stale_disk_loses_nothing(false, false).await;
+    check_stale_disk_loses_nothing(Disk::Empty, Mark::Lost).await;
 }
 
 #[tokio::test]
 async fn rolled_back_replica_with_its_mark_loses_nothing() {
-    check_stale_disk_loses_nothing(true, true).await;
+    check_stale_disk_loses_nothing(Disk::RolledBack, Mark::Kept).await;
 }
 
 #[tokio::test]
 async fn rolled_back_replica_without_its_mark_loses_nothing() {
-    check_stale_disk_loses_nothing(true, false).await;
+    check_stale_disk_loses_nothing(Disk::RolledBack, Mark::Lost).await;
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod commands;
 mod disks;
+mod epochs;
 mod failover;
 mod requests;
 

@@ -1,0 +1,89 @@
+//! Tests of a single replica's leader, whose writes complete at once.
+
+use bytes::Bytes;
+use surgepage_format::native::{NativeFormat, Operation, encode_record};
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::config::{LogReplicaConfig, PageServerConfig};
+use surgepage_protocol::message::{Append, MAX_BATCH_BYTES};
+use surgepage_protocol::{ReplicaId, ServerId};
+
+use super::*;
+use crate::storage::RecoveredLog;
+use crate::{LogState, Output, Replica};
+
+const TOKEN: RequestToken = RequestToken(0);
+
+/// Returns a leader, and the first append of an open session.
+fn start_leader() -> (Replica, Append) {
+    let config = ClusterConfig {
+        log_replicas: vec![LogReplicaConfig::default()],
+        page_servers: vec![PageServerConfig { worker_count: 1, ..PageServerConfig::default() }],
+        shard_count: 1,
+        ..ClusterConfig::default()
+    };
+    let (vote, commit, entries) = Default::default();
+    let recovered = RecoveredLog { vote, state: LogState::new(Position(0)), commit, entries };
+    let format = Arc::new(NativeFormat::default());
+    let mut replica =
+        Replica::new(config.into(), ReplicaId(0), format, Limits::default(), recovered, 1);
+    replica.advance_time(Duration::from_secs(1));
+    replica.advance_time(Duration::from_millis(1200));
+    replica.handle_tick();
+    run_until_idle(&mut replica);
+    let reply = send_request(&mut replica, Request::OpenWriter(Default::default()));
+    let Ok(Response::OpenedWriter(OpenedWriter { writer, .. })) = reply else {
+        panic!("no session was opened: {reply:?}");
+    };
+    let mut batch = Vec::new();
+    encode_record(&mut batch, PageId::new(1, 1), Operation::Truncate).unwrap();
+    (replica, Append { writer, sequence: 1, expected_start: None, batch: batch.into() })
+}
+
+/// Completes every write, and returns the replies.
+fn run_until_idle(replica: &mut Replica) -> Vec<(RequestToken, Reply)> {
+    let mut output = Output::default();
+    loop {
+        replica.poll_output(&mut output);
+        match output.writes.drain(..).count() {
+            0 => return output.replies,
+            write_count => replica.handle_writes_completed(write_count),
+        }
+    }
+}
+
+fn send_request(replica: &mut Replica, request: Request) -> Reply {
+    replica.handle_request(TOKEN, request);
+    run_until_idle(replica).into_iter().find(|(token, _)| *token == TOKEN).unwrap().1
+}
+
+#[test]
+fn retry_of_a_saved_append_gets_its_position_while_the_backlog_is_full() {
+    let (mut replica, append) = start_leader();
+    let original_response = send_request(&mut replica, Request::Append(append.clone())).unwrap();
+    let batch = Bytes::from(vec![0; MAX_BATCH_BYTES]);
+    for sequence in 2..20 {
+        let large_append = Append { sequence, batch: batch.clone(), ..append };
+        replica.handle_request(RequestToken(sequence), Request::Append(large_append));
+    }
+    replica.handle_request(TOKEN, Request::Append(append));
+    let replies = run_until_idle(&mut replica);
+    assert!(replies.iter().any(|(_, reply)| matches!(reply, Err(ServiceError::Pushback { .. }))));
+    assert!(replies.contains(&(TOKEN, Ok(original_response))), "{replies:?}");
+}
+
+#[test]
+fn diverged_worker_stops_appends_until_its_server_leaves_the_shard_map() {
+    let (mut replica, append) = start_leader();
+    let map = ShardMap::clone(replica.get_log().get_state().get_shard_map());
+    let server = PageServerConfig { id: ServerId(1), worker_count: 1, ..Default::default() };
+    let servers = vec![map.servers[0].clone(), (&server).into()];
+    let larger_map = ShardMap { version: 2, servers, ..map.clone() };
+    send_request(&mut replica, Request::ReplaceShardMap(larger_map)).unwrap();
+    let worker = WorkerId { server: server.id, index: 0 };
+    let report = ReportProgress { worker, received: Position(1), ..ReportProgress::default() };
+    send_request(&mut replica, Request::ReportProgress(report)).unwrap_err();
+    send_request(&mut replica, Request::Append(append.clone())).unwrap_err();
+
+    send_request(&mut replica, Request::ReplaceShardMap(ShardMap { version: 3, ..map })).unwrap();
+    send_request(&mut replica, Request::Append(append)).unwrap();
+}

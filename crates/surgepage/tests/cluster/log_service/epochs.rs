@@ -1,0 +1,94 @@
+//! Writers and replica disks that outlast the epoch of their log.
+
+use std::fs;
+
+use surgepage_protocol::{NodeId, ReplicaId};
+
+use super::commands::force_recovery;
+use super::{LogCluster, append_batch, generate_batch};
+
+/// Leaves the stopped replica `id` without a data directory, as if its disk were not mounted.
+fn detach_disk(cluster: &LogCluster, id: ReplicaId) {
+    let directory = cluster.get_data_directory(id);
+    fs::rename(&directory, directory.with_extension("detached")).unwrap();
+}
+
+/// Restarts the replica `id` on the directory that [`detach_disk`] moved.
+fn reattach_disk(cluster: &LogCluster, id: ReplicaId) {
+    cluster.wipe_replica(id);
+    let directory = cluster.get_data_directory(id);
+    fs::rename(directory.with_extension("detached"), directory).unwrap();
+    cluster.start_replica(id);
+}
+
+async fn assert_replica_stays_isolated(cluster: &LogCluster, id: ReplicaId) {
+    let has_logged = || cluster.read_log_tail(NodeId::LogReplica(id)).contains("another epoch");
+    let status = cluster
+        .wait_for_status(id, "has heard a peer", |status| !status.is_recovering || has_logged())
+        .await;
+    assert!(status.is_recovering && status.leader.is_none(), "{status:?}");
+}
+
+#[tokio::test]
+async fn session_of_a_lost_log_is_not_mistaken_for_a_new_one() {
+    let cluster = LogCluster::start_with(1, |_| {}).await;
+    let old_writer = cluster.client.open_writer().await.unwrap();
+    cluster.wipe_replica(ReplicaId(0));
+    cluster.start_replica(ReplicaId(0));
+    let new_writer = cluster.client.open_writer().await.unwrap();
+    append_batch(&new_writer, generate_batch(1)).await;
+    let error = old_writer.append(generate_batch(1)).await.unwrap_err();
+    assert!(error.to_string().contains("is closed or has expired"), "{error}");
+}
+
+#[tokio::test]
+async fn disk_that_returns_after_a_forced_recovery_is_part_of_no_quorum() {
+    let cluster = LogCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let [lost, returning, survivor] = cluster.find_roles().await;
+    cluster.kill_replica(returning);
+    let batch = append_batch(&writer, generate_batch(1)).await;
+    cluster.kill_replica(survivor);
+    // The second start begins a segment, whose header names these entries as committed.
+    for append_count in [100, 1] {
+        cluster.start_replica(returning);
+        for _ in 0..append_count {
+            append_batch(&writer, generate_batch(1)).await;
+        }
+        cluster.kill_replica(returning);
+    }
+    cluster.wipe_replica(lost);
+    detach_disk(&cluster, returning);
+    force_recovery(&cluster, batch.end).await.expect_success();
+    cluster.wait_for_all_replicas().await;
+
+    reattach_disk(&cluster, returning);
+    assert_replica_stays_isolated(&cluster, returning).await;
+    cluster.kill_replica(lost);
+    cluster.assert_no_leader().await;
+}
+
+#[tokio::test]
+async fn saved_records_survive_a_start_without_any_disk() {
+    let cluster = LogCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let [first, second, third] = cluster.find_roles().await;
+    cluster.kill_replica(third);
+    let batch = append_batch(&writer, generate_batch(1)).await;
+    cluster.kill_all();
+    for id in cluster.list_replicas() {
+        detach_disk(&cluster, id);
+        cluster.start_replica(id);
+    }
+    cluster.wait_for_all_replicas().await;
+
+    reattach_disk(&cluster, first);
+    assert_replica_stays_isolated(&cluster, first).await;
+    reattach_disk(&cluster, second);
+    force_recovery(&cluster, batch.end).await.expect_error(1, "different epochs");
+    cluster.wipe_replica(third);
+    force_recovery(&cluster, batch.end).await.expect_success();
+    for id in cluster.list_replicas() {
+        cluster.assert_replica_holds(id, std::slice::from_ref(&batch)).await;
+    }
+}
