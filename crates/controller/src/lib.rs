@@ -11,3 +11,4 @@ mod filter;
 pub mod pushback;
 pub mod replay;
 mod token_bucket;
+mod usage_limit;

@@ -121,3 +121,67 @@ fn writers_get_equal_bytes_whatever_their_batch_size_and_pipeline_depth() {
     let is_fair = |bytes: &u64| *bytes > 400_000 && bytes.abs_diff(saved_bytes[0]) <= 10_000;
     assert!(saved_bytes.iter().all(is_fair), "{saved_bytes:?}");
 }
+
+#[test]
+fn throttling_copy_rejoins_after_a_restart_with_less_headroom_than_it_had() {
+    let (mut limiter, now) = (create_limiter(1), Duration::ZERO);
+    let (saved, later_saved) = (Position(BOUND / 8 * 7), Position(BOUND / 10 * 9));
+    limiter.handle_report(now, saved, &create_report(0, saved.0));
+    assert!(limiter.handle_report(now, saved, &create_report(1, 0)).is_in_sync);
+    let recovering_report = ReportProgress { is_serving: false, ..create_report(1, 0) };
+    assert!(!limiter.handle_report(now, later_saved, &recovering_report).is_in_sync);
+    assert!(limiter.handle_report(now, later_saved, &create_report(1, 0)).is_in_sync);
+}
+
+/// Offers 1 MB/s for 30 s to copies that receive `capacities` bytes a millisecond and apply them at
+/// once. `None` is a silent copy. Returns the admitted bytes a millisecond, and the longest time
+/// that the faster copy needed for the log that it lacked.
+fn simulate_log_streams(capacities: [Option<u64>; 2]) -> (u64, Duration) {
+    const DURATION_MILLIS: u64 = 30_000;
+    let (mut limiter, mut log_end) = (create_limiter(1), Position(0));
+    let (mut received, mut max_lag_millis) = ([Position(0); 2], 0);
+    for millis in 1..=DURATION_MILLIS {
+        let (now, mut lag_millis) = (Duration::from_millis(millis), u64::MAX);
+        for ((server, capacity), received) in (0..).zip(capacities).zip(&mut received) {
+            let Some(capacity) = capacity else { continue };
+            *received = log_end.min(*received + capacity);
+            lag_millis = lag_millis.min(log_end.bytes_since(*received) / capacity);
+            if millis % 20 == 0 {
+                let lag_limit = ResourceLimit {
+                    resource: Resource::ApplyLag,
+                    position_limit: *received + (1 << 36),
+                    window_bytes: 1 << 36,
+                };
+                let report = ReportProgress {
+                    received: *received,
+                    saved: log_end,
+                    limits: vec![lag_limit],
+                    ..create_report(server, 0)
+                };
+                limiter.handle_report(now, log_end, &report);
+            }
+        }
+        max_lag_millis = max_lag_millis.max(lag_millis);
+        if limiter.try_admit(now, log_end, 1000) {
+            log_end = log_end + 1000;
+        }
+        limiter.handle_tick(now, log_end);
+    }
+    (log_end.0 / DURATION_MILLIS, Duration::from_millis(max_lag_millis))
+}
+
+#[test]
+fn writers_get_the_rate_at_which_the_most_current_copy_receives() {
+    for (capacities, expected_rate) in
+        [([None, Some(600)], 600), ([Some(600), Some(600)], 600), ([Some(100), Some(900)], 900)]
+    {
+        let (rate, max_lag) = simulate_log_streams(capacities);
+        assert!(rate.abs_diff(expected_rate) < 20, "{capacities:?}: {rate}");
+        assert!(max_lag < Duration::from_millis(750), "{capacities:?}: {max_lag:?}");
+    }
+}
+
+#[test]
+fn copy_that_receives_nothing_does_not_slow_writers_while_another_is_current() {
+    assert_eq!(simulate_log_streams([Some(1), Some(2000)]), (1000, Duration::ZERO));
+}

@@ -1,7 +1,8 @@
 //! The in-sync set: the workers whose limits apply to writers.
 //!
 //! Invariant: every shard has a serving copy in the set. Subject to that, a silent or recovering
-//! worker leaves it, so one failure never stops writers.
+//! worker leaves it, so one failure never stops writers. Only the limit on receive lag ignores
+//! membership: it follows whichever copy of a shard can answer the newest reads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
 
 use super::THROTTLE_FRACTION;
+use super::receive_lag::ReceiveLagEstimator;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -22,8 +24,8 @@ const REPORT_SPACING: Duration = Duration::from_micros(500);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 const SILENCE_TIMEOUT_INTERVALS: u32 = 4;
 
-/// The lag headroom with which a worker is in sync again after a silence. Overload leaves more.
-const MIN_FREE_FRACTION_AFTER_SILENCE: f64 = THROTTLE_FRACTION / 8.0;
+/// The lag headroom for an early rejoin. Overload leaves more.
+const MIN_REJOIN_FREE_FRACTION: f64 = THROTTLE_FRACTION / 8.0;
 
 #[derive(Debug)]
 struct WorkerState {
@@ -32,7 +34,11 @@ struct WorkerState {
     report_time: Duration,
     /// Whether it has not reported since the term began or since it left for silence.
     is_silent: bool,
+    /// Whether it throttled writers in its last report as a member.
+    was_throttling: bool,
     limits: Vec<ResourceLimit>,
+    receive_lag: ReceiveLagEstimator,
+    receive_limit: Option<ResourceLimit>,
     /// The distinct lists of serving copies of the worker's shards.
     copy_groups: BTreeSet<Vec<WorkerId>>,
 }
@@ -41,7 +47,7 @@ struct WorkerState {
 pub(super) struct InSyncSet {
     max_apply_lag_bytes: u64,
     workers: BTreeMap<WorkerId, WorkerState>,
-    /// The limits of in-sync workers, lowest first.
+    /// The limits in force, lowest first.
     limits: BTreeMap<Resource, BTreeMap<(Position, WorkerId), ResourceLimit>>,
     next_scan_time: Duration,
 }
@@ -95,13 +101,17 @@ impl InSyncSet {
                     is_serving: true,
                     report_time: now,
                     is_silent: true,
+                    was_throttling: false,
                     limits: vec![assumed_limit],
+                    receive_lag: ReceiveLagEstimator::default(),
+                    receive_limit: None,
                     copy_groups,
                 },
             };
-            let is_in_sync = state.is_in_sync;
+            let WorkerState { is_in_sync, receive_limit, .. } = state;
             self.workers.insert(worker, state);
             self.set_membership(worker, is_in_sync);
+            self.set_receive_limit(worker, receive_limit);
         }
         for group in groups {
             if !group.iter().any(|&worker| self.contains(worker)) {
@@ -113,11 +123,12 @@ impl InSyncSet {
     pub fn handle_report(&mut self, now: Duration, saved: Position, report: &ReportProgress) {
         let worker = report.worker;
         let Some(state) = self.workers.get(&worker) else { return };
-        let is_eligible = if state.is_silent {
-            // A short silence must not cost the slowest copy its membership during an overload.
+        let is_eligible = if state.is_silent || (state.was_throttling && !state.is_in_sync) {
+            // A short absence must not cost the slowest copy its membership during an overload.
+            // Outside the set it would only lose more headroom.
             let mut limits =
                 report.limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);
-            limits.all(|limit| limit.get_free_fraction(saved) >= MIN_FREE_FRACTION_AFTER_SILENCE)
+            limits.all(|limit| limit.get_free_fraction(saved) >= MIN_REJOIN_FREE_FRACTION)
         } else {
             state.is_in_sync || self.has_headroom_to_join(saved, &report.limits)
         };
@@ -127,9 +138,20 @@ impl InSyncSet {
             state.is_serving = report.is_serving;
             state.report_time = now;
             state.is_silent = false;
+            if is_in_sync && report.is_serving {
+                let is_throttling =
+                    |limit: &ResourceLimit| limit.get_free_fraction(saved) < THROTTLE_FRACTION;
+                state.was_throttling = report.limits.iter().any(is_throttling);
+            }
             state.limits.clone_from(&report.limits);
+            if report.is_serving {
+                state.receive_lag.add_report(now, report.saved, report.received);
+            } else {
+                state.receive_lag = ReceiveLagEstimator::default();
+            }
         });
         self.set_membership(worker, is_in_sync);
+        self.set_receive_limit(worker, self.compute_receive_limit(now, saved, worker));
     }
 
     /// Removes silent and recovering workers. It scans the set once in each report interval.
@@ -137,11 +159,9 @@ impl InSyncSet {
         if now < self.next_scan_time {
             return;
         }
-        let report_interval = self.get_report_interval();
-        self.next_scan_time = now + report_interval;
-        let timeout = MIN_SILENCE_TIMEOUT.max(report_interval * SILENCE_TIMEOUT_INTERVALS);
+        self.next_scan_time = now + self.get_report_interval();
         let failed_entries = self.workers.iter().filter(|(_, state)| {
-            state.is_in_sync && (!state.is_serving || now > state.report_time + timeout)
+            (state.is_in_sync || state.receive_limit.is_some()) && !self.is_available(now, state)
         });
         // The longest silent go first, so that a shard keeps the copy that reported last.
         let failed_workers: BTreeSet<_> =
@@ -150,8 +170,43 @@ impl InSyncSet {
             if !self.is_last_copy(worker) {
                 self.workers.entry(worker).and_modify(|state| state.is_silent = state.is_serving);
                 self.set_membership(worker, false);
+                self.set_receive_limit(worker, None);
             }
         }
+    }
+
+    /// Returns whether the worker serves reads and is not silent.
+    fn is_available(&self, now: Duration, state: &WorkerState) -> bool {
+        let timeout =
+            MIN_SILENCE_TIMEOUT.max(self.get_report_interval() * SILENCE_TIMEOUT_INTERVALS);
+        state.is_serving && now <= state.report_time + timeout
+    }
+
+    /// Returns the limit for that shard of `worker` whose most current copy is furthest behind.
+    fn compute_receive_limit(
+        &self,
+        now: Duration,
+        saved: Position,
+        worker: WorkerId,
+    ) -> Option<ResourceLimit> {
+        let WorkerState { receive_lag, copy_groups, .. } = &self.workers[&worker];
+        // No shard lags more than the worker, so the scan is rarely needed.
+        receive_lag.compute_limit(receive_lag.get_lag(), saved)?;
+        let shard_lags = copy_groups.iter().filter_map(|group| {
+            let copies = group.iter().map(|id| &self.workers[id]);
+            let available_copies = copies.filter(|state| self.is_available(now, state));
+            available_copies.map(|state| state.receive_lag.get_lag()).min()
+        });
+        receive_lag.compute_limit(shard_lags.max()?, saved)
+    }
+
+    fn set_receive_limit(&mut self, worker: WorkerId, limit: Option<ResourceLimit>) {
+        let Some(state) = self.workers.get_mut(&worker) else { return };
+        let ordered_limits = self.limits.entry(Resource::ReceiveLag).or_default();
+        if let Some(previous_limit) = std::mem::replace(&mut state.receive_limit, limit) {
+            ordered_limits.remove(&(previous_limit.position_limit, worker));
+        }
+        ordered_limits.extend(limit.map(|limit| ((limit.position_limit, worker), limit)));
     }
 
     /// A worker joins once that would not cut the write rate abruptly.

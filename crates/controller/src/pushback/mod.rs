@@ -8,6 +8,7 @@
 
 mod fair_queue;
 mod in_sync;
+mod receive_lag;
 
 use std::time::Duration;
 
@@ -95,7 +96,7 @@ impl<T> WriteLimiter<T> {
         self.log_space_limit = limit;
     }
 
-    /// Takes a worker's report, in time logarithmic in the worker count.
+    /// Takes a worker's report. Unless it is behind, the time is logarithmic in the worker count.
     pub fn handle_report(
         &mut self,
         now: Duration,
@@ -238,8 +239,10 @@ fn allows_append(limit: &ResourceLimit, log_end: Position, byte_count: u64) -> b
         Resource::ApplyLag => free_bytes >= byte_count.min(limit.window_bytes),
         Resource::LogSpace => free_bytes >= byte_count,
         // These are not measured in log bytes, so only exhaustion is exact.
-        Resource::Memory | Resource::DiskSpace | Resource::PageChain | Resource::ReplayCpu => {
-            free_bytes > 0
-        }
+        Resource::Memory
+        | Resource::DiskSpace
+        | Resource::PageChain
+        | Resource::ReplayCpu
+        | Resource::ReceiveLag => free_bytes > 0,
     }
 }

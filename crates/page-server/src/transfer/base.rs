@@ -44,7 +44,7 @@ pub(super) async fn load_base_shards(
 }
 
 /// Runs a reconstruction away from the main thread, which accepts connections.
-pub(super) async fn run_on_new_thread(
+async fn run_on_new_thread(
     run: impl AsyncFnOnce() -> Result<(), TransferError> + Send + 'static,
 ) -> Result<(), TransferError> {
     let (sender, result) = oneshot::channel();

@@ -118,6 +118,7 @@ async fn get_file_size(cell: &WorkerCell, request: GetFileSize) -> Result<u64, S
 async fn list_pages(cell: &WorkerCell, request: ListPages) -> Result<PageList, ServiceError> {
     wait_for_position(cell, request.position).await?;
     cell.read_state(|worker| {
+        worker.check_epoch(request.epoch)?;
         (worker.store.check_readable(request.shard, request.position)).map_err(|error| {
             convert_read_error(error, request.position, worker.reads.get_horizon())
         })?;

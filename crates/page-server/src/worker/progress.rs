@@ -46,6 +46,7 @@ impl Worker {
             shard_map_version: self.assignment.shards.map_version,
             loading_shard_count: self.assignment.loading_count,
             oldest_readable: self.get_oldest_readable(),
+            saved: self.log.saved,
         }
     }
 

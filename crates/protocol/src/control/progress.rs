@@ -33,6 +33,9 @@ pub struct ReportProgress {
     /// The oldest position that all of its copied shards can answer for.
     #[serde(default)]
     pub oldest_readable: Position,
+    /// The end of the saved log, as far as the worker knows.
+    #[serde(default)]
+    pub saved: Position,
 }
 define_method!(ReportProgress, "report_progress", Node, ProgressReply);
 
@@ -87,6 +90,8 @@ pub enum Resource {
     ReplayCpu,
     /// A log replica's disk space.
     LogSpace,
+    /// The rate at which a shard's most current copy receives and indexes the log.
+    ReceiveLag,
 }
 
 /// Why writers are being slowed.
@@ -109,6 +114,7 @@ impl fmt::Display for Resource {
             Self::PageChain => "hot page replay",
             Self::ReplayCpu => "replay CPU",
             Self::LogSpace => "log disk space",
+            Self::ReceiveLag => "receive lag",
         })
     }
 }

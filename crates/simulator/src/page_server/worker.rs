@@ -80,6 +80,7 @@ impl Worker {
             received: positions.received,
             checkpointed: positions.checkpointed,
             applied: positions.applied,
+            saved: self.sample.saved,
             limits: self.controller.compute_limits(&self.sample),
             ..ReportProgress::default()
         }

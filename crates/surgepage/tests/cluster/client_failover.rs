@@ -46,13 +46,13 @@ async fn no_request_fails_during_a_rolling_restart() {
 #[tokio::test]
 async fn ok_to_stop_refuses_to_break_a_majority_or_a_last_copy() {
     let cluster = TestCluster::start().await;
-    let ask = |nodes: &[&str]| cluster.run_command(&[&["ok-to-stop"], nodes].concat());
-    ask(&["--wait=60s", "log-replica:0", "page-server:0"]).expect_success();
-    ask(&["log-replica:0", "log-replica:1"]).expect_error(1, "not safe");
-    ask(&["page-server:7"]).expect_error(2, "no page-server:7");
+    let run_ok_to_stop = |nodes: &[&str]| cluster.run_command(&[&["ok-to-stop"], nodes].concat());
+    run_ok_to_stop(&["--wait=60s", "log-replica:0", "page-server:0"]).expect_success();
+    run_ok_to_stop(&["log-replica:0", "log-replica:1"]).expect_error(1, "not safe");
+    run_ok_to_stop(&["page-server:7"]).expect_error(2, "no page-server:7");
     cluster.kill(NodeId::PageServer(ServerId(0)));
-    ask(&["page-server:1"]).expect_error(1, "not safe");
-    ask(&["--wait=60s", "page-server:0"]).expect_success();
+    run_ok_to_stop(&["page-server:1"]).expect_error(1, "not safe");
+    run_ok_to_stop(&["--wait=60s", "page-server:0"]).expect_success();
 }
 
 #[tokio::test]

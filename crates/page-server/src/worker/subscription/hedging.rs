@@ -18,10 +18,15 @@ const MAX_DELAY: Duration = Duration::from_millis(64);
 /// How long a hedge lasts if the standby delivers nothing first.
 const DELIVERY_TIMEOUT: Duration = Duration::from_millis(15);
 
+/// A long hedge that delivers nothing means a congested link, which a second stream only loads.
+/// The next one waits this many times longer, up to [`MAX_PAUSE`].
+const PAUSE_FACTOR: u32 = 4;
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+
 pub(super) struct HedgePolicy {
     /// How long a read waits for its position before a hedge starts.
     delay: Duration,
-    /// When the last hedge started or ended. Waiting before that does not count.
+    /// When the last hedge started, or when its pause ends. Waiting before that does not count.
     last_change_time: Instant,
     /// Whether the standby has advanced the received position during the current hedge.
     has_delivered: bool,
@@ -47,6 +52,10 @@ impl HedgePolicy {
         }
     }
 
+    pub fn can_start_hedge(&self) -> bool {
+        self.last_change_time.elapsed() >= self.delay
+    }
+
     pub fn record_hedge_start(&mut self) {
         (self.last_change_time, self.has_delivered) = (Instant::now(), false);
     }
@@ -60,7 +69,13 @@ impl HedgePolicy {
     }
 
     pub fn record_hedge_end(&mut self) {
+        let excess_duration = self.last_change_time.elapsed().saturating_sub(MAX_DELAY);
         self.last_change_time = Instant::now();
-        self.delay = if self.has_delivered { MIN_DELAY } else { MAX_DELAY.min(self.delay * 5 / 4) };
+        if self.has_delivered {
+            self.delay = MIN_DELAY;
+        } else {
+            self.delay = MAX_DELAY.min(self.delay * 5 / 4);
+            self.last_change_time += MAX_PAUSE.min(PAUSE_FACTOR * excess_duration);
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! The task that feeds a worker from the log replicas.
 //!
 //! The primary source always has a subscription. The standby has one only while the primary is
-//! behind a waiting read, and then each record is indexed from the source that delivers it first.
+//! behind a waiting read or the leader, and then each record is indexed from the source that
+//! delivers it first.
 //!
 //! Every subscription starts at the store's received position, and the store checks each frame's
 //! range and shards, so no change of source can skip or repeat a record. Only the primary changes
@@ -56,23 +57,21 @@ pub(super) async fn follow_log(cell: Rc<WorkerCell>) {
         let min_hedged_position = follower.get_min_hedged_position();
         let Sources { primary, standby, handshake, .. } = &mut follower.sources;
         tokio::select! {
-            biased;
-            frame = Source::read_frame(primary) => {
-                follower.handle_read_result(SourceRole::Primary, frame).await
-            }
-            (replica, result) = Handshake::take_result(handshake) => {
-                follower.sources.finish_handshake(replica, result)
-            }
-            _ = checks.tick() => follower.check_sources(),
-            frame = Source::read_frame(standby) => {
-                follower.handle_read_result(SourceRole::Standby, frame).await
-            }
-            () = follower.hedge_policy.wait_for_overdue_read(&cell, min_hedged_position) => {
-                let standby = standby.as_mut().expect("a hedge needs a standby");
-                cell.read_state(|worker| standby.start_subscription(worker));
-                follower.hedge_policy.record_hedge_start()
-            }
-        }
+                    biased;
+                    frame = Source::read_frame(primary) => {
+                        follower.handle_read_result(SourceRole::Primary, frame).await
+                    }
+                    (replica, result) = Handshake::take_result(handshake) => {
+                        follower.sources.finish_handshake(replica, result)
+                    }
+                    _ = checks.tick() => follower.check_sources(),
+                    frame = Source::read_frame(standby) => {
+                        follower.handle_read_result(SourceRole::Standby, frame).await
+                    }
+                    () = follower.hedge_policy.wait_for_overdue_read(&cell, min_hedged_position) => {
+        follower.start_hedge()
+                    }
+                }
         if follower.sources.take_trimmed_majority() {
             cell.update_state(Worker::discard_stale_shards);
         }
@@ -164,21 +163,40 @@ impl LogFollower {
 
     fn check_sources(&mut self) {
         self.sources.update_selection();
-        let (received, failure_count) =
-            (self.get_received_position(), self.sources.get_failure_count());
+        self.update_hedge();
+        let failure_count = self.sources.get_failure_count();
         let Some(primary) = &mut self.sources.primary else { return };
-        if let Some(standby) = &mut self.sources.standby
-            && standby.subscription.is_some()
-            && primary.subscription.as_ref().is_some_and(|own| own.position >= received)
-            && self.hedge_policy.can_end_hedge()
-        {
+        let leader_saved = self.cell.read_state(|worker| worker.log.saved);
+        let standby_position =
+            self.sources.standby.as_ref().map_or(Position(0), Source::get_delivered_position);
+        if let Err(error) = primary.check_progress(leader_saved, standby_position, failure_count) {
+            self.sources.replace_source(SourceRole::Primary, &error);
+        }
+    }
+
+    /// Starts a hedge if the primary is behind the leader, and ends one once it has caught up.
+    fn update_hedge(&mut self) {
+        let received = self.get_received_position();
+        let can_start = self.hedge_policy.can_start_hedge()
+            && self.get_min_hedged_position().is_some_and(|position| position <= received);
+        let Sources { primary: Some(primary), standby: Some(standby), .. } = &mut self.sources
+        else {
+            return;
+        };
+        // A hedge that ended before its reply would be repeated, each time with the same log.
+        let can_end = standby.get_lineage().is_some() && self.hedge_policy.can_end_hedge();
+        if can_start && primary.is_behind_leader() {
+            self.start_hedge();
+        } else if can_end && primary.get_delivered_position() >= received {
             standby.cancel_subscription();
             self.hedge_policy.record_hedge_end();
         }
-        let saved = self.cell.read_state(|worker| worker.log.saved);
-        if let Err(error) = primary.check_progress(saved, failure_count) {
-            self.sources.replace_source(SourceRole::Primary, &error);
-        }
+    }
+
+    fn start_hedge(&mut self) {
+        let standby = self.sources.standby.as_mut().expect("a hedge needs a standby");
+        self.cell.read_state(|worker| standby.start_subscription(worker));
+        self.hedge_policy.record_hedge_start();
     }
 }
 

@@ -14,7 +14,7 @@ use crate::worker::Worker;
 /// An idle source sends a frame every 100 ms.
 const MAX_SILENT_CHECKS: u32 = 50;
 
-/// How many checks a source may stay behind a position that another replica has confirmed.
+/// How many checks a source may stay behind the leader or the standby.
 const MAX_LAGGING_CHECKS: u32 = 4;
 
 #[derive(Debug, thiserror::Error)]
@@ -27,7 +27,7 @@ pub(super) enum SourceError {
     Ingest(#[from] IngestError),
     #[error("the replica is silent")]
     Silent,
-    #[error("the replica is behind the leader")]
+    #[error("the replica is behind the standby source")]
     Lagging,
 }
 
@@ -41,6 +41,23 @@ pub(super) struct Subscription {
     pub position: Position,
 }
 
+/// Counts the checks for which a source has been behind another replica.
+#[derive(Default)]
+struct LagCounter {
+    /// The position that the source must reach next.
+    target: Position,
+    check_count: u32,
+}
+
+impl LagCounter {
+    fn count_check(&mut self, own_position: Position, other_position: Position) {
+        self.check_count += 1;
+        if own_position >= self.target {
+            *self = Self { target: other_position, check_count: 0 };
+        }
+    }
+}
+
 pub(super) struct Source {
     pub replica: ReplicaId,
     connection: Connection,
@@ -48,10 +65,9 @@ pub(super) struct Source {
     pub subscription: Option<Subscription>,
     /// The end of the saved log, as far as the replica knows.
     pub saved: Position,
-    /// The position that the replica must reach next.
-    target: Position,
     silent_check_count: u32,
-    lagging_check_count: u32,
+    leader_lag: LagCounter,
+    standby_lag: LagCounter,
 }
 
 impl Source {
@@ -62,9 +78,9 @@ impl Source {
             request_count: 0,
             subscription: None,
             saved: Position(0),
-            target: Position(0),
             silent_check_count: 0,
-            lagging_check_count: 0,
+            leader_lag: LagCounter::default(),
+            standby_lag: LagCounter::default(),
         }
     }
 
@@ -96,6 +112,11 @@ impl Source {
         self.subscription.as_ref()?.lineage.as_ref()
     }
 
+    /// Returns the end of the subscription's last frame, or 0 without a subscription.
+    pub fn get_delivered_position(&self) -> Position {
+        self.subscription.as_ref().map_or(Position(0), |own| own.position)
+    }
+
     /// Waits for the next frame of the current subscription. It is cancel-safe.
     pub async fn read_frame(source: &mut Option<Self>) -> Result<Frame, TransportError> {
         let Some(source) = source else { return std::future::pending().await };
@@ -108,22 +129,29 @@ impl Source {
         }
     }
 
-    /// Counts one check, and fails if the replica has been silent or behind `saved` for too many.
+    /// Returns whether its frames arrive later than the leader's replies. The cause may be this
+    /// machine's link, so only a comparison with the standby replaces the source.
+    pub fn is_behind_leader(&self) -> bool {
+        self.leader_lag.check_count > MAX_LAGGING_CHECKS
+    }
+
+    /// Counts one check, and fails if the replica has been silent or behind the standby for too many.
     pub fn check_progress(
         &mut self,
-        saved: Position,
+        leader_saved: Position,
+        standby_position: Position,
         failed_replica_count: usize,
     ) -> Result<(), SourceError> {
         self.silent_check_count += 1;
-        self.lagging_check_count += 1;
-        if self.saved >= self.target {
-            (self.target, self.lagging_check_count) = (saved, 0);
-        }
+        self.leader_lag.count_check(self.saved, leader_saved);
+        // A standby that has since failed cannot take over.
+        self.standby_lag.target = self.standby_lag.target.min(standby_position);
+        self.standby_lag.count_check(self.get_delivered_position(), standby_position);
         // When other replicas have failed too, the cause may not be this one.
         let max_lagging_checks = MAX_LAGGING_CHECKS << (2 * failed_replica_count);
         if self.silent_check_count > MAX_SILENT_CHECKS {
             Err(SourceError::Silent)
-        } else if self.lagging_check_count > max_lagging_checks {
+        } else if self.standby_lag.check_count > max_lagging_checks {
             Err(SourceError::Lagging)
         } else {
             Ok(())

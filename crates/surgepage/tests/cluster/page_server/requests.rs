@@ -1,7 +1,8 @@
 //! Position waits, overload and slow clients.
 
 use surgepage_protocol::control::ControlRequest;
-use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
+use surgepage_protocol::control::page_server::{ListPages, WatchLoad, WorkerLoad};
+use surgepage_protocol::shard::ShardId;
 
 use super::*;
 
@@ -114,4 +115,16 @@ async fn lagging_worker_reports_its_pressure_ahead_of_the_next_page() {
     .await;
     assert!((5..100).contains(&load.pressure), "{load:?}");
     assert_eq!(connection.reader.read_frame().await.unwrap().kind, FrameKind::Page);
+}
+
+#[tokio::test]
+async fn page_list_is_refused_for_an_epoch_that_the_worker_has_not_joined() {
+    let Scenario { cluster: _cluster, client, writer, .. } = Scenario::start(1, LONG_HISTORY).await;
+    let position = writer.append(encode_write(PageId::new(1, 0), 0, b"x")).await.unwrap().end;
+    client.get_page(PageId::new(1, 0), position).await.unwrap();
+    let epoch = client.get_shard_map().await.unwrap().epoch;
+    let create_request = |epoch| ListPages { shard: ShardId(0), position, epoch, cursor: 0 };
+    client.call_worker(WORKER, &create_request(epoch)).await.unwrap();
+    let error = client.call_worker(WORKER, &create_request(epoch + 1)).await.unwrap_err();
+    assert!(error.to_string().contains("has not joined log epoch"), "{error}");
 }
