@@ -10,7 +10,7 @@ use surgepage_protocol::control::page_server::WorkerLoad;
 use surgepage_transport::FrameSender;
 use tokio::sync::Notify;
 
-use super::PageRequest;
+use super::{PAGES_PER_TURN, PageRequest};
 
 /// The range of the pages that one client may have started or unsent.
 const MIN_WINDOW_PAGES: usize = 2;
@@ -159,16 +159,12 @@ impl ClientTable {
         }
     }
 
-    /// Returns the next page of each client that waits for a turn, in the order of the turns.
+    /// Returns the pages of the waiting clients' next turns, in order.
     pub fn list_next_pages(&self) -> impl Iterator<Item = PageId> {
-        self.turns.iter().filter_map(|client| {
-            let request = self.clients.get(*client)?.requests.front()?;
-            Some(request.page_ids[usize::from(request.started_count)])
+        self.turns.iter().filter_map(|client| self.clients.get(*client)).flat_map(|state| {
+            let page_ids = state.requests.iter().flat_map(PageRequest::get_unstarted_pages);
+            page_ids.copied().take(PAGES_PER_TURN)
         })
-    }
-
-    pub fn get_turn_count(&self) -> usize {
-        self.turns.len()
     }
 
     /// Returns the next client, and how many pages it may start.

@@ -45,7 +45,7 @@ const MAX_RELEASED_REQUESTS: usize = 1024;
 /// How many pages of one client are started before the next client's turn.
 const PAGES_PER_TURN: usize = 16;
 
-/// About as many clients as one call of [`ReadQueue::serve_requests`] reaches.
+/// About as many single reads as one call of [`ReadQueue::serve_requests`] serves.
 const MAX_PREFETCHED_PAGES: usize = 16;
 
 /// A request whose pages have not all been started.
@@ -72,6 +72,10 @@ impl PageRequest {
             ready_time: now,
         }
     }
+
+    fn get_unstarted_pages(&self) -> &[PageId] {
+        &self.page_ids[usize::from(self.started_count)..]
+    }
 }
 
 /// Totals since the worker started.
@@ -88,6 +92,8 @@ pub(crate) struct ReadQueue {
     waiting: WaitingRequests,
     /// The clients' reads that the store has yet to answer, by token.
     started_reads: slab::Slab<PageRead>,
+    /// How many of the next pages to start have been prefetched.
+    prefetched_count: usize,
     scrub_read_count: usize,
     /// The cluster's horizon. A rebuilt copy's own history can start later.
     horizon: Position,
@@ -102,6 +108,7 @@ impl ReadQueue {
             clients: ClientTable::new(reply_bytes),
             waiting: WaitingRequests::default(),
             started_reads: slab::Slab::new(),
+            prefetched_count: 0,
             scrub_read_count: 0,
             horizon: Position(0),
             load: WorkerLoad::default(),
@@ -257,9 +264,6 @@ impl ReadQueue {
         shards: &AssignedShards,
         deadline: Instant,
     ) -> bool {
-        if self.clients.get_turn_count() > 1 {
-            store.prefetch_reads(self.clients.list_next_pages().take(MAX_PREFETCHED_PAGES));
-        }
         let mut has_served = false;
         loop {
             let now = Instant::now();
@@ -279,11 +283,24 @@ impl ReadQueue {
                 }
             }
             self.clients.flush_replies();
+            self.prefetch_next_pages(store);
             if !self.serve_next_client(store, shards, now) && !has_continued {
                 return has_served;
             }
             io.exchange_requests(store);
             has_served = true;
+        }
+    }
+
+    /// Prefetches the next batch of pages once the previous one has started. A lone page gains nothing.
+    fn prefetch_next_pages(&mut self, store: &Store) {
+        if self.prefetched_count == 0 {
+            let page_ids: SmallVec<[PageId; MAX_PREFETCHED_PAGES]> =
+                self.clients.list_next_pages().take(MAX_PREFETCHED_PAGES).collect();
+            self.prefetched_count = page_ids.len();
+            if page_ids.len() > 1 {
+                store.prefetch_reads(page_ids);
+            }
         }
     }
 
@@ -306,6 +323,7 @@ impl ReadQueue {
             if usize::from(request.started_count) == request.page_ids.len() {
                 state.requests.pop_front();
             }
+            self.prefetched_count = self.prefetched_count.saturating_sub(1);
             state.queued_page_count -= 1;
             state.started_page_count += 1;
             let token =
