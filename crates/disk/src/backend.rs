@@ -9,9 +9,9 @@ use std::time::Instant;
 
 use tokio::task::JoinSet;
 
+use crate::Request;
 use crate::file::is_memory_backed;
 use crate::ring::{Ring, create_io_uring};
-use crate::{Operation, Request};
 
 /// How a [`crate::Disk`] performs operations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +42,8 @@ impl Engine {
 /// A request and its progress. Each system call covers one part of the buffer.
 pub(crate) struct Job<Buffer> {
     pub request: Request<Buffer>,
+    /// Whether its parts wait for the background window.
+    pub is_paced: bool,
     pub finished_bytes: usize,
     pub part_bytes: usize,
     pub part_start_time: Instant,
@@ -62,10 +64,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]>> Job<Buffer> {
     fn run_part(mut self) -> FinishedPart<Buffer> {
         let (offset, range) = (self.get_part_offset(), self.get_part_range());
         let Request { file, operation, buffer, .. } = &mut self.request;
-        let result = match operation {
-            Operation::Read => file.run_read_call(offset, &mut buffer.as_mut()[range]),
-            _ => file.run_update_call(*operation, offset, &buffer.as_ref()[range]),
-        };
+        let result = file.run_system_call(*operation, offset, buffer, range);
         (self, result)
     }
 }

@@ -88,11 +88,8 @@ impl DiskFile {
     ) -> io::Result<()> {
         let mut finished_bytes = 0;
         loop {
-            let (offset, part) = (offset + finished_bytes as u64, &mut buffer[finished_bytes..]);
-            let byte_count = match operation {
-                Operation::Read => self.run_read_call(offset, part)?,
-                _ => self.run_update_call(operation, offset, part)?,
-            };
+            let (offset, range) = (offset + finished_bytes as u64, finished_bytes..buffer.len());
+            let byte_count = self.run_system_call(operation, offset, buffer, range)?;
             finished_bytes = count_finished_bytes(operation, buffer, finished_bytes, byte_count)?;
             if finished_bytes == buffer.len() {
                 return Ok(());
@@ -100,24 +97,24 @@ impl DiskFile {
         }
     }
 
-    /// Performs one blocking read, and returns the bytes that it transferred.
-    pub(crate) fn run_read_call(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        Ok(rustix::io::pread(&self.0.file, buffer, offset)?)
-    }
-
-    /// The same for any operation other than a read.
-    pub(crate) fn run_update_call(
+    /// Performs one blocking call on `range` of `buffer`, and returns the bytes that it transferred.
+    pub(crate) fn run_system_call(
         &self,
         operation: Operation,
         offset: u64,
-        buffer: &[u8],
+        buffer: &mut (impl AsRef<[u8]> + AsMut<[u8]> + ?Sized),
+        range: Range<usize>,
     ) -> io::Result<usize> {
         let file = &self.0.file;
         match operation {
-            Operation::Read => unreachable!("a read needs a mutable buffer"),
-            Operation::Write => return Ok(rustix::io::pwrite(file, buffer, offset)?),
+            Operation::Read => {
+                return Ok(rustix::io::pread(file, &mut buffer.as_mut()[range], offset)?);
+            }
+            Operation::Write => {
+                return Ok(rustix::io::pwrite(file, &buffer.as_ref()[range], offset)?);
+            }
             Operation::DurableWrite => {
-                let slices = [IoSlice::new(buffer)];
+                let slices = [IoSlice::new(&buffer.as_ref()[range])];
                 return Ok(rustix::io::pwritev2(file, &slices, offset, ReadWriteFlags::DSYNC)?);
             }
             Operation::Sync => file.sync_data()?,

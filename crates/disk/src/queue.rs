@@ -77,31 +77,20 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
     }
 
     /// Queues `request` for the next [`Self::submit_requests`]. The inline engine runs it at once.
-    ///
-    /// A write near the end of its file also extends the file with zeros, on another thread,
-    /// because a write that allocates space excludes all other I/O on the file.
-    pub fn push_request(&mut self, mut request: Request<Buffer>) {
+    pub fn push_request(&mut self, request: Request<Buffer>) {
         let is_inline = matches!(self.backend, Backend::Inline(_));
-        if is_inline {
-            request.priority = Priority::Foreground;
-        } else if request.operation.is_write() {
-            let written = request.offset..request.offset + request.buffer.as_ref().len() as u64;
-            if let Some(range) = request.file.plan_preallocation(written) {
-                let (file, operation) =
-                    (request.file.clone(), Operation::Allocate(range.end - range.start));
-                // If the disk is full, the writes themselves report it.
-                tokio::task::spawn_blocking(move || {
-                    file.run_operation(operation, range.start, &mut [])
-                });
-            }
-        }
+        let is_paced = !is_inline
+            && request.priority == Priority::Background
+            && request.operation.is_transfer();
         let part_start_time = self.background_busy_until;
-        let job = Job { request, finished_bytes: 0, part_bytes: 0, part_start_time };
+        let job = Job { request, is_paced, finished_bytes: 0, part_bytes: 0, part_start_time };
         if is_inline {
-            self.start_part(job, part_start_time);
-        } else {
-            self.select_queue(&job).push_back(job);
+            return self.start_part(job, part_start_time);
         }
+        if job.request.operation.is_write() {
+            start_preallocation(&job.request);
+        }
+        self.select_queue(&job).push_back(job);
     }
 
     /// Completes `request` with `error` without performing it, for fault injection.
@@ -186,7 +175,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
     }
 
     fn select_queue(&mut self, job: &Job<Buffer>) -> &mut VecDeque<Job<Buffer>> {
-        if is_paced(&job.request) { &mut self.background_jobs } else { &mut self.foreground_jobs }
+        if job.is_paced { &mut self.background_jobs } else { &mut self.foreground_jobs }
     }
 
     fn can_start_background_part(&self) -> bool {
@@ -196,7 +185,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
     fn start_part(&mut self, mut job: Job<Buffer>, now: Instant) {
         let remaining_bytes = job.request.buffer.as_ref().len() - job.finished_bytes;
         job.part_bytes = remaining_bytes.min(MAX_FOREGROUND_PART_BYTES);
-        if is_paced(&job.request) {
+        if job.is_paced {
             job.part_bytes = remaining_bytes.min(MAX_BACKGROUND_PART_BYTES);
             self.window.start_transfer(job.part_bytes);
         }
@@ -227,7 +216,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
     fn finish_part(&mut self, (mut job, result): FinishedPart<Buffer>, now: Instant) {
         self.in_flight_count -= 1;
         let operation = job.request.operation;
-        if is_paced(&job.request) {
+        if job.is_paced {
             let is_limiting = !self.background_jobs.is_empty();
             self.window.finish_transfer(
                 job.part_bytes,
@@ -255,8 +244,15 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
     }
 }
 
-fn is_paced<Buffer>(request: &Request<Buffer>) -> bool {
-    request.priority == Priority::Background && request.operation.is_transfer()
+/// Extends the file with zeros on another thread if `write` is near its end, because a write that
+/// allocates space excludes all other I/O on the file.
+fn start_preallocation(write: &Request<impl AsRef<[u8]>>) {
+    let written = write.offset..write.offset + write.buffer.as_ref().len() as u64;
+    if let Some(range) = write.file.plan_preallocation(written) {
+        let (file, operation) = (write.file.clone(), Operation::Allocate(range.end - range.start));
+        // If the disk is full, the writes themselves report it.
+        tokio::task::spawn_blocking(move || file.run_operation(operation, range.start, &mut []));
+    }
 }
 
 impl DiskStatistics {
