@@ -32,6 +32,9 @@ Runs on two virtual CPUs differed by up to 60%. For the next rows, the old and t
 | Gathering a chain in one loop, without task lookups | 161 to 173 ms: it waits for memory. Not kept. |
 | Caching a full-page image when it is indexed | 75 ms less with full-page writes, but a bulk load would fill the cache. Not kept. |
 | Fat LTO with one codegen unit | No change. |
+| A journal entry's checksum from its sources while it is appended, instead of in batches | Indexing and checksums took 847 ms instead of 793. We had hoped that the copy and the CRC would share their branch mispredictions. Not kept. |
+| One probe of the stripe directory for both the prefetch and the lookup | 123 ms before and after: it waits for the entry. Not kept. |
+| Prefetching the previous record before copying the current one | 283 to 275 ms, within the noise. Not kept. |
 
 ## The bottleneck
 

@@ -184,7 +184,7 @@ impl Store {
         let page_id = self.catalog.pages.get_page_id(ordinal);
         let content =
             match self.format.apply_record(page_id, position, payload, image.as_page_mut()) {
-                Ok(()) => self.write_image(image.as_page()),
+                Ok(()) => self.images.write_image(image.as_page(), &mut self.io),
                 Err(error) => {
                     self.count_redo_failure(page_id, position, error);
                     Content::RedoFailed

@@ -186,7 +186,7 @@ impl Store {
             PageContent::Absent => Content::Absent,
             PageContent::RedoFailed => Content::RedoFailed,
             PageContent::Damaged => Content::Damaged,
-            PageContent::Image(image) => self.write_image(image),
+            PageContent::Image(image) => self.images.write_image(image, &mut self.io),
         }
     }
 }

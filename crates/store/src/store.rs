@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use slotmap::DenseSlotMap;
-use surgepage_format::{PageId, Position, RecordFormat};
+use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::cache::PageCache;
@@ -106,6 +106,7 @@ impl Store {
     pub fn complete_io(&mut self, tag: IoTag, buffer: IoBuffer, is_successful: bool) {
         if let IoPurpose::WriteImages { first_slot } = tag.purpose {
             self.images.finish_write(first_slot);
+            self.counters.images_written += (buffer.len() / PAGE_SIZE) as u64;
         }
         let mut buffer = match buffer {
             IoBuffer::Owned(buffer) => buffer,

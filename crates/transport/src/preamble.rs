@@ -28,7 +28,7 @@ pub enum Endpoint {
 impl fmt::Display for Endpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::LogReplica(id) => write!(formatter, "log-replica:{id}"),
+            Self::LogReplica(_) => self.get_node().fmt(formatter),
             Self::Worker(id) => id.fmt(formatter),
         }
     }

@@ -4,13 +4,10 @@ use surgepage_format::Truncation;
 
 use super::{Output, SplitError, visibility};
 use crate::bytes::{Cursor, Result};
+use crate::wal::transaction::{ABORT, ABORT_PREPARED, COMMIT, COMMIT_PREPARED};
 use crate::wal::{Record, manager, take_relation};
 use crate::{Fork, RelationFile};
 
-const COMMIT: u8 = 0;
-const ABORT: u8 = 2;
-const COMMIT_PREPARED: u8 = 3;
-const ABORT_PREPARED: u8 = 4;
 const CREATE_FORK: u8 = 1;
 const TRUNCATE: u8 = 2;
 const COPY_DATABASE_FILES: u8 = 0;

@@ -14,7 +14,7 @@ pub use reader::{Frame, WalReader};
 pub use record::{BlockList, BlockReference, Record};
 pub(crate) use record::{MAX_BLOCK_REFERENCES, decode_common_layout, take_relation};
 pub use record_type::RecordType;
-pub(crate) use record_type::manager;
+pub(crate) use record_type::{manager, transaction};
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 

@@ -207,7 +207,7 @@ impl<'a> WalReader<'a> {
         if magic != PAGE_MAGIC {
             return Err(WalError::unsupported(position, describe_page_magic(magic)));
         }
-        let check_field = |field, actual, get_expected: fn(WalIdentity) -> u64| match self
+        let check_identity = |field, actual, get_expected: fn(WalIdentity) -> u64| match self
             .identity
             .map(get_expected)
         {
@@ -225,12 +225,14 @@ impl<'a> WalReader<'a> {
                 let reason = format!("wal_block_size is {}, not {WAL_PAGE_BYTES}", sizes >> 32);
                 return Err(WalError::unsupported(position, reason));
             }
-            check_field("system id", system_id, |identity| identity.system_id)?;
+            check_identity("system id", system_id, |identity| identity.system_id)?;
             let segment_bytes = u64::from(sizes as u32);
-            check_field("segment size", segment_bytes, |identity| identity.segment_bytes.into())?;
+            check_identity("segment size", segment_bytes, |identity| {
+                identity.segment_bytes.into()
+            })?;
             length = LONG_PAGE_HEADER_BYTES;
         }
-        check_field("timeline", timeline, |identity| identity.timeline.into())?;
+        check_identity("timeline", timeline, |identity| identity.timeline.into())?;
         Ok(Some(PageHeader { length, flags, remaining_record_bytes: third as u32 as usize }))
     }
 }

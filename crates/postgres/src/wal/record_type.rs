@@ -20,6 +20,14 @@ pub(crate) mod manager {
     pub const GENERIC: u8 = 20;
 }
 
+/// The opcodes of the transaction resource manager that end a transaction.
+pub(crate) mod transaction {
+    pub const COMMIT: u8 = 0;
+    pub const ABORT: u8 = 2;
+    pub const COMMIT_PREPARED: u8 = 3;
+    pub const ABORT_PREPARED: u8 = 4;
+}
+
 /// For each resource manager id, its name and the names of its page-changing record types,
 /// indexed by opcode. The names are those that `pg_waldump` prints. An opcode without block
 /// references has an empty name.
@@ -119,14 +127,12 @@ impl RecordType {
     /// See [`super::WalCutter::get_last_identifying_record`].
     #[inline]
     pub(crate) fn is_identifying(self) -> bool {
-        const COMMIT: u8 = 0;
-        const ABORT_PREPARED: u8 = 4;
         const SHUTDOWN_CHECKPOINT: u8 = 0;
         const ONLINE_CHECKPOINT: u8 = 1;
         self == Self::BACKUP_END
             || matches!(
                 (self.manager, self.opcode),
-                (manager::TRANSACTION, COMMIT..=ABORT_PREPARED)
+                (manager::TRANSACTION, transaction::COMMIT..=transaction::ABORT_PREPARED)
                     | (manager::XLOG, SHUTDOWN_CHECKPOINT | ONLINE_CHECKPOINT)
             )
     }

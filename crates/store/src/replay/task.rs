@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use surgepage_format::{Page, Position};
+use surgepage_format::Position;
 
 use super::{ReplayCause, ReplayQueue};
 use crate::Store;
@@ -209,17 +209,9 @@ impl Store {
 
     fn write_task_image(&mut self, task_id: TaskId) -> Content {
         match &self.tasks[task_id].state.data {
-            PageData::Loaded(page) => {
-                self.counters.images_written += 1;
-                self.images.write_image(page.as_page(), &mut self.io)
-            }
+            PageData::Loaded(page) => self.images.write_image(page.as_page(), &mut self.io),
             PageData::Unloaded(content) => *content,
         }
-    }
-
-    pub(crate) fn write_image(&mut self, image: &Page) -> Content {
-        self.counters.images_written += 1;
-        self.images.write_image(image, &mut self.io)
     }
 
     /// Stops the page's replay, if it has one. Its records stay pending.
