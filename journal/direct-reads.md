@@ -39,4 +39,4 @@ Not built: lending the memory that is reserved for connections to the cache. Wit
 ## The tail under a writer
 
 In a block trace beside builds on other CPUs, the device's read p99 was 1.3 ms and the client's 5.9. Without any writer, the client's p99
-was 3.3 ms. Slow reads did not coincide with flushes or large writes. So this figure follows the VM's other load more than anything that the server does.
+was 3.3 ms. Most 50 ms intervals with a slow read had no flush. So this figure follows the VM's other load more than anything that the server does.

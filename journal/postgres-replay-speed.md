@@ -36,6 +36,18 @@ Runs on two virtual CPUs differed by up to 60%. For the next rows, the old and t
 | One probe of the stripe directory for both the prefetch and the lookup | 123 ms before and after: it waits for the entry. Not kept. |
 | Prefetching the previous record before copying the current one | 283 to 275 ms, within the noise. Not kept. |
 
+## Full-page images that change at once
+
+In pgbench's WAL, most full-page images are followed by another record for their page before they are replayed, so replay read
+them back from disk. Caching every image had been rejected above. The store now caches one only if its page changes while it is
+still in the write buffer, which a bulk load does not do.
+
+| Side by side, one run each | Before | After |
+|---|---|---|
+| Disk reads in a 35 MB/s burst on a scale 200 capture, for each log byte. Clients' reads cause about 4. | 4.87 | 3.98 |
+| User time of `replay_speed` on tmpfs, ms | 2,555 | 2,551 |
+| Its kernel time, with file writes, ms | 2,092 | 1,933 |
+
 ## The bottleneck
 
 Five times stock recovery is 1.65 s on an idle machine. We take 1.78 s, or 2.09 s with full-page writes, where PostgreSQL reads no
@@ -44,7 +56,7 @@ roughly: file reads 22%, indexing and journal appends 17%, following chains 14%,
 PostgreSQL applies each record once, to a buffer. The store first makes the record readable at its own position: it copies it into a
 checksummed journal, and later follows one link for each record, which is a cache miss and a TLB miss. Those misses cost more beside
 other work, where the ratio is 3.3. Not tried: a
-journal that groups a page's records under one link and one checksum.
+journal that groups a page's records under one link and one checksum. For the history file alone, the profile suggests 6%, for a new stored format.
 
 ## Month-end on pgbench
 

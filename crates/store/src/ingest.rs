@@ -8,6 +8,7 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
+use crate::cache::Admission;
 use crate::catalog::{Catalog, Content, Ordinal, Pending, Stamp, Update, Version, describe_record};
 use crate::history::MIN_GROUP_RECORDS;
 use crate::journal::{NewEntry, Record};
@@ -162,6 +163,8 @@ impl Store {
         let has_short_chain = page.pending.length.record_count < MIN_GROUP_RECORDS as u64;
         if !page.is_present() {
             self.count_new_page(ordinal, position);
+        } else if page.pending.is_empty() {
+            self.cache_unwritten_base(ordinal);
         }
         let traits = describe_record(&*self.format, payload);
         self.counters.indexed_cost_nanos += u64::from(traits.cost_nanos);
@@ -176,6 +179,18 @@ impl Store {
         page.add_record(Stamp { position, last_record: address }, traits.cost_nanos);
         self.replay.pending_cost_nanos += u64::from(traits.cost_nanos);
         self.replay.enqueue_page(ordinal, page, position);
+    }
+
+    /// Caches the latest image of a page that changes before that image is on disk, which spares its
+    /// replay a disk read. Most of PostgreSQL's full-page images are followed by such a change.
+    fn cache_unwritten_base(&mut self, ordinal: Ordinal) {
+        let Version { stamp, content, .. } = self.catalog.pages.activate_page(ordinal).latest;
+        if let Some(image) =
+            content.get_slot().and_then(|slot| self.images.get_unwritten_image(slot))
+        {
+            let (table, regions) = (&mut self.catalog.pages, &mut self.regions);
+            self.cache.offer_page(ordinal, (stamp, image), Admission::Always, table, regions);
+        }
     }
 
     fn write_record_as_image(&mut self, ordinal: Ordinal, position: Position, payload: &[u8]) {

@@ -1,7 +1,7 @@
 //! The store's memory after a backlog, under a caller's cap, and with long chains.
 
 use surgepage_format::native::Operation;
-use surgepage_format::{PageId, Position};
+use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_store::ReadKind;
 
 use crate::harness::Harness;
@@ -80,4 +80,24 @@ fn one_slow_write_stops_ingest_at_the_memory_limit() {
     }
     harness.store.complete_io(slow_write.tag, slow_write.buffer, true);
     assert!(harness.store.can_ingest());
+}
+
+#[test]
+fn image_is_cached_only_if_its_page_changes_before_it_is_written() {
+    let mut harness = Harness::new(25, 64 << 20);
+    for block in 0..100 {
+        let page_id = PageId::new(1, block);
+        harness.log.append_record(page_id, Operation::Image(&[1; PAGE_SIZE]));
+        if block < 60 {
+            harness.append_insert(page_id);
+        }
+    }
+    harness.ingest_frame(usize::MAX);
+    harness.commit();
+    harness.apply_everything();
+    assert_eq!(harness.store.get_counters().images_read, 0);
+    for page_id in harness.list_page_ids() {
+        assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
+    }
+    assert_eq!(harness.store.get_counters().images_read, 40);
 }
