@@ -30,7 +30,7 @@ fn estimate_file_bytes(workload: &Workload, config: &ClusterConfig) -> [(StoreFi
         let demand = Demand::estimate(workload, phase, config.copies, config.max_record_age, 1.0);
         let retained_seconds = config.history.min(phase.duration).as_secs_f64();
         let log_rate = copies * phase.log_rate;
-        page_bytes += log_rate * phase.append_fraction * phase.duration.as_secs_f64();
+        page_bytes += copies * phase.estimate_appended_bytes();
         let version_bytes = demand.image_writes * PAGE_SIZE as f64 * retained_seconds;
         image_bytes = image_bytes.max(page_bytes + version_bytes);
         record_bytes = record_bytes.max(log_rate * retained_seconds);

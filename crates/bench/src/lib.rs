@@ -31,5 +31,5 @@ pub use faults::Action;
 pub use options::{Options, Scales};
 pub use report::Report;
 pub use run::run_workload;
-pub use temporary_cluster::configure_cluster;
+pub use temporary_cluster::{compute_memory_limit, configure_cluster};
 pub use workload::{Phase, Workload};

@@ -10,8 +10,10 @@ use surgepage_client::{Client, ClientError};
 use surgepage_format::Position;
 use surgepage_local_cluster::NodeId;
 use surgepage_protocol::WorkerId;
+use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
+use surgepage_protocol::control::overrides::ActiveOverrides;
 use surgepage_protocol::control::page_server::{GetServerStatus, ServerStatus, WorkerStatus};
 use surgepage_protocol::control::statistics::LatencyHistogram;
 use tokio::time::{MissedTickBehavior, interval, sleep};
@@ -58,12 +60,10 @@ impl NodeStatus {
             Self::LogReplica(replica) => {
                 !replica.is_recovering && replica.leader.is_some() && replica.saved >= position
             }
-            Self::PageServer(server) => server.workers.iter().all(|worker| {
-                worker.is_serving
-                    && worker.is_in_sync
-                    && worker.loading_shard_count == 0
-                    && worker.received >= position
-            }),
+            Self::PageServer(server) => server
+                .workers
+                .iter()
+                .all(|worker| worker.is_healthy() && worker.received >= position),
         }
     }
 
@@ -130,6 +130,8 @@ pub(crate) struct Sample {
     pub server_latencies: LatencyHistogram,
     /// The largest of any worker.
     pub apply_lag_bytes: u64,
+    /// The configured bound or its override, if the log has a leader.
+    pub max_apply_lag_bytes: Option<u64>,
     /// The mean over all workers.
     pub replay_budget: f64,
     /// The largest of any page server.
@@ -208,7 +210,7 @@ impl Observations {
         leaders.max_by_key(|replica| replica.term)
     }
 
-    fn add_sample(&mut self) {
+    fn add_sample(&mut self, config: &ClusterConfig) {
         let lags = self.list_workers().map(|worker| worker.received.bytes_since(worker.applied));
         let total_budget: f64 = self.list_workers().map(|worker| worker.replay_budget).sum();
         let memory_sizes = self.statuses.values().map(|(_, status)| match status {
@@ -216,11 +218,17 @@ impl Observations {
             NodeStatus::LogReplica(_) => 0,
         });
         let pushback = self.find_leader().and_then(|leader| leader.pushback.as_ref());
+        let max_apply_lag_bytes = self.find_leader().map(|leader| {
+            let settings = leader.overrides.iter().map(|entry| entry.setting);
+            let override_bytes = ActiveOverrides::from_iter(settings).max_apply_lag_bytes;
+            override_bytes.unwrap_or(config.max_apply_lag.as_u64())
+        });
         self.samples.push(Sample {
             time: Instant::now(),
             totals: self.totals,
             server_latencies: self.server_latencies,
             apply_lag_bytes: lags.max().unwrap_or(0),
+            max_apply_lag_bytes,
             replay_budget: total_budget / self.list_workers().count().max(1) as f64,
             memory_bytes: memory_sizes.max().unwrap_or(0),
             term: self.term,
@@ -292,7 +300,7 @@ impl Monitor {
                 _ = ticks.tick() => {}
             }
             let mut observations = self.observations.borrow_mut();
-            observations.add_sample();
+            observations.add_sample(self.client.get_config());
             if observations.samples.len() % 10 == 1
                 && observations.status_log.len() < MAX_STATUS_LOG_BYTES
             {

@@ -247,7 +247,7 @@ impl<'a> Run<'a> {
             client,
             monitor: &monitor,
             progress,
-            destroyed_nodes: Default::default(),
+            stopped_nodes: Default::default(),
             node_locks: Default::default(),
         };
         let is_only_writer = header.settings.log_start.is_some();

@@ -64,6 +64,8 @@ impl Stages<'_> {
         let start = Instant::now() + START_DELAY;
         let (load, fill_offset, faults) =
             self.monitor.sample_during(start, self.offer_load(start)).await?;
+        let describe = || "waiting for shards to move".to_owned();
+        self.progress.show_during(self.injector.wait_for_shard_moves(), describe).await;
         let fill_offset = peers.exchange(fill_offset).await?.into_iter().fold(0, u64::max);
         let unreadable_copies = self.read_back(self.run.count_blocks(fill_offset)).await?;
         peers.exchange(()).await?;
@@ -212,10 +214,9 @@ impl Stages<'_> {
             errors = self.progress.show_during(step, describe) => errors?,
             Err(error) = self.hold_lease(position), if !self.is_only_writer => return Err(error),
         };
-        let destroyed_nodes = self.injector.destroyed_nodes.borrow();
         Ok(BTreeMap::from_iter(errors.into_iter().flatten())
             .into_iter()
-            .filter(|(worker, _)| !destroyed_nodes.contains(&NodeId::PageServer(worker.server)))
+            .filter(|(worker, _)| !self.injector.is_destroyed(NodeId::PageServer(worker.server)))
             .map(|(worker, error)| format!("the pages of {worker} could not be read back: {error}"))
             .collect())
     }

@@ -38,9 +38,13 @@ pub fn configure_cluster(
     config.enable_test_features = has_faults || workload.phases.iter().any(Phase::has_record_cost);
     let stored_bytes = get_stored_bytes(workload, config.copies) / config.page_servers.len() as u64;
     for server in &mut config.page_servers {
-        server.memory_limit =
-            MEMORY_PER_CORE * server.worker_count + stored_bytes / STORED_BYTES_PER_MEMORY_BYTE;
+        server.memory_limit = compute_memory_limit(stored_bytes, server.worker_count.into());
     }
+}
+
+/// Returns the memory in which a page server must hold its load.
+pub fn compute_memory_limit(stored_bytes: u64, worker_count: u32) -> ByteSize {
+    MEMORY_PER_CORE * worker_count + stored_bytes / STORED_BYTES_PER_MEMORY_BYTE
 }
 
 /// Returns the size of all copies of the preloaded pages.

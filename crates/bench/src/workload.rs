@@ -154,9 +154,9 @@ impl Workload {
         let workload: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         check_range("clients", workload.clients.into(), 1.0, 100_000.0)?;
         check_range("pages", workload.pages as f64, 1.0, 1e12)?;
-        let least_writers = workload.phases.iter().any(|phase| phase.log_rate > 0.0).into();
+        let min_writer_count = workload.phases.iter().any(|phase| phase.log_rate > 0.0).into();
         let writer_count = workload.get_writer_count().into();
-        check_range("writers", writer_count, least_writers, workload.clients.into())?;
+        check_range("writers", writer_count, min_writer_count, workload.clients.into())?;
         check_range("the number of [[phase]] tables", workload.phases.len() as f64, 1.0, 1000.0)?;
         for phase in &workload.phases {
             phase
@@ -175,6 +175,7 @@ impl Workload {
         for phase in &mut self.phases {
             phase.log_rate *= scales.scale;
             phase.read_rate *= scales.scale;
+            phase.hot_pages = self.pages.min(phase.hot_pages.into()) as u32;
             let lags = phase.read_lag.iter_mut().map(|entry| &mut entry.lag);
             let long_lags = lags.filter(|lag| **lag >= MIN_SCALED_LAG);
             for duration in [&mut phase.duration, &mut phase.ramp].into_iter().chain(long_lags) {
@@ -203,8 +204,7 @@ impl Workload {
         )?;
         self.phases.iter().try_for_each(|phase| {
             check_range("log_rate", phase.log_rate, 0.0, 1e11)?;
-            check_range("read_rate", phase.read_rate, 0.0, 1e8)?;
-            phase.get_record_mix().validate(self.pages as u32)
+            check_range("read_rate", phase.read_rate, 0.0, 1e8)
         })
     }
 
@@ -276,6 +276,11 @@ impl Phase {
     /// Returns whether the phase uses the test-only compute operation.
     pub fn has_record_cost(&self) -> bool {
         self.record_cost.or(self.hot_page_record_cost).is_some()
+    }
+
+    /// Estimates how much the phase's new pages add to the database.
+    pub fn estimate_appended_bytes(&self) -> f64 {
+        self.log_rate * self.append_fraction * self.duration.as_secs_f64()
     }
 
     /// Returns the keys that determine the phase's records.

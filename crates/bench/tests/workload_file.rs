@@ -53,6 +53,13 @@ fn scaling_leaves_short_lags_and_pulses() {
 }
 
 #[test]
+fn scaling_limits_hot_pages_to_the_database() {
+    let scales = Scales { scale: 1.0, time_scale: 1.0, data_scale: Some(1e-5) };
+    let workload = Workload::parse(&format!("{WORKLOAD}hot_pages = 64")).unwrap();
+    assert_eq!(workload.scale(scales).unwrap().phases[0].hot_pages, 10);
+}
+
+#[test]
 fn errors_name_the_key() {
     for (text, expected_texts) in [
         (format!("{WORKLOAD}read_scew = 1"), &["read_scew", "line 10"][..]),

@@ -2,6 +2,7 @@
 
 use surgepage_client::ClusterStatus;
 use surgepage_protocol::NodeId;
+use surgepage_protocol::control::page_server::WorkerStatus;
 
 /// Checks that a log replica follows a leader, or that a page server is in sync and serving. The
 /// error says what the node lacks.
@@ -20,10 +21,7 @@ pub(crate) fn check_readiness(cluster: &ClusterStatus, node: NodeId) -> Result<(
             let server = cluster.page_servers.iter().find(|server| server.id == id);
             let server = server.ok_or("it is not in the shard map")?;
             let is_ready = server.status.as_ref().is_some_and(|status| {
-                !status.workers.is_empty()
-                    && status.workers.iter().all(|worker| {
-                        worker.is_serving && worker.is_in_sync && worker.loading_shard_count == 0
-                    })
+                !status.workers.is_empty() && status.workers.iter().all(WorkerStatus::is_healthy)
             });
             (&server.error, is_ready)
         }

@@ -9,14 +9,11 @@ use std::time::Duration;
 
 use serde::Serialize;
 use surgepage_bench::demand::Demand;
-use surgepage_bench::{Options, Workload};
+use surgepage_bench::{Options, Phase, Workload, compute_memory_limit};
 use surgepage_format::PAGE_SIZE;
 
 pub use crate::cost::CostModel;
 pub use crate::trial::{TrialResult, calibrate_model};
-
-const MEMORY_FRACTION_OF_DATA: f64 = 0.1;
-const MEMORY_BYTES_PER_CORE: f64 = (128 << 20) as f64;
 
 /// The image file keeps a third of its slots free, so that writes are sequential.
 const DISK_BYTES_PER_DATA_BYTE: f64 = 1.5;
@@ -94,16 +91,15 @@ pub fn compute_plan(workload: &Workload, model: &CostModel, options: SizingOptio
         + copies * workload.max_apply_lag.as_u64() as f64;
     let network_bytes =
         find_peak(&|demand| (demand.page_reads * PAGE_SIZE as f64).max(demand.log_bytes * copies));
-    let cores = divide(required_cores).max(1.0);
-    let memory_bytes = divide(data_bytes * MEMORY_FRACTION_OF_DATA) + cores * MEMORY_BYTES_PER_CORE;
+    let cores = divide(required_cores).max(1.0) as u32;
     Plan {
         options,
         required_cores,
         required_disks,
         page_server_count: (servers_per_zone * f64::from(options.zone_count)) as u32,
         page_server: NodeRequirements {
-            cores: cores as u32,
-            memory_bytes: memory_bytes as u64,
+            cores,
+            memory_bytes: compute_memory_limit(divide(data_bytes) as u64, cores).as_u64(),
             disk_bytes: divide((data_bytes + retained_bytes) * DISK_BYTES_PER_DATA_BYTE) as u64,
             random_reads_per_second: divide(find_peak(&Demand::get_disk_reads)) as u64,
             written_bytes_per_second: divide(written_bytes) as u64,
@@ -149,10 +145,7 @@ fn find_peak(
 }
 
 fn estimate_final_data_bytes(workload: &Workload) -> f64 {
-    let appended_bytes = workload
-        .phases
-        .iter()
-        .map(|phase| phase.log_rate * phase.append_fraction * phase.duration.as_secs_f64());
+    let appended_bytes = workload.phases.iter().map(Phase::estimate_appended_bytes);
     workload.pages as f64 * PAGE_SIZE as f64 + appended_bytes.sum::<f64>()
 }
 

@@ -78,6 +78,9 @@ pub fn calibrate_model(
             let run = scope.spawn(|| run_workload(binary, trial.clone(), cluster));
             run.join().expect("the run does not panic")
         })?;
+        if !report.verdict.is_correct() {
+            return Err(BenchError::Cluster(report.verdict.to_string()));
+        }
         let result = TrialResult::from_report(&report);
         trial.max_apply_lag = Demand::get_bound_for_lag(result.apply_lag_bytes);
         trial.phases[0].log_rate = result.log_bytes_per_second;

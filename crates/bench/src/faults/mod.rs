@@ -15,7 +15,9 @@ use surgepage_client::Client;
 use surgepage_local_cluster::{LocalCluster, NodeId};
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::log::GetShardMap;
 use surgepage_protocol::control::node::{InjectFault, InjectedFault};
+use surgepage_protocol::shard::ShardCopies;
 use surgepage_transport::Endpoint;
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -31,6 +33,7 @@ use crate::report::FaultReport;
 use crate::temporary_cluster::remove_volatile_state;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const SHARD_MAP_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How long after the last phase a node may take to recover.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -65,7 +68,8 @@ pub(crate) struct FaultInjector<'a> {
     pub client: &'a Client,
     pub monitor: &'a Monitor,
     pub progress: &'a Progress,
-    pub destroyed_nodes: RefCell<BTreeSet<NodeId>>,
+    /// One entry for each node of each unfinished fault that stops a process. `destroy` never ends.
+    pub stopped_nodes: RefCell<Vec<(NodeId, Action)>>,
     /// Keeps overlapping faults from changing one node's process or disk at the same time.
     pub node_locks: RefCell<BTreeMap<NodeId, Rc<tokio::sync::Mutex<()>>>>,
 }
@@ -96,6 +100,29 @@ impl FaultInjector<'_> {
         try_join_all(self.schedule.iter().map(|fault| self.run_fault(fault, start, end))).await
     }
 
+    /// Waits for the shard moves that the faults have caused, and for a new copy of each shard that
+    /// lost all of its own. After a timeout, the read-back reports what is missing.
+    pub async fn wait_for_shard_moves(&self) {
+        let is_stable = |copies: &ShardCopies| {
+            let mut servers = copies.serving.iter().map(|worker| NodeId::PageServer(worker.server));
+            copies.loading.is_empty()
+                && copies.leaving.is_empty()
+                && servers.any(|server| !self.is_destroyed(server))
+        };
+        let deadline =
+            Instant::now() + self.client.get_config().rereplication_timeout + RECOVERY_TIMEOUT;
+        while !self.schedule.is_empty() && Instant::now() < deadline {
+            match self.client.call_leader(&GetShardMap {}).await {
+                Ok(map) if map.shards.iter().all(is_stable) => return,
+                _ => sleep(SHARD_MAP_POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    pub fn is_destroyed(&self, node: NodeId) -> bool {
+        self.stopped_nodes.borrow().contains(&(node, Action::Destroy))
+    }
+
     async fn run_fault(&self, fault: &Fault, start: Instant, end: Instant) -> Result<FaultReport> {
         sleep_until((start + fault.at).into()).await;
         let nodes = self.resolve_target(&fault.target.selector).await?;
@@ -111,7 +138,7 @@ impl FaultInjector<'_> {
         let recovery = async {
             for node in &nodes {
                 while !self.monitor.is_recovered(*node, ended_at, saved) {
-                    if self.destroyed_nodes.borrow().contains(node) {
+                    if self.is_destroyed(*node) {
                         return None;
                     }
                     sleep(POLL_INTERVAL).await;
@@ -135,7 +162,7 @@ impl FaultInjector<'_> {
 
     async fn resolve_target(&self, selector: &Selector) -> Result<Vec<NodeId>> {
         let mut nodes = selector.list_candidates(self.client.get_config());
-        nodes.retain(|node| !self.destroyed_nodes.borrow().contains(node));
+        nodes.retain(|node| !self.is_destroyed(*node));
         if matches!(selector, Selector::LogLeader | Selector::LogFollower) {
             let deadline = Instant::now() + INJECTION_TIMEOUT;
             while self.monitor.find_leader().is_none() && Instant::now() < deadline {
@@ -161,9 +188,7 @@ impl FaultInjector<'_> {
                 self.inject(nodes, InjectedFault::SlowDisk { delay_micros }, duration).await?;
             }
             _ => {
-                if action == Action::Destroy {
-                    self.destroyed_nodes.borrow_mut().extend(nodes);
-                }
+                self.stopped_nodes.borrow_mut().extend(nodes.iter().map(|node| (*node, action)));
                 self.control_processes(nodes, move |cluster, node| {
                     stop_node(cluster, node, action, reboot)
                 })
@@ -174,12 +199,25 @@ impl FaultInjector<'_> {
         match action {
             Action::Partition | Action::SlowDisk | Action::Destroy => Ok(()),
             Action::Pause | Action::Kill | Action::Wipe | Action::Rollback => {
-                self.control_processes(nodes, move |cluster, node| {
+                let mut nodes = nodes.to_vec();
+                nodes.retain(|node| self.release_node(*node, action));
+                self.control_processes(&nodes, move |cluster, node| {
                     continue_node(cluster, node, action)
                 })
                 .await
             }
         }
+    }
+
+    /// Ends one `action` on `node`. Returns false if another fault keeps the node in the same state.
+    fn release_node(&self, node: NodeId, action: Action) -> bool {
+        let mut stopped_nodes = self.stopped_nodes.borrow_mut();
+        let index = stopped_nodes.iter().position(|entry| *entry == (node, action));
+        stopped_nodes.swap_remove(index.expect("the fault has added its entry"));
+        let is_pause = action == Action::Pause;
+        !stopped_nodes.iter().any(|&(other_node, other_action)| {
+            other_node == node && (other_action == Action::Pause) == is_pause
+        })
     }
 
     async fn inject(

@@ -16,6 +16,7 @@ const MAX_FAULT_DURATION: Duration = Duration::from_hours(24);
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ScheduleFile {
+    #[serde(default)]
     fault: Vec<Fault>,
 }
 

@@ -1,11 +1,12 @@
 //! Issues the requests of every phase at their scheduled times, whatever the replies do.
 
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use rustix::time::{ClockId, clock_gettime};
 use surgepage_checker::generator::Random;
+use surgepage_disk::get_thread_cpu_time;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -23,7 +24,7 @@ use crate::statistics::LoadStatistics;
 /// How many overdue requests are issued before replies get their turn.
 const MAX_REQUESTS_PER_TURN: usize = 32;
 
-/// How long after the last phase, and after the last fault, an append may stay unresolved.
+/// How long after the last phase, and after the last fault, the writers may make no progress.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Opens the connections and the writers of this thread's clients.
@@ -72,11 +73,7 @@ pub(crate) async fn run_phases(
             get_thread_cpu_time() - initial_cpu_time;
     }
     scheduler.append_queues.clear();
-    let resolution_timeout = RESOLUTION_TIMEOUT + longest_fault;
-    let fill_offsets = timeout(resolution_timeout, writers.join_all()).await.map_err(|_| {
-        BenchError::Cluster(format!("an append has no outcome after {resolution_timeout:?}"))
-    })?;
-    let fill_offsets = fill_offsets.into_iter().collect::<Result<Vec<u64>>>()?;
+    let fill_offsets = join_writers(thread, writers, RESOLUTION_TIMEOUT + longest_fault).await?;
     // Each read in flight holds a reference, until its own timeout at most.
     while Rc::strong_count(&scheduler.measurement) > 1 {
         sleep(Duration::from_millis(5)).await;
@@ -84,8 +81,23 @@ pub(crate) async fn run_phases(
     Ok((scheduler.measurement.statistics.take(), fill_offsets.into_iter().max().unwrap_or(0)))
 }
 
-fn get_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+/// Waits for `writers`, as long as an append is saved within every `progress_timeout`.
+async fn join_writers(
+    thread: &LoadThread,
+    writers: JoinSet<Result<u64>>,
+    progress_timeout: Duration,
+) -> Result<Vec<u64>> {
+    let mut results = std::pin::pin!(writers.join_all());
+    loop {
+        let saved_bytes = thread.counters.saved_bytes.load(Relaxed);
+        if let Ok(results) = timeout(progress_timeout, &mut results).await {
+            return results.into_iter().collect();
+        }
+        if thread.counters.saved_bytes.load(Relaxed) == saved_bytes {
+            let reason = format!("an append has no outcome after {progress_timeout:?}");
+            return Err(BenchError::Cluster(reason));
+        }
+    }
 }
 
 /// Draws one Poisson process for all of a thread's clients, and gives each arrival to a random

@@ -20,7 +20,7 @@ const INTERVALS_PER_RATE_WINDOW: usize = 10;
 const PUSHBACK_SETTLING_SECONDS: f64 = 5.0;
 
 /// A write outage that begins this soon after a fault's recovery still belongs to the fault.
-const FAULT_AFTERMATH_SECONDS: f64 = 1.0;
+const OUTAGE_MARGIN_SECONDS: f64 = 1.0;
 
 /// What a run measured. Spans are in seconds since `start`.
 pub(crate) struct Measurements {
@@ -48,11 +48,13 @@ impl Measurements {
         let (span, phase_indexes) =
             (0.0..workload.get_duration().as_secs_f64(), 0..workload.phases.len());
         let terms = self.cluster.samples.iter().map(|sample| sample.term);
+        let lag_bounds =
+            self.cluster.samples.iter().filter_map(|sample| sample.max_apply_lag_bytes);
         let mut report = Report {
             holds: false,
             unmet_conditions: Vec::new(),
             verdict,
-            max_apply_lag_bytes: config.max_apply_lag.as_u64(),
+            max_apply_lag_bytes: lag_bounds.max().unwrap_or(config.max_apply_lag.as_u64()),
             page_server_cores: config
                 .page_servers
                 .iter()
@@ -252,7 +254,7 @@ impl Measurements {
         let later_starts = self.faults.iter().map(|other| other.start_seconds - INTERVAL_SECONDS);
         let end = later_starts
             .filter(|start| *start > fault.end_seconds)
-            .fold(recovery_end + FAULT_AFTERMATH_SECONDS, f64::min);
+            .fold(recovery_end + OUTAGE_MARGIN_SECONDS, f64::min);
         let start_count = self.load.list_intervals(fault.start_seconds, end).len();
         let (mut longest_count, mut count) = (0, 0);
         for (index, interval) in

@@ -175,3 +175,10 @@ pub struct WorkerStatus {
     /// Its replay.
     pub replay: ReplayStatistics,
 }
+
+impl WorkerStatus {
+    /// Returns whether the worker is in sync and serves every shard that it is assigned.
+    pub fn is_healthy(&self) -> bool {
+        self.is_serving && self.is_in_sync && self.loading_shard_count == 0
+    }
+}

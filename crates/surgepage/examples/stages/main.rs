@@ -70,7 +70,7 @@ struct Benchmark {
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir_in(&arguments.data_dir)?;
-    let memory_limit = ByteSize::mib(128) + arguments.data.as_u64() / 10;
+    let memory_limit = surgepage_bench::compute_memory_limit(arguments.data.as_u64(), 1);
     let layout = ClusterLayout {
         log_replica_count: 1,
         page_server_count: 1,

@@ -81,11 +81,7 @@ fn check_shard_copies(cluster: &ClusterStatus, stopping: &[NodeId]) -> Result<()
     for server in cluster.page_servers.iter().filter_map(|server| server.status.as_ref()) {
         for (index, status) in (0..).zip(&server.workers) {
             let worker = WorkerId { server: server.id, index };
-            if status.is_serving
-                && status.is_in_sync
-                && status.loading_shard_count == 0
-                && !is_stopping(&worker)
-            {
+            if status.is_healthy() && !is_stopping(&worker) {
                 remaining_workers.insert(worker);
             }
         }

@@ -162,11 +162,36 @@ fn destroyed_zone_and_older_disk_lose_nothing() {
     assert_faults_are_survived(&faults, &["--page-servers", "3", "--zones", "3"]);
 }
 
+#[test]
+fn read_back_waits_for_the_rebuild_of_a_destroyed_only_copy() {
+    assert_faults_are_survived(&[(7, "destroy", "page-server:0")], &["--copies", "1"]);
+}
+
+#[test]
+fn overlapping_faults_keep_a_node_down_until_the_last_ends() {
+    let directory = BenchDirectory::new();
+    let faults = "fault = [
+        { at = '1s', action = 'kill', target = 'page-server:0', duration = '3s' },
+        { at = '1s', action = 'destroy', target = 'page-server:0' },
+        { at = '2s', action = 'kill', target = 'log-replica:0', duration = '1s' },
+        { at = '2s', action = 'kill', target = 'log-replica:0', duration = '5s' },
+    ]";
+    let schedule = directory.write_file("faults.toml", faults);
+    let report = directory.run_bench(&["--faults", &schedule]).expect_json();
+    assert_answers_are_right(&report);
+    let get_seconds = |index: usize, key: &str| report["faults"][index][key].as_f64().unwrap();
+    let recovered_seconds = get_seconds(2, "end_seconds") + get_seconds(2, "recovery_seconds");
+    assert!(recovered_seconds >= get_seconds(3, "start_seconds") + 5.0, "{}", report["faults"]);
+    let status_log = std::fs::read_to_string(directory.get_path("output/status.jsonl")).unwrap();
+    assert!(status_log.lines().rev().take(4).all(|line| !line.contains("\"page-server:0\"")));
+}
+
 #[tokio::test]
 async fn two_machines_share_a_run_and_leave_existing_pages() {
     let cluster = TestCluster::start().await;
     let (client, page_id) = (cluster.connect(), PageId::new(1, 0));
     client.open_writer().await.unwrap().append(encode_write(page_id, 0, b"kept")).await.unwrap();
+    cluster.run_command(&["override", "max-apply-lag", "200GB"]).expect_success();
     let (config_path, port) = (cluster.get_config_path(), PortReservation::acquire().unwrap());
     let run_machine = |machine: &str| {
         let cluster = format!("--cluster={}", config_path.display());
@@ -180,6 +205,7 @@ async fn two_machines_share_a_run_and_leave_existing_pages() {
     });
     assert_answers_are_right(&report);
     assert!(report["phases"][1]["reads"].as_u64().unwrap().abs_diff(1425) < 200);
+    assert_eq!(report["max_apply_lag_bytes"], 200_000_000_000_u64);
     let page = client.get_page(page_id, client.get_saved_position().await.unwrap()).await.unwrap();
     assert!(page.unwrap().starts_with(b"kept"));
 }

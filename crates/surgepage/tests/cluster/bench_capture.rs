@@ -51,10 +51,8 @@ fn replays_captured_wal_and_checks_every_page() -> Result<()> {
         let output = format!("--output={}", get_path("output"));
         run_command(&["bench", &get_path("workload.toml"), &capture, &output, "--json", option])
     };
-    let refusal = run_bench("--scale=100");
-    assert!(refusal.stderr.contains("bytes of WAL, but it has"), "{}", refusal.stderr);
-    let output = run_bench(&format!("--faults={}", get_path("faults.toml")));
-    let report: serde_json::Value = serde_json::from_str(&output.stdout).expect(&output.stderr);
+    run_bench("--scale=100").expect_error(2, "bytes of WAL, but it has");
+    let report = run_bench(&format!("--faults={}", get_path("faults.toml"))).expect_json();
     assert!(report["reads_checked"].as_u64() > Some(10_000));
     assert!(report["records_checked"].as_u64() > Some(100), "{}", report["records_checked"]);
     assert_eq!(report["wrong_pages"], 0, "{}", report["examples"]);
