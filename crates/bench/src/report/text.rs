@@ -17,6 +17,14 @@ pub(super) fn format_milliseconds(milliseconds: Option<f64>) -> String {
     format_number(milliseconds, " ms")
 }
 
+/// Formats a percentile of requests whose count, or size, is `total`.
+fn format_percentile(milliseconds: Option<f64>, total: u64) -> String {
+    match milliseconds {
+        None if total > 0 => "failed".to_owned(),
+        _ => format_milliseconds(milliseconds),
+    }
+}
+
 fn format_number(value: Option<f64>, unit: &str) -> String {
     value.map_or_else(|| "-".to_owned(), |value| format!("{value:.2}{unit}"))
 }
@@ -37,14 +45,14 @@ const PHASE_ROWS: &[PhaseRow] = &[
     ("Log offered", |phase| format_rate(phase, phase.offered_log_bytes as f64 / 1e6, " MB/s")),
     ("Log saved", |phase| format_rate(phase, phase.saved_log_bytes as f64 / 1e6, " MB/s")),
     ("Records saved", |phase| format_count_rate(phase, phase.saved_records)),
-    ("Commit p99", |phase| format_milliseconds(phase.commit_p99_ms)),
+    ("Commit p99", |phase| format_percentile(phase.commit_p99_ms, phase.offered_log_bytes)),
     ("Pushback", |phase| format_number(Some(phase.pushback_seconds), " s")),
     ("Reads", |phase| format_count_rate(phase, phase.reads)),
     ("Failed reads", |phase| phase.read_failures.to_string()),
-    ("Read p50", |phase| format_milliseconds(phase.read_p50_ms)),
-    ("Read p99", |phase| format_milliseconds(phase.read_p99_ms)),
-    ("Read p99.9", |phase| format_milliseconds(phase.read_p999_ms)),
-    ("Read p99, worst second", |phase| format_milliseconds(phase.worst_window_p99_ms)),
+    ("Read p50", |phase| format_percentile(phase.read_p50_ms, phase.reads)),
+    ("Read p99", |phase| format_percentile(phase.read_p99_ms, phase.reads)),
+    ("Read p99.9", |phase| format_percentile(phase.read_p999_ms, phase.reads)),
+    ("Read p99, worst second", |phase| format_percentile(phase.worst_window_p99_ms, phase.reads)),
     ("Read p99, hot pages", |phase| format_milliseconds(phase.hot_page_read_p99_ms)),
     ("Read p99 inside servers", |phase| format_milliseconds(phase.server_read_p99_ms)),
     ("Client send delay p99", |phase| format_milliseconds(phase.send_delay_p99_ms)),
