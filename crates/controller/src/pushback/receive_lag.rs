@@ -23,8 +23,9 @@ pub(super) struct ReceiveLagEstimator {
     /// Both positions are the worker's own, so a late report does not look like lag.
     saved: Position,
     received: Position,
-    /// For how long each report has lacked log that was saved before the previous one.
-    backlog_duration: Duration,
+    /// Since when each report has lacked log that was saved before the previous one. A pause of the
+    /// process therefore does not count.
+    backlog_start: Option<Duration>,
     /// Received bytes per second in that time. Without a backlog it would be the writers' rate.
     capacity: SmoothedRatio,
 }
@@ -35,10 +36,10 @@ impl ReceiveLagEstimator {
         if received < self.saved {
             let (byte_count, seconds) =
                 (received.bytes_since(self.received), elapsed.as_secs_f64());
-            self.backlog_duration += elapsed;
+            self.backlog_start.get_or_insert(now);
             self.capacity.add_sample(byte_count as f64, seconds, seconds / RATE_FILTER_SECONDS);
         } else {
-            (self.backlog_duration, self.capacity) = Default::default();
+            (self.backlog_start, self.capacity) = Default::default();
         }
         (self.report_time, self.saved, self.received) = (now, saved, received);
     }
@@ -46,8 +47,11 @@ impl ReceiveLagEstimator {
     /// Returns the time that the worker needs for the saved log that it lacks. A backlog that has
     /// only just begun counts as short, since it may be one large batch.
     pub fn get_lag(&self) -> Duration {
+        let Some(backlog_start) = self.backlog_start else { return Duration::ZERO };
         let seconds = self.saved.bytes_since(self.received) as f64 / self.get_capacity();
-        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX).min(self.backlog_duration)
+        Duration::try_from_secs_f64(seconds)
+            .unwrap_or(Duration::MAX)
+            .min(self.report_time.saturating_sub(backlog_start))
     }
 
     /// Returns the limit on writers when reads of one of the worker's shards wait for `lag`.

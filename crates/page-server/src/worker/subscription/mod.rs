@@ -57,21 +57,21 @@ pub(super) async fn follow_log(cell: Rc<WorkerCell>) {
         let min_hedged_position = follower.get_min_hedged_position();
         let Sources { primary, standby, handshake, .. } = &mut follower.sources;
         tokio::select! {
-                    biased;
-                    frame = Source::read_frame(primary) => {
-                        follower.handle_read_result(SourceRole::Primary, frame).await
-                    }
-                    (replica, result) = Handshake::take_result(handshake) => {
-                        follower.sources.finish_handshake(replica, result)
-                    }
-                    _ = checks.tick() => follower.check_sources(),
-                    frame = Source::read_frame(standby) => {
-                        follower.handle_read_result(SourceRole::Standby, frame).await
-                    }
-                    () = follower.hedge_policy.wait_for_overdue_read(&cell, min_hedged_position) => {
-        follower.start_hedge()
-                    }
-                }
+            biased;
+            frame = Source::read_frame(primary) => {
+                follower.handle_read_result(SourceRole::Primary, frame).await
+            }
+            (replica, result) = Handshake::take_result(handshake) => {
+                follower.sources.finish_handshake(replica, result)
+            }
+            _ = checks.tick() => follower.check_sources(),
+            frame = Source::read_frame(standby) => {
+                follower.handle_read_result(SourceRole::Standby, frame).await
+            }
+            () = follower.hedge_policy.wait_for_overdue_read(&cell, min_hedged_position) => {
+                follower.start_hedge()
+            }
+        }
         if follower.sources.take_trimmed_majority() {
             cell.update_state(Worker::discard_stale_shards);
         }
