@@ -1,8 +1,9 @@
-//! Benchmarks of compute nodes. Every directory is under `TMPDIR`. Run `cargo build --release`
-//! first, then `cargo run --release --example compute_bench -- --help`.
+//! Benchmarks of compute nodes and of streaming. Every directory is under `TMPDIR`. Run
+//! `cargo build --release` first, then `cargo run --release --example compute_bench -- --help`.
 
 mod read_nodes;
 mod start_time;
+mod stream;
 mod throughput;
 
 use anyhow::Result;
@@ -13,18 +14,28 @@ use surgepage_postgres_compute::local::LocalDatabase;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
 #[derive(Parser)]
+struct Options {
+    #[arg(long, global = true, default_value_t = 3)]
+    log_replicas: u32,
+    #[command(subcommand)]
+    benchmark: Benchmark,
+}
+
+#[derive(clap::Subcommand)]
 enum Benchmark {
     Throughput(throughput::Arguments),
     StartTime(start_time::Arguments),
     ReadNodes(read_nodes::Arguments),
+    Stream(stream::Arguments),
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let benchmark = Benchmark::parse();
+    let Options { log_replicas, benchmark } = Options::parse();
     let binary = std::env::current_exe()?.with_file_name("../surgepage");
     let directory = tempfile::tempdir()?;
     let layout = ClusterLayout {
+        log_replica_count: log_replicas,
         workers_per_server: 2,
         memory_limit: ByteSize::gib(2),
         ..Default::default()
@@ -36,6 +47,7 @@ async fn main() -> Result<()> {
         Benchmark::Throughput(arguments) => throughput::run(&database, &arguments),
         Benchmark::StartTime(arguments) => start_time::run(&database, &arguments),
         Benchmark::ReadNodes(arguments) => read_nodes::run(&database, &arguments).await,
+        Benchmark::Stream(arguments) => stream::run(&database, initial_database, &arguments),
     }
 }
 
