@@ -84,6 +84,31 @@ Two gaps remained, which only the runbook covered:
   Comparing the term that wrote a position is exact, by Raft's log matching. It costs each worker one small synced
   file for each election, written off its thread.
 
+## Disks and sessions of another epoch
+
+A model-labelled review found that epochs protected subscribers and readers, but not the replicas themselves or the
+writers. The simulator never starts a second epoch, so it could not find these. Each has a test with real processes.
+
+| Case | What happened |
+|---|---|
+| A lost disk returns after a forced recovery. | Raft takes every index up to a follower's commit index as matching. The replica acknowledged the new epoch's entries without storing them, and became proven. |
+| The replicas start while no disk is mounted, and the disks return one at a time. | Terms and indexes repeat in the new log. The first disk became a proven follower of the empty log. |
+| Every disk is lost, and a writer keeps running. | Session ids began again at the same value. The old writer's append was answered as a duplicate of the new writer's, and was not saved. |
+
+| Option for the disks | Outcome |
+|---|---|
+| The leader verifies the follower's commit point against its own entry. | It needs a disk read in the reply path, cannot decide behind trimmed log, and misses repeated terms. |
+| Compare lineages when a connection opens. | A lineage names positions, and two logs can differ in entries without records. |
+| The replica discards its log and copies the leader's. | That disk may hold the only copy of saved records. |
+| **Each message names the sender's committed epoch, and a replica ignores an epoch that it does not know.** | Chosen. The epoch takes the frame's request id, which was 0, so the previous release neither sends nor checks it. |
+
+A replica that runs during a forced recovery must follow the new epoch. It adopts the recovery's term from messages that
+still name the old epoch, and that durable term is its permission. After a restart, the committed state is that of the
+newest segment's header, which has no epoch in a young log. A leader accepts records only after its first entry has
+committed, so recovery now takes that entry as committed if records follow it.
+
+Session ids now start at an offset from the random id of the lineage's first epoch.
+
 ## What the simulator found
 
 All five were in the first 10,000 seeds. None lost a saved record from the cluster.

@@ -49,7 +49,39 @@ With 8 to 64 clients the result is 1.00 to 1.12 of stock. Most of the difference
 on another VM of the same kind, without the second change, the ratios were 0.92 to 1.16. One client runs at about 600 or at 750-950
 on either server, probably depending on whether it shares a core with its backend; its ratios of 0.77 and 1.36 on the two VMs show
 only that. With data ten times shared buffers, two serial misses in each transaction leave 0.76 to 0.90. Only a local page cache
-would remove those. Untried: polling in the log replicas, which would cost up to six cores, and one machine for each replica.
+would remove those. Untried: one machine for each replica.
+
+## The commit path of a lone writer
+
+**Problem.** One client had 0.77 of the stock rate on a compute node, and `postgres stream` had 0.6 of `pg_receivewal`'s. With 16
+clients through the stream, 2 of 8 cores were idle, and most of the log's network threads' time was in `send`, `futex` and
+`epoll_wait`. So the limit is the round trip, which is about 0.63 ms for a log alone, of which the sync takes 0.19.
+
+Each row changes one thing in the replicas. They ran one after another on a separate 32-core VM, with everything on its disk.
+The compute columns are ratios to stock of the means of nine alternating 1 s runs, and the stream columns are means of five.
+
+| Change | Log commit p50, ms | Compute, 1 client | 8 clients | Stream, 1 client, tps | 16 clients |
+|---|---|---|---|---|---|
+| None, first | 0.59-0.72 | 0.94 | 0.92 | 601 | 5,095 |
+| None, last | 0.57-0.66 | 0.98 | 0.89 | 613 | 5,316 |
+| A follower writes a small entry on its network thread | 0.59-0.61 | 0.86 | 0.90 | 645 | 5,353 |
+| One network thread | 0.66-0.70 | 0.93 | 0.88 | 583 | 5,237 |
+| A lone writer's second entry does not wait for the first | 0.63-0.68 | 0.88 | 0.91 | 599 | 4,740 |
+| The network and writer threads poll | 0.55-0.60 | 1.20 | 1.10 | 665 | 5,678 |
+
+None was kept. Only polling has a clear gain, and it takes six cores. Writing on the network thread saves a wake-up (0.31-0.41 to
+0.23-0.27 ms with files in memory, on a busy machine), but a stalled disk would then block heartbeats and subscribers. Two more
+attempts on the busy machine gained nothing: sending small record frames from the fan-out task (0.31-0.37 ms), and one `RWF_DSYNC`
+write in place of a write and a sync (185-198 against 167-201 us).
+
+The 0.77 was a wrong conclusion from medians of three: each run of one client is at one of two levels on either server, so a median
+takes one level or the other. The manual now gives means.
+
+**CPU for each MB of WAL.** Counting the log node had cut ingest from 220 to 45 MB for each CPU second. That measurement included
+13 s in which the log only ran its timers and answered reports, at 2.8% of a core, for a backlog of only 40 MB. On a backlog of
+361 MB with 72-byte records, one replica takes 1.9 to 2.0 CPU seconds with two copies and the archive, and the stream 0.5 to 0.6.
+The profile of the network threads is flat: wake-ups 17%, routing 9%, copies in user space 9%, decoding 8% and record checksums 7%.
+Not verifying those checksums again for the fan-out would save about 2% of the replica's time, so it was not tried.
 
 ## Replay on read nodes
 
