@@ -109,6 +109,12 @@ committed, so recovery now takes that entry as committed if records follow it.
 
 Session ids now start at an offset from the random id of the lineage's first epoch.
 
+A survivor that was still catching up from a snapshot had a state ahead of its log, and skipped the new epoch's first
+entries as already applied. An entry of a term that the state does not know is now always applied.
+
+One gap remains, and the manual states it. Four of five replicas without any record cannot tell a first start from one in
+which two of them have lost their disks and the other two have missed every record.
+
 ## What the simulator found
 
 All five were in the first 10,000 seeds. None lost a saved record from the cluster.

@@ -161,12 +161,15 @@ impl LogState {
         Ok(None)
     }
 
-    /// Applies `entry`, unless the state came from a snapshot that already includes it.
+    /// Applies `entry`, unless the state came from a snapshot that already includes it. After a
+    /// forced recovery, an entry of a newer term can reuse an index of that snapshot.
     pub(crate) fn apply_entry(&mut self, entry: &Entry) {
-        if entry.end.index <= self.index {
+        let newest_origin = self.lineage.get_newest_origin();
+        let is_newer_term = newest_origin.is_some_and(|origin| entry.end.term > origin.term);
+        if entry.end.index <= self.index && !is_newer_term {
             return;
         }
-        assert_eq!(entry.end.index, self.index + 1, "entries must be applied in order");
+        assert!(entry.end.index <= self.index + 1, "entries must be applied in order");
         self.index = entry.end.index;
         for command in entry.iterate_commands() {
             match command {

@@ -12,12 +12,14 @@ use proptest::test_runner::RngSeed;
 use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::WriterId;
 use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::lineage::Origin;
 
+use crate::consensus::TERMS_PER_EPOCH;
 use crate::entry::{Batch, ControlCommand, Entry, EntryBuilder, LogPoint};
 use crate::storage::{
     BLOCK_BYTES, LogDisk, LogFile, LogStorage, ReadStart, RecoveredLog, StorageError, VoteRecord,
 };
-use crate::{Limits, LocalLog, Message};
+use crate::{Limits, LocalLog, LogState, Message};
 
 const LIMITS: Limits = Limits { segment_bytes: 12 << 10, cache_bytes: 12 << 10, window_bytes: 1 };
 
@@ -184,4 +186,21 @@ fn newer_format_version_is_refused() {
         update_checksum(&mut contents[..512]);
     }
     assert!(matches!(open_storage(&disk), Err(StorageError::UnknownVersion(2))));
+}
+
+/// A replica that is catching up from a snapshot can be the survivor of a forced recovery.
+#[test]
+fn new_epoch_is_applied_to_a_snapshot_that_is_ahead_of_the_log() {
+    let mut state = LogState::new(Position(0));
+    state.apply_control(ControlCommand::StartTerm(Position(0), Origin { epoch: 7, term: 1 }));
+    state.index = 100;
+    let included_entry = build_entry(1, LogPoint::default(), b"record");
+    state.apply_entry(&included_entry);
+    assert_eq!(state.index, 100);
+
+    let origin = Origin { epoch: 8, term: 1 + TERMS_PER_EPOCH };
+    let mut builder = EntryBuilder::new(origin.term, included_entry.end);
+    builder.push_control(&ControlCommand::StartTerm(included_entry.end.position, origin));
+    state.apply_entry(&builder.seal_entry());
+    assert_eq!((state.index, state.get_lineage().get_epoch()), (2, 8));
 }
