@@ -6,10 +6,9 @@
 
 | Method | Code |
 |---|---|
-| Read in full | `surgepage` (source and examples), `postgres-compute`, `postgres-preload`, `postgres-process`, `simulator`, `checker`, `monitoring`, `certificates`, `python/`, and the source of `store` and `controller` |
-| Read in part | `transport` (connections, TLS, HTTPS), `disk` (directories, the ring), `page-server` (reads, startup, readiness, scrub), `client` (the writer) |
-| Changes that were read | The source changes from 479aa6c to 638528e, except those of `bench`, `sizing`, `probe` and most of the command line. They showed no wrong page and no data loss. |
-| Tests of the binary that were read | Commands, help, security, invalid input, monitoring, page server requests, and those of compute nodes except import, stream and large records |
+| Read in full, first pass | `surgepage` (source and examples), `postgres-compute`, `postgres-preload`, `postgres-process`, `simulator`, `checker`, `monitoring`, `certificates`, `python/`, and the source of `store` and `controller` |
+| Read in full, second pass | `bench`, `sizing`, `probe`, `local-cluster`, `transport`, `disk`, `log`, `log-server`, `archive`, `protocol`, `client`, `page-server`, and the source of `postgres` |
+| Tests of the binary | All, over the two passes |
 | Tools | The whole workspace |
 | Used as a new user | The commands with valid and invalid input, both demos, the HTML report, and the Python client |
 
@@ -26,13 +25,13 @@
 A search by name found neither unused function, because other items have the same names. Marking every `pub` item `#[deprecated]`
 with its own message, and counting the compiler's warnings, found both.
 
-## Bugs
+## Bugs of the first pass
 
 | Bug | Effect | Fix |
 |---|---|---|
 | PyO3 converts any sequence of small integers to bytes. | `Batch.write` of `array("q", [1, 2])` saved 2 bytes instead of 16, without an error. | Data is the memory of a bytes-like object. |
 | Python has no `must_use`. | A program that submitted batches and closed its writer without waiting lost every batch from the first refusal on, without an error. | `close` returns a failure whose pending append was dropped. |
-| The library in PostgreSQL ignored every `fsync`. | A power loss could destroy a finished `pg_basebackup --target=server`. | Files outside the data directory are synced. It has no test; `strace` shows the four calls, and none for the data directory. |
+| The library in PostgreSQL ignored every `fsync`. | A power loss could destroy a finished `pg_basebackup --target=server`. | Files outside the data directory are synced. `server_side_backup_is_synced` tests it. |
 | `cluster.toml` was replaced by an unsynced file. | A power loss after `init`, `import` or `restore` could empty it. The file also lost its mode, and a link to it was replaced. | One durable function, shared with the certificates. |
 | Only a page server checked its `memory_limit`. | `check-config` and `init` accepted a cluster that cannot start, and `dev up` then refused the corrected option. | They check it before writing. |
 | `get-page --relation` ignored the record format. | It called the page of a native cluster unwritten. | It is refused. |
@@ -43,6 +42,31 @@ of reads had no test.
 
 A wrong guess: a read node that skips a heap record seemed to miss the visibility map bit that the record clears. PostgreSQL 18.6
 names the map page in the record, so the record is replayed whenever that page is in shared buffers.
+
+## Bugs of the second pass
+
+| Area | Bug | Effect |
+|---|---|---|
+| Log | A replica's disk that returned from another epoch became proven. | It acknowledged entries that it did not hold. See log-consensus.md. |
+| | Session ids repeated after a start from empty disks. | An old writer got another writer's acknowledgement for an unsaved batch. |
+| | A full leader backlog came before deduplication. | The retry of a saved append got pushback. |
+| | A removed page server still counted. | It blocked `force-recover` and, if it had diverged, appends. |
+| Page server | `list_pages` ignored its epoch. | A shard copy could take an empty page list from a peer of a lost log. |
+| | Nothing limited writers by saved - received, and a worker on a congested link dropped both log sources. | Reads were refused as not yet received. |
+| | A throttling copy did not rejoin the in-sync set after a restart. | It no longer limited writers. |
+| `bench` | The read-back did not wait for the rebuild of a destroyed only copy. | It reported lost records, and exit status 1, although the archive had them. |
+| | The end of a fault always restarted its node. | An overlapping fault ended early, and a destroyed node returned. |
+| | The lag bound came from the file. | Under a live override, a run was judged against the wrong bound. |
+| | Appends had a fixed 120 s after the last phase. | A heavy overload that still made progress could end without a report. |
+| `plan` | It ignored its trial's verdict. | It would have sized a cluster that gave wrong answers. |
+
+`bench` also refused an empty fault file, and a scale that left fewer pages than `hot_pages`. The first `bench` bug came from 44
+unusual runs: 1 page, 3,000 clients, a lag bound of 525 bytes, fractions of 1, and faults that overlap or hit every node. The others
+came from reading. None of those runs returned a wrong page. Reading `postgres`, `transport` and `disk` found no wrong page or data loss.
+
+Four duplicates had different text, so no tool listed them: the condition for a healthy worker, the memory limit, the bytes of new
+pages, and a thread's CPU time. They are merged. The replacement of `cluster.toml` now has a test of its atomicity, link and mode, but
+not of its syncs.
 
 ## Interfaces
 

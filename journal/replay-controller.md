@@ -1,8 +1,8 @@
 # The replay controller
 
 **Problem.** Choose how much background replay runs, so that reads stay fast, writers see no
-pushback at rated load, and few page images are written. docs/controller.md has the result and the
-comparison of policies.
+pushback at rated load, and few page images are written. docs/controller.md has the result, and
+policy-comparison.md the comparisons of policies.
 
 Figures are from 8-core VMs on shared hosts, at `--scale 0.02` without an archive, and are single
 runs unless stated. Host noise moved p99 between 1 and 8 ms for the same code (correlation with the
