@@ -14,7 +14,7 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
 
 use super::THROTTLE_FRACTION;
-use super::receive_lag::ReceiveLagEstimator;
+use super::receive_lag::{MIN_THROTTLED_LAG, ReceiveLagEstimator};
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -151,7 +151,12 @@ impl InSyncSet {
             }
         });
         self.set_membership(worker, is_in_sync);
-        self.set_receive_limit(worker, self.compute_receive_limit(now, saved, worker));
+        let lag = self.find_longest_shard_lag(now, worker);
+        let limit = self
+            .workers
+            .get_mut(&worker)
+            .and_then(|state| state.receive_lag.update_limit(lag, saved));
+        self.set_receive_limit(worker, limit);
     }
 
     /// Removes silent and recovering workers. It scans the set once in each report interval.
@@ -182,22 +187,19 @@ impl InSyncSet {
         state.is_serving && now <= state.report_time + timeout
     }
 
-    /// Returns the limit for that shard of `worker` whose most current copy is furthest behind.
-    fn compute_receive_limit(
-        &self,
-        now: Duration,
-        saved: Position,
-        worker: WorkerId,
-    ) -> Option<ResourceLimit> {
+    /// Returns the longest lag among the shards of `worker`, each at its most current copy, or zero
+    /// if none can be long enough to throttle writers.
+    fn find_longest_shard_lag(&self, now: Duration, worker: WorkerId) -> Duration {
         let WorkerState { receive_lag, copy_groups, .. } = &self.workers[&worker];
-        // No shard lags more than the worker, so the scan is rarely needed.
-        receive_lag.compute_limit(receive_lag.get_lag(), saved)?;
+        if receive_lag.get_lag() < MIN_THROTTLED_LAG {
+            return Duration::ZERO;
+        }
         let shard_lags = copy_groups.iter().filter_map(|group| {
             let copies = group.iter().map(|id| &self.workers[id]);
             let available_copies = copies.filter(|state| self.is_available(now, state));
             available_copies.map(|state| state.receive_lag.get_lag()).min()
         });
-        receive_lag.compute_limit(shard_lags.max()?, saved)
+        shard_lags.max().unwrap_or_default()
     }
 
     fn set_receive_limit(&mut self, worker: WorkerId, limit: Option<ResourceLimit>) {

@@ -13,7 +13,11 @@ use crate::filter::SmoothedRatio;
 use crate::usage_limit::{compute_usage_limit, convert_delay_to_usage};
 
 /// The receive lag from which writers are throttled, and at which they stop.
-const THROTTLED_SECONDS: Range<f64> = 0.25..0.75;
+const THROTTLED_SECONDS: Range<f64> = MIN_THROTTLED_LAG.as_secs_f64()..0.75;
+pub(super) const MIN_THROTTLED_LAG: Duration = Duration::from_millis(250);
+
+/// How long the limit outlasts the lag. Without it, every delayed append would be admitted at once.
+const LIMIT_HOLD_DURATION: Duration = Duration::from_secs(2);
 
 const RATE_FILTER_SECONDS: f64 = 0.5;
 
@@ -26,20 +30,19 @@ pub(super) struct ReceiveLagEstimator {
     /// Since when each report has lacked log that was saved before the previous one. A pause of the
     /// process therefore does not count.
     backlog_start: Option<Duration>,
-    /// Received bytes per second in that time. Without a backlog it would be the writers' rate.
+    /// Received bytes per second during a backlog or a limit. Otherwise it is the writers' rate.
     capacity: SmoothedRatio,
+    limit_expiry_time: Duration,
 }
 
 impl ReceiveLagEstimator {
     pub fn add_report(&mut self, now: Duration, saved: Position, received: Position) {
         let elapsed = now.saturating_sub(self.report_time);
-        if received < self.saved {
-            let (byte_count, seconds) =
-                (received.bytes_since(self.received), elapsed.as_secs_f64());
-            self.backlog_start.get_or_insert(now);
-            self.capacity.add_sample(byte_count as f64, seconds, seconds / RATE_FILTER_SECONDS);
-        } else {
-            (self.backlog_start, self.capacity) = Default::default();
+        let (byte_count, seconds) = (received.bytes_since(self.received), elapsed.as_secs_f64());
+        self.capacity.add_sample(byte_count as f64, seconds, seconds / RATE_FILTER_SECONDS);
+        self.backlog_start = (received < self.saved).then(|| self.backlog_start.unwrap_or(now));
+        if self.backlog_start.is_none() && now >= self.limit_expiry_time {
+            self.capacity = SmoothedRatio::default();
         }
         (self.report_time, self.saved, self.received) = (now, saved, received);
     }
@@ -54,10 +57,17 @@ impl ReceiveLagEstimator {
             .min(self.report_time.saturating_sub(backlog_start))
     }
 
-    /// Returns the limit on writers when reads of one of the worker's shards wait for `lag`.
-    pub fn compute_limit(&self, lag: Duration, saved: Position) -> Option<ResourceLimit> {
-        let usage = convert_delay_to_usage(lag, THROTTLED_SECONDS);
+    /// Takes the longest `lag` of the worker's shards, and returns the limit on writers.
+    pub fn update_limit(&mut self, lag: Duration, saved: Position) -> Option<ResourceLimit> {
+        if lag >= MIN_THROTTLED_LAG {
+            self.limit_expiry_time = self.report_time + LIMIT_HOLD_DURATION;
+        } else if self.get_lag() >= MIN_THROTTLED_LAG {
+            // Other copies are current, so this worker's capacity no longer matters.
+            self.limit_expiry_time = Duration::ZERO;
+        }
+        let usage = convert_delay_to_usage(lag.max(MIN_THROTTLED_LAG), THROTTLED_SECONDS);
         compute_usage_limit(Resource::ReceiveLag, usage, saved, self.get_capacity())
+            .filter(|_| self.report_time < self.limit_expiry_time)
     }
 
     fn get_capacity(&self) -> f64 {

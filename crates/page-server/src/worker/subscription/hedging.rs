@@ -21,7 +21,10 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_millis(15);
 /// A long hedge that delivers nothing means a congested link, which a second stream only loads.
 /// The next one waits this many times longer, up to [`MAX_PAUSE`].
 const PAUSE_FACTOR: u32 = 4;
-const MAX_PAUSE: Duration = Duration::from_secs(1);
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+
+/// How long a hedge may take to bring the worker up to the leader.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(super) struct HedgePolicy {
     /// How long a read waits for its position before a hedge starts.
@@ -62,6 +65,14 @@ impl HedgePolicy {
 
     pub fn can_end_hedge(&self) -> bool {
         self.has_delivered || self.last_change_time.elapsed() >= DELIVERY_TIMEOUT
+    }
+
+    pub fn is_hedge_overdue(&self) -> bool {
+        self.last_change_time.elapsed() >= CATCH_UP_TIMEOUT
+    }
+
+    pub fn record_overdue_hedge(&mut self) {
+        self.last_change_time = Instant::now() + MAX_PAUSE;
     }
 
     pub fn record_delivery(&mut self) {

@@ -187,6 +187,10 @@ impl LogFollower {
         let can_end = standby.get_lineage().is_some() && self.hedge_policy.can_end_hedge();
         if can_start && primary.is_behind_leader() {
             self.start_hedge();
+        } else if can_end && self.hedge_policy.is_hedge_overdue() && primary.is_behind_leader() {
+            // Closing the connection also discards the frames that the replica has queued.
+            self.sources.standby = None;
+            self.hedge_policy.record_overdue_hedge();
         } else if can_end && primary.get_delivered_position() >= received {
             standby.cancel_subscription();
             self.hedge_policy.record_hedge_end();

@@ -129,8 +129,8 @@ impl Source {
         }
     }
 
-    /// Returns whether its frames arrive later than the leader's replies. The cause may be this
-    /// machine's link, so only a comparison with the standby replaces the source.
+    /// Returns whether the frames of both sources arrive later than the leader's replies. The cause
+    /// may be this machine's link, so only a comparison with the standby replaces the source.
     pub fn is_behind_leader(&self) -> bool {
         self.leader_lag.check_count > MAX_LAGGING_CHECKS
     }
@@ -143,7 +143,7 @@ impl Source {
         failed_replica_count: usize,
     ) -> Result<(), SourceError> {
         self.silent_check_count += 1;
-        self.leader_lag.count_check(self.saved, leader_saved);
+        self.leader_lag.count_check(self.saved.max(standby_position), leader_saved);
         // A standby that has since failed cannot take over.
         self.standby_lag.target = self.standby_lag.target.min(standby_position);
         self.standby_lag.count_check(self.get_delivered_position(), standby_position);
