@@ -106,6 +106,15 @@ At 100 servers, p99 at 2,500 and 3,500 reads a second was 53 and 105 ms before t
 at those two steps, so the added delay is in the clients or the network. The 10-server runs also differed by this much
 between two sets of machines: 31 and 45 ms at 2,500. The scaling ratio rose from about 70% to 100% mostly for that reason.
 
+To test the choice by itself, two clusters of 32 servers shared one CPU at the same time, at 10,000 to 35,000 reads a second
+each. Of 540,000 reads, 20,464, 8 and 192,928 failed with the choice, and 65,404, 514 and 240,994 without it. So it does not cause
+the failures. In the 100-server run, commit p99 also rose from 78 to 832 ms, and commits touch no page server. That points to
+the client machines, each of which received 200 MB/s instead of 100.
+
+Wrong turn: in three alternating pairs, one run after the other, the choice failed four to five times as many reads in the first step. Further runs
+reversed that, because the shared VM's speed drifted by more. A variant that diverts only a share of the reads, and none
+above 20 ms, was no better in three simultaneous pairs.
+
 ## TLS, and small client machines
 
 Profiles of the generator at 25,000 reads and 22,000 appends a second, one run each:
