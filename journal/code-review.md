@@ -7,7 +7,7 @@
 | Method | Code |
 |---|---|
 | Read in full, first pass | `surgepage` (source and examples), `postgres-compute`, `postgres-preload`, `postgres-process`, `simulator`, `checker`, `monitoring`, `certificates`, `python/`, and the source of `store` and `controller` |
-| Read in full, second pass | `bench`, `sizing`, `probe`, `local-cluster`, `transport`, `disk`, `log`, `log-server`, `archive`, `protocol`, `client`, `page-server`, and the source of `postgres` |
+| Read in full, second pass | `bench`, `sizing`, `probe`, `local-cluster`, `transport`, `disk`, `log`, `log-server`, `archive`, `protocol`, `client`, `page-server`, `format`, `postgres`, and the tests of `store` and `controller` |
 | Tests of the binary | All, over the two passes |
 | Tools | The whole workspace |
 | Used as a new user | The commands with valid and invalid input, both demos, the HTML report, and the Python client |
@@ -67,6 +67,9 @@ came from reading. None of those runs returned a wrong page. Reading `postgres`,
 Four duplicates had different text, so no tool listed them: the condition for a healthy worker, the memory limit, the bytes of new
 pages, and a thread's CPU time. They are merged. The replacement of `cluster.toml` now has a test of its atomicity, link and mode, but
 not of its syncs.
+
+One test run in 20 failed because a restarted `dev` cluster probably had a node's port. `dev up` and `restore --dir` reserve ports only until they
+exit, so two tests left theirs free while their nodes were stopped. They now reserve them.
 
 ## Interfaces
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::{Mutex, MutexGuard};
@@ -87,6 +88,18 @@ impl LocalCluster {
             is_detached: false,
             children: Mutex::default(),
         })
+    }
+
+    /// Keeps other local clusters from picking the ports of an opened cluster while its nodes are
+    /// stopped. It skips ports that are already reserved.
+    pub fn reserve_ports(&mut self) {
+        let ClusterConfig { log_replicas, page_servers, .. } = &self.config;
+        let addresses = (self.config.list_nodes().map(|node| node.address))
+            .chain(log_replicas.iter().filter_map(|replica| replica.metrics_address.as_deref()))
+            .chain(page_servers.iter().filter_map(|server| server.metrics_address.as_deref()));
+        self.port_reservations.extend(addresses.filter_map(|address| {
+            PortReservation::lock_port(address.parse::<SocketAddr>().ok()?.port()).ok()
+        }));
     }
 
     /// Returns the configuration, with absolute paths.

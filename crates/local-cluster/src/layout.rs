@@ -49,12 +49,17 @@ impl PortReservation {
     }
 
     fn try_acquire(port: u16) -> io::Result<Self> {
-        let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
+        let reservation = Self::lock_port(port)?;
         // The socket does not listen: a concurrent fork may keep it open while the node binds.
         let socket = TcpSocket::new_v4()?;
         socket.set_reuseaddr(true)?;
         socket.bind((Ipv4Addr::LOCALHOST, port).into())?;
-        Ok(Self { port, _lock: lock })
+        Ok(reservation)
+    }
+
+    /// Reserves `port` even if a node listens at it.
+    pub(crate) fn lock_port(port: u16) -> io::Result<Self> {
+        Ok(Self { port, _lock: UdpSocket::bind((Ipv4Addr::LOCALHOST, port))? })
     }
 
     /// Returns `127.0.0.1:PORT`.

@@ -38,6 +38,8 @@ fn dev_cluster_keeps_its_pages_across_down_and_up() {
     let config_path = started["cluster"].as_str().unwrap();
     let run = |arguments: &[&str]| run_command(&[arguments, &["--cluster", config_path]].concat());
     run(&["append", "--page", "1:0", "--offset", "16", "--text", "hello"]).expect_success();
+    let mut cluster = LocalCluster::open(Path::new(BINARY), &path).unwrap();
+    cluster.reserve_ports();
     assert_eq!(run_dev(&["down"]).expect_json()["stopped_nodes"], 5);
     run(&["status"]).expect_error(1, "no reachable leader");
 

@@ -72,9 +72,10 @@ fn primary_starts_on_a_restore_from_before_a_drop() -> Result<()> {
         )
     };
     wait_until("the position is archived", || Ok(restore_cluster(position).is_ok()))?;
+    let mut cluster = LocalCluster::open(Path::new(BINARY), directory.path())?;
+    cluster.reserve_ports();
     assert_error_contains(restore_cluster(position - 8), "inside a WAL record");
 
-    let cluster = LocalCluster::open(Path::new(BINARY), directory.path())?;
     cluster.start_all()?;
     database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
     for expected_sum in ["500501", "500502"] {
