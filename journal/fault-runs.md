@@ -17,6 +17,7 @@ or two copies, three or five replicas, with and without an archive) and about 14
 | 20-second runs on ccdae76, real disks | 116 | 0 | None |
 | On 55be5e1, where copies first took their history along | 28, and 17 of `promise_check` | 0 | The last one below, three times |
 | After its fix, up to 148bd6c | 187, and 54 of `promise_check` | 0 | None |
+| From 3334c8f to 9e47465, after the changes to epochs, sessions and log sources | 95, and 27 of `promise_check` | 0 | None |
 
 | Finding | Outcome |
 |---|---|
@@ -36,6 +37,28 @@ older than a change to the shard map's encoding.
 Wrong guess: restarted page servers failed with "Address already in use", and io_uring's teardown was blamed. Those
 VMs' ephemeral ports start at 16384, inside the range from which local clusters picked ports. Ports now come from below
 `ip_local_port_range`. One failure was the harness's own: two overlapping faults changed one node's disk at once.
+So was a later "Address already in use": the script restarted the nodes of a `dev` cluster without reserving their ports.
+
+## Epochs, upgrades and slow links
+
+Neither checker injects these, so throwaway scripts drove `promise_check`'s history and checks through them, on four
+commits from 3334c8f to 9e47465. No run had a violation.
+
+| Scenario | Runs |
+|---|---|
+| Two log disks are lost under eight writers, and `force-recover` continues from the third. Obsolete log and page server disks then return four times, with or without their marks, while another replica is killed. Only batches past the accepted position may be missing. | 29 |
+| The same after a start from empty disks, with writers that still hold sessions of the lost log. | 14 |
+| An upgrade from 335ba5a under load, mostly with that commit's client, and then a `restore` of a random position: one node at a time (10), after SIGKILL of all (4), or with random kills that switch between both versions (4). | 18 |
+| Links from log replicas to page servers are stalled or limited to 0.2-0.6 MB/s, while one node at a time is down. Pushback must end afterwards. | 12 |
+
+The last one showed that a client of 335ba5a could not parse the leader's status during pushback by receive lag.
+00bb551 fixed that.
+
+## Can the checkers fail?
+
+`promise_check` reported each of nine alterations of a recorded history: a wrong page, a stale page, a wrong file size, a lost
+last batch, a gap, a repeat, a saved batch marked as refused, a broken condition and a write after a fence. `surgepage check`
+reported each of six alterations of the example history in `docs/workloads.md`, which between them raise all four of its counts.
 
 ## Real machines
 
@@ -59,7 +82,15 @@ saved all of its log that way, although its pushback already named that worker. 
 limited writers to 73%. Fewer appended pages on one file system would have been the better departure.
 
 When the other server was killed there, 20,640 reads failed. 9,314 of them were refused as not yet received, while the apply
-lag was at its bound. It is not traced whether the leader admitted log that the last copy had no room to index.
+lag was at its bound. `receive-lag.md` has the cause.
+
+On 9e47465 the check passed a fifth time, now with exports from the archive and with overlapping faults. In the overlap,
+one page server was cut off from the log's majority, one had a slow disk and one lost power, so some shards had no healthy
+copy and their reads failed. The log had no majority for 5 s. Reads stopped failing within a second of the partition's end.
+
+Limits of that run: a power loss on these machines keeps `/dev/shm`, so replicas restarted as `proven`, and only the runs on one
+machine cover a lost mark. Apply lag stayed below its bound, so only those runs, with bounds from 4 MB, test P4 at the bound. P4 and memory
+are read from the nodes' own status. All records were native; no PostgreSQL ran.
 
 ## Repeated bursts
 
