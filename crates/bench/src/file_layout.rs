@@ -5,13 +5,14 @@
 //! `journal/page-faults.md`.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use surgepage_disk::{DiskFile, Engine, Operation};
 use surgepage_format::PAGE_SIZE;
 use surgepage_page_server::get_store_path;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_store::StoreFile;
+use tokio::task::JoinSet;
 
 use crate::Workload;
 use crate::cpus::pin_thread;
@@ -44,7 +45,7 @@ fn estimate_file_bytes(workload: &Workload, config: &ClusterConfig) -> [(StoreFi
 }
 
 /// Allocates the files of the started cluster in `directory` on `cpus`, if they are in memory.
-pub(crate) fn allocate_store_files(
+pub(crate) async fn allocate_store_files(
     directory: &Path,
     workload: &Workload,
     config: &ClusterConfig,
@@ -61,24 +62,24 @@ pub(crate) fn allocate_store_files(
     let total_bytes: f64 = file_bytes.iter().map(|(_, byte_count)| byte_count).sum();
     let fraction =
         (MAX_FREE_SPACE_FRACTION * get_free_bytes(directory)? as f64 / total_bytes).min(1.0);
-    let allocate_files = |paths: &[PathBuf]| {
-        pin_thread(cpus)?;
+    let mut tasks = JoinSet::new();
+    for paths in stores.chunks(stores.len().div_ceil(cpus.len())) {
+        // A task outlives an interrupted run, so it must not create files.
+        let (mut allocations, cpus) = (Vec::new(), cpus.to_vec());
         for path in paths {
             for (file, byte_count) in file_bytes {
                 let length = (byte_count * fraction) as u64 / stores.len() as u64;
-                let file = DiskFile::open(&path.join(file.get_name()))?;
-                file.run_operation(
-                    Operation::Allocate((length + 1).next_multiple_of(PAGE_SIZE as u64)),
-                    0,
-                    &mut [],
-                )?;
+                let operation =
+                    Operation::Allocate((length + 1).next_multiple_of(PAGE_SIZE as u64));
+                allocations.push((DiskFile::open(&path.join(file.get_name()))?, operation));
             }
         }
-        Ok(())
-    };
-    std::thread::scope(|scope| {
-        let parts = stores.chunks(stores.len().div_ceil(cpus.len()));
-        let threads: Vec<_> = parts.map(|paths| scope.spawn(|| allocate_files(paths))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("allocation does not panic"))
-    })
+        tasks.spawn_blocking(move || {
+            pin_thread(&cpus)?;
+            allocations
+                .iter()
+                .try_for_each(|(file, operation)| file.run_operation(*operation, 0, &mut []))
+        });
+    }
+    tasks.join_all().await.into_iter().collect()
 }

@@ -14,7 +14,6 @@ use surgepage_format::PageId;
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_protocol::config::ClusterConfig;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::spawn_blocking;
 use uuid::Uuid;
 
 use crate::capture::Capture;
@@ -135,12 +134,14 @@ impl<'a> Run<'a> {
             processes.start_all()?;
             processes.wait_until_ready(START_TIMEOUT).await?;
             if self.capture.is_none() {
-                let (path, cpus) = (directory.path().to_owned(), self.allowed_cpus.clone());
-                let (workload, config) = (self.workload.clone(), self.config.clone());
-                spawn_blocking(move || allocate_store_files(&path, &workload, &config, &cpus))
-                    .await
-                    .expect("allocation does not panic")
-                    .name_operation("allocate the page servers' files")?;
+                allocate_store_files(
+                    directory.path(),
+                    &self.workload,
+                    &self.config,
+                    &self.allowed_cpus,
+                )
+                .await
+                .name_operation("allocate the page servers' files")?;
             }
         }
         let mut peers =
@@ -274,7 +275,7 @@ impl<'a> Run<'a> {
         }
         let (cpus, start) = (self.allowed_cpus.clone(), Instant::now());
         let capture = self.capture.clone();
-        let check = spawn_blocking(move || {
+        let check = tokio::task::spawn_blocking(move || {
             pin_thread(&cpus)?;
             let history = History::load(&paths).map_err(io::Error::other)?;
             let Some(capture) = capture else { return Ok(check_history(history, Part::WHOLE)) };
