@@ -60,8 +60,8 @@ names the map page in the record, so the record is replayed whenever that page i
 | | Appends had a fixed 120 s after the last phase. | A heavy overload that still made progress could end without a report. |
 | `plan` | It ignored its trial's verdict. | It would have sized a cluster that gave wrong answers. |
 
-`bench` also refused an empty fault file, and a scale that left fewer pages than `hot_pages`. The first `bench` bug came from 44
-unusual runs: 1 page, 3,000 clients, a lag bound of 525 bytes, fractions of 1, and faults that overlap or hit every node. The others
+`bench` also ignored Ctrl-C while it allocated tmpfs files. It refused an empty fault file, and a scale that left fewer pages than `hot_pages`. The first `bench` bug came from 44
+unusual runs: 1 page, 3,000 clients, a lag bound of 525 bytes, fractions of 1, and faults that overlap or hit every node. Most others
 came from reading. None of those runs returned a wrong page. Reading `postgres`, `transport` and `disk` found no wrong page or data loss.
 
 Four duplicates had different text, so no tool listed them: the condition for a healthy worker, the memory limit, the bytes of new

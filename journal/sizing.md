@@ -47,3 +47,17 @@ With 90% of the trial's load, the prediction matched the start of pushback, but 
 0.6 to 1.45 times the prediction ran on each of three 8-core VMs, with 36 s bursts. Two VMs held 0.88 times the prediction, had 5
 and 21 slow seconds at 1.0, and pushback from 1.15. The third was on a contended host: its clients issued reads 1 to 5 ms late at
 p99, and no load held. The plan now takes 80%.
+
+With 80%, six loads from 0.77 to 1.43 times the prediction ran once each on three 8-core VMs:
+
+| VM | Predicted `--scale` | Loads that held | Loads that did not | Prediction against the largest that held |
+|---|--:|---|---|--:|
+| A | 0.058 | 0.045, 0.051, 0.075 | 0.058 (one slow second), 0.067, 0.084 | -22% |
+| B | 0.056 | 0.043, 0.049, 0.056 | 0.065, 0.072, 0.080 | 0% |
+| C | 0.057 | None | 0.044 to 0.081 | |
+
+`plan` cannot foresee a shared host's load. C's host was contended during its runs: the clients issued reads
+up to 2 ms late at p99, against 0.1 ms on A.
+
+Those VMs gave 15, 18 and 18 servers for the rated load. docs/sizing.md has a later measurement, on two 32-core VMs. On the contended
+one, `plan` and `bench` had 8 CPUs beside other runs, and 1.0, 1.2 and 1.43 times the prediction did not hold.
