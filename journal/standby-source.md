@@ -49,4 +49,4 @@ Every join and leave rebuilds a fan-out's routes, so that became a counting sort
 It was not measured by itself.
 
 Unexplained: in the last 100-machine fault run, the p99 of consecutive seconds alternated between about 9 and 18 ms. Something
-with a period of 2 s, in the machines or in our code, sets that tail.
+with a period of 2 s, in the machines or in our code, sets that tail. See `rehearsal.md`.

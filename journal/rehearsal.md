@@ -1,0 +1,33 @@
+# Sizing the rehearsal
+
+With two page servers, a crash doubles the survivor's replies, to 256 MB/s at a sixteenth of the rated load. These machines
+cannot send that (`receive-lag.md`). With three it is 192 MB/s, at the price of half as much log again. Each server's workers
+now share one file system, with half as many appended pages, and the lag bound is 840 instead of 126 MB.
+
+| Run, with three page servers | Log saved | Pushback | Failed reads | Read p99 |
+|---|---|---|---|---|
+| 70 s at 1/16. The crash script failed | 65.7 of 65.7 MB/s | None | 0 | 14.7 ms |
+| The same machines with another log leader, and a crash just before the burst | 48.1 of 65.7 MB/s | None | 0 | 16.1 ms |
+| 20 minutes at 1/20 on other machines and commit 9e47465, with the crash | 52.5 of 52.5 MB/s | None | 0 | 14.2 ms |
+
+In the second run the log machines used a third of their CPU, and one follower fell 400 MB behind. We suppose that the
+leader's link was the limit: on the next machines, a plain TCP stream carried 24 to 217 MB/s, depending on the pair. There was
+machine time for one full run, so it ran at 1/20. Whether 1/16 would have lasted is not known. One follower was 290 MB behind
+in that run too, and had caught up at its end.
+
+## Periodic tails
+
+Neither is explained.
+
+- **2 s.** On one-core machines, p99 alternates between 9 and 18 ms, also in phases without a log, and in step on 100 machines.
+  It is absent on one machine and in the rehearsal, whose odd and even seconds both have a median of 12.9 ms. Our only periodic
+  work at 2 s sorts at most 256 hot pages, and has none without a log. So we suspect the machines. But a busy loop on idle
+  one-core machines showed no clear period, and a UDP ping only two delays of 64 and 78 ms, 2 s apart.
+- **5 s.** One more run of overload.toml on a disk had no second above 6 ms. The candidates are the kernel's write-back of the
+  history files, `bench`'s progress line, and at low log rates the archive's `upload_interval`.
+
+## Figures that were not measured again
+
+- A restart with 1.09 GB of lag (`max_apply_lag = "1050GB"`, `--policy age`) failed no read and recovered in 1.3 s.
+- On a separate 32-core VM, earlier code held the loss of a server (12 s of copying, p99 0.98 ms), and of a zone in one of two runs
+  (34 s, 1.23 ms). The figures in `docs/placement.md` are from a quarter of the cores on a shared VM, so the two do not compare.
