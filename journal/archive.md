@@ -54,3 +54,9 @@ copy is damaged. The last needs the whole log since the shard's snapshot; wiping
 - `object_store` lists a missing directory as empty. An unmount during a retention pass would have made every pack look
   abandoned, and a write that raced with it created the directory again and counted as archived. Listings, missing objects
   and finished writes now check that the identity file is still there.
+
+## Recovery times of other runs
+
+A run on 20 cores with `--time-scale 0.05` was stopped by its time limit before the restore. Its rebuild took 66.3 s, its
+export 26.4 s and its import 5.7 + 16.6 s. Earlier code took 59.1 s, 30.0 s and 6.4 + 19.9 s on 8 busy cores. It restored
+in 17.4 + 22.1 s on a separate 32-core VM, against the manual's 32.4 + 17.6 s on 12 cores; the two were not compared on one machine.

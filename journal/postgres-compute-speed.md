@@ -77,6 +77,10 @@ write in place of a write and a sync (185-198 against 167-201 us).
 The 0.77 was a wrong conclusion from medians of three: each run of one client is at one of two levels on either server, so a median
 takes one level or the other. The manual now gives means.
 
+In the final series on the separate VM, its host became contended during the runs with 32 and 64 clients, and both servers fell to
+2,500-4,800 transactions a second, at ratios of 1.11 and 1.01. The manual takes those two rows from a second machine. Two figures of
+earlier code were not measured again, and left the manual: a node start after 915 MB of WAL took 4.2 s, and an import of 6 GB to a disk 28 s.
+
 **CPU for each MB of WAL.** Counting the log node had cut ingest from 220 to 45 MB for each CPU second. That measurement included
 13 s in which the log only ran its timers and answered reports, at 2.8% of a core, for a backlog of only 40 MB. On a backlog of
 361 MB with 72-byte records, one replica takes 1.9 to 2.0 CPU seconds with two copies and the archive, and the stream 0.5 to 0.6.
