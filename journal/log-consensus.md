@@ -112,8 +112,10 @@ Session ids now start at an offset from the random id of the lineage's first epo
 A survivor that was still catching up from a snapshot had a state ahead of its log, and skipped the new epoch's first
 entries as already applied. An entry of a term that the state does not know is now always applied.
 
-One gap remains, and the manual states it. Four of five replicas without any record cannot tell a first start from one in
-which two of them have lost their disks and the other two have missed every record.
+Four of five replicas without any record cannot tell a first start from one in
+which two of them have lost their disks and the other two have missed every record. We first only documented that. A test then showed
+them electing a leader, so a log without records now needs every vote, or a majority of proven disks. Three replicas
+already behaved that way.
 
 ## What the simulator found
 

@@ -8,6 +8,7 @@ use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::message::Body;
+use super::quorum::proves_log_is_empty;
 use super::{Consensus, ELECTION_JITTER, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
 use crate::entry::LogPoint;
 use crate::storage::VoteRecord;
@@ -143,7 +144,11 @@ impl Consensus {
     /// Moves on if a quorum has voted, and the candidate's own vote is durable.
     pub(super) fn count_votes(&mut self) {
         let Role::Candidate(election) = &self.role else { return };
-        if !self.log.is_vote_durable() || !self.has_quorum(election.voters.values().copied()) {
+        let voters = election.voters.values().copied();
+        if !self.log.is_vote_durable()
+            || !self.has_quorum(voters.clone())
+            || (self.is_log_empty() && !proves_log_is_empty(voters, self.peer_ids.len() + 1))
+        {
             return;
         }
         if election.is_pre_vote { self.start_election(false) } else { self.become_leader() }

@@ -233,8 +233,11 @@ impl Consensus {
     }
 
     fn has_quorum(&self, supporters: impl IntoIterator<Item = DiskTrust>) -> bool {
-        let is_log_empty = self.log.get_end().position == self.start_position;
-        quorum::has_quorum(supporters, self.peer_ids.len() + 1, is_log_empty)
+        quorum::has_quorum(supporters, self.peer_ids.len() + 1, self.is_log_empty())
+    }
+
+    fn is_log_empty(&self) -> bool {
+        self.log.get_end().position == self.start_position
     }
 
     fn send_message(&mut self, receiver: ReplicaId, body: Body) {

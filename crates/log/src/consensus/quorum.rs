@@ -34,6 +34,16 @@ pub fn has_quorum(
     supporter_count - discounted_count > replica_count / 2
 }
 
+/// Returns whether `voters`, which hold no record, show that none was saved. Any voter that is not
+/// proven may have lost its disk, and a replica that has not voted may then hold the only copy.
+pub(super) fn proves_log_is_empty(
+    voters: impl ExactSizeIterator<Item = DiskTrust>,
+    replica_count: usize,
+) -> bool {
+    voters.len() == replica_count
+        || voters.filter(|trust| *trust == DiskTrust::Proven).count() > replica_count / 2
+}
+
 #[cfg(test)]
 mod tests {
     use super::DiskTrust::{Proven, Stale, Unproven};

@@ -94,6 +94,34 @@ async fn rolled_back_replica_without_its_mark_loses_nothing() {
 }
 
 #[tokio::test]
+async fn four_of_five_replicas_without_records_elect_no_leader() {
+    let cluster = LogCluster::start_with(5, |_| {}).await;
+    cluster.wait_for_all_replicas().await;
+    let [survivor, others @ ..] = cluster.find_roles::<5>().await;
+    let (wiped_replicas, lagging_replicas) = others.split_at(2);
+    lagging_replicas.iter().for_each(|id| cluster.kill_replica(*id));
+    let writer = cluster.client.open_writer().await.unwrap();
+    let batches = [append_batch(&writer, generate_batch(1)).await];
+
+    cluster.kill_replica(survivor);
+    for &id in wiped_replicas {
+        cluster.wipe_replica(id);
+        cluster.remove_mark(id);
+    }
+    others.iter().for_each(|id| cluster.start_replica(*id));
+    for id in others {
+        cluster.wait_for_status(id, "has started", |_| true).await;
+    }
+    cluster.assert_no_leader().await;
+
+    cluster.start_replica(survivor);
+    cluster.wait_for_all_replicas().await;
+    for id in others {
+        cluster.assert_replica_holds(id, &batches).await;
+    }
+}
+
+#[tokio::test]
 async fn full_disk_pushes_back_until_two_copies_allow_trimming() {
     let cluster =
         LogCluster::start_with(3, |config| config.max_log_size = Some(ByteSize::mib(192))).await;
