@@ -161,16 +161,18 @@ impl Store {
         let page = self.catalog.pages.activate_page(ordinal);
         let (previous, anchor_distance) = (page.head.last_record, page.anchor_distance);
         let has_short_chain = page.pending.length.record_count < MIN_GROUP_RECORDS as u64;
+        let starts_chain = page.pending.is_empty();
         if !page.is_present() {
             self.count_new_page(ordinal, position);
-        } else if page.pending.is_empty() {
-            self.cache_unwritten_base(ordinal);
         }
         let traits = describe_record(&*self.format, payload);
         self.counters.indexed_cost_nanos += u64::from(traits.cost_nanos);
         // A longer chain needs its replay, which keeps reads at its positions cheap.
         if traits.initializes_page && payload.len() >= MIN_DIRECT_IMAGE_BYTES && has_short_chain {
             return self.write_record_as_image(ordinal, position, payload);
+        }
+        if starts_chain && !traits.initializes_page {
+            self.cache_unwritten_base(ordinal);
         }
         let record = Record { position, previous, ordinal, anchor_distance, payload };
         let address = NewEntry::with_record(&record, |entry| self.append_to_journal(entry));
