@@ -1,14 +1,17 @@
 //! The state of every node of a cluster.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::Serialize;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::page_server::{GetServerStatus, ServerStatus};
+use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
+use surgepage_protocol::{NodeId, ReplicaId, ServerId, WorkerId};
 use tokio::time::timeout;
 
 use crate::{Client, ClientError};
@@ -39,6 +42,23 @@ impl<Id, Status> NodeStatus<Id, Status> {
     }
 }
 
+/// A problem of the cluster or of one of its nodes.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterProblem {
+    /// The node that reports it, such as `log-replica:0`, unless it follows from several nodes.
+    pub node: Option<String>,
+    /// The problem.
+    #[serde(flatten)]
+    pub problem: Problem,
+}
+
+impl fmt::Display for ClusterProblem {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.node.iter().try_for_each(|node| write!(formatter, "{node}: "))?;
+        self.problem.fmt(formatter)
+    }
+}
+
 /// The state of every node. Nodes answer independently, so it is not a snapshot of one instant.
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
@@ -46,6 +66,8 @@ pub struct ClusterStatus {
     pub log_replicas: Vec<NodeStatus<ReplicaId, ReplicaStatus>>,
     /// The page servers of the shard map, or without one those of the configuration, in id order.
     pub page_servers: Vec<NodeStatus<ServerId, ServerStatus>>,
+    /// The problems of all nodes and of the cluster, the most severe first.
+    pub problems: Vec<ClusterProblem>,
     /// The shard map, if a log replica returned it.
     #[serde(skip)]
     pub shard_map: Option<ShardMap>,
@@ -56,6 +78,27 @@ impl ClusterStatus {
     pub fn find_leader(&self) -> Option<&ReplicaStatus> {
         let replicas = self.log_replicas.iter().filter_map(|replica| replica.status.as_ref());
         replicas.filter(|status| status.leader == Some(status.id)).max_by_key(|status| status.term)
+    }
+
+    fn collect_problems(&self) -> Vec<ClusterProblem> {
+        let replicas = self.log_replicas.iter().filter_map(|replica| {
+            Some((NodeId::LogReplica(replica.id), replica.status.as_ref()?.problems.clone()))
+        });
+        let servers = self.page_servers.iter().filter_map(|server| {
+            Some((NodeId::PageServer(server.id), server.status.as_ref()?.list_problems()))
+        });
+        let mut problems = Vec::new();
+        if self.find_leader().is_none() {
+            let cause = "the log has no reachable leader";
+            let problem = Problem::new("no_leader", Impact::WritesStopped, cause);
+            problems.push(ClusterProblem { node: None, problem });
+        }
+        for (node, node_problems) in replicas.chain(servers) {
+            let attribute = |problem| ClusterProblem { node: Some(node.to_string()), problem };
+            problems.extend(node_problems.into_iter().map(attribute));
+        }
+        problems.sort_by_key(|entry| Reverse(entry.problem.impact));
+        problems
     }
 }
 
@@ -69,7 +112,8 @@ impl Client {
         });
         let (log_replicas, (shard_map, page_servers)) =
             tokio::join!(join_all(replica_calls), client.query_page_servers());
-        ClusterStatus { log_replicas, page_servers, shard_map }
+        let status = ClusterStatus { log_replicas, page_servers, problems: Vec::new(), shard_map };
+        ClusterStatus { problems: status.collect_problems(), ..status }
     }
 
     async fn query_page_servers(

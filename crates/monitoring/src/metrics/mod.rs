@@ -3,6 +3,7 @@
 mod log_replica;
 mod page_server;
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use prometheus_client::collector::Collector;
@@ -14,6 +15,7 @@ use prometheus_client::registry::Registry;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::node::ProcessUsage;
 use surgepage_protocol::control::page_server::ServerStatus;
+use surgepage_protocol::control::problem::{Impact, Problem};
 
 /// The status of one node.
 #[derive(Debug)]
@@ -35,8 +37,23 @@ impl NodeSnapshot {
         text
     }
 
+    /// Returns the problems that the node reports.
+    pub fn list_problems(&self) -> Vec<Problem> {
+        match self {
+            Self::LogReplica(status) => status.problems.clone(),
+            Self::PageServer(status) => status.list_problems(),
+        }
+    }
+
     /// Returns why the node is not ready for requests, if it is not.
     pub fn check_readiness(&self) -> Result<(), String> {
+        let failures: Vec<String> = (self.list_problems().iter())
+            .filter(|problem| problem.impact > Impact::Degraded)
+            .map(ToString::to_string)
+            .collect();
+        if !failures.is_empty() {
+            return Err(failures.join("\n"));
+        }
         match self {
             Self::LogReplica(status) if status.is_recovering => {
                 Err("the replica has no proof yet that its disk is current".to_owned())
@@ -60,6 +77,10 @@ impl Collector for NodeSnapshot {
         writer.write_family("surgepage_build_info", "The release.", [(version_label, 1.0)])?;
         let is_ready = self.check_readiness().is_ok();
         writer.write_value("surgepage_ready", "Whether /readyz succeeds.", is_ready.into())?;
+        let kinds: BTreeSet<String> =
+            self.list_problems().into_iter().map(|problem| problem.kind).collect();
+        let samples = kinds.into_iter().map(|kind| (vec![("kind", kind)], 1.0));
+        writer.write_family("surgepage_problem", "A problem that the node reports.", samples)?;
         match self {
             Self::LogReplica(status) => {
                 writer.write_table(PROCESS_METRICS, &status.process)?;

@@ -95,6 +95,7 @@ impl Worker {
             reads: self.reads.get_counters().statistics,
             replay: self.replay.get_statistics(),
             pages_repaired: self.scrubber.repaired_count,
+            problems: Vec::new(),
         }
     }
 }

@@ -9,6 +9,7 @@ use super::archive::{ArchiveStatus, PlacementStatus};
 use super::define_method;
 use super::node::ProcessUsage;
 use super::overrides::TimedOverride;
+use super::problem::Problem;
 use super::progress::PushbackStatus;
 use crate::lineage::{Lineage, Origin};
 use crate::shard::{ShardMap, ShardSet};
@@ -238,4 +239,6 @@ pub struct ReplicaStatus {
     pub placement: Option<PlacementStatus>,
     /// The process's resource use.
     pub process: ProcessUsage,
+    /// Its current problems. The leader adds those of the cluster.
+    pub problems: Vec<Problem>,
 }

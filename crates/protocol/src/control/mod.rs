@@ -7,6 +7,7 @@ pub mod log;
 pub mod node;
 pub mod overrides;
 pub mod page_server;
+pub mod problem;
 pub mod progress;
 pub mod statistics;
 

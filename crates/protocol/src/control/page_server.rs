@@ -5,6 +5,7 @@ use surgepage_format::{FileId, PageId, Position};
 
 use super::define_method;
 use super::node::ProcessUsage;
+use super::problem::Problem;
 use super::statistics::{ReadStatistics, ReplayStatistics};
 use crate::ServerId;
 use crate::lineage::Origin;
@@ -108,6 +109,21 @@ pub struct ServerStatus {
     pub process: ProcessUsage,
     /// Each worker's state, in index order.
     pub workers: Vec<WorkerStatus>,
+    /// The current problems that belong to no single worker.
+    pub problems: Vec<Problem>,
+}
+
+impl ServerStatus {
+    /// Returns the problems of the server and of its workers, without duplicates.
+    pub fn list_problems(&self) -> Vec<Problem> {
+        let mut problems = self.problems.clone();
+        for problem in self.workers.iter().flat_map(|worker| &worker.problems) {
+            if !problems.contains(problem) {
+                problems.push(problem.clone());
+            }
+        }
+        problems
+    }
 }
 
 /// The state of one worker. Counters start at 0 when its process starts.
@@ -174,6 +190,8 @@ pub struct WorkerStatus {
     pub reads: ReadStatistics,
     /// Its replay.
     pub replay: ReplayStatistics,
+    /// Its current problems.
+    pub problems: Vec<Problem>,
 }
 
 impl WorkerStatus {

@@ -1,6 +1,6 @@
 //! `surgepage status`.
 
-use anyhow::ensure;
+use anyhow::bail;
 use bytesize::ByteSize;
 use surgepage_client::{ClusterStatus, NodeStatus};
 use surgepage_protocol::control::archive::ArchiveStatus;
@@ -11,7 +11,8 @@ use surgepage_protocol::{NodeId, ReplicaId, ServerId};
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::table::format_table;
 
-/// Show the state of every node. The exit status is 1 if the log has no leader
+/// Show the state of every node. The exit status is 1 if the cluster cannot take writes or has
+/// diverged
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage status --cluster dev/cluster.toml")]
 pub struct Arguments {
@@ -25,7 +26,9 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let status = arguments.client.create_client()?.get_cluster_status().await;
     arguments.output.print(&status, format_status)?;
-    ensure!(status.find_leader().is_some(), "the log has no reachable leader");
+    if let Some(failure) = status.problems.iter().find(|entry| entry.problem.is_cluster_failure()) {
+        bail!("{failure}");
+    }
     Ok(())
 }
 
@@ -38,7 +41,9 @@ fn format_status(cluster: &ClusterStatus) -> String {
         &["PAGE SERVER", "ADDRESS", "SHARDS", "PAGES", "RECEIVED", "APPLY LAG", "MEMORY", "STATE"],
         cluster.page_servers.iter().map(format_server),
     );
-    [summarize_cluster(cluster).join("\n"), replicas, servers].join("\n\n")
+    let mut summary = summarize_cluster(cluster);
+    summary.extend(cluster.problems.iter().map(|problem| format!("problem: {problem}")));
+    [summary.join("\n"), replicas, servers].join("\n\n")
 }
 
 fn summarize_cluster(cluster: &ClusterStatus) -> Vec<String> {
