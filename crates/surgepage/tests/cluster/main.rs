@@ -6,6 +6,7 @@ mod bench_capture;
 mod checked_load;
 mod client_failover;
 mod commands;
+mod damage;
 mod harness;
 mod help;
 mod invalid_input;

@@ -27,63 +27,71 @@ use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
 /// Several election timeouts, after which a cluster that could elect a leader would have one.
 const NO_LEADER_DURATION: Duration = Duration::from_secs(2);
 
-struct LogCluster {
+pub struct LogCluster {
     cluster: TestCluster,
     client: Client,
 }
 
 impl LogCluster {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         Self::start_with(3, |_| {}).await
     }
 
-    async fn start_with(
+    pub async fn start_with(
         log_replica_count: u32,
         edit_config: impl FnOnce(&mut ClusterConfig),
     ) -> Self {
+        let cluster = Self::create(log_replica_count, edit_config);
+        cluster.start_all_replicas().await;
+        cluster
+    }
+
+    pub fn create(log_replica_count: u32, edit_config: impl FnOnce(&mut ClusterConfig)) -> Self {
         let layout = ClusterLayout { log_replica_count, ..ClusterLayout::default() };
         let cluster = TestCluster::create(layout, |config| {
             config.no_archive = true;
             edit_config(config);
         });
-        let cluster = Self { client: cluster.connect(), cluster };
-        cluster.list_replicas().into_iter().for_each(|id| cluster.start_replica(id));
-        cluster.wait_for_all_replicas().await;
-        cluster
+        Self { client: cluster.connect(), cluster }
     }
 
-    fn list_replicas(&self) -> Vec<ReplicaId> {
+    pub async fn start_all_replicas(&self) {
+        self.list_replicas().into_iter().for_each(|id| self.start_replica(id));
+        self.wait_for_all_replicas().await;
+    }
+
+    pub fn list_replicas(&self) -> Vec<ReplicaId> {
         self.get_config().log_replicas.iter().map(|replica| replica.id).collect()
     }
 
     /// Returns the leader and then the followers.
-    async fn find_roles<const COUNT: usize>(&self) -> [ReplicaId; COUNT] {
+    pub async fn find_roles<const COUNT: usize>(&self) -> [ReplicaId; COUNT] {
         let (leader, mut ids) = (self.find_leader().await, self.list_replicas());
         ids.sort_by_key(|id| NodeId::LogReplica(*id) != leader);
         ids.try_into().unwrap()
     }
 
-    fn start_replica(&self, id: ReplicaId) {
+    pub fn start_replica(&self, id: ReplicaId) {
         self.cluster.start(NodeId::LogReplica(id)).unwrap();
     }
 
-    fn kill_replica(&self, id: ReplicaId) {
+    pub fn kill_replica(&self, id: ReplicaId) {
         self.kill(NodeId::LogReplica(id));
     }
 
-    fn wipe_replica(&self, id: ReplicaId) {
+    pub fn wipe_replica(&self, id: ReplicaId) {
         self.wipe(NodeId::LogReplica(id)).unwrap();
     }
 
-    fn remove_mark(&self, id: ReplicaId) {
+    pub fn remove_mark(&self, id: ReplicaId) {
         let _ = std::fs::remove_file(surgepage_log_server::get_mark_path(self.get_config(), id));
     }
 
-    fn get_data_directory(&self, id: ReplicaId) -> PathBuf {
+    pub fn get_data_directory(&self, id: ReplicaId) -> PathBuf {
         self.get_config().log_replicas[id.0 as usize].data_directory.clone()
     }
 
-    async fn wait_for_status(
+    pub async fn wait_for_status(
         &self,
         id: ReplicaId,
         condition: &str,
@@ -95,7 +103,7 @@ impl LogCluster {
         .await
     }
 
-    async fn wait_for_all_replicas(&self) {
+    pub async fn wait_for_all_replicas(&self) {
         for id in self.list_replicas() {
             self.wait_for_status(id, "has recovered", |status| {
                 !status.is_recovering && status.is_current
@@ -104,19 +112,19 @@ impl LogCluster {
         }
     }
 
-    async fn assert_no_leader(&self) {
+    pub async fn assert_no_leader(&self) {
         let result = self.client.with_timeout(NO_LEADER_DURATION).get_saved_position().await;
         assert!(result.is_err(), "a leader was elected, and saved {result:?}");
     }
 
-    async fn connect_to_replica(&self, id: ReplicaId) -> Connection {
+    pub async fn connect_to_replica(&self, id: ReplicaId) -> Connection {
         let address = &self.get_config().log_replicas[id.0 as usize].address;
         let connector = Connector::new(self.get_config()).unwrap();
         connector.connect(address, Endpoint::LogReplica(id)).await.unwrap()
     }
 
     /// Reports `position` as the checkpoint of the first `server_count` page servers.
-    async fn report_checkpoint(&self, server_count: usize, position: Position) {
+    pub async fn report_checkpoint(&self, server_count: usize, position: Position) {
         for server in &self.get_config().page_servers[..server_count] {
             let report = ReportProgress {
                 worker: WorkerId { server: server.id, index: 0 },
@@ -131,7 +139,7 @@ impl LogCluster {
     }
 
     /// Asserts that the replica `id` itself serves `expected_batches`, which are consecutive.
-    async fn assert_replica_holds(&self, id: ReplicaId, expected_batches: &[SavedBatch]) {
+    pub async fn assert_replica_holds(&self, id: ReplicaId, expected_batches: &[SavedBatch]) {
         let end = expected_batches.last().unwrap().end;
         self.wait_for_status(id, "has caught up", |status| {
             !status.is_recovering && status.saved >= end
@@ -185,18 +193,18 @@ impl DerefMut for LogCluster {
 }
 
 /// Encodes `record_count` records of about 8 KB, for random pages.
-fn generate_batch(record_count: usize) -> Vec<u8> {
+pub fn generate_batch(record_count: usize) -> Vec<u8> {
     let encode_record =
         |_| encode_write(PageId::new(1, fastrand::u32(..)), 0, &[fastrand::u8(..); 8000]);
     (0..record_count).map(encode_record).collect::<Vec<_>>().concat()
 }
 
-async fn append_batch(writer: &Writer, records: Vec<u8>) -> SavedBatch {
+pub async fn append_batch(writer: &Writer, records: Vec<u8>) -> SavedBatch {
     let appended = writer.append(records.clone()).await.unwrap();
     SavedBatch { start: appended.start, end: appended.end, records: records.into() }
 }
 
-async fn append_megabytes(writer: &Writer, megabyte_count: usize) -> Vec<SavedBatch> {
+pub async fn append_megabytes(writer: &Writer, megabyte_count: usize) -> Vec<SavedBatch> {
     let mut batches = Vec::new();
     for _ in 0..megabyte_count {
         batches.push(append_batch(writer, generate_batch(125)).await);
