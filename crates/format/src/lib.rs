@@ -6,6 +6,7 @@ mod checksum;
 mod ids;
 pub mod native;
 mod record_format;
+mod validation;
 
 pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
 pub use checksum::{combine_checksums, compute_checksum, compute_pair_checksum};
@@ -14,6 +15,7 @@ pub use record_format::{
     MAX_PAGE_RECORD_BYTES, RecordError, RecordFormat, RecordSink, RecordTraits, RedoError,
     Truncation,
 };
+pub use validation::split_and_validate_batch;
 
 /// The size of every page in bytes.
 pub const PAGE_SIZE: usize = 8192;

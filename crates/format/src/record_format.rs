@@ -40,7 +40,9 @@ pub trait RecordFormat: Send + Sync {
 
 /// Receives the output of [`RecordFormat::split_batch`].
 ///
-/// Positions never decrease, and no page is changed twice at one position.
+/// Positions are after the batch's start, at most its end, and never decrease. No page gets two
+/// records at one position, or a record and a truncation that removes it. The log leader refuses a
+/// batch that breaks a rule.
 pub trait RecordSink {
     /// Takes a record for `page_id`. Its payload is the concatenation of `payload_parts`, and
     /// has at most [`MAX_PAGE_RECORD_BYTES`] bytes.

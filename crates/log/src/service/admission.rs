@@ -7,7 +7,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use surgepage_controller::pushback::{Admission, WriteLimiter};
-use surgepage_format::{PageId, Position, RecordFormat, RecordSink, Truncation};
+use surgepage_format::{
+    PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
+};
 use surgepage_protocol::message::{Append, Appended};
 use surgepage_protocol::{ServiceError, WriterId};
 
@@ -158,8 +160,7 @@ impl AppendAdmission {
         if batch.get_end() > MAX_LOG_END {
             return Err(ServiceError::invalid(format!("the log cannot end past {MAX_LOG_END}")));
         }
-        self.format
-            .split_batch(start, batch.records, &mut DiscardingSink)
+        split_and_validate_batch(&*self.format, start, batch.records, &mut DiscardingSink)
             .map_err(ServiceError::invalid)?;
         proposer.propose_batch(&batch);
         Ok(Appended { start, end: batch.get_end() })

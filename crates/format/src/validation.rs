@@ -1,0 +1,112 @@
+//! Checks a format's output against the rules of [`RecordSink`], on which page servers rely.
+
+use crate::{
+    MAX_PAGE_RECORD_BYTES, PageId, Position, RecordError, RecordFormat, RecordSink, Truncation,
+};
+
+/// Calls [`RecordFormat::split_batch`], and fails if the output breaks a rule of [`RecordSink`].
+pub fn split_and_validate_batch(
+    format: &dyn RecordFormat,
+    start: Position,
+    batch: &[u8],
+    sink: &mut impl RecordSink,
+) -> Result<(), RecordError> {
+    let mut validator = Validator {
+        sink,
+        start,
+        end: start + batch.len() as u64,
+        position: start + 1,
+        page_ids: Vec::new(),
+        truncations: Vec::new(),
+        error: None,
+    };
+    format.split_batch(start, batch, &mut validator)?;
+    validator.finish_position();
+    validator.error.map_or(Ok(()), Err)
+}
+
+struct Validator<'a, Sink> {
+    sink: &'a mut Sink,
+    start: Position,
+    end: Position,
+    /// The position of `page_ids` and `truncations`.
+    position: Position,
+    page_ids: Vec<PageId>,
+    truncations: Vec<Truncation>,
+    error: Option<RecordError>,
+}
+
+impl<Sink> Validator<'_, Sink> {
+    #[cold]
+    fn record_error(&mut self, reason: String) {
+        let offset = self.position.bytes_since(self.start) as usize - 1;
+        self.error.get_or_insert(RecordError { offset, reason });
+    }
+
+    #[inline]
+    fn advance_position(&mut self, position: Position) {
+        let range = self.position..=self.end;
+        if !range.contains(&position) {
+            let (min, max) = range.into_inner();
+            self.record_error(format!(
+                "split_batch gave position {position}, outside {min}..={max}"
+            ));
+        } else if position != self.position {
+            self.finish_position();
+            self.position = position;
+        }
+    }
+
+    #[inline]
+    fn finish_position(&mut self) {
+        if self.page_ids.len() + self.truncations.len() > 1
+            && let Some(page_id) = self.find_repeated_page()
+        {
+            let position = self.position;
+            self.record_error(format!(
+                "split_batch changes page {page_id} twice at position {position}"
+            ));
+        }
+        self.page_ids.clear();
+        self.truncations.clear();
+    }
+
+    fn find_repeated_page(&mut self) -> Option<PageId> {
+        self.page_ids.sort_unstable();
+        let page_ids = &self.page_ids;
+        let find_removed_page = |truncation: &Truncation| {
+            let start = page_ids.partition_point(|id| id.file < truncation.first_file);
+            let ids = page_ids[start..].iter().take_while(|id| id.file <= truncation.last_file);
+            ids.copied().find(|id| truncation.removes_page(*id))
+        };
+        let duplicate = page_ids.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0]);
+        duplicate.or_else(|| self.truncations.iter().find_map(find_removed_page))
+    }
+}
+
+impl<Sink: RecordSink> RecordSink for Validator<'_, Sink> {
+    fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
+        self.advance_position(position);
+        self.page_ids.push(page_id);
+        let byte_count: usize = payload_parts.iter().map(|part| part.len()).sum();
+        if byte_count > MAX_PAGE_RECORD_BYTES {
+            self.record_error(format!(
+                "the payload for page {page_id} has {byte_count} bytes; the limit is \
+                 {MAX_PAGE_RECORD_BYTES}"
+            ));
+        }
+        self.sink.push_record(page_id, position, payload_parts);
+    }
+
+    fn push_truncation(&mut self, position: Position, truncation: Truncation) {
+        self.advance_position(position);
+        self.truncations.push(truncation);
+        let Truncation { first_file, last_file, .. } = truncation;
+        if first_file > last_file {
+            self.record_error(format!(
+                "a truncation has first_file {first_file}, above its last_file {last_file}"
+            ));
+        }
+        self.sink.push_truncation(position, truncation);
+    }
+}
