@@ -11,6 +11,10 @@ use surgepage_format::compute_checksum;
 use uuid::Uuid;
 
 const IDENTITY_FILE: &str = "identity.toml";
+const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// Starts the line of a metadata file that names the node which wrote it.
+const OWNER_PREFIX: &str = "# written by ";
 
 /// Whose data a directory holds. It is the contents of `identity.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +37,12 @@ pub enum DirectoryError {
     /// Another process holds the lock.
     #[error("data directory {path} is in use by another process")]
     Locked { path: PathBuf },
+    /// The directory has data, but nothing says whose.
+    #[error(
+        "data directory {path} holds {file_name} but no {IDENTITY_FILE}, so its owner is unknown. \
+         Restore {IDENTITY_FILE}, or start on an empty directory"
+    )]
+    MissingIdentity { path: PathBuf, file_name: String },
     /// The directory belongs to another cluster, node or release.
     #[error("data directory {path} has {key} {found}, but this node expects {expected}")]
     Mismatch { path: PathBuf, key: &'static str, found: String, expected: String },
@@ -52,17 +62,23 @@ pub struct DiskSpace {
 pub struct DataDirectory {
     path: PathBuf,
     locked_directory: File,
+    /// The node and the cluster of the identity file, if that is readable.
+    owner: Option<String>,
 }
 
 impl DataDirectory {
     /// Locks the directory `path` and checks that it has `identity`. A missing directory is
-    /// created, and one without an identity file gets one.
+    /// created, and an empty one gets an identity file.
     pub fn open(path: &Path, identity: &Identity) -> Result<Self, DirectoryError> {
         let to_error = |error| DirectoryError::Io { path: path.to_owned(), error };
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(to_error)?;
-        let directory = Self::open_existing(path)?;
+        let mut directory = Self::open_existing(path)?;
         if !fs::exists(path.join(IDENTITY_FILE)).map_err(to_error)? {
+            if let Some(file_name) = directory.find_data_file().map_err(to_error)? {
+                return Err(DirectoryError::MissingIdentity { path: path.into(), file_name });
+            }
             directory.write_metadata(IDENTITY_FILE, identity).map_err(to_error)?;
+            directory = directory.load_owner();
             sync_directory(&path.join("..")).map_err(to_error)?;
         }
         let found = directory.read_identity()?;
@@ -87,10 +103,33 @@ impl DataDirectory {
         let to_error = |error| DirectoryError::Io { path: path.to_owned(), error };
         let locked_directory = File::open(path).map_err(to_error)?;
         match locked_directory.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), locked_directory }),
+            Ok(()) => {
+                Ok(Self { path: path.to_owned(), locked_directory, owner: None }.load_owner())
+            }
             Err(TryLockError::WouldBlock) => Err(DirectoryError::Locked { path: path.to_owned() }),
             Err(TryLockError::Error(error)) => Err(to_error(error)),
         }
+    }
+
+    fn load_owner(self) -> Self {
+        let identity = self.read_identity().ok();
+        let owner = identity.map(|own| format!("{} of cluster {}", own.node, own.cluster_id));
+        Self { owner, ..self }
+    }
+
+    /// Returns the name of an entry that a new directory would not have. The identity file,
+    /// unfinished metadata files, hidden files and `lost+found` do not count.
+    pub fn find_data_file(&self) -> io::Result<Option<String>> {
+        for entry in fs::read_dir(&self.path)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            let is_ignored = [IDENTITY_FILE, "lost+found"].contains(&name.as_str())
+                || name.starts_with('.')
+                || name.ends_with(TEMPORARY_SUFFIX);
+            if !is_ignored {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
     }
 
     /// Reads the identity file.
@@ -117,7 +156,8 @@ impl DataDirectory {
         })
     }
 
-    /// Reads the file `name` of [`Self::write_metadata`], if it exists.
+    /// Reads the file `name` of [`Self::write_metadata`], if it exists. A file that another node
+    /// wrote is an error.
     pub fn read_metadata<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
         let path = self.path.join(name);
         let parse_file = |bytes: Vec<u8>| {
@@ -125,7 +165,14 @@ impl DataDirectory {
             if !bytes.ends_with(format_checksum_line(text).as_bytes()) {
                 return Err(io::Error::other("it fails its checksum"));
             }
-            toml::from_slice(text).map_err(io::Error::other)
+            let text = str::from_utf8(text).map_err(io::Error::other)?;
+            let writer = text.lines().next_back().and_then(|line| line.strip_prefix(OWNER_PREFIX));
+            if let Some((writer, owner)) = writer.zip(self.owner.as_deref())
+                && writer != owner
+            {
+                return Err(io::Error::other(format!("it belongs to {writer}, not to {owner}")));
+            }
+            toml::from_str(text).map_err(io::Error::other)
         };
         match fs::read(&path).and_then(parse_file) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -139,8 +186,11 @@ impl DataDirectory {
     /// It blocks.
     pub fn write_metadata(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
         let mut text = toml::to_string(value).map_err(io::Error::other)?;
+        if let Some(owner) = self.owner.as_ref().filter(|_| name != IDENTITY_FILE) {
+            text += &format!("{OWNER_PREFIX}{owner}\n");
+        }
         text += &format_checksum_line(text.as_bytes());
-        let temporary_path = self.path.join(format!("{name}.tmp"));
+        let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
         let mut file = File::create(&temporary_path)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;

@@ -131,6 +131,32 @@ fn data_directory_refuses_a_second_process_and_another_identity() {
 }
 
 #[test]
+fn directory_and_metadata_of_an_unknown_or_other_owner_are_refused() {
+    let parent = tempfile::tempdir().unwrap();
+    let [(own_path, identity), (other_path, _)] = ["own", "other"].map(|name| {
+        let identity = Identity {
+            format_version: 1,
+            cluster_id: Uuid::new_v4(),
+            node: "log-replica:0".into(),
+        };
+        let path = parent.path().join(name);
+        std::fs::create_dir_all(path.join("lost+found")).unwrap();
+        let directory = DataDirectory::open(&path, &identity).unwrap();
+        directory.write_metadata("state.toml", &identity).unwrap();
+        (path, identity)
+    });
+    std::fs::copy(other_path.join("state.toml"), own_path.join("state.toml")).unwrap();
+    let directory = DataDirectory::open(&own_path, &identity).unwrap();
+    let message = directory.read_metadata::<Identity>("state.toml").unwrap_err().to_string();
+    assert!(message.contains("state.toml: it belongs to log-replica:0 of cluster"), "{message}");
+
+    std::fs::remove_file(other_path.join("identity.toml")).unwrap();
+    let message = DataDirectory::open(&other_path, &identity).unwrap_err().to_string();
+    assert!(message.contains("holds state.toml but no identity.toml"), "{message}");
+    assert!(!other_path.join("identity.toml").exists());
+}
+
+#[test]
 fn process_usage_is_positive() {
     let usage = get_process_usage();
     assert!(usage.cpu_seconds > 0.0 && usage.memory_bytes > 0 && usage.peak_memory_bytes > 0);

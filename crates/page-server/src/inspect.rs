@@ -6,7 +6,8 @@ use std::sync::Arc;
 use serde::Serialize;
 use surgepage_disk::{DataDirectory, DiskFile};
 use surgepage_format::{Position, RecordFormat};
-use surgepage_store::{ShardState, Store, StoreConfig};
+use surgepage_protocol::{ServerId, WorkerId};
+use surgepage_store::{ShardState, Store, StoreConfig, StoreOwner};
 
 use crate::ServerError;
 use crate::layout::{FORMAT_VERSION, ServerMetadata, StoreFiles, get_store_path};
@@ -51,22 +52,25 @@ pub fn inspect_server(
 ) -> Result<ServerInspection, ServerError> {
     let directory = DataDirectory::open_existing(path)?;
     let identity = directory.read_identity()?;
-    if !identity.node.starts_with("page-server:") || identity.format_version != FORMAT_VERSION {
+    let server = identity.node.strip_prefix("page-server:").and_then(|id| id.parse().ok());
+    let Some(server) = server.filter(|_| identity.format_version == FORMAT_VERSION) else {
         return Err(ServerError::Config(format!(
             "{} holds {} in format version {}; expected a page server in version {FORMAT_VERSION}",
             path.display(),
             identity.node,
             identity.format_version
         )));
-    }
+    };
     let metadata = ServerMetadata::load(&directory)?;
     let format = create_format(&metadata.record_format).map_err(ServerError::Config)?;
     let config = StoreConfig::new(metadata.shard_count, Position(0), 0);
     let mut workers = Vec::new();
     for worker_index in 0..metadata.worker_count {
         let path = get_store_path(directory.get_path(), worker_index);
+        let worker = WorkerId { server: ServerId(server), index: worker_index };
+        let owner = StoreOwner { cluster_id: identity.cluster_id, worker };
         let store = StoreFiles::open(&path, DiskFile::open_read_only)?
-            .read_store(config, format.clone())
+            .read_store(StoreConfig { owner, ..config }, format.clone())
             .map_err(|error| ServerError::Open { path, error })?;
         workers.push(inspect_store(store));
     }

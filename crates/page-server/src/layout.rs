@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use surgepage_disk::{DataDirectory, DiskFile, Identity, Operation, sync_directory};
+use surgepage_disk::{AlignedBuffer, DataDirectory, DiskFile, Identity, Operation, sync_directory};
 use surgepage_format::RecordFormat;
 use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
-use surgepage_store::{OpenError, Store, StoreConfig, StoreFile};
+use surgepage_protocol::shard::ShardMap;
+use surgepage_store::{MANIFEST_FILE_BYTES, OpenError, Store, StoreConfig, StoreFile};
 
 use crate::ServerError;
 
@@ -33,7 +34,10 @@ impl ServerMetadata {
     pub fn load(directory: &DataDirectory) -> io::Result<Self> {
         directory.read_metadata(METADATA_FILE)?.ok_or_else(|| {
             let path = directory.get_path().display();
-            io::Error::new(io::ErrorKind::NotFound, format!("{path} has no {METADATA_FILE}"))
+            let message = format!(
+                "{path} has no {METADATA_FILE}. Restore it, or start on an empty directory"
+            );
+            io::Error::new(io::ErrorKind::NotFound, message)
         })
     }
 
@@ -56,10 +60,14 @@ pub(crate) fn open_data_directory(
         worker_count: server.worker_count,
         shard_map_version: 0,
     };
-    if !fs::exists(directory.get_path().join(METADATA_FILE))? {
+    if directory.find_data_file()?.is_none() {
         expected.save(&directory)?;
     }
-    let stored = ServerMetadata::load(&directory)?;
+    let mut stored = ServerMetadata::load(&directory)?;
+    // Either file may be outdated. An unreadable map is replaced by the next one from the log.
+    if let Ok(Some(map)) = directory.read_metadata::<ShardMap>(SHARD_MAP_FILE) {
+        stored.shard_map_version = stored.shard_map_version.max(map.version);
+    }
     for (key, stored, expected) in [
         ("record_format", stored.record_format.clone(), expected.record_format),
         ("shard_count", stored.shard_count.to_string(), expected.shard_count.to_string()),
@@ -99,9 +107,38 @@ impl StoreFiles {
         config: StoreConfig,
         format: Arc<dyn RecordFormat>,
     ) -> Result<Store, OpenError> {
-        Store::open(config, format, |file, offset, buffer| {
+        let store = Store::open(config, format, |file, offset, buffer| {
             self.get_file(file).run_operation(Operation::Read, offset, buffer)
-        })
+        })?;
+        for file in StoreFile::ALL {
+            let (name, min_bytes) = (file.get_name(), store.compute_min_file_bytes(file));
+            let byte_count = self.get_file(file).get_length()?;
+            if byte_count < min_bytes {
+                return Err(OpenError::Corrupt(format!(
+                    "the file {name} has {byte_count} bytes, but the last commit needs {min_bytes}"
+                )));
+            }
+        }
+        Ok(store)
+    }
+
+    /// Writes the first manifest of `store` if it has none, before any other file gets data.
+    fn initialize_manifest(&self, store: &Store) -> Result<(), OpenError> {
+        let manifest_file = self.get_file(StoreFile::Manifest);
+        let mut buffer = AlignedBuffer::new(MANIFEST_FILE_BYTES);
+        manifest_file.run_operation(Operation::Read, 0, &mut buffer)?;
+        if buffer.iter().any(|byte| *byte != 0) {
+            return Ok(());
+        }
+        for file in StoreFile::ALL {
+            if file != StoreFile::Manifest && self.get_file(file).get_length()? > 0 {
+                return Err(OpenError::Corrupt("the file manifest is missing or empty".to_owned()));
+            }
+        }
+        let (offset, bytes) = store.encode_manifest();
+        buffer.truncate(bytes.len());
+        buffer.copy_from_slice(&bytes);
+        Ok(manifest_file.run_operation(Operation::DurableWrite, offset, &mut buffer)?)
     }
 }
 
@@ -117,7 +154,9 @@ pub(crate) fn open_store(
         sync_directory(&path.join(".."))?;
         let files = StoreFiles::open(path, DiskFile::open)?;
         files.get_file(StoreFile::Manifest).run_operation(Operation::Sync, 0, &mut [])?;
-        Ok((files.read_store(config, format.clone())?, files))
+        let store = files.read_store(config, format.clone())?;
+        files.initialize_manifest(&store)?;
+        Ok((store, files))
     };
     match open_or_create() {
         Err(OpenError::Corrupt(reason)) => {

@@ -42,6 +42,7 @@ impl Store {
             journal: self.journal.get_range(),
             history: self.history.get_range(),
             checkpoint: self.checkpointer.latest,
+            provenance: Some(self.record_provenance()),
             ..self.committed
         };
         if manifest == self.committed && self.images.retired_slots.is_empty() {
@@ -62,6 +63,12 @@ impl Store {
         });
         self.advance_commit();
         true
+    }
+
+    /// Returns the offset and the bytes of the last commit in the manifest file. A caller that
+    /// writes them when it creates the store can treat an empty manifest file as damage.
+    pub fn encode_manifest(&self) -> (u64, Vec<u8>) {
+        self.committed.encode()
     }
 
     /// Returns whether a commit is running.

@@ -2,9 +2,16 @@
 
 use surgepage_format::Position;
 
+use crate::StoreOwner;
+
 /// The settings of a [`crate::Store`].
 #[derive(Clone, Copy, Debug)]
 pub struct StoreConfig {
+    /// The only worker that may open the store.
+    pub owner: StoreOwner,
+    /// A random number that selects the first journal address of a new store. Addresses salt the
+    /// checksums, so no entry is valid in another store.
+    pub address_seed: u32,
     /// The cluster's shard count. Fixed when the store is created.
     pub shard_count: u32,
     /// The received position of a new store.
@@ -23,6 +30,8 @@ impl StoreConfig {
     /// Creates the default settings.
     pub fn new(shard_count: u32, start_position: Position, memory_limit_bytes: u64) -> Self {
         Self {
+            owner: StoreOwner::default(),
+            address_seed: 0,
             shard_count,
             start_position,
             memory_limit_bytes,

@@ -35,6 +35,7 @@ mod maintenance;
 mod manifest;
 mod memory;
 mod prefetch;
+mod provenance;
 mod read;
 mod reconstruction;
 mod recovery;
@@ -51,6 +52,8 @@ pub use error::{IngestError, InstallError, OpenError, ReadError};
 pub use io::{
     AlignedBuffer, BLOCK_BYTES, IoBuffer, IoKind, IoPriority, IoRequest, IoTag, StoreFile,
 };
+pub use manifest::MANIFEST_FILE_BYTES;
+pub use provenance::StoreOwner;
 pub use read::{ReadKind, ReadReply, ReadRequest, WaitCause};
 pub use status::{StoreCounters, StorePositions, StoreUsage};
 pub use store::Store;

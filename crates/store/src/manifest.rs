@@ -10,11 +10,13 @@ use surgepage_format::{Position, compute_checksum, mix_bits};
 use crate::OpenError;
 use crate::io::{BLOCK_BYTES, StoreFile};
 use crate::journal::{Address, JournalRange};
+use crate::provenance::Provenance;
 
 /// The version of all of a store's files.
 const FORMAT_VERSION: u32 = 1;
 
-pub(crate) const MANIFEST_FILE_BYTES: usize = 4 * BLOCK_BYTES;
+/// The used length of the manifest file.
+pub const MANIFEST_FILE_BYTES: usize = 4 * BLOCK_BYTES;
 
 const ENVELOPE_HEADER_BYTES: usize = 8;
 
@@ -74,15 +76,23 @@ pub(crate) struct Manifest {
     pub journal: JournalRange,
     pub history: JournalRange,
     pub checkpoint: CheckpointInfo,
+    /// It is encoded after the other fields. Manifests of release 0.1.0 end before it.
+    #[serde(skip)]
+    pub provenance: Option<Provenance>,
 }
 
 impl Manifest {
     /// Returns the offset and the bytes of the write that stores the manifest.
     pub fn encode(&self) -> (u64, Vec<u8>) {
         let mut block = Vec::new();
-        encode_envelope(&mut block, 0, &(FORMAT_VERSION, self));
+        encode_envelope(&mut block, 0, &(FORMAT_VERSION, self, self.provenance));
         block.resize(BLOCK_BYTES, 0);
         (self.sequence % 2 * 2 * BLOCK_BYTES as u64, block.repeat(2))
+    }
+
+    /// Returns the length of a file that no newer manifest can have been cut from.
+    pub fn get_min_file_bytes(&self) -> u64 {
+        if self.sequence == 0 { 0 } else { MANIFEST_FILE_BYTES as u64 }
     }
 
     /// Returns the newest manifest in `file`, or `None` if the store has never committed.
@@ -97,7 +107,12 @@ impl Manifest {
                     "its format version is {version}, but this release reads {FORMAT_VERSION}"
                 )));
             }
-            manifests.push(postcard::from_bytes(fields).map_err(to_error)?);
+            let (mut manifest, rest) =
+                postcard::take_from_bytes::<Self>(fields).map_err(to_error)?;
+            if !rest.is_empty() {
+                manifest.provenance = postcard::from_bytes(rest).map_err(to_error)?;
+            }
+            manifests.push(manifest);
         }
         if manifests.is_empty() && file.iter().any(|byte| *byte != 0) {
             return Err(OpenError::Corrupt(

@@ -20,10 +20,11 @@ use crate::journal::{
 };
 use crate::manifest::{CheckpointInfo, MANIFEST_FILE_BYTES, Manifest, decode_envelope};
 use crate::memory::RegionPool;
+use crate::provenance::{Provenance, build_mismatch_error};
 use crate::slots::SlotAllocator;
 use crate::{OpenError, Store, StoreConfig};
 
-type ReadFile<'a> = &'a mut dyn FnMut(StoreFile, u64, &mut [u8]) -> io::Result<()>;
+pub(crate) type ReadFile<'a> = &'a mut dyn FnMut(StoreFile, u64, &mut [u8]) -> io::Result<()>;
 
 /// The state of the last commit.
 pub(crate) struct Recovery {
@@ -50,6 +51,7 @@ impl Store {
         let mut recovery = Recovery::load_checkpoint(manifest, &mut read_file)?;
         recovery.apply_journal(format.as_ref(), &mut read_file)?;
         recovery.load_last_history_segment(&mut read_file)?;
+        recovery.check_provenance(&mut read_file)?;
         let slots = recovery.find_free_slots(config.spare_slot_fraction)?;
         Ok(Self::from_recovery(config, format, recovery, slots))
     }
@@ -58,7 +60,9 @@ impl Store {
 fn read_manifest(config: &StoreConfig, read_file: ReadFile<'_>) -> Result<Manifest, OpenError> {
     let mut file = AlignedBuffer::new(MANIFEST_FILE_BYTES);
     read_file(StoreFile::Manifest, 0, &mut file)?;
-    let journal_start = config.segment_bytes as u64;
+    let address_offset = u64::from(config.address_seed) * config.segment_bytes as u64;
+    let journal_start = config.segment_bytes as u64 + address_offset;
+    let history_start = HISTORY_START + address_offset;
     let manifest = Manifest::decode_newest(&file)?.unwrap_or(Manifest {
         sequence: 0,
         shard_count: config.shard_count,
@@ -67,9 +71,18 @@ fn read_manifest(config: &StoreConfig, read_file: ReadFile<'_>) -> Result<Manife
         applied: config.start_position,
         horizon: config.start_position,
         journal: JournalRange { start: journal_start, end: journal_start },
-        history: JournalRange { start: HISTORY_START, end: HISTORY_START },
+        history: JournalRange { start: history_start, end: history_start },
         checkpoint: CheckpointInfo { generation: 0, byte_count: 0, replay_start: journal_start },
+        provenance: Some(Provenance { owner: config.owner, ..Provenance::default() }),
     });
+    if let Some(Provenance { owner, .. }) = manifest.provenance
+        && owner != config.owner
+    {
+        return Err(OpenError::Incompatible(format!(
+            "its manifest belongs to {owner}, not to {}",
+            config.owner
+        )));
+    }
     if manifest.shard_count != config.shard_count {
         return Err(OpenError::Incompatible(format!(
             "it was created with shard_count = {}, not {}",
@@ -106,11 +119,18 @@ impl Recovery {
             CheckpointHeader {
                 summary: Summary::new(manifest.shard_count),
                 journal: create_table(info.replay_start),
-                history: create_table(HISTORY_START),
+                history: create_table(
+                    HISTORY_START + info.replay_start - manifest.segment_bytes as u64,
+                ),
             }
         } else {
             decode_checkpoint_item(&mut input, info)?
         };
+        let last_segment_offset = (header.journal.segments.len() - 1) * manifest.segment_bytes;
+        let last_segment_start = header.journal.start + last_segment_offset as u64;
+        if last_segment_start != info.replay_start & !(manifest.segment_bytes as u64 - 1) {
+            return Err(build_mismatch_error(info.get_file()));
+        }
         let mut pages = PageTable::default();
         let mut snapshot_ends = Vec::new();
         while !input.is_empty() {
@@ -221,6 +241,9 @@ impl Recovery {
         let mut page_slots = Vec::new();
         pages.expire_all_pages(self.manifest.horizon);
         let mut slots = SlotAllocator::new(spare_fraction);
+        if let Some(marker) = self.manifest.provenance.and_then(|own| own.image_marker) {
+            slots.claim_slot(marker.slot);
+        }
         for ordinal in 0..pages.get_stripe_count() * STRIPE_PAGES {
             pages.collect_slots(ordinal, &mut page_slots);
             if let Some(slot) = page_slots.drain(..).find(|slot| !slots.claim_slot(*slot)) {

@@ -45,6 +45,13 @@ impl SlotAllocator {
         self.free_count
     }
 
+    /// Returns the slot after the last used one.
+    pub fn find_used_end(&self) -> u32 {
+        self.extents.iter().rposition(|extent| *extent != u64::MAX).map_or(0, |index| {
+            (index as u32 + 1) * EXTENT_SLOTS - self.extents[index].leading_ones()
+        })
+    }
+
     /// Marks `slot` as used during recovery. Returns whether it was free.
     pub fn claim_slot(&mut self, slot: u32) -> bool {
         while self.get_slot_count() <= slot.into() {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use slotmap::DenseSlotMap;
 use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat};
+use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::cache::PageCache;
@@ -31,6 +32,7 @@ pub struct Store {
     pub(crate) format: Arc<dyn RecordFormat>,
     /// Every record up to here is indexed.
     pub(crate) received: Position,
+    pub(crate) received_origin: Option<Origin>,
     /// No new read may be older. At most `received`.
     pub(crate) horizon: Position,
 
@@ -71,6 +73,7 @@ impl Store {
             config,
             format,
             received: manifest.received,
+            received_origin: manifest.provenance.and_then(|provenance| provenance.origin),
             horizon: manifest.horizon,
             directory: StripeDirectory::new(&catalog.pages, config.shard_count),
             ingest: IngestState::new(&catalog, manifest.received),

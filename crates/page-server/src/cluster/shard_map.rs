@@ -72,6 +72,10 @@ async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetada
             return tracing::warn!(%error, "cannot store the shard map's version");
         }
         *metadata = new_metadata;
+    } else if server.directory.read_metadata(SHARD_MAP_FILE).ok().flatten().as_ref() != Some(&map)
+        && let Err(error) = server.directory.write_metadata(SHARD_MAP_FILE, &map)
+    {
+        tracing::warn!(%error, "cannot repair {SHARD_MAP_FILE}");
     }
     for worker in &server.workers {
         let shards = AssignedShards::new(&map, worker.id);

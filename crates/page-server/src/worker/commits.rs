@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use surgepage_protocol::lineage::Origin;
 use surgepage_store::Store;
 
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
@@ -53,7 +54,13 @@ impl CommitPacer {
         }
     }
 
-    pub fn start_requested_commit(&mut self, store: &mut Store, now: Instant) {
+    /// `origin` is that of the received position.
+    pub fn start_requested_commit(
+        &mut self,
+        store: &mut Store,
+        origin: Option<Origin>,
+        now: Instant,
+    ) {
         if store.is_committing() {
             return;
         }
@@ -61,6 +68,7 @@ impl CommitPacer {
         if std::mem::take(&mut self.is_requested) {
             self.last_start = now;
             self.started_count += 1;
+            store.set_received_origin(origin);
             // A store that has not changed is already durable.
             self.finished_count += u64::from(!store.start_commit());
         }

@@ -102,7 +102,8 @@ impl Scheduler {
             }
             let now = Instant::now();
             has_worked |= worker.run_background_quantum(now, now + BACKGROUND_QUANTUM);
-            worker.commits.start_requested_commit(&mut worker.store, now);
+            let origin = worker.find_received_origin();
+            worker.commits.start_requested_commit(&mut worker.store, origin, now);
             self.last_background_turn = now;
         }
         worker.io.submit_requests(&mut worker.store);

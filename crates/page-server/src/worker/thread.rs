@@ -9,7 +9,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
-use surgepage_store::StoreConfig;
+use surgepage_store::{StoreConfig, StoreOwner};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_local};
@@ -17,7 +17,7 @@ use tokio::task::{JoinSet, spawn_local};
 use super::commits::CommitPacer;
 use super::connection::serve_connection;
 use super::handle::{Mailbox, Message};
-use super::lineage::read_lineage;
+use super::lineage::{drop_shards_without_origin, recover_lineage};
 use super::progress::report_progress;
 use super::readiness::Readiness;
 use super::replay::ReplayDriver;
@@ -80,17 +80,23 @@ fn pin_thread(cpu: usize) -> io::Result<()> {
 fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError> {
     let config = &server.config;
     let path = get_store_path(server.directory.get_path(), id.index);
-    let store_config =
-        StoreConfig::new(config.shard_count, config.start_position, server.memory.store_bytes);
+    let store_config = StoreConfig {
+        owner: StoreOwner { cluster_id: config.cluster_id, worker: id },
+        // A larger seed would lengthen every address in a checkpoint.
+        address_seed: fastrand::u32(..1 << 27),
+        ..StoreConfig::new(config.shard_count, config.start_position, server.memory.store_bytes)
+    };
     let start = Instant::now();
-    let (store, files) = open_store(&path, store_config, &server.format)
+    let (mut store, files) = open_store(&path, store_config, &server.format)
         .map_err(|error| ServerError::Open { path, error })?;
     let (now, positions) = (Instant::now(), store.get_positions());
     tracing::info!(worker = id.index, %positions.received, %positions.applied, elapsed = ?now - start, "opened the store");
+    drop_shards_without_origin(&server, &mut store);
     let mut assignment = Assignment::default();
     assignment.record_durable_shards(&store);
     // A shard becomes ready only after a subscription.
     let is_lineage_current = assignment.get_ready_count() > 0;
+    let lineage = is_lineage_current.then(|| recover_lineage(&server, id.index, &store));
     Ok(Worker {
         id,
         store,
@@ -98,7 +104,7 @@ fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError>
         assignment,
         log: LogState {
             saved: positions.received,
-            lineage: read_lineage(&server.directory, id.index)?,
+            lineage: lineage.transpose()?.unwrap_or_default(),
             is_lineage_current,
             progress: Default::default(),
             last_frame_time: now,

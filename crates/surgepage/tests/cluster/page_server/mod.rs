@@ -2,7 +2,9 @@
 //!
 //! Most clusters have no archive, so a rebuild or a repair can only come from the other copy.
 
+mod custom_format;
 mod disk_faults;
+mod lineage;
 mod log_sources;
 mod rebuilds;
 mod requests;
