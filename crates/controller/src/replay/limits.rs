@@ -44,7 +44,8 @@ impl LimitEstimator {
         let chain_usage =
             convert_delay_to_usage(sample.overdue_replay_time, THROTTLED_OVERDUE_SECONDS);
         let usages = [
-            (Resource::Memory, sample.memory_usage),
+            // A pending record that leaves memory costs each read of its page a disk read.
+            (Resource::Memory, sample.memory_usage.max(sample.record_memory_usage)),
             (Resource::DiskSpace, 1.0 - (1.0 - sample.disk_usage) / DISK_RESERVE_FRACTION),
             (Resource::PageChain, chain_usage),
         ];
