@@ -21,7 +21,7 @@ fn create_limiter(shard_count: u32) -> WriteLimiter<u64> {
         ..ShardCopies::default()
     });
     let map = ShardMap { shards: shards.collect(), ..ShardMap::default() };
-    WriteLimiter::new(Duration::ZERO, Position(0), BOUND, &map)
+    WriteLimiter::new(Duration::ZERO, Position(0)..Position(0), BOUND, &map)
 }
 
 fn create_report(server: u32, applied: u64) -> ReportProgress {

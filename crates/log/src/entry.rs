@@ -22,6 +22,7 @@ use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::{DecodeError, LeaseId, WriterId};
 
+use crate::annotations::Annotation;
 use crate::state::{EncodedShardMap, Lease};
 
 /// The size of an entry without commands.
@@ -39,10 +40,14 @@ const ARENA_BYTES: usize = 8 << 20;
 /// Enough for the entries that a replica keeps in memory.
 const MAX_FULL_ARENAS: usize = 12;
 
-/// A change to the replicated state that holds no records. New variants go at the end.
+/// A change to the replicated state that holds no records. A version-1 replica cannot decode a new
+/// variant, so new state is an [`Annotation`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ControlCommand {
-    OpenWriter { writer: WriterId, is_exclusive: bool },
+    OpenWriter {
+        writer: WriterId,
+        is_exclusive: bool,
+    },
     CloseWriter(WriterId),
     SetLease(LeaseId, Lease),
     ReleaseLease(LeaseId),
@@ -50,12 +55,25 @@ pub(crate) enum ControlCommand {
     SetShardMap(EncodedShardMap),
     SetOverrides(Vec<TimedOverride>),
     StartTerm(Position, Origin),
+    /// Encoded as [`Self::NO_EFFECT`] and then JSON.
+    #[serde(skip)]
+    Annotate(Annotation),
 }
 
 impl ControlCommand {
+    const NO_EFFECT: Self = Self::AdvanceHorizon(Position(0));
+
+    pub fn encode(&self) -> Vec<u8> {
+        let Self::Annotate(annotation) = self else { return crate::encode_postcard(self) };
+        let mut bytes = crate::encode_postcard(&Self::NO_EFFECT);
+        serde_json::to_writer(&mut bytes, annotation).expect("an annotation serializes to JSON");
+        bytes
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        postcard::from_bytes(bytes)
-            .map_err(|error| DecodeError(format!("a control command is invalid: {error}")))
+        let (command, json) = postcard::take_from_bytes(bytes)
+            .map_err(|error| DecodeError(format!("a control command is invalid: {error}")))?;
+        Ok(serde_json::from_slice(json).map_or(command, Self::Annotate))
     }
 }
 
@@ -249,7 +267,7 @@ impl EntryBuilder {
     }
 
     pub fn push_control(&mut self, command: &ControlCommand) {
-        self.push_command(CONTROL_WRITER, 0, &crate::encode_postcard(command));
+        self.push_command(CONTROL_WRITER, 0, &command.encode());
     }
 
     fn push_command(&mut self, writer: WriterId, sequence: u64, bytes: &[u8]) {

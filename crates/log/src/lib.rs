@@ -4,10 +4,12 @@
 //! [`storage`] performs its writes and reads on an abstract disk. [`fanout`] turns committed
 //! entries into each subscriber's frames.
 
+mod annotations;
 mod consensus;
 pub mod entry;
 pub mod fanout;
 mod local_log;
+mod peer_processes;
 mod replica;
 mod request;
 mod service;
@@ -19,6 +21,7 @@ mod tests;
 pub use consensus::quorum::has_quorum;
 pub use consensus::{EntryRead, Message};
 pub use local_log::LocalLog;
+pub use peer_processes::PeerProcesses;
 pub use replica::{Output, Replica, TICK_INTERVAL};
 pub use request::{Reply, Request, RequestToken, Response};
 pub use state::{LogState, MAX_SESSIONS};

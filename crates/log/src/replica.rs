@@ -9,6 +9,7 @@ use bytes::Bytes;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::{DiskTrust, ReplicaStatus};
+use surgepage_protocol::control::problem::Problem;
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardMap;
@@ -18,7 +19,7 @@ use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::Entry;
 use crate::service::{LeaderService, SavedHistory};
 use crate::storage::{ReadError, RecoveredLog, StorageWrite};
-use crate::{EntryRead, Limits, LocalLog, Message, Reply, Request, RequestToken};
+use crate::{EntryRead, Limits, LocalLog, Message, PeerProcesses, Reply, Request, RequestToken};
 
 /// How often [`Replica::handle_tick`] should be called.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -48,6 +49,8 @@ pub struct Replica {
     consensus: Consensus,
     /// Present exactly while `consensus` is the leader.
     service: Option<LeaderService>,
+    /// The processes whose messages count. The shell tells it which one each address leads to.
+    pub peer_processes: PeerProcesses,
     saved_history: SavedHistory,
     archived: Position,
     /// See [`Self::offer_shard_map`]. It has version 0 without an offer.
@@ -74,6 +77,7 @@ impl Replica {
             format,
             limits,
             service: None,
+            peer_processes: PeerProcesses::default(),
             offered_map: ShardMap::default(),
             saved_history: SavedHistory::default(),
             earlier_pushback_time: Duration::ZERO,
@@ -118,6 +122,10 @@ impl Replica {
 
     /// Takes a message from another replica, whose epoch has passed [`Self::accepts_peer_epoch`].
     pub fn handle_message(&mut self, message: Message) {
+        let now = self.consensus.get_time();
+        if !self.peer_processes.admit_message(now, message.sender, message.incarnation) {
+            return;
+        }
         self.consensus.handle_message(message);
         self.consensus.check_quorums();
         self.update_service();
@@ -309,8 +317,18 @@ impl Replica {
                 .collect(),
             pushback_seconds: (self.earlier_pushback_time + pushback_time).as_secs_f64(),
             is_disk_full: !self.consensus.has_space,
+            incarnation: Some(self.consensus.incarnation),
+            problems: self.list_problems(),
             ..ReplicaStatus::default()
         }
+    }
+
+    fn list_problems(&self) -> Vec<Problem> {
+        let mut problems = self.peer_processes.list_problems(self.consensus.get_time());
+        if let Some(service) = &self.service {
+            problems.extend(service.list_problems());
+        }
+        problems
     }
 
     fn update_service(&mut self) {

@@ -18,6 +18,7 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ServiceError, WriterId};
 
+use crate::annotations::{Annotations, JsonState};
 use crate::entry::{Batch, Command, ControlCommand, Entry};
 
 /// How many sessions the table holds. Opening another expires the least recently used one.
@@ -75,7 +76,7 @@ pub struct LogState {
     pub(crate) index: u64,
     /// No reader or lease needs an older position. It never passes a lease.
     pub horizon: Position,
-    shard_map: EncodedShardMap,
+    json: JsonState,
     sessions: BTreeMap<WriterId, Session>,
     session_use_count: u64,
     pub(crate) last_writer: WriterId,
@@ -93,7 +94,10 @@ impl LogState {
         Self {
             index: 0,
             horizon: start_position,
-            shard_map: ShardMap::default().into(),
+            json: JsonState {
+                shard_map: ShardMap::default().into(),
+                annotations: Annotations::default(),
+            },
             sessions: BTreeMap::new(),
             session_use_count: 0,
             last_writer: WriterId(0),
@@ -117,11 +121,24 @@ impl LogState {
 
     /// Returns the shard map.
     pub fn get_shard_map(&self) -> &Arc<ShardMap> {
-        &self.shard_map.map
+        &self.json.shard_map.map
     }
 
     pub(crate) fn get_shard_map_json(&self) -> Bytes {
-        self.shard_map.json.clone()
+        self.json.shard_map.json.clone()
+    }
+
+    pub(crate) fn get_annotations(&self) -> &Annotations {
+        &self.json.annotations
+    }
+
+    /// Returns the lowest writer or lease id that the current epoch's leader of `term` assigns.
+    ///
+    /// No id of a lost log may be assigned again. A start from empty disks draws another base. A
+    /// forced recovery skips many terms, and draws an offset within that gap, since an earlier
+    /// recovery may have started from the same disk. Ids stay below 2^53.
+    pub(crate) fn compute_first_id(&self, term: u64) -> u64 {
+        self.lineage.get_first_epoch() / 2 + (term << 20) + self.lineage.get_epoch() % (1 << 39)
     }
 
     pub(crate) fn find_open_exclusive_writer(&self) -> Option<WriterId> {
@@ -212,7 +229,10 @@ impl LogState {
                 }
                 self.lineage.start_term(start, origin)
             }
-            ControlCommand::SetShardMap(map) => self.shard_map = map,
+            ControlCommand::SetShardMap(map) => self.json.shard_map = map,
+            ControlCommand::Annotate(annotation) => {
+                self.json.annotations.apply_annotation(annotation)
+            }
         }
     }
 

@@ -159,14 +159,12 @@ impl Cluster {
         }
     }
 
-    /// Checks that some copy of each shard is within the lag bound. A new leader may also admit half
-    /// the bound before it has reports.
+    /// Checks that some copy of each shard is within the lag bound.
     fn check_apply_lag(&self) {
         let (saved, bound) = (self.pages.saved, self.world.config.max_apply_lag.as_u64());
         for shard in (0..self.world.config.shard_count).map(ShardId) {
             let mut copies = self.servers.iter().filter(|server| server.shards.0.contains(&shard));
-            let is_bounded = saved <= self.log.get_term_start() + bound / 2
-                || copies.any(|server| saved <= server.applied + bound);
+            let is_bounded = copies.any(|server| saved <= server.applied + bound);
             assert!(
                 is_bounded,
                 "P4: every copy of {shard:?} is more than {bound} bytes behind {saved}"

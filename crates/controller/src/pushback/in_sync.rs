@@ -46,6 +46,8 @@ struct WorkerState {
 #[derive(Debug)]
 pub(super) struct InSyncSet {
     max_apply_lag_bytes: u64,
+    /// The applied position of a worker that has not reported.
+    assumed_applied: Position,
     workers: BTreeMap<WorkerId, WorkerState>,
     /// The limits in force, lowest first.
     limits: BTreeMap<Resource, BTreeMap<(Position, WorkerId), ResourceLimit>>,
@@ -53,8 +55,9 @@ pub(super) struct InSyncSet {
 }
 
 impl InSyncSet {
-    pub fn new(max_apply_lag_bytes: u64) -> Self {
+    pub fn new(max_apply_lag_bytes: u64, applied: Position) -> Self {
         Self {
+            assumed_applied: applied,
             max_apply_lag_bytes,
             workers: BTreeMap::new(),
             limits: BTreeMap::new(),
@@ -76,12 +79,21 @@ impl InSyncSet {
         lowest_entries.map(|(&(_, worker), &limit)| (worker, limit))
     }
 
+    /// Returns the lowest applied position in the set.
+    pub fn get_applied_position(&self) -> Position {
+        let lowest_entry = self.limits.get(&Resource::ApplyLag).and_then(BTreeMap::first_key_value);
+        lowest_entry.map_or(self.assumed_applied, |(_, limit)| {
+            Position(limit.position_limit.0.saturating_sub(limit.window_bytes))
+        })
+    }
+
     /// Tracks exactly the workers that serve a shard. Until it reports, a new one is assumed to be
-    /// half the bound behind, so that writers need not wait for reports after an election.
-    pub fn set_shard_map(&mut self, now: Duration, log_end: Position, map: &ShardMap) {
+    /// at the lowest applied position, so writers neither wait for reports nor gain any headroom.
+    pub fn set_shard_map(&mut self, now: Duration, map: &ShardMap) {
+        self.assumed_applied = self.get_applied_position();
         let assumed_limit = ResourceLimit {
             resource: Resource::ApplyLag,
-            position_limit: log_end + self.max_apply_lag_bytes / 2,
+            position_limit: self.assumed_applied + self.max_apply_lag_bytes,
             window_bytes: self.max_apply_lag_bytes,
         };
         let groups: BTreeSet<_> = map.shards.iter().map(|copies| &copies.serving).collect();

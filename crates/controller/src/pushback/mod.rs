@@ -10,6 +10,7 @@ mod fair_queue;
 mod in_sync;
 mod receive_lag;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use surgepage_format::Position;
@@ -68,10 +69,16 @@ pub struct WriteLimiter<T> {
 }
 
 impl<T> WriteLimiter<T> {
-    /// Creates the limiter of a new leader.
-    pub fn new(now: Duration, log_end: Position, max_apply_lag_bytes: u64, map: &ShardMap) -> Self {
-        let mut workers = InSyncSet::new(max_apply_lag_bytes);
-        workers.set_shard_map(now, log_end, map);
+    /// Creates the limiter of a new leader. `unapplied_log` starts at an earlier leader's
+    /// [`Self::get_applied_position`], and ends with the log.
+    pub fn new(
+        now: Duration,
+        unapplied_log: Range<Position>,
+        max_apply_lag_bytes: u64,
+        map: &ShardMap,
+    ) -> Self {
+        let mut workers = InSyncSet::new(max_apply_lag_bytes, unapplied_log.start);
+        workers.set_shard_map(now, map);
         Self {
             workers,
             log_space_limit: None,
@@ -79,7 +86,7 @@ impl<T> WriteLimiter<T> {
             bucket: TokenBucket::new(BURST_DURATION),
             write_rate: SmoothedRatio::default(),
             tick_time: now,
-            tick_log_end: log_end,
+            tick_log_end: unapplied_log.end,
             has_delayed_append: false,
             status: None,
             pushback_time: Duration::ZERO,
@@ -87,8 +94,13 @@ impl<T> WriteLimiter<T> {
     }
 
     /// Takes a new shard map.
-    pub fn set_shard_map(&mut self, now: Duration, log_end: Position, map: &ShardMap) {
-        self.workers.set_shard_map(now, log_end, map);
+    pub fn set_shard_map(&mut self, now: Duration, map: &ShardMap) {
+        self.workers.set_shard_map(now, map);
+    }
+
+    /// Returns a position up to which some copy of every shard has applied the log.
+    pub fn get_applied_position(&self) -> Position {
+        self.workers.get_applied_position()
     }
 
     /// Sets the limit from the log replicas' own disks, whose resource is [`Resource::LogSpace`].
@@ -104,9 +116,13 @@ impl<T> WriteLimiter<T> {
         report: &ReportProgress,
     ) -> ProgressReply {
         self.workers.handle_report(now, saved, report);
+        ProgressReply { is_in_sync: self.is_in_sync(report.worker), ..self.build_reply(saved) }
+    }
+
+    /// Returns the reply to a worker that is not in sync.
+    pub fn build_reply(&self, saved: Position) -> ProgressReply {
         ProgressReply {
             saved,
-            is_in_sync: self.is_in_sync(report.worker),
             report_interval_micros: self.workers.get_report_interval().as_micros() as u64,
             next_append_bytes: self.queue.peek_next_size().unwrap_or(0),
             ..ProgressReply::default()

@@ -131,7 +131,7 @@ pub fn run_simulation(
     let copies = ShardCopies { serving: vec![WorkerId::default()], ..ShardCopies::default() };
     let map = ShardMap { shards: vec![copies], ..ShardMap::default() };
     let bound = settings.max_apply_lag_bytes;
-    let limiter = WriteLimiter::new(Duration::ZERO, Position(0), bound, &map);
+    let limiter = WriteLimiter::new(Duration::ZERO, Position(0)..Position(0), bound, &map);
     let mut leader = Leader { limiter, log_end: Position(0), next_arrival_in_batches: 0.0 };
     let mut worker = Worker::new(policy, settings);
     let (mut random, mut reports) = (Random(1), VecDeque::new());

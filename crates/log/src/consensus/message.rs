@@ -18,7 +18,7 @@ pub struct Message {
     /// The sender.
     pub sender: ReplicaId,
     /// The random number that the sender drew when its process started.
-    pub(crate) incarnation: u64,
+    pub incarnation: u64,
     pub(crate) term: u64,
     pub(crate) trust: DiskTrust,
     pub(crate) body: Body,

@@ -55,7 +55,7 @@ pub(crate) struct Consensus {
     peer_ids: Vec<ReplicaId>,
     start_position: Position,
     limits: Limits,
-    incarnation: u64,
+    pub incarnation: u64,
     /// The process that sent each peer's last message.
     peer_incarnations: BTreeMap<ReplicaId, u64>,
     random_state: u64,

@@ -4,12 +4,12 @@ mod admission;
 mod group_commit;
 mod overrides;
 mod proposer;
+mod rejected_reports;
 mod reports;
 mod retention;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,25 +18,31 @@ use surgepage_format::RecordFormat;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::{OpenedWriter, SavedPosition};
 use surgepage_protocol::control::overrides::TimedOverride;
+use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::{
     PushbackStatus, ReportProgress, Resource, ResourceLimit,
 };
-use surgepage_protocol::lineage::Origin;
+use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{ServiceError, WorkerId, WriterId};
+use surgepage_protocol::{ServiceError, WriterId};
 
 use self::admission::AppendAdmission;
 use self::overrides::OverrideTimer;
 use self::proposer::Proposer;
+use self::rejected_reports::RejectedReports;
 use self::reports::WorkerReports;
 use self::retention::LeaseDeadlines;
 pub(crate) use self::retention::SavedHistory;
+use crate::annotations::Annotation;
 use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::ControlCommand;
 use crate::{Limits, Reply, Request, RequestToken, Response};
 
 /// How often the horizon and the trim position advance.
 const RETENTION_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The applied position is replicated each time it advances by this part of `max_apply_lag`.
+const APPLIED_STEPS_PER_BOUND: u64 = 32;
 
 /// The bound on replies that await a commit.
 const MAX_WAITING_REPLIES: usize = 1 << 18;
@@ -54,7 +60,9 @@ pub(crate) struct LeaderService {
     shard_map_version: u64,
     next_retention_time: Duration,
     /// The workers that have more log than this leader. Appending would reuse their positions.
-    diverged_workers: BTreeMap<WorkerId, ServiceError>,
+    diverged_workers: RejectedReports,
+    /// The workers of processes that have a member's id, but not its address.
+    superseded_workers: RejectedReports,
 }
 
 /// Proposes a new leader's first commands. Returns the log's epoch.
@@ -94,8 +102,9 @@ impl LeaderService {
         let (now, mut proposer) = (consensus.get_time(), Proposer::new(consensus));
         let epoch = propose_term_start(&config, offered_map, &mut proposer, consensus);
         let map = consensus.log.get_state().get_shard_map();
-        let limiter =
-            WriteLimiter::new(now, proposer.get_log_end(), config.max_apply_lag.as_u64(), map);
+        let applied = proposer.state.get_annotations().applied.max(config.start_position);
+        let (log_end, bound) = (proposer.get_log_end(), config.max_apply_lag.as_u64());
+        let limiter = WriteLimiter::new(now, applied..log_end, bound, map);
         Self {
             term: consensus.get_vote().term,
             epoch,
@@ -107,7 +116,8 @@ impl LeaderService {
             reports: WorkerReports::new(now, map),
             shard_map_version: 0,
             next_retention_time: now,
-            diverged_workers: BTreeMap::new(),
+            diverged_workers: RejectedReports::default(),
+            superseded_workers: RejectedReports::default(),
         }
     }
 
@@ -117,6 +127,12 @@ impl LeaderService {
 
     pub fn list_overrides(&self, now: Duration) -> Vec<TimedOverride> {
         self.override_timer.list_overrides(now, &self.proposer)
+    }
+
+    /// Returns the problems of the cluster that this leader sees.
+    pub fn list_problems(&self) -> Vec<Problem> {
+        let workers = [&self.diverged_workers, &self.superseded_workers];
+        workers.into_iter().flat_map(RejectedReports::iterate_problems).cloned().collect()
     }
 
     pub fn get_next_poll_time(&self, consensus: &Consensus) -> Option<Duration> {
@@ -137,8 +153,8 @@ impl LeaderService {
         }
         let reply = match request {
             Request::Append(append) => {
-                if let Some(error) = self.diverged_workers.values().next() {
-                    return Some(Err(error.clone()));
+                if let Some(problem) = self.diverged_workers.iterate_problems().next() {
+                    return Some(Err(ServiceError::unavailable(&problem.cause)));
                 }
                 self.admission.enqueue_append(token, append, &mut self.proposer);
                 return None;
@@ -183,6 +199,10 @@ impl LeaderService {
         limiter.handle_tick(now, log_end);
         if now >= self.next_retention_time && self.is_active(consensus) {
             self.next_retention_time = now + RETENTION_INTERVAL;
+            self.replicate_applied_position();
+            for workers in [&mut self.diverged_workers, &mut self.superseded_workers] {
+                workers.remove_absent_workers(now, self.proposer.state.get_shard_map());
+            }
             self.override_timer.refresh_overrides(now, &mut self.proposer);
             self.lease_deadlines.advance_horizon(now, history, &self.config, &mut self.proposer);
             consensus.trim_position =
@@ -200,10 +220,9 @@ impl LeaderService {
         if map.version != self.shard_map_version {
             self.shard_map_version = map.version;
             self.reports.set_shard_map(map);
-            self.diverged_workers.retain(|worker, _| map.find_server(worker.server).is_some());
+            self.diverged_workers.remove_absent_workers(consensus.get_time(), map);
             self.proposer.group_commit.set_worker_count(self.reports.get_worker_count());
-            let (now, log_end) = (consensus.get_time(), self.proposer.get_log_end());
-            self.admission.limiter.set_shard_map(now, log_end, map);
+            self.admission.limiter.set_shard_map(consensus.get_time(), map);
         }
         if self.is_active(consensus) {
             self.admission.admit_appends(&mut self.proposer, consensus);
@@ -244,10 +263,7 @@ impl LeaderService {
             let reason = format!("exclusive session {writer} is open");
             return Err(ServiceError::Fenced { reason });
         }
-        // No session of a lost log may share an id with a new one. A start from empty disks draws
-        // another offset, and a forced recovery skips many terms. Ids stay below 2^53.
-        let first_id = state.get_lineage().get_first_epoch() / 2 + (self.term << 20);
-        let writer = WriterId((state.last_writer.0 + 1).max(first_id));
+        let writer = WriterId((state.last_writer.0 + 1).max(state.compute_first_id(self.term)));
         self.proposer.propose_control(ControlCommand::OpenWriter { writer, is_exclusive });
         Ok(Response::OpenedWriter(OpenedWriter {
             writer,
@@ -270,21 +286,52 @@ impl LeaderService {
         self.propose_command(ControlCommand::SetShardMap(map.into()))
     }
 
-    fn handle_report(&mut self, report: ReportProgress, consensus: &Consensus) -> Reply {
-        let (now, log_end) = (consensus.get_time(), self.proposer.get_log_end());
-        if report.received > log_end {
-            let error = ServiceError::unavailable(format!(
-                "{} has received position {}, but the log of this leader ends at {log_end}",
-                report.worker, report.received
-            ));
-            self.diverged_workers.insert(report.worker, error.clone());
-            return Err(error);
+    /// Replicates the applied position, from which the next leader enforces `max_apply_lag`.
+    fn replicate_applied_position(&mut self) {
+        let applied = self.admission.limiter.get_applied_position();
+        let replicated = self.proposer.state.get_annotations().applied;
+        let step_bytes = self.config.max_apply_lag.as_u64() / APPLIED_STEPS_PER_BOUND;
+        if applied < replicated || applied.bytes_since(replicated) > step_bytes {
+            self.proposer.propose_control(ControlCommand::Annotate(Annotation::Applied(applied)));
         }
-        self.diverged_workers.remove(&report.worker);
-        let saved = consensus.log.get_commit().position.max(report.received);
+    }
+
+    fn handle_report(&mut self, mut report: ReportProgress, consensus: &Consensus) -> Reply {
+        let (now, log_end) = (consensus.get_time(), self.proposer.get_log_end());
+        let (worker, saved) = (report.worker, consensus.log.get_commit().position);
+        let Some(server) = self.proposer.state.get_shard_map().find_server(worker.server) else {
+            return Ok(Response::Progress(self.admission.limiter.build_reply(saved)));
+        };
+        if let Some(address) = &report.superseded_address {
+            let cause = format!(
+                "a process at {address} reports as {worker}, but clients are sent to {}; stop it, \
+                 or run `servers add {}` if the server has moved",
+                server.address, server.id
+            );
+            let problem = Problem::new("duplicate_page_server", Impact::Degraded, cause);
+            self.superseded_workers.add_report(now, worker, problem);
+            return Ok(Response::Progress(self.admission.limiter.build_reply(saved)));
+        }
+        if report.received > log_end {
+            let cause = format!(
+                "{worker} has received position {}, but the log of this leader ends at {log_end}; \
+                 restore the log replicas' disks, or restart that server on an empty data directory",
+                report.received
+            );
+            let problem = Problem::new("page_server_ahead_of_log", Impact::Diverged, &cause);
+            self.diverged_workers.add_report(now, worker, problem);
+            return Err(ServiceError::unavailable(cause));
+        }
+        self.diverged_workers.remove_worker(worker);
+        report.saved = report.saved.min(log_end);
+        if ![ANY_EPOCH, self.epoch].contains(&report.epoch) {
+            // Its positions and its map may be those of a lost log.
+            (report.is_serving, report.checkpointed, report.shard_map_version) = Default::default();
+        }
+        let saved = saved.max(report.received);
         let mut reply = self.admission.limiter.handle_report(now, saved, &report);
         reply.overrides = consensus.log.get_state().get_overrides();
-        self.reports.latest.insert(report.worker, (now, report));
+        self.reports.latest.insert(worker, (now, report));
         Ok(Response::Progress(reply))
     }
 }

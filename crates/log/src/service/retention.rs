@@ -66,10 +66,18 @@ impl LeaseDeadlines {
                 oldest_readable: state.horizon,
             });
         }
-        if let Some(lease) = lease.filter(|lease| *lease > state.last_lease) {
-            return Err(ServiceError::invalid(format!("lease {lease} was never granted")));
+        let lineage = state.get_lineage();
+        let [epoch_first_id, term_first_id] =
+            [lineage.get_epoch_start(), lineage.get_newest_origin()]
+                .map(|origin| LeaseId(state.compute_first_id(origin.unwrap_or_default().term)));
+        if let Some(lease) = lease
+            && !state.leases.contains_key(&lease)
+            && !(epoch_first_id..=state.last_lease).contains(&lease)
+        {
+            let reason = format!("lease {lease} was never granted in this epoch of the log");
+            return Err(ServiceError::Invalid { reason });
         }
-        let lease = lease.unwrap_or(LeaseId(state.last_lease.0 + 1));
+        let lease = lease.unwrap_or(term_first_id.max(LeaseId(state.last_lease.0 + 1)));
         if state.leases.len() >= MAX_LEASES && !state.leases.contains_key(&lease) {
             return Err(ServiceError::unavailable(format!("all {MAX_LEASES} leases are in use")));
         }

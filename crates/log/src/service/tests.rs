@@ -1,17 +1,20 @@
 //! Tests of a single replica's leader, whose writes complete at once.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use surgepage_format::native::{NativeFormat, Operation, encode_record};
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::config::{LogReplicaConfig, PageServerConfig};
 use surgepage_protocol::message::{Append, MAX_BATCH_BYTES};
-use surgepage_protocol::{ReplicaId, ServerId};
+use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
 
 use super::*;
 use crate::storage::RecoveredLog;
-use crate::{LogState, Output, Replica};
+use crate::{LogState, Output, Replica, TICK_INTERVAL};
 
 const TOKEN: RequestToken = RequestToken(0);
+const START_TIME: Duration = Duration::from_millis(1200);
 
 /// Returns a leader, and the first append of an open session.
 fn start_leader() -> (Replica, Append) {
@@ -27,7 +30,7 @@ fn start_leader() -> (Replica, Append) {
     let mut replica =
         Replica::new(config.into(), ReplicaId(0), format, Limits::default(), recovered, 1);
     replica.advance_time(Duration::from_secs(1));
-    replica.advance_time(Duration::from_millis(1200));
+    replica.advance_time(START_TIME);
     replica.handle_tick();
     run_until_idle(&mut replica);
     let reply = send_request(&mut replica, Request::OpenWriter(Default::default()));
@@ -86,4 +89,48 @@ fn diverged_worker_stops_appends_until_its_server_leaves_the_shard_map() {
 
     send_request(&mut replica, Request::ReplaceShardMap(ShardMap { version: 3, ..map })).unwrap();
     send_request(&mut replica, Request::Append(append)).unwrap();
+}
+
+/// Runs the timers during `elapsed`, which counts from [`START_TIME`].
+fn run_timers(replica: &mut Replica, elapsed: Range<Duration>) {
+    let mut now = elapsed.start;
+    while now < elapsed.end {
+        now += TICK_INTERVAL;
+        replica.advance_time(START_TIME + now);
+        replica.handle_tick();
+        run_until_idle(replica);
+    }
+}
+
+#[test]
+fn removed_server_with_a_longer_log_stops_no_append() {
+    let (mut replica, append) = start_leader();
+    let worker = WorkerId { server: ServerId(1), index: 0 };
+    let report = ReportProgress { worker, received: Position(1), ..ReportProgress::default() };
+    let _ = send_request(&mut replica, Request::ReportProgress(report));
+    send_request(&mut replica, Request::Append(append)).unwrap();
+}
+
+#[test]
+fn diverged_worker_is_a_problem_until_it_stops_reporting() {
+    let (mut replica, append) = start_leader();
+    let report = ReportProgress { received: Position(1), ..ReportProgress::default() };
+    send_request(&mut replica, Request::ReportProgress(report)).unwrap_err();
+    assert_eq!(replica.get_status().problems[0].impact, Impact::Diverged);
+    run_timers(&mut replica, Duration::ZERO..Duration::from_secs(4));
+    assert_eq!(replica.get_status().problems, []);
+    send_request(&mut replica, Request::Append(append)).unwrap();
+}
+
+#[test]
+fn checkpoint_in_a_lost_log_is_not_counted() {
+    let (mut replica, append) = start_leader();
+    let end = Position(append.batch.len() as u64);
+    send_request(&mut replica, Request::Append(append)).unwrap();
+    for (epoch, expected) in [(2, Position(0)), (replica.get_epoch(), end)] {
+        let report =
+            ReportProgress { epoch, received: end, checkpointed: end, ..Default::default() };
+        send_request(&mut replica, Request::ReportProgress(report)).unwrap();
+        assert_eq!(replica.list_reports().unwrap()[0].1.checkpointed, expected);
+    }
 }

@@ -1,11 +1,13 @@
 //! What a page server knows about the rest of the cluster. The main thread keeps it current.
 
+mod identity;
 mod log_replicas;
 mod shard_map;
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 
+pub(crate) use identity::INCARNATION;
 pub(crate) use log_replicas::{ReplicaHealth, watch_log_replicas};
 pub(crate) use shard_map::follow_shard_map;
 use surgepage_protocol::shard::ShardMap;
@@ -18,5 +20,7 @@ pub(crate) struct ClusterView {
     /// The highest version that a records frame has named since the last check, or 0.
     announced_map_version: AtomicU64,
     map_is_stale: Notify,
+    /// Whether the map's address for this server's id leads elsewhere.
+    is_superseded: AtomicBool,
     pub replica_health: Mutex<ReplicaHealth>,
 }

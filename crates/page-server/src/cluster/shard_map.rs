@@ -9,6 +9,7 @@ use surgepage_protocol::shard::ShardMap;
 use tokio::time::{sleep, timeout};
 
 use super::ClusterView;
+use super::identity::watch_own_address;
 use crate::layout::{SHARD_MAP_FILE, ServerMetadata};
 use crate::server::Server;
 use crate::worker::AssignedShards;
@@ -35,6 +36,7 @@ pub(crate) async fn follow_shard_map(
     client: Client,
     mut metadata: ServerMetadata,
 ) {
+    tokio::task::spawn_local(watch_own_address(server.clone()));
     let cluster = &server.cluster;
     let mut retry_delay = MIN_RETRY_DELAY;
     loop {

@@ -9,6 +9,7 @@ use surgepage_protocol::control::page_server::WorkerStatus;
 use surgepage_protocol::control::progress::ReportProgress;
 
 use super::{Worker, WorkerCell};
+use crate::cluster::INCARNATION;
 
 /// A report is retried only this long, because a fresh one is worth more.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -47,6 +48,8 @@ impl Worker {
             loading_shard_count: self.assignment.loading_count,
             oldest_readable: self.get_oldest_readable(),
             saved: self.log.saved,
+            epoch: self.log.lineage.get_epoch(),
+            superseded_address: self.server.find_superseded_address(),
         }
     }
 
@@ -58,6 +61,7 @@ impl Worker {
         let (positions, usage) = (self.store.get_positions(), self.store.get_usage());
         let (counters, disk) = (self.store.get_counters(), self.io.disk.get_statistics());
         WorkerStatus {
+            incarnation: Some(*INCARNATION),
             is_serving: self.is_serving(),
             // The leader does not track a worker without shards, which cannot be behind.
             is_in_sync: self.log.progress.is_in_sync
@@ -95,7 +99,7 @@ impl Worker {
             reads: self.reads.get_counters().statistics,
             replay: self.replay.get_statistics(),
             pages_repaired: self.scrubber.repaired_count,
-            problems: Vec::new(),
+            problems: self.server.find_identity_problem().into_iter().collect(),
         }
     }
 }

@@ -193,6 +193,8 @@ define_method!(GetReplicaStatus, "get_replica_status", Reader, ReplicaStatus);
 pub struct ReplicaStatus {
     /// The replica's id.
     pub id: ReplicaId,
+    /// A random number that tells its process from any other with the same id.
+    pub incarnation: Option<u64>,
     /// The leader that it knows, which may be itself.
     pub leader: Option<ReplicaId>,
     /// Whether it still lacks proof that its disk is current.

@@ -130,6 +130,8 @@ impl ServerStatus {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct WorkerStatus {
+    /// A random number that tells its process from any other with the same server id.
+    pub incarnation: Option<u64>,
     /// Whether it has caught up and answers reads.
     pub is_serving: bool,
     /// Whether its limits apply to writers.

@@ -36,6 +36,12 @@ pub struct ReportProgress {
     /// The end of the saved log, as far as the worker knows.
     #[serde(default)]
     pub saved: Position,
+    /// The epoch of the log to which its positions refer.
+    #[serde(default)]
+    pub epoch: u64,
+    /// The sender's own address, if the shard map sends clients to another process.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub superseded_address: Option<String>,
 }
 define_method!(ReportProgress, "report_progress", Node, ProgressReply);
 

@@ -37,13 +37,6 @@ impl LogChecker {
         batches.skip_while(move |batch| batch.get_end() <= position)
     }
 
-    /// Returns where the log ended when the leader of the last saved entry took over.
-    pub fn get_term_start(&self) -> Position {
-        let term = self.get_commit().term;
-        let index = self.committed_entries.partition_point(|entry| entry.end.term < term);
-        self.committed_entries.get(index).map_or(Position::MAX, |entry| entry.start)
-    }
-
     pub fn check_entry(&self, entry: &Entry) {
         let index = entry.end.index;
         assert!(*entry == self.committed_entries[index as usize - 1], "P1: entry {index} changed");

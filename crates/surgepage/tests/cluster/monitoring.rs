@@ -1,12 +1,22 @@
 //! The HTTP endpoints, the dashboard, the alert rules and `top`.
 
-use surgepage_client::PageId;
+use surgepage_client::{Client, PageId};
 use surgepage_local_cluster::NodeId;
 use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::problem::Problem;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::harness::{TestCluster, encode_write, wait_until};
+
+/// Waits until the cluster's status has a problem of `kind`.
+pub async fn wait_for_problem(client: &Client, kind: &str) -> Problem {
+    wait_until(&format!("status has the problem {kind}"), async || {
+        let entries = client.get_cluster_status().await.problems;
+        entries.into_iter().map(|entry| entry.problem).find(|problem| problem.kind == kind)
+    })
+    .await
+}
 
 /// Returns the whole response, from its status line.
 async fn fetch_path(address: &Option<String>, path: &str) -> String {

@@ -1,11 +1,13 @@
 //! Writers and replica disks that outlast the epoch of their log.
 
 use std::fs;
+use std::process::Command;
 
 use surgepage_protocol::{NodeId, ReplicaId};
 
 use super::commands::force_recovery;
 use super::{LogCluster, append_batch, generate_batch};
+use crate::harness::TIMEOUT;
 
 /// Leaves the stopped replica `id` without a data directory, as if its disk were not mounted.
 fn detach_disk(cluster: &LogCluster, id: ReplicaId) {
@@ -90,5 +92,38 @@ async fn saved_records_survive_a_start_without_any_disk() {
     force_recovery(&cluster, batch.end).await.expect_success();
     for id in cluster.list_replicas() {
         cluster.assert_replica_holds(id, std::slice::from_ref(&batch)).await;
+    }
+}
+
+#[tokio::test]
+async fn ids_of_a_lost_log_are_never_granted_again() {
+    let cluster = LogCluster::start().await;
+    let client = &cluster.client;
+    let batch = append_batch(&client.open_writer().await.unwrap(), generate_batch(1)).await;
+    let [_, follower, survivor] = cluster.find_roles().await;
+    cluster.kill_replica(follower);
+    // The survivor is part of this commit's quorum, so its disk holds the batch.
+    client.get_saved_position().await.unwrap();
+    cluster.kill_replica(survivor);
+    detach_disk(&cluster, survivor);
+    cluster.start_replica(follower);
+    let mut lost_lease = client.acquire_lease(batch.end, TIMEOUT).await.unwrap();
+    let mut lost_writer = client.open_writer().await.unwrap();
+
+    // Both recoveries start from the same disk, and so reach the same term.
+    for _ in 0..2 {
+        cluster.list_nodes().into_iter().for_each(|node| cluster.wipe(node).unwrap());
+        let directory = cluster.get_data_directory(survivor);
+        let mut copy = Command::new("cp");
+        copy.arg("-r").arg(directory.with_extension("detached")).arg(directory);
+        assert!(copy.status().unwrap().success());
+        force_recovery(&cluster, batch.end).await.expect_success();
+        let client = cluster.connect();
+        let writer = client.open_writer().await.unwrap();
+        let lease = client.acquire_lease(batch.end, TIMEOUT).await.unwrap();
+        assert!(lease != lost_lease && writer.get_id() != lost_writer.get_id());
+        let error = client.renew_lease(lost_lease, batch.end, TIMEOUT).await.unwrap_err();
+        assert!(!error.is_retryable(), "{error}");
+        (lost_lease, lost_writer) = (lease, writer);
     }
 }

@@ -2,8 +2,10 @@
 
 mod commands;
 mod disks;
+mod duplicate_ids;
 mod epochs;
 mod failover;
+mod lag_bound;
 mod requests;
 
 use std::ops::{Deref, DerefMut};

@@ -1,0 +1,90 @@
+//! Replicated state that a version-1 replica can carry without understanding it.
+//!
+//! Postcard has no optional fields, so a new command or state field would stop a rolling upgrade.
+//! Annotations are JSON instead. A change follows the encoding of a command that has no effect, and
+//! a snapshot holds them as an extra member of the shard map's JSON. A version-1 replica may drop
+//! them or pass on older ones, so every use must be safe with missing or outdated values.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+use surgepage_protocol::shard::ShardMap;
+
+use crate::state::EncodedShardMap;
+
+/// A change to [`Annotations`]. A replica ignores a variant that it does not know.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Annotation {
+    Applied(Position),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Annotations {
+    /// Some copy of every shard has applied the log up to here.
+    pub applied: Position,
+}
+
+impl Annotations {
+    pub fn apply_annotation(&mut self, annotation: Annotation) {
+        match annotation {
+            Annotation::Applied(position) => self.applied = position,
+        }
+    }
+}
+
+/// The part of the replicated state that a snapshot holds as one JSON object.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(into = "Bytes", try_from = "Bytes")]
+pub(crate) struct JsonState {
+    pub shard_map: EncodedShardMap,
+    pub annotations: Annotations,
+}
+
+impl From<JsonState> for Bytes {
+    fn from(JsonState { shard_map, annotations }: JsonState) -> Self {
+        let annotations = serde_json::to_vec(&annotations).expect("annotations serialize to JSON");
+        let map_json = Bytes::from(shard_map);
+        [br#"{"annotations":"#, &annotations[..], b",", &map_json[1..]].concat().into()
+    }
+}
+
+impl TryFrom<Bytes> for JsonState {
+    type Error = serde_json::Error;
+
+    fn try_from(json: Bytes) -> Result<Self, Self::Error> {
+        #[derive(Deserialize)]
+        struct ExtraMembers {
+            #[serde(default)]
+            annotations: Annotations,
+        }
+        let ExtraMembers { annotations } = serde_json::from_slice(&json)?;
+        Ok(Self { shard_map: serde_json::from_slice::<ShardMap>(&json)?.into(), annotations })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::ControlCommand;
+
+    #[test]
+    fn annotation_has_no_effect_for_the_version_1_decoder() {
+        let command = ControlCommand::Annotate(Annotation::Applied(Position(7)));
+        let bytes = command.encode();
+        assert_eq!(ControlCommand::decode(&bytes), Ok(command));
+        assert_eq!(postcard::from_bytes(&bytes), Ok(ControlCommand::AdvanceHorizon(Position(0))));
+    }
+
+    #[test]
+    fn snapshots_are_exchanged_with_version_1() {
+        let map = ShardMap { version: 3, ..ShardMap::default() };
+        let mut state =
+            JsonState::try_from(Bytes::from(serde_json::to_vec(&map).unwrap())).unwrap();
+        state.annotations.apply_annotation(Annotation::Applied(Position(7)));
+        let json = Bytes::from(state.clone());
+        assert_eq!(serde_json::from_slice::<ShardMap>(&json).unwrap(), map);
+        assert_eq!(JsonState::try_from(json).unwrap(), state);
+    }
+}

@@ -1,0 +1,70 @@
+//! Admits messages only from the process that a peer's address leads to.
+//!
+//! A replica that was replaced while it was paused or cut off still has its id and a proven disk.
+//! Its acknowledgements and votes must not count for the replacement, which has other entries.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::problem::{Impact, Problem};
+
+/// A restarted peer is rejected only until it has been probed, which takes less than this.
+const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The incarnation at each peer's address, and the rejected messages of other incarnations.
+#[derive(Debug, Default)]
+pub struct PeerProcesses {
+    incarnations: BTreeMap<ReplicaId, Option<u64>>,
+    /// The times of the first and the latest message of each peer's latest run of rejections.
+    rejections: BTreeMap<ReplicaId, RangeInclusive<Duration>>,
+}
+
+impl PeerProcesses {
+    /// Takes the `incarnation` that answered at the address of `peer`. Version 1 states none.
+    pub fn set_incarnation(&mut self, peer: ReplicaId, incarnation: Option<u64>) {
+        if self.incarnations.insert(peer, incarnation) != Some(incarnation) {
+            self.rejections.remove(&peer);
+        }
+    }
+
+    /// Returns whether no other process than `incarnation` is known at the address of `peer`.
+    pub fn is_current(&self, peer: ReplicaId, incarnation: u64) -> bool {
+        self.incarnations.get(&peer).copied().flatten().is_none_or(|known| known == incarnation)
+    }
+
+    /// Returns [`Self::is_current`] for the sender of a message, and records a rejection.
+    pub fn admit_message(&mut self, now: Duration, peer: ReplicaId, incarnation: u64) -> bool {
+        let is_current = self.is_current(peer, incarnation);
+        if !is_current {
+            let times = self.rejections.remove(&peer).filter(|times| is_recent(now, times));
+            self.rejections.insert(peer, times.map_or(now, |times| *times.start())..=now);
+        }
+        is_current
+    }
+
+    /// Returns when a second process last used the id `peer`.
+    pub fn find_rejection_time(&self, peer: ReplicaId) -> Option<Duration> {
+        self.rejections.get(&peer).map(|times| *times.end())
+    }
+
+    /// Returns a problem for each id that a second process keeps using.
+    pub fn list_problems(&self, now: Duration) -> Vec<Problem> {
+        let duplicates = self.rejections.iter().filter(|(_, times)| {
+            is_recent(now, times) && *times.end() - *times.start() >= DUPLICATE_TIMEOUT
+        });
+        let create_problem = |(peer, _)| {
+            let cause = format!(
+                "a process sends messages as log replica {peer}, but that replica's address does \
+                 not lead to it; stop it, or run `log replace-replica` if the replica has moved"
+            );
+            Problem::new("duplicate_log_replica", Impact::Degraded, cause)
+        };
+        duplicates.map(create_problem).collect()
+    }
+}
+
+fn is_recent(now: Duration, times: &RangeInclusive<Duration>) -> bool {
+    now - *times.end() < DUPLICATE_TIMEOUT
+}
