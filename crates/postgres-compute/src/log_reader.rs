@@ -4,13 +4,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use surgepage_archive::Batch;
+use surgepage_archive::{ArchiveError, Batch};
 use surgepage_client::{Client, ClientError, ServiceError, Subscription};
 use surgepage_format::Position;
 use surgepage_postgres::large_record::{decode_part, find_incomplete_record};
 use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
 
-use crate::error::{Result, refuse};
+use crate::error::{ComputeError, Result, refuse};
 use crate::snapshot::MetadataStore;
 
 pub struct LogReader {
@@ -20,14 +20,24 @@ pub struct LogReader {
     record_end: Position,
     subscription: Option<Subscription>,
     archived_batches: VecDeque<Batch>,
+    /// The rest of the batch inside which the last range ended.
+    unread_wal: Bytes,
 }
 
 impl LogReader {
     /// Without a `client`, the reader uses only the archive.
     pub fn new(client: Option<&Client>, store: &MetadataStore, position: Position) -> Self {
         let (client, store) = (client.cloned(), store.clone());
-        let (subscription, archived_batches) = Default::default();
-        Self { client, store, position, record_end: position, subscription, archived_batches }
+        let (subscription, archived_batches, unread_wal) = Default::default();
+        Self {
+            client,
+            store,
+            position,
+            record_end: position,
+            subscription,
+            archived_batches,
+            unread_wal,
+        }
     }
 
     /// Returns the next whole records, or part of a large one, that end by `target`, with their
@@ -52,6 +62,31 @@ impl LogReader {
             self.record_end = if wal.is_empty() { record_end } else { start + wal.len() as u64 };
         }
         Ok(Some((start, wal)))
+    }
+
+    /// Returns the WAL from the current position to the saved position `end`, or `None` if its
+    /// start has expired or was never imported. Only this method may be called afterwards.
+    pub async fn read_range(&mut self, end: Position) -> Result<Option<Vec<u8>>> {
+        let mut range = Vec::with_capacity(end.bytes_since(self.position) as usize);
+        while self.position < end {
+            let mut wal = match std::mem::take(&mut self.unread_wal) {
+                wal if wal.is_empty() => match self.read_wal().await {
+                    Err(ComputeError::Archive(ArchiveError::Expired { .. })) => return Ok(None),
+                    result => result?,
+                },
+                wal => {
+                    self.position = self.position + wal.len() as u64;
+                    wal
+                }
+            };
+            if self.position > end {
+                self.unread_wal =
+                    wal.split_off(wal.len() - self.position.bytes_since(end) as usize);
+                self.position = end;
+            }
+            range.extend_from_slice(&wal);
+        }
+        Ok(Some(range))
     }
 
     /// Returns the end of the WAL that has been read.
@@ -82,8 +117,7 @@ impl LogReader {
                 return Ok(batch);
             }
             if self.position < self.store.log_start {
-                let bytes = self.store.load_initial_wal(self.position).await?;
-                return Ok(Batch { start: self.position, bytes });
+                return self.store.load_initial_wal(self.position).await;
             }
             let Some(client) = &self.client else {
                 self.archived_batches =

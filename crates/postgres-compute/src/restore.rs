@@ -35,7 +35,13 @@ impl RestoredDatabase {
     /// Writes the snapshot and its WAL to the archive of `target`, whose pages are restored.
     pub async fn upload(self, target: &ClusterConfig) -> Result<()> {
         let (store, position) = (MetadataStore::open(target).await?, target.start_position);
-        let mut log = LogReader::new(None, &self.source, self.snapshot.redo_start);
+        let redo_start = self.snapshot.redo_start;
+        let segment_start = self.snapshot.identity.get_segment_start(redo_start);
+        let mut log = LogReader::new(None, &self.source, segment_start);
+        if let Some(prefix) = log.read_range(redo_start).await? {
+            store.store_initial_wal(segment_start, prefix.into()).await?;
+        }
+        let mut log = LogReader::new(None, &self.source, redo_start);
         while let Some((start, wal)) =
             log.read_records_until(position, self.snapshot.identity).await?
         {

@@ -9,9 +9,9 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::message::{FAILURE, PAGE_SOCKET_NAME, Request, SOCKET_NAME};
-use crate::postgres;
 use crate::retention::{PAGE_BYTES, Page};
 use crate::shared::get_shared_state;
+use crate::{postgres, reader_xmin, wal_history};
 
 const SOCKET_NAMES: [&str; 2] = [SOCKET_NAME, PAGE_SOCKET_NAME];
 
@@ -50,6 +50,11 @@ pub fn flush_wal() -> io::Result<()> {
     if unsafe { postgres::MyBackendType } == postgres::WAL_RECEIVER_BACKEND {
         // This process writes only WAL that is already saved.
         return Ok(());
+    }
+    if postgres::RecoveryInProgress() {
+        // The node is becoming the primary, and has not yet accepted a write.
+        reader_xmin::wait_for_reader_xmin();
+        wal_history::reset_last_removed_segment();
     }
     let shared = get_shared_state();
     let request = Request::FlushWal {

@@ -1,28 +1,37 @@
 //! The background worker that reports progress to the agent, applies the read nodes' oldest xmin,
 //! and stops the server if the agent is gone.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::agent::send_request;
-use crate::message::Request;
+use crate::message::{Request, ServerPhase};
+use crate::shared::get_shared_state;
 use crate::worker::run_worker_loop;
-use crate::{libc, postgres};
+use crate::{libc, postgres, reader_xmin, wal_history};
 
 const INTERVAL: Duration = Duration::from_millis(100);
+/// The interval while the agent waits for the server to open.
+const START_INTERVAL: Duration = Duration::from_millis(5);
 
 #[unsafe(no_mangle)]
 extern "C" fn surgepage_run_heartbeat(_argument: usize) {
-    let mut applied_xmin = 0;
+    let shared = get_shared_state();
+    reader_xmin::register_process();
     run_worker_loop(|| {
-        let is_primary = !postgres::RecoveryInProgress();
-        let request = Request::Heartbeat { replayed: postgres::GetXLogReplayRecPtr(None) };
-        if is_primary {
+        let phase = get_server_phase();
+        let replayed = postgres::GetXLogReplayRecPtr(None);
+        if phase == ServerPhase::Primary {
             postgres::XLogFlush(postgres::GetXLogInsertEndRecPtr());
         }
+        let redo_start = postgres::GetRedoRecPtr();
+        let retained_start =
+            wal_history::find_retained_start(replayed.max(shared.saved_position.load(SeqCst)));
+        let request = Request::Heartbeat { replayed, phase, redo_start, retained_start };
         match send_request(request, &mut []) {
-            Ok(xmin) if is_primary && xmin != applied_xmin => {
-                set_reader_xmin(xmin);
-                applied_xmin = xmin;
+            Ok(xmin) if phase >= ServerPhase::TakingOver => {
+                reader_xmin::set_reader_xmin(xmin);
+                shared.has_reader_xmin.store(true, SeqCst);
             }
             Ok(_) => {}
             Err(error) => {
@@ -31,24 +40,23 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
                 eprintln!("surgepage: stopping, because the agent is unreachable: {error}");
             }
         }
-        INTERVAL
+        match phase {
+            ServerPhase::Starting | ServerPhase::TakingOver => START_INTERVAL,
+            ServerPhase::Standby | ServerPhase::Primary => INTERVAL,
+        }
     });
+    // The server is shutting down, so it runs no more queries.
+    shared.has_reader_xmin.store(true, SeqCst);
 }
 
-/// Keeps VACUUM from removing rows that snapshots from `full_xmin` on can see. 0 ends the limit.
-fn set_reader_xmin(full_xmin: u64) {
-    const RS_TEMPORARY: i32 = 2;
-    let age = postgres::ReadNextFullTransactionId().checked_sub(full_xmin);
-    let xmin = if age.is_some_and(|age| age < 1 << 31) { full_xmin as u32 } else { 0 };
-    // SAFETY: this process owns the slot, and is the only writer of these aligned 32-bit fields.
-    unsafe {
-        if postgres::MyReplicationSlot.is_null() {
-            let name = c"surgepage_read_nodes".as_ptr();
-            postgres::ReplicationSlotCreate(name, false, RS_TEMPORARY, false, false, false);
-        }
-        let slot = postgres::MyReplicationSlot;
-        (&raw mut (*slot).xmin).write_volatile(xmin);
-        (&raw mut (*slot).effective_xmin).write_volatile(xmin);
-        postgres::ReplicationSlotsComputeRequiredXmin(false);
+fn get_server_phase() -> ServerPhase {
+    if !postgres::RecoveryInProgress() {
+        ServerPhase::Primary
+    } else if get_shared_state().is_taking_over.load(SeqCst) {
+        ServerPhase::TakingOver
+    } else if postgres::HotStandbyActive() {
+        ServerPhase::Standby
+    } else {
+        ServerPhase::Starting
     }
 }

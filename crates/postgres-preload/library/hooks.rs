@@ -9,16 +9,20 @@ use std::{io, slice};
 use crate::descriptor::{OpenFile, Segment, get_open_file, is_unlogged, set_open_file};
 use crate::libc::{self, IoVector, SparseFile};
 use crate::retention::PAGE_BYTES;
-use crate::{agent, overlay, postgres, redo};
+use crate::{agent, overlay, postgres, redo, slots, wal_history};
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int {
     // SAFETY: the arguments are the caller's.
-    let descriptor = unsafe { libc::open(path, flags, mode) };
+    let open_file = || unsafe { libc::open(path, flags, mode) };
+    // SAFETY: the caller passes a C string.
+    let path = unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default();
+    let mut descriptor = open_file();
+    if descriptor < 0 && wal_history::fetch_missing_segment(path, flags) {
+        descriptor = open_file();
+    }
     if descriptor >= 0 {
-        // SAFETY: the kernel has accepted `path` as a C string.
-        let path = unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default();
         let mut file = OpenFile::from_path(descriptor, path);
         if let Some(OpenFile::Relation(_)) = file
             && flags & libc::O_CREAT != 0
@@ -98,9 +102,7 @@ unsafe extern "C" fn pwrite(descriptor: c_int, base: *mut u8, length: usize, off
     if let Some(OpenFile::Wal { high_bits, index }) = file
         && written_bytes > 0
     {
-        // SAFETY: the variable is constant once the control file has been read.
-        let segment_start =
-            (high_bits << 32) + index * unsafe { postgres::wal_segment_size } as u64;
+        let segment_start = wal_history::get_segment_start(high_bits, index);
         agent::record_wal_write(segment_start + offset as u64 + written_bytes as u64);
     }
     written_bytes
@@ -192,6 +194,10 @@ unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
     unsafe {
         if CStr::from_ptr(path) == c"promote" {
             redo::keep_timeline();
+            slots::load_primary_slots();
+        }
+        if slots::is_needed_after_promotion(CStr::from_ptr(path).to_bytes()) {
+            return 0;
         }
         libc::unlink(path)
     }

@@ -18,6 +18,7 @@ mod libc;
 mod message;
 mod overlay;
 mod postgres;
+mod reader_xmin;
 mod redo;
 mod refusal;
 #[path = "../src/retention.rs"]
@@ -26,7 +27,13 @@ mod server_state;
 #[path = "../src/settings.rs"]
 mod settings;
 mod shared;
+#[allow(dead_code, reason = "the agent uses the rest")]
+#[path = "../src/slot_state.rs"]
+mod slot_state;
+mod slots;
 mod sweeper;
+mod wal_history;
+mod wal_sender;
 mod worker;
 
 use postgres::ModuleMagic;
@@ -57,6 +64,7 @@ extern "C" fn _PG_init() {
     refusal::install_statement_hook();
     shared::install_memory_hooks();
     redo::install_redo_hook();
+    wal_sender::install_send_hook();
     worker::register_worker(c"surgepage heartbeat", c"surgepage_run_heartbeat");
     worker::register_worker(c"surgepage sweeper", c"surgepage_run_sweeper");
 }

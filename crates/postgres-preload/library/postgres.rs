@@ -113,15 +113,6 @@ pub struct BackgroundWorker {
     pub arguments: [u8; 148],
 }
 
-/// `ReplicationSlot`.
-#[repr(C)]
-pub struct ReplicationSlot {
-    _ownership: [u8; 12],
-    pub effective_xmin: u32,
-    _name_and_database: [u8; 80],
-    pub xmin: u32,
-}
-
 /// `PlannedStmt`.
 #[repr(C)]
 pub struct PlannedStatement {
@@ -160,10 +151,10 @@ pub type UtilityFunction = unsafe extern "C" fn(
 
 unsafe extern "C" {
     pub static mut ArchiveRecoveryRequested: bool;
+    pub static mut ConfigReloadPending: c_int;
     pub static mut MainLWLockArray: *mut PaddedLock;
     pub static mut MyBackendType: c_int;
     pub static mut MyLatch: Opaque;
-    pub static mut MyReplicationSlot: *mut ReplicationSlot;
     pub static mut PostmasterPid: c_int;
     pub static mut ProcessUtility_hook: Option<UtilityFunction>;
     pub static mut RecentXmin: u32;
@@ -181,6 +172,7 @@ unsafe extern "C" {
     pub safe fn GetRedoRecPtr() -> u64;
     pub safe fn GetXLogInsertEndRecPtr() -> u64;
     pub safe fn GetXLogReplayRecPtr(timeline: Option<&mut u32>) -> u64;
+    pub safe fn HotStandbyActive() -> bool;
     pub safe fn ReadNextFullTransactionId() -> u64;
     pub safe fn RecoveryInProgress() -> bool;
     pub safe fn TransactionIdIsInProgress(xid: u32) -> bool;
@@ -195,21 +187,14 @@ unsafe extern "C" {
     pub fn GetNamedLWLockTranche(name: *const c_char) -> *mut PaddedLock;
     pub fn LWLockAcquire(lock: *mut PaddedLock, mode: LockMode) -> bool;
     pub fn LWLockRelease(lock: *mut PaddedLock);
+    pub fn ProcessConfigFile(context: c_int);
     pub fn RegisterBackgroundWorker(worker: &mut BackgroundWorker);
-    pub fn ReplicationSlotCreate(
-        name: *const c_char,
-        is_logical: bool,
-        persistency: c_int,
-        two_phase: bool,
-        failover: bool,
-        synced: bool,
-    );
-    pub fn ReplicationSlotsComputeRequiredXmin(is_locked: bool);
     pub fn RequestAddinShmemSpace(size: usize);
     pub fn RequestNamedLWLockTranche(name: *const c_char, count: c_int);
     pub fn ResetLatch(latch: Opaque);
     pub fn ResolveRecoveryConflictWithSnapshot(horizon: u32, is_catalog: bool, locator: Locator);
     pub fn ShmemInitStruct(name: *const c_char, size: usize, was_found: &mut bool) -> Opaque;
+    pub fn SignalHandlerForConfigReload(signal: c_int);
     pub fn SignalHandlerForShutdownRequest(signal: c_int);
     pub fn WaitLatch(latch: Opaque, events: c_int, timeout_ms: c_long, wait_event: u32) -> c_int;
     pub fn ExtractSetVariableArgs(statement: *const Node) -> *const c_char;
@@ -241,4 +226,11 @@ unsafe extern "C" {
         destination: Opaque,
         completion: Opaque,
     );
+}
+
+/// Returns whether this process runs recovery.
+pub fn is_startup_process() -> bool {
+    const STARTUP_BACKEND: c_int = 13;
+    // SAFETY: the variable is constant after the process has started.
+    unsafe { MyBackendType == STARTUP_BACKEND }
 }

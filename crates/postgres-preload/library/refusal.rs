@@ -151,7 +151,7 @@ unsafe fn convert_text<'a>(text: *const c_char) -> &'a str {
     bytes.utf8_chunks().next().map_or("", |chunk| chunk.valid())
 }
 
-fn raise_error(reason: String) {
+pub fn raise_error(reason: String) {
     const ERRCODE_FEATURE_NOT_SUPPORTED: c_int = 1088;
     // SAFETY: this is the expansion of `ereport`. PostgreSQL copies the text, which is freed
     // before `errfinish` jumps out of this frame.

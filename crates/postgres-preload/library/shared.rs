@@ -4,12 +4,12 @@ use std::ffi::CStr;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicPtr, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
 
 use crate::descriptor::Segment;
 use crate::message::CATCH_UP_END_VARIABLE;
 use crate::postgres::{self, Hook, LockMode, PaddedLock};
-use crate::server_state;
+use crate::{server_state, wal_history};
 
 const NAME: &CStr = c"surgepage";
 const SEGMENT_LOCK_COUNT: usize = 128;
@@ -20,7 +20,7 @@ static STATE: OnceLock<&SharedState> = OnceLock::new();
 static SEGMENT_LOCKS: AtomicPtr<PaddedLock> = AtomicPtr::new(null_mut());
 static PREVIOUS_HOOKS: OnceLock<[Hook; 2]> = OnceLock::new();
 
-/// Positions that only increase.
+/// Positions that only increase, and flags that are never cleared.
 #[repr(C)]
 pub struct SharedState {
     /// No page is read at an earlier position. In recovery it is the end of the last record that
@@ -30,6 +30,10 @@ pub struct SharedState {
     pub saved_position: AtomicU64,
     /// The end of the WAL in `pg_wal`.
     pub written_wal_end: AtomicU64,
+    /// Whether the end of recovery waits for the read nodes' oldest xmin.
+    pub is_taking_over: AtomicBool,
+    /// Whether that wait is over.
+    pub has_reader_xmin: AtomicBool,
     /// The largest LSN of any discarded page that hashes to each slot.
     discarded_lsns: [AtomicU64; DISCARDED_LSN_SLOT_COUNT],
 }
@@ -98,6 +102,7 @@ unsafe extern "C" fn initialize_memory() {
         }
         SEGMENT_LOCKS.store(postgres::GetNamedLWLockTranche(NAME.as_ptr()), Relaxed);
         server_state::attach_vacuum_table();
+        wal_history::attach_wal_control();
         let state: *mut SharedState =
             postgres::ShmemInitStruct(NAME.as_ptr(), size_of::<SharedState>(), &mut false).cast();
         state.write_bytes(0, 1);

@@ -27,15 +27,18 @@ pub fn register_worker(name: &CStr, function_name: &CStr) {
 /// Calls `run_step` and sleeps for the time that it returns, until the server shuts down.
 pub fn run_worker_loop(mut run_step: impl FnMut() -> Duration) {
     const LATCH_TIMEOUT_OR_POSTMASTER_DEATH: i32 = 41;
+    const SIGHUP: i32 = 1;
+    const PGC_SIGHUP: i32 = 2;
     const WAIT_EVENT_EXTENSION: u32 = 0x0700_0000;
-    // SAFETY: the caller is a background worker's main function, and the handler only sets a flag.
+    // SAFETY: the caller is a background worker's main function, and the handlers only set flags.
     unsafe {
         postgres::pqsignal_be(libc::SIGTERM, postgres::SignalHandlerForShutdownRequest);
+        postgres::pqsignal_be(SIGHUP, postgres::SignalHandlerForConfigReload);
         postgres::BackgroundWorkerUnblockSignals();
     }
     while !is_shutdown_requested() {
         let timeout_ms = run_step().as_millis() as i64;
-        // SAFETY: the latch is this process's own.
+        // SAFETY: the latch, the flag and the settings are this process's own.
         unsafe {
             let latch = postgres::MyLatch;
             postgres::WaitLatch(
@@ -45,6 +48,10 @@ pub fn run_worker_loop(mut run_step: impl FnMut() -> Duration) {
                 WAIT_EVENT_EXTENSION,
             );
             postgres::ResetLatch(latch);
+            if (&raw const postgres::ConfigReloadPending).read_volatile() != 0 {
+                (&raw mut postgres::ConfigReloadPending).write_volatile(0);
+                postgres::ProcessConfigFile(PGC_SIGHUP);
+            }
         }
     }
 }

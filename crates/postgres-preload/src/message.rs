@@ -12,6 +12,10 @@ pub const SOCKET_NAME: &str = "agent.sock";
 /// The agent's socket for page reads, in the data directory.
 pub const PAGE_SOCKET_NAME: &str = "pages.sock";
 
+/// The file with the first valid position in `pg_wal`. It exists only if the cluster lacks the start
+/// of the segment in which recovery begins.
+pub const WAL_START_PATH: &str = "surgepage/wal-start";
+
 /// The environment variable with the end of the WAL that the node replays before it opens.
 pub const CATCH_UP_END_VARIABLE: &str = "SURGEPAGE_CATCH_UP_END";
 
@@ -41,6 +45,20 @@ pub struct PageRange {
     pub page_count: u32,
 }
 
+/// The phases of a server, in order. It can skip some.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ServerPhase {
+    /// It accepts no connections yet.
+    #[default]
+    Starting,
+    /// It answers read-only queries.
+    Standby,
+    /// It is ending recovery.
+    TakingOver,
+    /// It accepts writes.
+    Primary,
+}
+
 /// A request to the agent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -63,6 +81,17 @@ pub enum Request {
     Heartbeat {
         /// The end of the last record that recovery replayed.
         replayed: u64,
+        /// The server's phase.
+        phase: ServerPhase,
+        /// Where recovery from the last checkpoint starts.
+        redo_start: u64,
+        /// The oldest position that recovery, a slot or `wal_keep_size` needs.
+        retained_start: u64,
+    },
+    /// Restores an old segment in `pg_wal`, if the cluster still has it.
+    FetchWalSegment {
+        /// The start of the segment.
+        start: u64,
     },
 }
 
@@ -79,7 +108,10 @@ impl Request {
             Self::FlushWal { recovery_end, written_end } => {
                 [2, recovery_end, written_end, 0, 0, 0, 0, 0]
             }
-            Self::Heartbeat { replayed } => [3, replayed, 0, 0, 0, 0, 0, 0],
+            Self::Heartbeat { replayed, phase, redo_start, retained_start } => {
+                [3, replayed, phase as u64, redo_start, retained_start, 0, 0, 0]
+            }
+            Self::FetchWalSegment { start } => [5, start, 0, 0, 0, 0, 0, 0],
         };
         *fields.map(u64::to_le_bytes).as_flattened().as_array().expect("there are eight fields")
     }
@@ -99,7 +131,12 @@ impl Request {
             [2, recovery_end, written_end, ..] => {
                 Some(Self::FlushWal { recovery_end, written_end })
             }
-            [3, replayed, ..] => Some(Self::Heartbeat { replayed }),
+            [3, replayed, phase, redo_start, retained_start, ..] => {
+                use ServerPhase::{Primary, Standby, Starting, TakingOver};
+                let phase = *[Starting, Standby, TakingOver, Primary].get(phase as usize)?;
+                Some(Self::Heartbeat { replayed, phase, redo_start, retained_start })
+            }
+            [5, start, ..] => Some(Self::FetchWalSegment { start }),
             _ => None,
         }
     }
@@ -116,7 +153,13 @@ mod tests {
         for request in [
             Request::ReadPages { range, position: 3 },
             Request::FlushWal { recovery_end: 4, written_end: 5 },
-            Request::Heartbeat { replayed: 6 },
+            Request::Heartbeat {
+                replayed: 6,
+                phase: ServerPhase::TakingOver,
+                redo_start: 7,
+                retained_start: 8,
+            },
+            Request::FetchWalSegment { start: 9 },
         ] {
             assert_eq!(Request::decode(&request.encode()), Some(request));
         }

@@ -80,6 +80,9 @@ impl Backup {
         let Self { directory, control_file, files, pages, end } = self;
         let summary = import_pages(config, pages).await?;
         let store = MetadataStore::open(config).await?;
+        if let Some((start, prefix)) = wal::read_segment_prefix(&directory, &control_file)? {
+            store.store_initial_wal(start, prefix).await?;
+        }
         let mut wal = BackupWal::new(&directory, &control_file);
         stream::iter(std::iter::from_fn(|| wal.read_batch().transpose()))
             .try_for_each_concurrent(CONCURRENT_WAL_UPLOADS, |(start, batch)| {

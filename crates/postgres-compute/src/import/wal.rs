@@ -50,3 +50,16 @@ impl BackupWal {
         }
     }
 }
+
+/// Returns the WAL that precedes the redo start in its segment, if there is any, and its start.
+/// Physical replication sends whole segments.
+pub fn read_segment_prefix(
+    data_directory: &Path,
+    control_file: &ControlFile,
+) -> Result<Option<(Position, Bytes)>> {
+    let (identity, redo_start) = (control_file.get_identity(), control_file.get_redo_start());
+    let start = identity.get_segment_start(redo_start);
+    let mut prefix = vec![0; redo_start.bytes_since(start) as usize];
+    WalDirectory::open_for_reading(data_directory, identity).read_at(start, &mut prefix)?;
+    Ok((start < redo_start).then(|| (start, prefix.into())))
+}

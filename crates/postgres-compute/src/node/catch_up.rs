@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use surgepage_format::Position;
 
-use super::NodeContext;
+use super::{NodeContext, wal_history};
 use crate::control_file::ControlFile;
 use crate::error::Result;
 use crate::log_reader::LogReader;
@@ -19,12 +19,13 @@ pub struct DownloadedWal {
     pub capacity_settings: [(&'static str, u32); 5],
 }
 
-/// Writes the records from `redo_start` up to `target` to `pg_wal`.
+/// Writes the WAL from the segment of `redo_start` up to `target` to `pg_wal`.
 pub async fn download_wal(
     context: &NodeContext,
     redo_start: Position,
     target: Position,
 ) -> Result<DownloadedWal> {
+    wal_history::restore_segment_prefix(context, redo_start).await?;
     let mut directory = WalDirectory::open_for_writing(&context.data_directory, context.identity);
     let mut capacity_settings =
         ControlFile::read(&context.data_directory)?.list_capacity_settings();

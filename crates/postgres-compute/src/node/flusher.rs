@@ -43,7 +43,7 @@ impl WalFlusher {
     pub async fn open_writer(&self, context: &NodeContext) -> Result<Position> {
         let shipper = WalShipper::open(&context.client, &context.store, context.identity).await?;
         let log_end = shipper.get_initial_log_end();
-        let directory = WalDirectory::open_for_reading(&context.data_directory, context.identity);
+        let directory = WalDirectory::open_for_writing(&context.data_directory, context.identity);
         let segment_bytes = context.identity.segment_bytes.into();
         let record_prefix = BytesMut::new();
         *self.writer.lock().await =
@@ -81,7 +81,7 @@ impl WalFlusher {
 }
 
 impl LocalWalWriter {
-    fn check_recovery_end(&self, recovery_end: Position) -> Result<()> {
+    fn check_recovery_end(&mut self, recovery_end: Position) -> Result<()> {
         let log_end = self.shipper.get_saved_position();
         // The log can end inside the padding that follows a segment switch.
         if ![log_end.0, log_end.0.next_multiple_of(self.segment_bytes)].contains(&recovery_end.0) {
@@ -91,7 +91,8 @@ impl LocalWalWriter {
                 Lsn(log_end)
             );
         }
-        Ok(())
+        // A read node's recycled file has old WAL in place of the padding that it never received.
+        self.directory.write_at(log_end, &vec![0; recovery_end.bytes_since(log_end) as usize])
     }
 
     async fn save_records(&mut self, written_end: Position) -> Result<Position> {

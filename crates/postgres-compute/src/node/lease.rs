@@ -84,8 +84,9 @@ impl ReaderLease {
 }
 
 /// Follows the oldest xmin of all read nodes, or 0 without any, until the result is dropped.
-pub fn watch_reader_xmin(client: Client) -> watch::Receiver<u64> {
-    let (sender, receiver) = watch::channel(0);
+/// Returns once it is known, because a provisional 0 would let VACUUM cancel their queries.
+pub async fn watch_reader_xmin(client: Client) -> watch::Receiver<u64> {
+    let (sender, mut receiver) = watch::channel(0);
     tokio::spawn(async move {
         while !sender.is_closed() {
             if let Ok(xmin) = client.call_leader(&GetMinimumLeaseTag {}).await {
@@ -94,5 +95,6 @@ pub fn watch_reader_xmin(client: Client) -> watch::Receiver<u64> {
             tokio::time::sleep(RENEWAL_INTERVAL / 4).await;
         }
     });
+    receiver.changed().await.expect("the task runs until the receiver is dropped");
     receiver
 }

@@ -14,6 +14,7 @@ mod postmaster;
 mod promotion;
 mod publisher;
 mod service;
+mod wal_history;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ pub use promotion::request_promotion;
 use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalIdentity};
-use surgepage_postgres_preload::message::{PAGE_SOCKET_NAME, SOCKET_NAME};
+use surgepage_postgres_preload::message::{PAGE_SOCKET_NAME, SOCKET_NAME, ServerPhase};
 use surgepage_postgres_process::Installation;
 use surgepage_protocol::config::ClusterConfig;
 use tokio::sync::watch;
@@ -73,6 +74,8 @@ struct NodeContext {
     data_directory: PathBuf,
     flusher: WalFlusher,
     heartbeat: watch::Sender<Heartbeat>,
+    /// The last phase for which `pg_wal` has the retained segments that the node waits for.
+    restored_wal_phase: watch::Sender<ServerPhase>,
 }
 
 /// A running compute node. Dropping it stops PostgreSQL as a crash would.
@@ -110,10 +113,17 @@ impl ComputeNode {
         let mut launcher =
             Launcher::prepare(installation, &directory, options, config.enable_test_features)?;
 
-        let (flusher, heartbeat) = Default::default();
+        let (flusher, heartbeat, restored_wal_phase) = Default::default();
         let identity = snapshot.identity;
-        let context =
-            Arc::new(NodeContext { client, store, identity, data_directory, flusher, heartbeat });
+        let context = Arc::new(NodeContext {
+            client,
+            store,
+            identity,
+            data_directory,
+            flusher,
+            heartbeat,
+            restored_wal_phase,
+        });
         let mut tasks = JoinSet::new();
         tasks.spawn(catch_up::restore_free_space_maps(context.clone()));
         let target = find_catch_up_target(&context, options.role).await?;
@@ -148,16 +158,26 @@ impl ComputeNode {
         tasks.spawn(publisher::publish_checkpoints(context.clone()));
         tasks.spawn(flusher::poll_during_flushes(context.clone()));
         tasks.spawn(flusher::detect_other_writer(context.clone()));
+        tasks.spawn(wal_history::restore_retained_segments(context.clone()));
+        tasks.spawn(wal_history::pin_retained_wal(context.clone()));
 
         let mut node = Self { postmaster, context, tasks, start_position: wal.end, directory };
         node.wait_until_ready(options.role).await.map(|()| node)
     }
 
     async fn wait_until_ready(&mut self, role: Role) -> Result<()> {
+        let phase = if role == Role::Primary { ServerPhase::Primary } else { ServerPhase::Standby };
+        let wait_for_server = async {
+            self.postmaster.wait_until_ready(&self.directory.data_directory).await?;
+            tokio::select! {
+                result = wal_history::wait_for_retained_segments(&self.context, phase) => result,
+                result = self.postmaster.wait_for_exit() => result,
+            }
+        };
         tokio::select! {
             biased;
             Err(error) = wait_for_failure(&mut self.tasks) => return Err(error),
-            result = self.postmaster.wait_until_ready(&self.directory.data_directory) => result?,
+            result = wait_for_server => result?,
         }
         // The end of recovery writes a checkpoint record.
         if role == Role::Primary && self.context.flusher.get_saved_position().is_none() {

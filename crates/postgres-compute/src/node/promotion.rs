@@ -10,12 +10,13 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use surgepage_format::Position;
+use surgepage_postgres_preload::message::ServerPhase;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 
 use super::directory::DATA_DIRECTORY_NAME;
-use super::{NodeContext, Role};
+use super::{NodeContext, Role, wal_history};
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, WithPath, refuse};
 use crate::replication::sender::Feedback;
@@ -82,6 +83,7 @@ impl Promoter {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         self.role = Role::Primary;
+        wal_history::wait_for_retained_segments(&self.context, ServerPhase::Primary).await?;
         Ok(log_end)
     }
 }

@@ -1,15 +1,15 @@
 //! Answers the library's WAL flushes and heartbeats, on one connection for each process.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use surgepage_format::Position;
-use surgepage_postgres_preload::message::{FAILURE, REQUEST_BYTES, Request};
+use surgepage_postgres_preload::message::{FAILURE, REQUEST_BYTES, Request, ServerPhase};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 
-use super::{NodeContext, watch_reader_xmin};
+use super::{NodeContext, wal_history, watch_reader_xmin};
 use crate::error::Result;
 
 /// The library's last report.
@@ -17,6 +17,9 @@ use crate::error::Result;
 pub struct Heartbeat {
     pub count: u64,
     pub replayed: Position,
+    pub phase: ServerPhase,
+    pub redo_start: Position,
+    pub retained_start: Position,
 }
 
 /// A connection from one of PostgreSQL's processes.
@@ -52,12 +55,12 @@ impl LibraryConnection {
 
 struct Service {
     context: Arc<NodeContext>,
-    reader_xmin: OnceLock<watch::Receiver<u64>>,
+    reader_xmin: OnceCell<watch::Receiver<u64>>,
 }
 
 /// Serves `listener` until a WAL flush fails.
 pub async fn serve_library(listener: UnixListener, context: Arc<NodeContext>) -> Result<()> {
-    let service = Arc::new(Service { context, reader_xmin: OnceLock::new() });
+    let service = Arc::new(Service { context, reader_xmin: OnceCell::new() });
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
@@ -78,7 +81,19 @@ impl Service {
                     let flusher = &self.context.flusher;
                     flusher.flush_wal(Position(recovery_end), Position(written_end)).await?.0
                 }
-                Request::Heartbeat { replayed } => self.record_heartbeat(Position(replayed)),
+                Request::Heartbeat { replayed, phase, redo_start, retained_start } => {
+                    let [replayed, redo_start, retained_start] =
+                        [replayed, redo_start, retained_start].map(Position);
+                    self.context.heartbeat.send_modify(|heartbeat| {
+                        let count = heartbeat.count + 1;
+                        *heartbeat =
+                            Heartbeat { count, replayed, phase, redo_start, retained_start };
+                    });
+                    self.get_reader_xmin(phase).await
+                }
+                Request::FetchWalSegment { start } => {
+                    wal_history::fetch_segment(&self.context, Position(start)).await
+                }
                 Request::ReadPages { .. } => FAILURE,
             };
             connection.send_reply(value).await;
@@ -87,13 +102,14 @@ impl Service {
     }
 
     /// Returns the read nodes' oldest xmin if this node is the primary, and otherwise 0.
-    fn record_heartbeat(&self, replayed: Position) -> u64 {
-        self.context.heartbeat.send_modify(|heartbeat| {
-            *heartbeat = Heartbeat { count: heartbeat.count + 1, replayed }
-        });
-        if self.context.flusher.get_saved_position().is_none() {
+    async fn get_reader_xmin(&self, phase: ServerPhase) -> u64 {
+        if phase < ServerPhase::TakingOver {
             return 0;
         }
-        *self.reader_xmin.get_or_init(|| watch_reader_xmin(self.context.client.clone())).borrow()
+        *self
+            .reader_xmin
+            .get_or_init(|| watch_reader_xmin(self.context.client.clone()))
+            .await
+            .borrow()
     }
 }

@@ -146,8 +146,11 @@ fn record_feedback(mut body: Bytes, sender: &watch::Sender<Feedback>) -> Result<
             feedback.flushed = feedback.flushed.max(Position(body.try_get_u64()?));
             feedback.replayed = Position(body.try_get_u64()?);
         }
-        // The message has the xmin before its epoch.
-        (b'h', _time) => feedback.xmin = body.try_get_u64()?.rotate_left(32),
+        // The message has the xmin and the catalog xmin of slots, each before its epoch.
+        (b'h', _time) => {
+            let xmins = [body.try_get_u64()?, body.try_get_u64()?].map(|xmin| xmin.rotate_left(32));
+            feedback.xmin = xmins.into_iter().filter(|&xmin| xmin as u32 != 0).min().unwrap_or(0);
+        }
         _ => {}
     }
     sender.send_replace(feedback);

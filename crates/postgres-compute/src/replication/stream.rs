@@ -56,7 +56,7 @@ pub async fn stream_wal(config: &ClusterConfig, options: &StreamOptions) -> Resu
 
     let mut shipper =
         WalShipper::open(&saved_wal.client, &saved_wal.store, saved_wal.identity).await?;
-    let reader_xmin = watch_reader_xmin(saved_wal.client.clone());
+    let reader_xmin = watch_reader_xmin(saved_wal.client.clone()).await;
     loop {
         match follow_primary(options, &saved_wal, &mut shipper, &reader_xmin).await {
             Err(error) if !is_transient(&error) => return Err(error),

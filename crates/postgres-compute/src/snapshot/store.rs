@@ -15,7 +15,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use surgepage_archive::Archive;
+use surgepage_archive::{Archive, ArchiveError, Batch};
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
 use surgepage_protocol::config::ClusterConfig;
@@ -125,12 +125,20 @@ impl MetadataStore {
         self.store_object(&format!("initial-wal/{:016x}", start.0), wal).await
     }
 
-    /// Returns the WAL that was stored with exactly this `start`.
-    pub async fn load_initial_wal(&self, start: Position) -> Result<Bytes> {
-        match self.load_object(&format!("initial-wal/{:016x}", start.0)).await? {
-            Some(wal) => Ok(wal),
-            None => refuse!("the archive lacks the imported WAL at {}", Lsn(start)),
+    /// Returns the object from [`Self::store_initial_wal`] that starts last at or before `position`.
+    pub async fn load_initial_wal(&self, position: Position) -> Result<Batch> {
+        if let Some(bytes) = self.load_object(&format!("initial-wal/{:016x}", position.0)).await? {
+            return Ok(Batch { start: position, bytes });
         }
+        let names = self.archive.list_objects(&self.add_prefix("initial-wal")).await?;
+        let starts =
+            names.iter().filter_map(|name| u64::from_str_radix(name.rsplit('/').next()?, 16).ok());
+        if let Some(start) = starts.filter(|&start| start < position.0).max()
+            && let Some(bytes) = self.load_object(&format!("initial-wal/{start:016x}")).await?
+        {
+            return Ok(Batch { start: Position(start), bytes });
+        }
+        Err(ArchiveError::Expired { requested: position }.into())
     }
 
     /// Deletes the objects of other clusters that a restore has copied.

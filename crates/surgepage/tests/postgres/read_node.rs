@@ -148,7 +148,8 @@ fn vacuum_waits_for_the_xmin_of_a_read_node_or_cancels_its_query() -> Result<()>
         if has_feedback {
             wait_until_true(
                 &primary.endpoint,
-                "select xmin is not null from pg_replication_slots",
+                "select backend_xmin is not null from pg_stat_activity
+                 where backend_type = 'surgepage heartbeat'",
             )?;
         }
         primary.endpoint.run_sql("delete from t; vacuum (truncate off) t")?;

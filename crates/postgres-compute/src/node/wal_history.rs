@@ -1,0 +1,149 @@
+//! Gives `pg_wal` the WAL from before the node's start that slots and `wal_keep_size` retain.
+//!
+//! An old segment file is either absent or complete. The agent restores the retained segments in
+//! the background, and fetches any old segment at once when PostgreSQL tries to open it.
+
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::sync::Arc;
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_postgres::Lsn;
+use surgepage_postgres_preload::message::{FAILURE, ServerPhase, WAL_START_PATH};
+
+use super::NodeContext;
+use crate::error::{Result, WithPath};
+use crate::log_reader::LogReader;
+use crate::wal_directory::WalDirectory;
+
+/// How much retained WAL a node restores before it reports that it is ready.
+const MAX_AWAITED_BYTES: u64 = 1 << 30;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const PIN_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Writes the WAL from the start of the segment of `redo_start` up to that position.
+pub async fn restore_segment_prefix(context: &NodeContext, redo_start: Position) -> Result<()> {
+    let start = context.identity.get_segment_start(redo_start);
+    match create_reader(context, start).read_range(redo_start).await? {
+        Some(wal) => WalDirectory::open_for_writing(&context.data_directory, context.identity)
+            .write_at(start, &wal),
+        None => {
+            let path = context.data_directory.join(WAL_START_PATH);
+            fs::write(&path, redo_start.0.to_string()).with_path(&path)
+        }
+    }
+}
+
+/// Restores the retained segments when the server opens, and again after its promotion.
+pub async fn restore_retained_segments(context: Arc<NodeContext>) -> Result<()> {
+    let mut heartbeats = context.heartbeat.subscribe();
+    let mut phase = ServerPhase::Starting;
+    while phase != ServerPhase::Primary {
+        let heartbeat = heartbeats
+            .wait_for(|heartbeat| ![phase, ServerPhase::TakingOver].contains(&heartbeat.phase));
+        let (new_phase, end) = {
+            let heartbeat = heartbeat.await.map_err(io::Error::other)?;
+            (heartbeat.phase, context.identity.get_segment_start(heartbeat.redo_start))
+        };
+        phase = new_phase;
+        restore_segments_before(&context, end, phase).await;
+        context.restored_wal_phase.send_replace(phase);
+    }
+    Ok(())
+}
+
+async fn restore_segments_before(context: &NodeContext, end: Position, phase: ServerPhase) {
+    let segment_bytes = u64::from(context.identity.segment_bytes);
+    // Less is retained once a slot advances or is dropped.
+    let get_retained_start =
+        || context.identity.get_segment_start(context.heartbeat.borrow().retained_start);
+    let (mut start, mut restored_bytes) = (get_retained_start(), 0);
+    let mut log = create_reader(context, start);
+    while start < end {
+        let result = restore_segment(context, &mut log, start).await;
+        restored_bytes += segment_bytes;
+        if result.is_err() || restored_bytes >= MAX_AWAITED_BYTES {
+            context.restored_wal_phase.send_replace(phase);
+        }
+        match result {
+            Ok(()) => start = start + segment_bytes,
+            Err(error) => {
+                tracing::warn!(%error, start = %Lsn(start), "cannot restore a WAL segment");
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+        start = start.max(get_retained_start());
+    }
+}
+
+/// Waits for the segments that the server retains in `phase`, which tools such as `pg_waldump`
+/// read directly. Neither a large amount nor an unreachable archive delays the node for long.
+pub async fn wait_for_retained_segments(context: &NodeContext, phase: ServerPhase) -> Result<()> {
+    let mut phases = context.restored_wal_phase.subscribe();
+    phases.wait_for(|restored_phase| *restored_phase >= phase).await.map_err(io::Error::other)?;
+    Ok(())
+}
+
+/// Answers the library's request for the segment at `start`.
+pub async fn fetch_segment(context: &NodeContext, start: Position) -> u64 {
+    let result = restore_segment(context, &mut create_reader(context, start), start).await;
+    result.map(|()| 0).unwrap_or_else(|error| {
+        tracing::error!(%error, start = %Lsn(start), "cannot fetch a WAL segment");
+        FAILURE
+    })
+}
+
+/// Creates the segment at `start`, unless it exists or the cluster does not have all of it.
+async fn restore_segment(
+    context: &NodeContext,
+    log: &mut LogReader,
+    start: Position,
+) -> Result<()> {
+    let path = WalDirectory::open_for_reading(&context.data_directory, context.identity)
+        .get_segment_path(start);
+    if path.exists() {
+        return Ok(());
+    }
+    if log.get_position() != start {
+        *log = create_reader(context, start);
+    }
+    let end = start + u64::from(context.identity.segment_bytes);
+    let Some(wal) = log.read_range(end).await? else { return Ok(()) };
+    let directory = context.data_directory.join("pg_wal");
+    let task = tokio::task::spawn_blocking(move || {
+        let write_file = || {
+            let mut file = tempfile::NamedTempFile::with_prefix_in("xlogtemp.", &directory)?;
+            let owner = directory.metadata()?;
+            fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
+            file.write_all(&wal)?;
+            match file.persist_noclobber(&path).map_err(io::Error::from) {
+                Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+                _ => Ok(()),
+            }
+        };
+        write_file().with_path(&path)
+    });
+    task.await.map_err(io::Error::from)?
+}
+
+/// Keeps the WAL that the primary retains in the archive, beyond the archive's own retention.
+pub async fn pin_retained_wal(context: Arc<NodeContext>) -> Result<()> {
+    let mut pinned_start = None;
+    loop {
+        tokio::time::sleep(PIN_INTERVAL).await;
+        let heartbeat = *context.heartbeat.borrow();
+        let start = context.identity.get_segment_start(heartbeat.retained_start);
+        if heartbeat.phase == ServerPhase::Primary && pinned_start != Some(start) {
+            match context.store.archive.set_log_pin("postgres-wal", start).await {
+                Ok(()) => pinned_start = Some(start),
+                Err(error) => tracing::warn!(%error, "cannot pin the retained WAL in the archive"),
+            }
+        }
+    }
+}
+
+fn create_reader(context: &NodeContext, start: Position) -> LogReader {
+    LogReader::new(Some(&context.client), &context.store, start)
+}

@@ -1,0 +1,60 @@
+//! Applies the read nodes' oldest xmin on the primary.
+//!
+//! The heartbeat worker advertises it as its own, as a WAL sender without a slot does for a standby.
+//! It therefore needs no replication slot, and appears in `pg_stat_activity`.
+
+use std::ptr::null_mut;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::postgres;
+use crate::shared::get_shared_state;
+
+/// `PGPROC`.
+#[repr(C)]
+struct Process {
+    _links_and_xid: [u8; 56],
+    xmin: u32,
+    _identity_and_locks: [u8; 88],
+    status_flags: u8,
+}
+
+unsafe extern "C" {
+    static mut MyProc: *mut Process;
+    fn InitProcessPhase2();
+    fn pgstat_beinit();
+    fn pgstat_bestart_initial();
+    fn pgstat_bestart_final();
+}
+
+/// Adds the calling background worker to the process array and to `pg_stat_activity`.
+pub fn register_process() {
+    const PROC_AFFECTS_ALL_HORIZONS: u8 = 0x20;
+    // SAFETY: these are the steps of `InitPostgres` that need no database. No other process reads
+    // the flags before this one is in the array.
+    unsafe {
+        (*MyProc).status_flags |= PROC_AFFECTS_ALL_HORIZONS;
+        InitProcessPhase2();
+        pgstat_beinit();
+        pgstat_bestart_initial();
+        pgstat_bestart_final();
+    }
+}
+
+/// Keeps VACUUM from removing rows that snapshots from `full_xmin` on can see. 0 ends the limit.
+pub fn set_reader_xmin(full_xmin: u64) {
+    let age = postgres::ReadNextFullTransactionId().checked_sub(full_xmin);
+    let xmin = if age.is_some_and(|age| age < 1 << 31) { full_xmin as u32 } else { 0 };
+    // SAFETY: this process is the only writer of the aligned 32-bit field.
+    unsafe { (&raw mut (*MyProc).xmin).write_volatile(xmin) };
+}
+
+/// Delays the end of recovery until the xmin is applied, so that no first query prunes too much.
+pub fn wait_for_reader_xmin() {
+    const TIMEOUT_OR_POSTMASTER_DEATH: i32 = 40;
+    let shared = get_shared_state();
+    shared.is_taking_over.store(true, SeqCst);
+    while !shared.has_reader_xmin.load(SeqCst) {
+        // SAFETY: these events need no latch.
+        unsafe { postgres::WaitLatch(null_mut(), TIMEOUT_OR_POSTMASTER_DEATH, 1, 0) };
+    }
+}
