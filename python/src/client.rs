@@ -1,9 +1,9 @@
 //! Reads, leases, status and subscriptions.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
 use surgepage_client::{ClientError, ClusterConfig, FileId, LeaseId, PageId, Position};
 use tokio::sync::Mutex;
@@ -13,29 +13,47 @@ use crate::error::create_error;
 use crate::runtime::{BlockingRuntime, ProcessLocal, convert_seconds};
 use crate::writer::{Appended, Writer};
 
+/// How long the constructor tries to connect.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// A Rust client and the runtime of its connections.
 type Connections = (surgepage_client::Client, BlockingRuntime);
 
 #[pyclass(module = "surgepage", frozen)]
 pub struct Client {
     for_reads: ProcessLocal<Connections>,
-    /// Writers need a background thread, which starts with the first of them.
-    for_writers: PyOnceLock<ProcessLocal<Connections>>,
+    /// Its thread also follows the log's epoch and the replicas' addresses between calls.
+    for_writers: ProcessLocal<Connections>,
 }
 
 #[pymethods]
 impl Client {
     #[new]
     #[pyo3(signature = (cluster, *, credential = None, timeout = 10.0))]
-    fn new(cluster: PathBuf, credential: Option<&str>, timeout: f64) -> PyResult<Self> {
+    fn new(py: Python<'_>, cluster: PathBuf, credential: Option<&str>, timeout: f64) -> PyResult<Self> {
         let mut config =
             ClusterConfig::load(&cluster).map_err(|error| create_error("ConfigError", error))?;
         if let Some(name) = credential {
             config.select_credential(name);
         }
-        let client = create_client(&config)?.with_timeout(convert_seconds("timeout", timeout)?);
-        let for_reads = ProcessLocal::new((client, BlockingRuntime::create_inline()?));
-        Ok(Self { for_reads, for_writers: PyOnceLock::new() })
+        let timeout = convert_seconds("timeout", timeout)?;
+        let client = surgepage_client::Client::new(&config)
+            .map_err(|error| create_error("ConfigError", error))?
+            .with_timeout(timeout);
+        let (inline_runtime, threaded_runtime) =
+            (BlockingRuntime::create_inline()?, BlockingRuntime::create_threaded()?);
+        let sibling = client.create_sibling();
+        let poller = sibling.clone();
+        threaded_runtime.spawn_task(async move { poller.discover_replicas().await });
+        // The first call reports why a cluster cannot be used.
+        inline_runtime.wait_for(py, async {
+            let _ = client.with_timeout(timeout.min(CONNECT_TIMEOUT)).open_connections().await;
+            Ok(())
+        })?;
+        Ok(Self {
+            for_reads: ProcessLocal::new((client, inline_runtime)),
+            for_writers: ProcessLocal::new((sibling, threaded_runtime)),
+        })
     }
 
     #[pyo3(signature = (page_id, position = None))]
@@ -84,13 +102,7 @@ impl Client {
 
     #[pyo3(signature = (*, exclusive = false))]
     fn open_writer(&self, py: Python<'_>, exclusive: bool) -> PyResult<Writer> {
-        let (read_client, _) = self.for_reads.get()?;
-        let connections = self.for_writers.get_or_try_init(py, || {
-            let client =
-                create_client(read_client.get_config())?.with_timeout(read_client.get_timeout());
-            PyResult::Ok(ProcessLocal::new((client, BlockingRuntime::create_threaded()?)))
-        })?;
-        let (client, runtime) = connections.get()?;
+        let (client, runtime) = self.for_writers.get()?;
         let writer = match exclusive {
             true => runtime.wait_for(py, client.open_exclusive_writer())?,
             false => runtime.wait_for(py, client.open_writer())?,
@@ -144,10 +156,6 @@ impl Client {
     fn resolve_position(&self, py: Python<'_>, position: Option<u64>) -> PyResult<Position> {
         position.map_or_else(|| self.get_saved_position(py), Ok).map(Position)
     }
-}
-
-fn create_client(config: &ClusterConfig) -> PyResult<surgepage_client::Client> {
-    surgepage_client::Client::new(config).map_err(|error| create_error("ConfigError", error))
 }
 
 #[pyclass(module = "surgepage", frozen)]

@@ -63,6 +63,10 @@ impl BlockingRuntime {
         Ok(Self(builder.enable_all().build()?.into()))
     }
 
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(task);
+    }
+
     /// Runs `future` without the GIL. A signal handler's exception cancels it.
     pub fn wait_for<T: Send>(
         &self,

@@ -3,22 +3,31 @@
 //! The first request opens the connection, and so does the first request after a failure. A
 //! failure ends every request in flight. Replies may arrive in any order. A request with a single
 //! reply allocates nothing.
+//!
+//! A change of the endpoint's address is a failure, and so is silence while a new connection to
+//! that address gets an answer.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::BytesMut;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use slab::Slab;
 use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::frame::Frame;
 use surgepage_transport::{
     Connection, Connector, Endpoint, FrameSender, TransportError, parse_reply,
 };
+use tokio::sync::watch;
 use tokio::task::AbortHandle;
+use tokio::time::sleep;
 
 use crate::ClientError;
 
@@ -28,28 +37,38 @@ const MAX_INLINE_PARSE_BYTES: usize = 64 << 10;
 /// No other request has this id.
 const WATCH_LOAD_REQUEST_ID: u64 = u64::MAX;
 
+/// No other request has this id.
+const PING_REQUEST_ID: u64 = u64::MAX - 1;
+
+/// Silence is counted in checks, so that a pause of this process is no silence.
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// An endpoint and the means to connect to it.
 #[derive(Clone)]
 pub(crate) struct Target {
     pub connector: Connector,
     pub endpoint: Endpoint,
-    pub address: String,
+    pub address: watch::Receiver<String>,
 }
 
 impl Target {
+    pub fn get_address(&self) -> String {
+        self.address.borrow().clone()
+    }
+
+    /// Resolves the address again, and connects.
     pub async fn connect(&self) -> Result<Connection, ClientError> {
-        self.connector.connect(&self.address, self.endpoint).await.map_err(|error| match error {
-            TransportError::Service(cause) if !cause.is_retryable() => ClientError::Handshake {
-                endpoint: self.endpoint,
-                address: self.address.clone(),
-                cause,
-            },
+        let address = self.get_address();
+        self.connector.connect(&address, self.endpoint).await.map_err(|error| match error {
+            TransportError::Service(cause) if !cause.is_retryable() => {
+                ClientError::Handshake { endpoint: self.endpoint, address, cause }
+            }
             error => self.convert_error(error),
         })
     }
 
     pub fn convert_error(&self, error: impl Into<TransportError>) -> ClientError {
-        ClientError::from_transport(self.endpoint, &self.address, error.into())
+        ClientError::from_transport(self.endpoint, &self.get_address(), error.into())
     }
 }
 
@@ -73,6 +92,8 @@ struct ChannelState {
     request_count: u32,
     /// How many frames the channel has received.
     frame_count: u64,
+    /// Whether a request was dropped without a reply since the last frame.
+    has_abandoned_request: bool,
 }
 
 struct RequestState {
@@ -122,10 +143,20 @@ impl Channel {
             Some(sender) => sender.send(|output| encode(output, request_id)),
             None => encode(&mut state.unsent_frames, request_id),
         }
-        state.task.get_or_insert_with(|| {
-            tokio::spawn(run_connection(Arc::downgrade(self), self.target.clone())).abort_handle()
-        });
+        self.spawn_connection(state);
         PendingRequest { channel: self.clone(), index, initial_frame_count: state.frame_count }
+    }
+
+    /// Starts to connect, unless the channel is connected.
+    pub fn open(self: &Arc<Self>) {
+        self.spawn_connection(&mut self.lock_state())
+    }
+
+    fn spawn_connection(self: &Arc<Self>, state: &mut ChannelState) {
+        if state.task.is_none() {
+            let task = tokio::spawn(run_connection(Arc::downgrade(self), self.target.clone()));
+            state.task = Some(task.abort_handle());
+        }
     }
 
     /// Sends a control request once and waits for its reply, without a timeout.
@@ -160,6 +191,7 @@ impl Drop for ChannelState {
 impl ChannelState {
     fn deliver_reply(&mut self, frame: Frame) {
         self.frame_count += 1;
+        self.has_abandoned_request = false;
         if let Some(request) = self.requests.get_mut(frame.request_id as u32 as usize)
             && request.request_id == frame.request_id
         {
@@ -182,12 +214,55 @@ impl ChannelState {
 }
 
 async fn run_connection(channel: Weak<Channel>, target: Target) {
-    if let Err(error) = deliver_replies(&channel, &target).await
+    let mut address = target.address.clone();
+    address.mark_unchanged();
+    let create_error = |reason| Err(target.convert_error(std::io::Error::other(reason)));
+    // A set polls a future only after its own wake-up, so a reply costs the checks nothing.
+    let mut checks = FuturesUnordered::from_iter([async {
+        tokio::select! {
+            Ok(()) = address.changed() => create_error("the address has changed"),
+            () = wait_until_stale(&channel, &target) => create_error("it has become silent"),
+        }
+    }]);
+    let result = tokio::select! {
+        biased;
+        result = deliver_replies(&channel, &target) => result,
+        Some(result) = checks.next() => result,
+    };
+    if let Err(error) = result
         && let Some(channel) = channel.upgrade()
     {
         tracing::debug!(%error, "connection ended");
         channel.pressure.store(0, Relaxed);
         channel.lock_state().fail_requests(error);
+    }
+}
+
+/// Returns once the channel's connection answers nothing, but a new one to `target` does. The
+/// connection to a paused endpoint stays, with its requests.
+async fn wait_until_stale(channel: &Weak<Channel>, target: &Target) {
+    let (mut frame_count, mut silent_check_count, mut has_replacement) = (0, 0, false);
+    loop {
+        sleep(SILENCE_CHECK_INTERVAL).await;
+        {
+            let Some(channel) = channel.upgrade() else { return };
+            let state = channel.lock_state();
+            let is_silent = std::mem::replace(&mut frame_count, state.frame_count) == frame_count
+                && (state.has_abandoned_request || !state.requests.is_empty());
+            let Some(sender) = state.sender.as_ref().filter(|_| is_silent) else {
+                (silent_check_count, has_replacement) = (0, false);
+                continue;
+            };
+            silent_check_count += 1;
+            if has_replacement {
+                return;
+            } else if silent_check_count == 1 {
+                // A request may wait for long, but this one is answered at once.
+                sender.send(|output| GetLogView {}.encode(output, PING_REQUEST_ID));
+                continue;
+            }
+        }
+        has_replacement = Box::pin(target.connect()).await.is_ok();
     }
 }
 
@@ -246,6 +321,8 @@ impl PendingRequest {
 
 impl Drop for PendingRequest {
     fn drop(&mut self) {
-        self.channel.lock_state().requests.remove(self.index);
+        let mut state = self.channel.lock_state();
+        state.requests.remove(self.index);
+        state.has_abandoned_request |= state.frame_count == self.initial_frame_count;
     }
 }

@@ -1,30 +1,36 @@
 //! The client handle and its control calls.
 
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use surgepage_format::Position;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::log::{AcquireLease, GetSavedPosition, ReleaseLease};
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ReplicaId, ServiceError, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
 use crate::channel::Channel;
+use crate::discovery::{LogKnowledge, Poller};
 use crate::hedging::HedgePolicy;
 use crate::log_service::{LogService, RETRY_DELAY};
 use crate::routing::{Router, Routes};
 
+const ADDRESS_FILE_NAME: &str = "replica-addresses.json";
+
 /// A set of connections to one cluster. Clones share it, and any number of calls may run at once.
 ///
-/// Connections open on first use. Their tasks run on the tokio runtime of that call, which must
-/// outlive the client.
+/// Its tasks run on the tokio runtime of its first call, which must outlive the client. They keep
+/// its connections open, and follow log replicas and page servers that move.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<SharedState>,
@@ -36,6 +42,20 @@ pub(crate) struct SharedState {
     pub log_service: Arc<LogService>,
     pub router: Arc<Router>,
     pub hedge_policy: HedgePolicy,
+    pub poller: Poller,
+}
+
+impl SharedState {
+    fn new(config: &ClusterConfig, connector: Connector, knowledge: Arc<LogKnowledge>) -> Self {
+        let log_service = Arc::new(LogService::new(config, &connector, knowledge));
+        Self {
+            config: config.clone(),
+            router: Arc::new(Router::new(config, log_service.clone(), connector)),
+            log_service,
+            hedge_policy: HedgePolicy::new(),
+            poller: Poller::default(),
+        }
+    }
 }
 
 impl Client {
@@ -47,16 +67,36 @@ impl Client {
 
     /// Creates a client without connecting. It fails if `config` or its credential is invalid.
     pub fn new(config: &ClusterConfig) -> io::Result<Self> {
+        Self::create(config, None)
+    }
+
+    /// Like [`Self::new`], but keeps the addresses of moved log replicas in a file in `directory`.
+    /// A process then finds the cluster after a restart, even if no address in `config` is current.
+    pub fn with_state_directory(config: &ClusterConfig, directory: &Path) -> io::Result<Self> {
+        Self::create(config, Some(directory.join(ADDRESS_FILE_NAME)))
+    }
+
+    /// Creates a client and runs [`Self::open_connections`].
+    pub async fn connect(config: &ClusterConfig) -> io::Result<Self> {
+        let client = Self::new(config)?;
+        client.open_connections().await.map_err(io::Error::other)?;
+        Ok(client)
+    }
+
+    fn create(config: &ClusterConfig, address_path: Option<PathBuf>) -> io::Result<Self> {
         config.validate().map_err(|reason| io::Error::new(io::ErrorKind::InvalidInput, reason))?;
-        let connector = Connector::new(config)?;
-        let log_service = Arc::new(LogService::new(config, &connector));
-        let shared = SharedState {
-            config: config.clone(),
-            router: Arc::new(Router::new(config, log_service.clone(), connector)),
-            log_service,
-            hedge_policy: HedgePolicy::new(),
-        };
+        let knowledge = Arc::new(LogKnowledge::new(config, address_path));
+        let shared = SharedState::new(config, Connector::new(config)?, knowledge);
         Ok(Self { shared: Arc::new(shared), timeout: Self::DEFAULT_TIMEOUT })
+    }
+
+    /// Returns a client with connections of its own, for another runtime. It shares this client's
+    /// log epoch and replica addresses.
+    pub fn create_sibling(&self) -> Self {
+        let SharedState { config, log_service, .. } = &*self.shared;
+        let connector = log_service.replicas[0].target.connector.clone();
+        let shared = SharedState::new(config, connector, log_service.knowledge.clone());
+        Self { shared: Arc::new(shared), timeout: self.timeout }
     }
 
     /// Returns a handle to the same connections whose calls fail after `timeout`.
@@ -74,10 +114,27 @@ impl Client {
         &self.shared.config
     }
 
-    /// Connects to every worker, so that no later read waits for a handshake. Returns how many
-    /// workers answered.
+    /// Fetches the shard map, and connects to every log replica and, if there are at most 256, to
+    /// every worker, so that no later read waits for a handshake. It waits 1 s for a silent node.
+    ///
+    /// From then on the client reopens lost connections in the background, as it does after a read.
+    pub async fn open_connections(&self) -> Result<(), ClientError> {
+        const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+        let start_time = Instant::now();
+        let routes = self.wait_for_routes(self.timeout).await?;
+        self.wait_for_epoch(start_time, self.timeout).await?;
+        let mut channels: Vec<&Arc<Channel>> = self.shared.log_service.replicas.iter().collect();
+        channels.extend(routes.list_preconnected_workers().map(|worker| &worker.channel));
+        let calls: Vec<_> = channels.iter().map(|channel| channel.call(&GetLogView {})).collect();
+        let _ = timeout(HANDSHAKE_TIMEOUT, join_all(calls)).await;
+        Ok(())
+    }
+
+    /// Like [`Self::open_connections`], for any number of workers, and with the client's timeout
+    /// for each. Returns how many workers answered.
     pub async fn connect_to_workers(&self) -> Result<usize, ClientError> {
         const CONCURRENT_HANDSHAKES: usize = 64;
+        self.open_connections().await?;
         let routes = self.wait_for_routes(self.timeout).await?;
         let workers: Vec<WorkerId> = routes.workers.keys().copied().collect();
         Ok(futures_util::stream::iter(workers)
@@ -90,13 +147,15 @@ impl Client {
     /// Returns a position at or past every append that was acknowledged before the call.
     pub async fn get_saved_position(&self) -> Result<Position, ClientError> {
         let saved = self.call_leader(&GetSavedPosition {}).await?;
-        self.shared.log_service.set_epoch(saved.epoch);
+        self.shared.log_service.observe_epoch(saved.epoch)?;
         Ok(saved.position)
     }
 
     /// Fetches the shard map from a log replica.
     pub async fn get_shard_map(&self) -> Result<ShardMap, ClientError> {
-        retry_until_timeout(self.timeout, || self.shared.router.fetch_shard_map()).await
+        let router = &self.shared.router;
+        self.call_with_discovery(|| retry_until_timeout(self.timeout, || router.fetch_shard_map()))
+            .await
     }
 
     /// Keeps `position` and every later position readable for `duration`.
@@ -129,7 +188,8 @@ impl Client {
         &self,
         request: &Request,
     ) -> Result<Request::Response, ClientError> {
-        self.shared.log_service.call_leader(request, self.timeout).await
+        self.call_with_discovery(|| self.shared.log_service.call_leader(request, self.timeout))
+            .await
     }
 
     /// Sends `request` to one log replica, once.
@@ -156,6 +216,7 @@ impl Client {
         endpoint: Endpoint,
         request: &Request,
     ) -> Result<Request::Response, ClientError> {
+        self.start_polling();
         timeout(self.timeout, async { self.find_channel(endpoint).await?.call(request).await })
             .await
             .unwrap_or(Err(ClientError::Timeout { timeout: self.timeout }))
@@ -181,7 +242,10 @@ impl Client {
         let router = &self.shared.router;
         match router.get_cached_routes() {
             Some(routes) => Ok(routes),
-            None => Box::pin(retry_until_timeout(timeout, || router.load_routes())).await,
+            None => {
+                let load_routes = || retry_until_timeout(timeout, || router.load_routes());
+                Box::pin(self.call_with_discovery(load_routes)).await
+            }
         }
     }
 }

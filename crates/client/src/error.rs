@@ -1,5 +1,6 @@
 //! The errors of client calls.
 
+use std::io::ErrorKind::ConnectionRefused;
 use std::time::Duration;
 
 use surgepage_protocol::ServiceError;
@@ -14,7 +15,13 @@ pub enum ClientError {
     Service(#[from] ServiceError),
     /// The connection could not be opened, broke, or carried invalid bytes. Retryable.
     #[error("the connection to {endpoint} at {address} failed: {reason}")]
-    Connection { endpoint: Endpoint, address: String, reason: String },
+    Connection {
+        endpoint: Endpoint,
+        address: String,
+        reason: String,
+        /// Whether the host replied that no process listens at `address`.
+        is_refused: bool,
+    },
     /// The handshake was refused, because of a credential, cluster id or protocol version.
     #[error("cannot connect to {endpoint} at {address}: {cause}")]
     Handshake { endpoint: Endpoint, address: String, cause: ServiceError },
@@ -27,6 +34,12 @@ pub enum ClientError {
     /// The writer's session ended after a reply was lost. The batch may have been saved.
     #[error("the batch may have been saved, but its reply was lost: {cause}")]
     OutcomeUnknown { cause: ServiceError },
+    /// The log has left the epoch of [`crate::Client::pin_epoch`], and reuses its positions.
+    #[error(
+        "log epoch {pinned_epoch} has ended: a forced recovery or a start from empty disks began \
+         epoch {current_epoch}"
+    )]
+    EpochEnded { pinned_epoch: u64, current_epoch: u64 },
 }
 
 impl ClientError {
@@ -35,7 +48,10 @@ impl ClientError {
         match self {
             Self::Service(error) => error.is_retryable(),
             Self::Connection { .. } | Self::Timeout { .. } => true,
-            Self::Handshake { .. } | Self::Aborted { .. } | Self::OutcomeUnknown { .. } => false,
+            Self::Handshake { .. }
+            | Self::Aborted { .. }
+            | Self::OutcomeUnknown { .. }
+            | Self::EpochEnded { .. } => false,
         }
     }
 
@@ -46,6 +62,7 @@ impl ClientError {
                 endpoint,
                 address: address.to_owned(),
                 reason: error.to_string(),
+                is_refused: matches!(&error, TransportError::Io(cause) if cause.kind() == ConnectionRefused),
             },
         }
     }

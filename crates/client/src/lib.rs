@@ -9,6 +9,7 @@
 
 mod channel;
 mod client;
+mod discovery;
 mod error;
 mod hedging;
 mod latency;

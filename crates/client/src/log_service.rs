@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::select_ok;
@@ -10,12 +10,13 @@ use surgepage_protocol::ServiceError;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::GetReplicaStatus;
-use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_transport::{Connector, Endpoint};
-use tokio::time::{sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
 use crate::channel::{Channel, Target};
+use crate::discovery::LogKnowledge;
 
 /// How long a replica may be silent before the others are asked whether one of them leads.
 pub(crate) const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,38 +28,36 @@ pub(crate) struct LogService {
     pub replicas: Vec<Arc<Channel>>,
     /// The index in `replicas` of the presumed leader.
     leader_index: AtomicUsize,
-    /// The epoch that reads name, so that no page server answers from a lost log.
-    epoch: AtomicU64,
+    pub knowledge: Arc<LogKnowledge>,
+    /// Asks for an early poll of the replicas' addresses.
+    pub call_failed: Notify,
 }
 
 impl LogService {
-    pub fn new(config: &ClusterConfig, connector: &Connector) -> Self {
-        let replicas = config.log_replicas.iter().map(|replica| {
-            Channel::new(Target {
+    pub fn new(
+        config: &ClusterConfig,
+        connector: &Connector,
+        knowledge: Arc<LogKnowledge>,
+    ) -> Self {
+        let replicas = config.log_replicas.iter().filter_map(|replica| {
+            Some(Channel::new(Target {
                 connector: connector.clone(),
                 endpoint: Endpoint::LogReplica(replica.id),
-                address: replica.address.clone(),
-            })
+                address: knowledge.addresses.watch_address(replica.id)?,
+            }))
         });
         Self {
             replicas: replicas.collect(),
             leader_index: AtomicUsize::new(0),
-            epoch: ANY_EPOCH.into(),
+            knowledge,
+            call_failed: Notify::new(),
         }
     }
 
-    pub fn get_epoch(&self) -> u64 {
-        self.epoch.load(Relaxed)
-    }
-
-    /// Takes the epoch of a reply that a quorum has confirmed.
-    pub fn set_epoch(&self, epoch: u64) {
-        self.epoch.store(epoch, Relaxed);
-    }
-
-    /// Takes the epoch of a replica that may be behind, unless one is known.
-    pub fn initialize_epoch(&self, epoch: u64) {
-        let _ = self.epoch.compare_exchange(ANY_EPOCH, epoch, Relaxed, Relaxed);
+    /// Takes the epoch of a leader's reply. It fails if the client is pinned to another.
+    pub fn observe_epoch(&self, epoch: u64) -> Result<(), ClientError> {
+        self.knowledge.epoch.observe_epoch(epoch, Instant::now());
+        self.knowledge.epoch.check_pin()
     }
 
     pub fn get_leader_index(&self) -> usize {
@@ -78,6 +77,9 @@ impl LogService {
             }
             _ => None,
         };
+        if !matches!(error, ClientError::Service(_)) {
+            self.call_failed.notify_one();
+        }
         let next_index = hinted_index.unwrap_or((failed_index + 1) % self.replicas.len());
         // A concurrent call may have found the leader already.
         let _ = self.leader_index.compare_exchange(failed_index, next_index, Relaxed, Relaxed);
@@ -145,7 +147,7 @@ impl LogService {
     ) -> Result<Request::Response, ClientError> {
         let replica_count = self.replicas.len();
         let first_index = fastrand::usize(..replica_count);
-        let failed = &tokio::sync::Notify::new();
+        let failed = &Notify::new();
         let calls = (0..replica_count).map(|rank| {
             Box::pin(async move {
                 if rank > 0 {

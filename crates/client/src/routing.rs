@@ -15,6 +15,7 @@ use surgepage_protocol::control::log::{GetShardMap, GetShardMapVersion};
 use surgepage_protocol::shard::{ShardId, ShardMap, hash_stripe};
 use surgepage_protocol::{ServerId, ServiceError, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::ClientError;
@@ -24,6 +25,9 @@ use crate::log_service::LogService;
 use crate::retry_budget::RetryBudget;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// With more workers than this, a connection opens only for a read.
+const MAX_PRECONNECTED_WORKERS: usize = 256;
 
 /// The reads that stay with a worker under pressure carry the news of its recovery.
 const MAX_MOVED_PERCENT: u8 = 80;
@@ -82,6 +86,7 @@ pub(crate) fn rank_copies(copy_set: &CopySet, page_id: PageId) -> SmallVec<[&Arc
 /// One version of the shard map, in the form that reads need.
 pub(crate) struct Routes {
     pub version: u64,
+    epoch: u64,
     /// The workers that serve some shard.
     pub workers: BTreeMap<WorkerId, Arc<Worker>>,
     /// The distinct copy sets.
@@ -104,7 +109,12 @@ impl Routes {
         let copy_set_indexes = copy_set_indexes.collect();
         let serving_ids = known_indexes.into_keys().flatten();
         let workers = serving_ids.filter_map(|id| Some((*id, workers.get(id)?.clone()))).collect();
-        Self { version: map.version, workers, copy_sets, copy_set_indexes }
+        Self { version: map.version, epoch: map.epoch, workers, copy_sets, copy_set_indexes }
+    }
+
+    /// Returns the workers to which a reader connects in advance.
+    pub fn list_preconnected_workers(&self) -> impl Iterator<Item = &Arc<Worker>> {
+        self.workers.values().take_while(|_| self.workers.len() <= MAX_PRECONNECTED_WORKERS)
     }
 
     pub fn get_copy_set_index(&self, page_id: PageId) -> usize {
@@ -131,11 +141,15 @@ struct RouterState {
 impl RouterState {
     fn register_server(&mut self, server: ServerId, address: &str, worker_count: u16) {
         for id in (0..worker_count).map(|index| WorkerId { server, index }) {
-            if self.workers.get(&id).is_none_or(|worker| worker.channel.target.address != address) {
+            if self
+                .workers
+                .get(&id)
+                .is_none_or(|worker| worker.channel.target.get_address() != address)
+            {
                 let channel = Channel::new(Target {
                     connector: self.connector.clone(),
                     endpoint: Endpoint::Worker(id),
-                    address: address.to_owned(),
+                    address: watch::channel(address.to_owned()).1,
                 });
                 let worker = Worker {
                     channel,
@@ -184,6 +198,34 @@ impl Router {
         Ok(self.read_state().workers.get(&id).map(|worker| worker.channel.clone()))
     }
 
+    /// Starts to connect to the serving workers that have no connection.
+    pub fn open_channels(&self) {
+        if let Some(routes) = self.get_cached_routes() {
+            routes.list_preconnected_workers().for_each(|worker| worker.channel.open());
+        }
+    }
+
+    /// Returns channels to at most `count` random page servers.
+    pub fn sample_servers(&self, count: usize) -> Vec<Arc<Channel>> {
+        let state = self.read_state();
+        let first_workers = state.workers.iter().filter(|(id, _)| id.index == 0);
+        let sample = fastrand::choose_multiple(first_workers, count);
+        sample.into_iter().map(|(_, worker)| worker.channel.clone()).collect()
+    }
+
+    /// Returns whether the map of `epoch` and `version` replaces the cached one.
+    pub fn is_newer_map(&self, epoch: u64, version: u64) -> bool {
+        self.is_outdated(&self.read_state(), epoch, version)
+    }
+
+    /// Versions start again with a log that starts from empty disks.
+    fn is_outdated(&self, state: &RouterState, epoch: u64, version: u64) -> bool {
+        let current_epoch = self.log_service.knowledge.epoch.get_epoch();
+        state.routes.as_ref().is_none_or(|routes| {
+            (routes.epoch == current_epoch, routes.version) < (epoch == current_epoch, version)
+        })
+    }
+
     /// Starts a refresh, unless one is running or ended less than `max_age` ago.
     pub fn refresh_in_background(self: &Arc<Self>, max_age: Duration) {
         if let Ok(mut refresh_time) = self.refresh_time.clone().try_lock_owned()
@@ -201,7 +243,7 @@ impl Router {
 
     async fn fetch_newer_shard_map(&self) -> Result<(), ClientError> {
         let version = self.call_any_replica(&GetShardMapVersion {}).await?;
-        if self.get_cached_routes().is_none_or(|routes| routes.version < version) {
+        if self.is_newer_map(self.log_service.knowledge.epoch.get_epoch(), version) {
             self.fetch_shard_map().await?;
         }
         Ok(())
@@ -221,9 +263,9 @@ impl Router {
         if map.shards.is_empty() {
             return Err(ServiceError::unavailable("the shard map has no shards").into());
         }
-        self.log_service.initialize_epoch(map.epoch);
+        self.log_service.knowledge.epoch.initialize_epoch(map.epoch);
         let mut state = self.state.write().expect("building routes does not panic");
-        if state.routes.as_ref().is_none_or(|routes| routes.version < map.version) {
+        if self.is_outdated(&state, map.epoch, map.version) {
             for server in &map.servers {
                 state.register_server(server.id, &server.address, server.worker_count);
             }

@@ -106,9 +106,14 @@ impl Client {
     /// Fetches the shard map and asks every node for its state, without retries.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
         let client = &self.with_timeout(self.timeout.min(STATUS_TIMEOUT));
-        let replica_calls = self.shared.config.log_replicas.iter().map(|replica| async move {
+        if !self.has_polled() {
+            client.discover_replicas().await;
+        }
+        let channels = &self.shared.log_service.replicas;
+        let replicas = self.shared.config.log_replicas.iter().zip(channels);
+        let replica_calls = replicas.map(|(replica, channel)| async move {
             let reply = client.call_replica(replica.id, &GetReplicaStatus {}).await;
-            NodeStatus::new(replica.id, &replica.address, reply)
+            NodeStatus::new(replica.id, &channel.target.get_address(), reply)
         });
         let (log_replicas, (shard_map, page_servers)) =
             tokio::join!(join_all(replica_calls), client.query_page_servers());

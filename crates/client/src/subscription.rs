@@ -97,6 +97,7 @@ impl Subscription {
     pub async fn read_range(&mut self) -> Result<SavedRange, ClientError> {
         let log_service = self.client.shared.log_service.clone();
         let start_time = Instant::now();
+        self.client.start_polling();
         let mut refusal_count = 0;
         let mut last_refusal = None;
         loop {
@@ -111,6 +112,10 @@ impl Subscription {
             if error.is_retryable() {
                 refusal_count = 0;
             } else {
+                // Another node may have taken the address of a replica that moved.
+                if last_refusal.is_none() {
+                    self.client.discover_replicas().await;
+                }
                 refusal_count += 1;
                 last_refusal = Some(error.clone());
             }
@@ -128,7 +133,7 @@ impl Subscription {
             Some(connection) => connection,
             None => {
                 let mut connection =
-                    target.connector.connect(&target.address, target.endpoint).await?;
+                    target.connector.connect(&target.get_address(), target.endpoint).await?;
                 self.request.origin = self.lineage.find_origin(self.request.start);
                 self.lineage = connection.call(&self.request).await?;
                 self.connection.insert(connection)

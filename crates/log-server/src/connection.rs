@@ -3,6 +3,7 @@
 use surgepage_log::storage::ReadError;
 use surgepage_log::{Message, Replica, Request};
 use surgepage_protocol::control::archive::ChangeServers;
+use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetLineage, GetMinimumLeaseTag,
     GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion, OfferShardMap, OpenWriter,
@@ -19,7 +20,7 @@ use surgepage_transport::{Connection, FrameSender, Listener, TransportError, fau
 
 use crate::driver::{Driver, Responder};
 use crate::subscription::{SubscriptionGuard, Subscriptions};
-use crate::{peer, placement, repair};
+use crate::{epoch_gate, peer, placement, repair};
 
 /// Requests are not read while this much of the connection's output is unsent.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
@@ -155,6 +156,9 @@ impl Session {
                     }))
                 })
             }
+            GetLogView::METHOD => self.answer_call(request_id, call, |GetLogView {}| {
+                Ok(epoch_gate::build_log_view(handle))
+            }),
             FetchEntry::METHOD => self.send_entry(request_id, call).await?,
             GetReplicaStatus::METHOD => {
                 self.answer_call(request_id, call, |GetReplicaStatus {}| Ok(handle.get_status()))

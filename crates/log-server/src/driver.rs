@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::LogHandle;
+use crate::epoch_gate::EpochGate;
 
 /// Messages for a peer are dropped while this much is unsent. The protocol recovers from the loss.
 const MAX_PEER_QUEUE_BYTES: usize = 64 << 20;
@@ -49,6 +50,7 @@ pub(crate) struct DeferredOutput {
 pub(crate) struct Driver {
     pub replica: Replica,
     pub peer_senders: BTreeMap<ReplicaId, FrameSender>,
+    pub epoch_gate: EpochGate,
     start_time: Instant,
     /// When the timer task wakes next.
     timer_deadline: Instant,
@@ -62,6 +64,7 @@ pub(crate) struct Driver {
 impl Driver {
     pub fn new(replica: Replica, write_sender: mpsc::Sender<StorageWrite>) -> Self {
         Self {
+            epoch_gate: EpochGate::new(&replica),
             replica,
             peer_senders: BTreeMap::new(),
             start_time: Instant::now(),
@@ -132,6 +135,11 @@ impl Driver {
         for (token, reply) in self.output.replies.drain(..) {
             match self.responders.remove(&token).expect("a request has one reply") {
                 Responder::Channel(sender) => drop(sender.send(reply)),
+                Responder::Connection { sender, request_id }
+                    if self.epoch_gate.should_hold(&reply) =>
+                {
+                    self.epoch_gate.hold_reply(sender, request_id, reply)
+                }
                 Responder::Connection { sender, request_id } if is_immediate => {
                     self.frame_buffer.clear();
                     encode_reply(&mut self.frame_buffer, request_id, &reply);

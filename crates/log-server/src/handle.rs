@@ -5,6 +5,7 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
+use surgepage_client::Client;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{LogStorage, ReadError, ReadStart, StorageWrite};
@@ -12,7 +13,7 @@ use surgepage_log::{EntryRead, Replica, Reply, Request};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::archive::PlacementStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
-use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
 use surgepage_transport::Connector;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
@@ -38,7 +39,11 @@ pub(crate) struct LogNode {
     pub disk: Arc<FileDisk>,
     pub storage: Arc<LogStorage>,
     pub connector: Connector,
-    pub peer_addresses: BTreeMap<ReplicaId, watch::Sender<String>>,
+    /// It learns and stores the addresses of the replicas.
+    pub client: Client,
+    pub peer_addresses: BTreeMap<ReplicaId, watch::Receiver<String>>,
+    /// Why each node that should answer at its address does not.
+    pub unreachable_nodes: Mutex<BTreeMap<NodeId, String>>,
     runtime: tokio::runtime::Handle,
     driver: Mutex<Driver>,
     saved_position: watch::Sender<Position>,
@@ -72,12 +77,16 @@ impl LogHandle {
     ) -> io::Result<Self> {
         let ReplicaStatus { id, saved, .. } = replica.get_status();
         let peers = config.log_replicas.iter().filter(|peer| peer.id != id);
+        let node = config.find_node(NodeId::LogReplica(id)).map_err(io::Error::other)?;
+        let client = Client::with_state_directory(&config, node.data_directory)?;
         Ok(Self(Arc::new(LogNode {
             id,
             connector: Connector::new(&config)?,
             peer_addresses: peers
-                .map(|peer| (peer.id, watch::Sender::new(peer.address.clone())))
+                .filter_map(|peer| Some((peer.id, client.watch_replica_address(peer.id)?)))
                 .collect(),
+            client,
+            unreachable_nodes: Mutex::default(),
             config,
             format,
             disk,
@@ -114,6 +123,8 @@ impl LogHandle {
     pub fn get_status(&self) -> ReplicaStatus {
         let LogNode { storage, gauges, .. } = &*self.0;
         let disk_used_bytes = storage.get_used_bytes();
+        let mut status = self.inspect_replica(Replica::get_status);
+        status.problems.extend(self.find_address_problem());
         ReplicaStatus {
             trimmed: storage.get_log_start().position,
             disk_used_bytes,
@@ -124,7 +135,7 @@ impl LogHandle {
             archive: self.0.config.archive.as_ref().map(|_| self.0.archive.status.borrow().clone()),
             placement: self.0.placement_status.borrow().clone(),
             process: surgepage_disk::get_process_usage(),
-            ..self.inspect_replica(Replica::get_status)
+            ..status
         }
     }
 

@@ -1,12 +1,15 @@
 //! The outgoing connection to each other replica. Messages in the other direction arrive on that
-//! replica's own connection, so a replica only ever answers to a peer's configured address.
+//! replica's own connection, so a replica only ever answers to a peer's current address.
 
+use std::collections::BTreeMap;
+use std::sync::MutexGuard;
 use std::time::Duration;
 
 use surgepage_protocol::control::log::{GetReplicaStatus, SetReplicaAddress};
-use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
 use surgepage_transport::{Connection, Endpoint, TransportError};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::LogHandle;
 
@@ -20,28 +23,41 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A peer without a connection for this long is reported as unreachable.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+const MAX_NAMED_NODES: usize = 10;
+
 pub(crate) fn spawn_peer_links(handle: &LogHandle) {
+    let client = handle.0.client.clone();
+    tokio::spawn(async move { client.discover_replicas().await });
     for &peer in handle.0.peer_addresses.keys() {
         tokio::spawn(maintain_link(handle.clone(), peer));
     }
 }
 
-/// Refuses while the replica answers at its old address: two processes must never share an id.
 pub(crate) async fn set_peer_address(
     handle: &LogHandle,
-    SetReplicaAddress { replica, address }: SetReplicaAddress,
+    request: SetReplicaAddress,
 ) -> Result<(), ServiceError> {
-    let current_address = handle.0.peer_addresses.get(&replica).ok_or_else(|| {
-        ServiceError::invalid(format!("{replica} is not the id of another log replica"))
-    })?;
-    let old_address = current_address.borrow().clone();
-    if old_address != address && connect_to_peer(handle, replica).await.is_ok() {
-        let reason = format!("log replica {replica} still answers at {old_address}; stop it first");
+    if request.replica == handle.get_id() {
+        let reason = format!("{} is not the id of another log replica", request.replica);
         return Err(ServiceError::Invalid { reason });
     }
-    tracing::info!(%replica, address, "a log replica's address changed");
-    current_address.send_replace(address);
-    Ok(())
+    handle.0.client.set_replica_address(request).await
+}
+
+impl LogHandle {
+    pub(crate) fn lock_unreachable_nodes(&self) -> MutexGuard<'_, BTreeMap<NodeId, String>> {
+        self.0.unreachable_nodes.lock().expect("no holder panics")
+    }
+
+    pub(crate) fn find_address_problem(&self) -> Option<Problem> {
+        let nodes = self.lock_unreachable_nodes();
+        let causes: Vec<&str> = nodes.values().take(MAX_NAMED_NODES).map(String::as_str).collect();
+        (!causes.is_empty())
+            .then(|| Problem::new("unreachable_address", Impact::Degraded, causes.join("; ")))
+    }
 }
 
 pub(crate) async fn connect_to_peer(
@@ -54,13 +70,21 @@ pub(crate) async fn connect_to_peer(
 }
 
 async fn maintain_link(handle: LogHandle, peer: ReplicaId) {
-    let mut address = handle.0.peer_addresses[&peer].subscribe();
+    let mut address = handle.0.peer_addresses[&peer].clone();
+    let mut disconnect_time = Instant::now();
     let mut logged_error = String::new();
     loop {
         tokio::select! {
             Err(error) = run_link(&handle, peer) => {
                 if std::mem::replace(&mut logged_error, error.to_string()) != logged_error {
                     tracing::warn!(%peer, %error, "no connection to a log replica");
+                }
+                if handle.step_replica(|driver| driver.peer_senders.contains_key(&peer)) {
+                    disconnect_time = Instant::now();
+                } else if disconnect_time.elapsed() >= UNREACHABLE_TIMEOUT {
+                    let address = handle.0.peer_addresses[&peer].borrow().clone();
+                    let cause = format!("log replica {peer} is not at {address}: {error}");
+                    handle.lock_unreachable_nodes().insert(NodeId::LogReplica(peer), cause);
                 }
             }
             _ = address.changed() => {}
@@ -73,6 +97,7 @@ async fn maintain_link(handle: LogHandle, peer: ReplicaId) {
 async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportError> {
     let mut connection = connect_to_peer(handle, peer).await?;
     handle.step_replica(|driver| driver.peer_senders.insert(peer, connection.sender.clone()));
+    handle.lock_unreachable_nodes().remove(&NodeId::LogReplica(peer));
     loop {
         // Nothing arrives between probes, so this read ends only if the peer closes.
         if let Ok(result) = timeout(PROBE_INTERVAL, connection.reader.read_frame()).await {

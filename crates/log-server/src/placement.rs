@@ -12,9 +12,10 @@ use surgepage_protocol::control::overrides::Override;
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{DecodeError, ServerId, ServiceError, WorkerId};
+use surgepage_protocol::{DecodeError, NodeId, ServerId, ServiceError, WorkerId};
 
 use crate::LogHandle;
+use crate::reachability::AddressProber;
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -69,6 +70,7 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
         driver.take_if(|driver| driver.term != status.term);
         let Some(reports) = reports else {
             handle.0.placement_status.send_replace(None);
+            publish_unreachable_servers(handle, &AddressProber::default());
             continue;
         };
         let driver = driver.get_or_insert_with(|| PlacementDriver::new(status.term));
@@ -77,6 +79,7 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
             (driver.map, driver.map_time, driver.planned_input) = (map, Instant::now(), None);
         }
         driver.reports = reports.into_iter().map(|entry| (entry.1.worker, entry)).collect();
+        driver.probe_addresses(handle);
         let input = driver.build_planner_input(handle.get_config(), &status);
         handle.0.placement_status.send_replace(Some(driver.compute_status(handle.get_config())));
         if driver.planned_input.as_ref() == Some(&input) {
@@ -94,6 +97,13 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
     }
 }
 
+fn publish_unreachable_servers(handle: &LogHandle, prober: &AddressProber) {
+    let servers = prober.list_unreachable_servers();
+    let mut nodes = handle.lock_unreachable_nodes();
+    nodes.retain(|node, _| matches!(node, NodeId::LogReplica(_)));
+    nodes.extend(servers.map(|(id, cause)| (NodeId::PageServer(id), cause)));
+}
+
 fn count_loading_copies(map: &ShardMap) -> usize {
     map.shards.iter().map(|copies| copies.loading.len()).sum()
 }
@@ -109,6 +119,7 @@ struct PlacementDriver {
     planned_input: Option<PlannerInput>,
     /// When the number of copies to load was last at its largest, and that number.
     load_peak: (Instant, u32),
+    prober: AddressProber,
 }
 
 impl PlacementDriver {
@@ -123,7 +134,30 @@ impl PlacementDriver {
             reports,
             planned_input,
             load_peak: (now, 0),
+            prober: AddressProber::default(),
         }
+    }
+
+    /// Checks the addresses of the servers that report.
+    fn probe_addresses(&mut self, handle: &LogHandle) {
+        let ids: BTreeSet<_> =
+            self.list_recent_reports().map(|report| report.worker.server).collect();
+        let servers: Vec<_> = ids.into_iter().filter_map(|id| self.map.find_server(id)).collect();
+        self.prober.probe_servers(&handle.0.connector, &servers);
+        publish_unreachable_servers(handle, &self.prober);
+    }
+
+    fn list_unreachable_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.prober.list_unreachable_servers().map(|(id, _)| id)
+    }
+
+    /// Returns whether each shard with a replaced copy has another that is known to be reachable.
+    fn are_replacements_reachable(&self) -> bool {
+        self.map.shards.iter().all(|copies| {
+            copies.leaving.is_empty()
+                || !copies.loading.is_empty()
+                || copies.serving.iter().any(|worker| self.prober.is_reachable(worker.server))
+        })
     }
 
     fn list_recent_reports(&self) -> impl Iterator<Item = &ReportProgress> {
@@ -157,6 +191,7 @@ impl PlacementDriver {
                 report.is_serving
                     && report.shard_map_version == self.map.version
                     && report.loading_shard_count == 0
+                    && self.prober.is_reachable(report.worker.server)
             })
             .collect::<Vec<_>>();
         let ready_reports =
@@ -164,24 +199,31 @@ impl PlacementDriver {
         let is_paused =
             status.overrides.iter().any(|entry| entry.setting == Override::PauseRebalancing);
         PlannerInput {
-            silent_servers: self.list_silent_servers().map(|(id, _)| id).collect(),
+            silent_servers: (self.list_silent_servers().map(|(id, _)| id))
+                .chain(self.list_unreachable_servers())
+                .collect(),
             failed_servers,
             loaded_workers: loaded_reports.iter().map(|report| report.worker).collect(),
             ready_workers: ready_reports.map(|report| report.worker).collect(),
-            may_drop_copies: self.map_time.elapsed() >= DROP_DELAY,
+            may_drop_copies: self.map_time.elapsed() >= DROP_DELAY
+                && self.are_replacements_reachable(),
             may_rebalance: !is_paused && self.term_start.elapsed() >= SILENCE_TIMEOUT,
             has_archive: config.archive.is_some(),
         }
     }
 
     fn compute_status(&mut self, config: &ClusterConfig) -> PlacementStatus {
-        let serving_reports = self.list_recent_reports().filter(|report| report.is_serving);
+        let unreachable_servers: BTreeSet<_> = self.list_unreachable_servers().collect();
+        let serving_reports = (self.list_recent_reports()).filter(|report| {
+            report.is_serving && !unreachable_servers.contains(&report.worker.server)
+        });
         let serving_workers: BTreeSet<_> = serving_reports.map(|report| report.worker).collect();
         let remaining_times = (self.list_silent_servers())
             .filter_map(|(_, age)| config.rereplication_timeout.checked_sub(age));
         let mut status = PlacementStatus {
             shard_map_version: self.map.version,
             silent_servers: self.list_silent_servers().map(|(id, _)| id).collect(),
+            unreachable_servers: unreachable_servers.into_iter().collect(),
             seconds_to_rereplication: remaining_times.min().map(|time| time.as_secs_f64()),
             ..PlacementStatus::default()
         };

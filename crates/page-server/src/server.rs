@@ -34,6 +34,8 @@ pub(crate) struct Server {
     pub engine: Engine,
     pub memory: MemoryBudget,
     pub connector: Connector,
+    /// The main thread's client. It learns and stores the addresses of the log replicas.
+    pub client: Client,
     pub cluster: ClusterView,
     pub workers: Vec<WorkerHandle>,
 }
@@ -67,6 +69,7 @@ pub fn run(
     let server = Arc::new(Server {
         engine: Engine::choose_for_directory(directory.get_path())?,
         connector: Connector::new(&config)?,
+        client: Client::with_state_directory(&config, directory.get_path())?,
         cluster: ClusterView::default(),
         config,
         own_config,
@@ -101,7 +104,7 @@ async fn serve_until_signal(
     let listener = Listener::bind(&server.config, NodeId::PageServer(server.own_config.id)).await?;
     tracing::info!(id = %server.own_config.id, address, engine = ?server.engine, "page server is listening");
 
-    let client = Client::new(&server.config)?;
+    let client = server.client.clone();
     spawn_local(accept_connections(server.clone(), listener));
     spawn_local(cluster::watch_log_replicas(server.clone(), client.clone()));
     spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));

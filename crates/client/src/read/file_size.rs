@@ -7,7 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use surgepage_format::{FileId, Position};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::GetFileSize;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::RoundFailure;
 use super::round::REPLY_TIMEOUT;
@@ -24,9 +24,11 @@ impl Client {
         file: FileId,
         position: Position,
     ) -> Result<u64, ClientError> {
+        let start_time = Instant::now();
         retry_until_timeout(self.timeout, || async {
             let routes = self.wait_for_routes(self.timeout).await?;
-            let epoch = self.shared.log_service.get_epoch();
+            self.wait_for_epoch(start_time, self.timeout).await?;
+            let epoch = self.shared.log_service.knowledge.epoch.get_epoch();
             let request = GetFileSize { file, position, epoch, shard_map_version: routes.version };
             query_workers(
                 &routes,
@@ -71,6 +73,11 @@ async fn query_workers(
                 return Err(error);
             }
             Ok(worker_block_count) => block_count = worker_block_count.max(block_count),
+            // Another node may have taken the address of a server that moved.
+            Err(error @ ClientError::Handshake { .. }) => {
+                failure.merge_error(ServiceError::unavailable(error).into());
+                continue;
+            }
             Err(error) => {
                 failure.merge_error(error);
                 continue;

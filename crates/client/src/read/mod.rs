@@ -164,6 +164,7 @@ impl<'a> Read<'a> {
         let mut last_error = None;
         loop {
             let routes = self.client.wait_for_routes(self.timeout).await?;
+            self.client.wait_for_epoch(self.start_time, self.timeout).await?;
             let result = Round::new(self, &routes, slots).run(round_start).await;
             if let Some(budget) = retry_budget.take()
                 && !matches!(result, Err(RoundFailure { is_retryable: true, .. }))

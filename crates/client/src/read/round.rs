@@ -124,7 +124,7 @@ impl<'a> Round<'a> {
     fn has_newer_routes(&self) -> bool {
         let router = &self.read.client.shared.router;
         router.refresh_in_background(REPLY_TIMEOUT);
-        router.get_cached_routes().is_some_and(|routes| routes.version > self.routes.version)
+        router.get_cached_routes().is_some_and(|routes| !std::ptr::eq(&*routes, self.routes))
     }
 
     /// Handles the replies that have arrived. It is ready when the round is over.
@@ -183,7 +183,7 @@ impl<'a> Round<'a> {
             .collect();
         let message = GetPages {
             position: self.read.position,
-            epoch: self.read.client.shared.log_service.get_epoch(),
+            epoch: self.read.client.shared.log_service.knowledge.epoch.get_epoch(),
             // Half of the timeout leaves time for the refusal to arrive.
             wait_timeout: self.read.position_wait_timeout.unwrap_or(self.read.timeout / 2),
             page_ids: &page_ids,
@@ -237,6 +237,7 @@ impl<'a> Round<'a> {
             // Another node may have taken the address of a server that moved.
             ClientError::Handshake { .. } => {
                 worker.set_suspect(true);
+                self.failure.is_retryable = true;
                 self.read.client.shared.router.refresh_in_background(REPLY_TIMEOUT);
             }
             _ => {}

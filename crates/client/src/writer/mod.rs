@@ -95,8 +95,9 @@ impl Client {
 
 impl Writer {
     async fn open(client: &Client, request: OpenWriter) -> Result<Self, ClientError> {
+        client.shared.log_service.knowledge.epoch.check_pin()?;
         let opened = client.call_leader(&request).await?;
-        client.shared.log_service.set_epoch(opened.epoch);
+        client.shared.log_service.observe_epoch(opened.epoch)?;
         let (submissions, receiver) = mpsc::unbounded_channel();
         let state = Arc::new(SharedState::default());
         let session = Session::new(client.clone(), opened.writer, receiver, state.clone());

@@ -12,7 +12,8 @@ use surgepage_protocol::message::Appended;
 use surgepage_protocol::{ServiceError, WriterId};
 use surgepage_transport::{Connection, TransportError};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::window::Window;
 use super::{SharedState, Submission};
@@ -20,6 +21,11 @@ use crate::log_service::{LEADER_CHECK_INTERVAL, LogService};
 use crate::{Client, ClientError};
 
 const MAX_PUSHBACK_DELAY: Duration = Duration::from_secs(1);
+
+/// How long appends may stay unanswered before the connection is replaced. It doubles with each
+/// replacement that gets no answer either, so that a large batch passes a slow link.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(200);
 
 pub(super) struct Session {
     client: Client,
@@ -29,6 +35,7 @@ pub(super) struct Session {
     window: Window,
     /// How long the leader asked the writer to wait before it resends.
     resend_delay: Duration,
+    silence_timeout: Duration,
 }
 
 impl Session {
@@ -39,7 +46,15 @@ impl Session {
         state: Arc<SharedState>,
     ) -> Self {
         let window = Window::new(writer, state.clone());
-        Self { client, writer, submissions, state, window, resend_delay: Duration::ZERO }
+        Self {
+            client,
+            writer,
+            submissions,
+            state,
+            window,
+            resend_delay: Duration::ZERO,
+            silence_timeout: MIN_SILENCE_TIMEOUT,
+        }
     }
 
     /// Saves batches until the handle is gone, which `closed` signals, and then ends the session.
@@ -74,7 +89,8 @@ impl Session {
         }
     }
 
-    /// Sends batches to one replica until the writer is finished or another replica leads.
+    /// Sends batches to one replica until the writer is finished, another replica leads, or the
+    /// connection is silent.
     async fn exchange_with_replica(
         &mut self,
         log_service: &LogService,
@@ -108,6 +124,7 @@ impl Session {
                 biased;
                 frame = reader.read_frame() => {
                     other_leader.set(Fuse::terminated());
+                    self.silence_timeout = MIN_SILENCE_TIMEOUT;
                     let result = frame.and_then(|frame| self.handle_frame(&frame));
                     result.map_err(|error| target.convert_error(error))?;
                 }
@@ -115,10 +132,16 @@ impl Session {
                     Some(submission) => self.window.push_submission(submission),
                     None => is_open = false,
                 },
-                () = &mut other_leader => break,
+                result = &mut other_leader => {
+                    if let Err(Elapsed { .. }) = result {
+                        self.silence_timeout = MAX_SILENCE_TIMEOUT.min(2 * self.silence_timeout);
+                    }
+                    break;
+                }
                 () = &mut silence_timer, if is_timed => {
                     silence_timer.as_mut().reset(Instant::now() + LEADER_CHECK_INTERVAL);
-                    other_leader.set(log_service.wait_for_other_leader(replica_index).fuse());
+                    let leader_change = log_service.wait_for_other_leader(replica_index);
+                    other_leader.set(timeout(self.silence_timeout, leader_change).fuse());
                 }
             }
         }

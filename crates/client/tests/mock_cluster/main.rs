@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use surgepage_client::{Client, ClusterConfig, Endpoint, ServiceError};
 use surgepage_protocol::config::{LogReplicaConfig, PageServerConfig};
+use surgepage_protocol::control::discovery::{GetLogView, LogView};
 use surgepage_protocol::control::log::{
     CloseWriter, GetShardMap, GetShardMapVersion, OpenWriter, OpenedWriter,
 };
@@ -83,7 +84,7 @@ impl MockCluster {
                 }
             });
         }
-        *shard_map.lock().unwrap() = ShardMap::build_initial(&config);
+        *shard_map.lock().unwrap() = ShardMap { epoch: 1, ..ShardMap::build_initial(&config) };
         let cluster = Self {
             client: Client::new(&config).unwrap().with_timeout(TIMEOUT),
             shard_map,
@@ -134,6 +135,11 @@ async fn serve_connection(
         {
             let load = WorkerLoad { pressure: pressures[worker.server.0 as usize] };
             sender.send(|output| WatchLoad::encode_reply(output, frame.request_id, &Ok(load)));
+            continue;
+        }
+        if frame.parse_json::<ControlCall>().is_ok_and(|call| call.method == GetLogView::METHOD) {
+            let view = LogView { epoch: 1, is_proven: true, ..Default::default() };
+            sender.send(|output| GetLogView::encode_reply(output, frame.request_id, &Ok(view)));
             continue;
         }
         if frame.kind != FrameKind::Control || matches!(endpoint, Endpoint::Worker(_)) {

@@ -7,6 +7,8 @@ use futures_util::future::join_all;
 use surgepage_disk::get_process_usage;
 use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::discovery::{GetLogView, LogView};
+use surgepage_protocol::control::log::SetReplicaAddress;
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::page_server::{
     GetFileSize, GetServerStatus, GetStoredShardMap, ListPages, PageList, ServerStatus, WatchLoad,
@@ -66,6 +68,14 @@ pub(super) async fn answer_control_request(
         WatchLoad::METHOD => {
             let watch_load = |worker: &mut Worker| worker.reads.watch_load(client, request_id);
             responder.respond(async |WatchLoad {}| Ok(cell.update_state(watch_load))).await
+        }
+        GetLogView::METHOD => {
+            let moved_replicas = server.client.list_moved_replicas();
+            let view = LogView { moved_replicas, ..LogView::default() };
+            responder.respond(async |GetLogView {}| Ok(view)).await
+        }
+        SetReplicaAddress::METHOD => {
+            responder.respond(|request| server.client.set_replica_address(request)).await
         }
         InjectFault::METHOD => {
             responder.respond(async |request| inject_fault(&server.config, request)).await

@@ -37,6 +37,8 @@ pub struct PlacementStatus {
     pub moving_shard_count: u32,
     /// The servers that have not reported recently.
     pub silent_servers: Vec<ServerId>,
+    /// The servers that report, but do not answer at their address in the shard map.
+    pub unreachable_servers: Vec<ServerId>,
     /// The time until the shards of a silent server start to be copied elsewhere.
     pub seconds_to_rereplication: Option<f64>,
     /// The time until every copy is rebuilt, at the rate measured so far.

@@ -3,6 +3,7 @@
 //! Receivers ignore unknown fields, so a release can add fields without a new protocol version.
 
 pub mod archive;
+pub mod discovery;
 pub mod log;
 pub mod node;
 pub mod overrides;

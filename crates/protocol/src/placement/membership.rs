@@ -31,15 +31,12 @@ impl ShardMap {
         held_shards.count()
     }
 
+    /// Two entries may have one address, as while exchanged addresses are corrected in turn. Each
+    /// handshake checks the server's id.
     fn add_server(&mut self, entry: &ServerEntry) -> Result<(), String> {
-        let ServerEntry { id, worker_count, address, .. } = entry;
+        let ServerEntry { id, worker_count, .. } = entry;
         if *worker_count == 0 {
             return Err(format!("worker_count of page server {id} is 0"));
-        }
-        if let Some(other) =
-            self.servers.iter().find(|other| other.address == *address && other.id != *id)
-        {
-            return Err(format!("page server {} already has the address {address}", other.id));
         }
         match self.servers.binary_search_by_key(id, |server| server.id) {
             Ok(index) if self.servers[index].worker_count != *worker_count => {

@@ -1,18 +1,21 @@
 //! `surgepage servers`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures_util::future::try_join_all;
 use serde::Serialize;
 use surgepage_client::Client;
-use surgepage_protocol::ServerId;
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::shard::{ServerEntry, ShardMap};
+use surgepage_protocol::{ServerId, WorkerId};
+use surgepage_transport::{Connector, Endpoint};
 
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::exit_status::UsageError;
 use crate::table::format_table;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// List, add, drain and remove page servers while the cluster runs
 #[derive(clap::Args)]
@@ -85,6 +88,8 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     let changes = ids.iter().map(build_change).collect::<Result<Vec<_>, _>>()?;
     // A refused change must not leave the earlier ones applied.
     let mut map = client.get_shard_map().await?;
+    let connector = Connector::new(config)?;
+    try_join_all(changes.iter().map(|change| check_address(&connector, &map, change))).await?;
     for change in &changes {
         map = map.change_servers(change, config.copies)?.unwrap_or(map);
     }
@@ -99,13 +104,48 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     common.output.print(&rows, |rows| format_rows(rows))
 }
 
+/// Refuses to move a server from an address at which it answers to one at which it does not. A
+/// server that answers nowhere may not have started yet.
+async fn check_address(
+    connector: &Connector,
+    map: &ShardMap,
+    change: &ChangeServers,
+) -> anyhow::Result<()> {
+    let ChangeServers::Add(ServerEntry { id, address, .. }) = change else { return Ok(()) };
+    let endpoint = Endpoint::Worker(WorkerId { server: *id, index: 0 });
+    let Err(error) = connector.connect(address, endpoint).await else { return Ok(()) };
+    if let Some(ServerEntry { address: old_address, .. }) = map.find_server(*id)
+        && old_address != address
+        && connector.connect(old_address, endpoint).await.is_ok()
+    {
+        anyhow::bail!("page server {id} answers at {old_address}, but not at {address}: {error}");
+    }
+    eprintln!("page server {id} gets no shard until it answers at {address}: {error}");
+    Ok(())
+}
+
+/// Fails if a server that could take shards runs at another address than the one in `map`.
+async fn check_drain_targets(client: &Client, map: &ShardMap) -> anyhow::Result<()> {
+    let status = client.get_cluster_status().await;
+    let placement = status.find_leader().and_then(|leader| leader.placement.as_ref());
+    let ids = placement.iter().flat_map(|placement| &placement.unreachable_servers);
+    for ServerEntry { id, address, is_draining, .. } in ids.filter_map(|id| map.find_server(*id)) {
+        anyhow::ensure!(
+            is_draining,
+            "the drain makes no progress: page server {id} runs, but does not answer at \
+             {address}; correct its address, run `surgepage servers add {id}`, and drain again"
+        );
+    }
+    Ok(())
+}
+
 /// Waits for a map of at least `min_version` in which `drained_ids` hold no shard.
 async fn wait_for_map(
     client: &Client,
     min_version: u64,
     drained_ids: &[ServerId],
 ) -> anyhow::Result<ShardMap> {
-    let mut printed_count = 0;
+    let (mut printed_count, mut check_time) = (0, Instant::now());
     loop {
         let map = client.get_shard_map().await?;
         if map.version >= min_version {
@@ -116,6 +156,10 @@ async fn wait_for_map(
                 return Ok(map);
             } else if std::mem::replace(&mut printed_count, remaining_count) != remaining_count {
                 eprintln!("waiting for {remaining_count} shard copies to move");
+                check_time = Instant::now();
+            } else if check_time.elapsed() >= STALL_CHECK_INTERVAL {
+                check_drain_targets(client, &map).await?;
+                check_time = Instant::now();
             }
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -1,5 +1,6 @@
 //! Tests of whole clusters of real processes. Each topic is a module of this one test binary.
 
+mod addresses;
 mod archive;
 mod bench;
 mod bench_capture;

@@ -64,6 +64,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
         [
             "acquire_lease",
             "get_file_size",
+            "get_log_view",
             "get_minimum_lease_tag",
             "get_replica_status",
             "get_saved_position",

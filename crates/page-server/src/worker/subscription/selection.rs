@@ -100,8 +100,8 @@ impl Sources {
     }
 
     fn create_handshake(&self, replica: ReplicaId) -> Option<Handshake> {
-        let config = self.server.config.log_replicas.iter().find(|config| config.id == replica)?;
-        let (connector, address) = (self.server.connector.clone(), config.address.clone());
+        let address = self.server.client.watch_replica_address(replica)?.borrow().clone();
+        let connector = self.server.connector.clone();
         let mut task = JoinSet::new();
         task.spawn_local(async move {
             let connection = connector.connect(&address, Endpoint::LogReplica(replica));

@@ -1,16 +1,18 @@
 //! `surgepage log replace-replica`.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use surgepage_client::Endpoint;
+use surgepage_protocol::control::discovery::MAX_POLL_INTERVAL;
 use surgepage_protocol::control::log::SetReplicaAddress;
-use surgepage_protocol::{NodeId, ReplicaId};
+use surgepage_protocol::{NodeId, ReplicaId, WorkerId};
 
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::exit_status::UsageError;
 
-/// Point the other log replicas at a lost replica's new machine
+/// Give a lost log replica a new address. Running nodes and clients learn it from the cluster
 ///
-/// First put the new address into cluster.toml on every machine. Afterwards, start the replica there
-/// with an empty data directory. The command is refused while the old machine still answers.
+/// First put the new address into this cluster.toml. Afterwards, start the replica there with an
+/// empty data directory. The command is refused while the old machine still answers.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage log replace-replica --cluster cluster.toml --id 2")]
 pub struct Arguments {
@@ -28,14 +30,27 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = client.get_config();
     let node = config.find_node(NodeId::LogReplica(replica)).map_err(UsageError)?;
     let request = SetReplicaAddress { replica, address: node.address.to_owned() };
-    let mut result = Ok(());
-    for peer in config.log_replicas.iter().filter(|peer| peer.id != replica) {
-        let reply = client.call_replica(peer.id, &request).await;
-        result = result
-            .and(reply.with_context(|| format!("log replica {} keeps the old address", peer.id)));
+    client.discover_replicas().await;
+    let peers = config.log_replicas.iter().filter(|peer| peer.id != replica);
+    let mut endpoints: Vec<_> = peers.map(|peer| Endpoint::LogReplica(peer.id)).collect();
+    if endpoints.is_empty() {
+        let workers = config.page_servers.iter().map(|node| WorkerId { server: node.id, index: 0 });
+        endpoints.extend(workers.map(Endpoint::Worker));
     }
-    result?;
+    let mut accepted_count = 0;
+    for endpoint in endpoints {
+        match client.call_endpoint(endpoint, &request).await {
+            Ok(()) => accepted_count += 1,
+            Err(error) if error.is_retryable() => {
+                eprintln!("{endpoint} can learn the address only from another node: {error}")
+            }
+            Err(error) => return Err(error).context(format!("{endpoint} refuses the address")),
+        }
+    }
+    ensure!(accepted_count > 0, "no node answered, so log replica {replica} keeps its address");
+    // Everyone polls during this time, so no later move cuts anyone off from the log.
+    tokio::time::sleep(MAX_POLL_INTERVAL * 3 / 2).await;
     arguments.output.print(&request, |request| {
-        format!("The other log replicas now connect to replica {replica} at {}.", request.address)
+        format!("Nodes and clients now connect to log replica {replica} at {}.", request.address)
     })
 }

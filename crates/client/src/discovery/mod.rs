@@ -1,0 +1,350 @@
+//! Keeps a client's knowledge of the cluster current: the log's epoch, the replicas' addresses, and
+//! for a client that reads, the shard map and the connections to its workers.
+//!
+//! A background task polls every log replica. If no majority answers, it asks page servers where
+//! the replicas have moved.
+
+mod addresses;
+mod epoch;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::discovery::{
+    GetLogView, LogView, MAX_POLL_INTERVAL, MovedReplica,
+};
+use surgepage_protocol::control::log::SetReplicaAddress;
+use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_transport::{Endpoint, TransportError};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use self::addresses::AddressTable;
+use self::epoch::{EpochLease, EpochVote, decide_epoch, find_majority_epoch};
+use crate::client::{SharedState, retry_until_timeout};
+use crate::{Client, ClientError};
+
+/// A reader polls often enough that its epoch lease outlasts one [`MAJORITY_TIMEOUT`].
+const READER_POLL_INTERVAL: Duration = Duration::from_millis(300);
+
+/// The interval while calls to the log fail.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How long a poll waits for a majority, when a minority has confirmed the epoch.
+const MAJORITY_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// How long a poll waits for any node.
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long a replica has to answer at its old address before it counts as gone.
+const OLD_ADDRESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How many page servers one search for the replicas asks.
+const SEARCHED_SERVER_COUNT: usize = 4;
+
+/// The shortest time between two fetches of a shard map that no read has asked for.
+const MAP_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a client and its siblings know about the log.
+pub(crate) struct LogKnowledge {
+    pub epoch: EpochLease,
+    pub addresses: Arc<AddressTable>,
+    has_reader: AtomicBool,
+    /// The start of the last completed poll.
+    poll_time: Mutex<Option<Instant>>,
+}
+
+impl LogKnowledge {
+    pub fn new(config: &ClusterConfig, address_path: Option<PathBuf>) -> Self {
+        Self {
+            epoch: EpochLease::new(Instant::now()),
+            addresses: AddressTable::new(config, address_path).into(),
+            has_reader: false.into(),
+            poll_time: None.into(),
+        }
+    }
+
+    fn compute_poll_delay(&self) -> Duration {
+        let interval =
+            if self.has_reader.load(Relaxed) { READER_POLL_INTERVAL } else { MAX_POLL_INTERVAL };
+        let poll_time = *self.poll_time.lock().expect("no holder panics");
+        poll_time.map_or(Duration::ZERO, |time| interval.saturating_sub(time.elapsed()))
+    }
+}
+
+/// The polling state of one set of connections. A sibling's runtime may be suspended for any time,
+/// so siblings share no lock that is held during a call.
+#[derive(Default)]
+pub(crate) struct Poller {
+    /// One task, which ends with the client.
+    task: OnceLock<JoinSet<()>>,
+    poll_lock: tokio::sync::Mutex<()>,
+    search_lock: Arc<tokio::sync::Mutex<()>>,
+    is_reader: AtomicBool,
+}
+
+async fn run_polls(state: Weak<SharedState>) {
+    let mut is_requested = false;
+    while let Some(shared) = state.upgrade() {
+        let log_service = shared.log_service.clone();
+        if is_requested || log_service.knowledge.compute_poll_delay().is_zero() {
+            let _poll_guard = shared.poller.poll_lock.lock().await;
+            shared.poll_and_search().await;
+        }
+        if shared.poller.is_reader.load(Relaxed) {
+            shared.router.open_channels();
+        }
+        drop(shared);
+        sleep(MIN_POLL_INTERVAL).await;
+        let delay = log_service.knowledge.compute_poll_delay().min(READER_POLL_INTERVAL);
+        is_requested = timeout(delay, log_service.call_failed.notified()).await.is_ok();
+    }
+}
+
+impl SharedState {
+    async fn poll_and_search(self: &Arc<Self>) {
+        if let Some(reused_addresses) = self.poll_replicas().await
+            && let Ok(search_guard) = self.poller.search_lock.clone().try_lock_owned()
+        {
+            // A silent page server must not delay the next confirmation of the epoch.
+            let shared = self.clone();
+            tokio::spawn(async move {
+                tokio::join!(shared.search_replicas(reused_addresses), sleep(READER_POLL_INTERVAL));
+                drop(search_guard);
+            });
+        }
+    }
+
+    /// Asks every replica for its view. If no majority has a log, it returns the addresses at which
+    /// another node than the expected one listens.
+    async fn poll_replicas(&self) -> Option<Vec<String>> {
+        let (replicas, knowledge) = (&self.log_service.replicas, &self.log_service.knowledge);
+        let start_time = Instant::now();
+        let mut calls: FuturesUnordered<_> = (0..replicas.len())
+            .map(|index| async move { (index, replicas[index].call(&GetLogView {}).await) })
+            .collect();
+        let mut votes = vec![EpochVote::Unknown; replicas.len()];
+        let mut reused_addresses = Vec::new();
+        let mut epoch = None;
+        while find_majority_epoch(&votes).is_none() {
+            let poll_timeout = if epoch.is_some() { MAJORITY_TIMEOUT } else { POLL_TIMEOUT };
+            let next_reply = timeout_at(start_time + poll_timeout, calls.next()).await;
+            let Ok(Some((index, reply))) = next_reply else { break };
+            match reply {
+                Ok(view) => votes[index] = self.adopt_view(&view),
+                // A replica that has not yet been upgraded cannot dispute the epoch.
+                Err(ClientError::Service(ServiceError::Invalid { .. })) => {
+                    let epoch = knowledge.epoch.get_epoch();
+                    votes[index] = EpochVote::Epoch { epoch, is_proven: true }
+                }
+                Err(ClientError::Connection { is_refused: true, .. }) => {
+                    votes[index] = EpochVote::NoLog
+                }
+                Err(ClientError::Handshake { address, .. }) => reused_addresses.push(address),
+                Err(_) => {}
+            }
+            epoch = decide_epoch(&votes, knowledge.epoch.get_epoch());
+        }
+        if let Some(epoch) = epoch {
+            knowledge.epoch.confirm_epoch(epoch, start_time);
+        }
+        let mut poll_time = knowledge.poll_time.lock().expect("no holder panics");
+        *poll_time = Some(start_time).max(*poll_time);
+        find_majority_epoch(&votes).is_none().then_some(reused_addresses)
+    }
+
+    fn adopt_view(&self, view: &LogView) -> EpochVote {
+        let knowledge = &self.log_service.knowledge;
+        knowledge.addresses.merge_replicas(&view.moved_replicas);
+        if knowledge.has_reader.load(Relaxed)
+            && self.router.is_newer_map(view.epoch, view.shard_map_version)
+        {
+            self.router.refresh_in_background(MAP_REFRESH_INTERVAL);
+        }
+        match view.epoch {
+            ANY_EPOCH => EpochVote::NoLog,
+            epoch => EpochVote::Epoch { epoch, is_proven: view.is_proven },
+        }
+    }
+
+    /// Asks some page servers, and whichever replica listens at each of `reused_addresses`.
+    async fn search_replicas(&self, reused_addresses: Vec<String>) {
+        let (replicas, knowledge) = (&self.log_service.replicas, &self.log_service.knowledge);
+        let merge_view = |view: LogView| knowledge.addresses.merge_replicas(&view.moved_replicas);
+        let servers = self.router.sample_servers(SEARCHED_SERVER_COUNT);
+        let ask_any_node = async |address: String| {
+            let address = &address;
+            let calls = replicas.iter().chain(&servers).map(|channel| async move {
+                let target = &channel.target;
+                let mut connection = target.connector.connect(address, target.endpoint).await?;
+                connection.call(&GetLogView {}).await.map(merge_view)
+            });
+            let _: Vec<Result<(), TransportError>> = join_all(calls).await;
+        };
+        let server_calls = servers.iter().map(|channel| async {
+            match channel.call(&GetLogView {}).await {
+                Ok(view) => merge_view(view),
+                Err(ClientError::Handshake { address, .. }) => ask_any_node(address).await,
+                Err(_) => {}
+            }
+        });
+        let calls = futures_util::future::join(
+            join_all(server_calls),
+            join_all(reused_addresses.into_iter().map(ask_any_node)),
+        );
+        let _ = timeout(POLL_TIMEOUT, calls).await;
+    }
+}
+
+impl Client {
+    /// Starts the background task on the current runtime, unless it runs.
+    pub(crate) fn start_polling(&self) {
+        self.shared.poller.task.get_or_init(|| {
+            let mut task = JoinSet::new();
+            task.spawn(run_polls(Arc::downgrade(&self.shared)));
+            task
+        });
+    }
+
+    pub(crate) fn has_polled(&self) -> bool {
+        self.shared.log_service.knowledge.poll_time.lock().expect("no holder panics").is_some()
+    }
+
+    /// Asks the cluster for the addresses of the log replicas now. The client also keeps them
+    /// current in the background, from this or any other first call.
+    pub async fn discover_replicas(&self) {
+        self.start_polling();
+        let discover = async {
+            if let Some(reused_addresses) = self.shared.poll_replicas().await {
+                self.shared.search_replicas(reused_addresses).await;
+            }
+        };
+        let _ = timeout(self.timeout, Box::pin(discover)).await;
+    }
+
+    /// Runs `call` to the log. After a refused handshake it runs it once more if a replica has
+    /// moved, because another node may have taken that replica's address.
+    pub(crate) async fn call_with_discovery<T, Call: Future<Output = Result<T, ClientError>>>(
+        &self,
+        call: impl Fn() -> Call,
+    ) -> Result<T, ClientError> {
+        self.start_polling();
+        match call().await {
+            Err(error @ ClientError::Handshake { .. }) => {
+                self.discover_replicas().await;
+                if self.list_moved_replicas().is_empty() { Err(error) } else { call().await }
+            }
+            result => result,
+        }
+    }
+
+    /// Returns once a read that began at `start_time` may name the client's epoch.
+    #[inline]
+    pub(crate) async fn wait_for_epoch(
+        &self,
+        start_time: Instant,
+        read_timeout: Duration,
+    ) -> Result<(), ClientError> {
+        let SharedState { log_service, poller, .. } = &*self.shared;
+        if log_service.knowledge.epoch.is_valid_at(start_time) && poller.is_reader.load(Relaxed) {
+            return Ok(());
+        }
+        poller.is_reader.store(true, Relaxed);
+        Box::pin(self.confirm_epoch(start_time, read_timeout)).await
+    }
+
+    async fn confirm_epoch(
+        &self,
+        start_time: Instant,
+        call_timeout: Duration,
+    ) -> Result<(), ClientError> {
+        let knowledge = &self.shared.log_service.knowledge;
+        knowledge.has_reader.store(true, Relaxed);
+        self.start_polling();
+        let unconfirmed = ServiceError::unavailable("no log replica confirms the log's epoch");
+        let attempt = || async {
+            if !knowledge.epoch.is_valid_at(start_time) {
+                let _poll_guard = self.shared.poller.poll_lock.lock().await;
+                if !knowledge.epoch.is_valid_at(start_time) {
+                    self.shared.poll_and_search().await;
+                }
+                knowledge.epoch.check_pin()?;
+                if !knowledge.epoch.is_valid_at(start_time) {
+                    // Under the lock, this delay paces the polls of all waiting reads.
+                    sleep(crate::log_service::RETRY_DELAY).await;
+                    return Err(unconfirmed.clone().into());
+                }
+            }
+            Ok(())
+        };
+        match retry_until_timeout(call_timeout.saturating_sub(start_time.elapsed()), attempt).await
+        {
+            Err(ClientError::Timeout { .. }) => Err(unconfirmed.into()),
+            result => result,
+        }
+    }
+
+    /// Ties this client and its siblings to the log's current epoch. Once a forced recovery or a
+    /// start from empty disks has begun another, their reads and new writers fail with
+    /// [`ClientError::EpochEnded`]. Use it in a process that keeps state derived from the log.
+    pub async fn pin_epoch(&self) -> Result<(), ClientError> {
+        self.wait_for_routes(self.timeout).await?;
+        self.confirm_epoch(Instant::now(), self.timeout).await?;
+        self.shared.log_service.knowledge.epoch.pin_epoch();
+        Ok(())
+    }
+
+    /// Waits until the epoch of [`Self::pin_epoch`] has ended, and returns that error.
+    pub async fn wait_for_epoch_end(&self) -> ClientError {
+        loop {
+            if let Err(error) = self.shared.log_service.knowledge.epoch.check_pin() {
+                return error;
+            }
+            sleep(MIN_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns a receiver of the current address of `replica`, if the cluster has that replica.
+    pub fn watch_replica_address(&self, replica: ReplicaId) -> Option<watch::Receiver<String>> {
+        self.shared.log_service.knowledge.addresses.watch_address(replica)
+    }
+
+    /// Lists the known addresses that replace those of the configuration.
+    pub fn list_moved_replicas(&self) -> Vec<MovedReplica> {
+        self.shared.log_service.knowledge.addresses.list_moved_replicas()
+    }
+
+    /// Applies an operator's `request` on a node, from which the others then learn the address. It
+    /// is refused while the replica answers at its old address: two processes must never share an id.
+    pub async fn set_replica_address(
+        &self,
+        request: SetReplicaAddress,
+    ) -> Result<(), ServiceError> {
+        let (SetReplicaAddress { replica, address }, log_service) =
+            (request, &self.shared.log_service);
+        let index = (log_service.find_replica_index(Endpoint::LogReplica(replica)))
+            .ok_or_else(|| ServiceError::invalid(format!("no log replica has the id {replica}")))?;
+        let target = &log_service.replicas[index].target;
+        let old_address = target.get_address();
+        if old_address != address
+            && matches!(timeout(OLD_ADDRESS_TIMEOUT, target.connect()).await, Ok(Ok(_)))
+        {
+            return Err(ServiceError::invalid(format!(
+                "log replica {replica} still answers at {old_address}; stop it first"
+            )));
+        }
+        tracing::info!(%replica, address, "a log replica's address changed");
+        let result = log_service.knowledge.addresses.move_replica(replica, address).await;
+        result.map_err(|error| {
+            ServiceError::unavailable(format!("cannot store the address: {error}"))
+        })
+    }
+}

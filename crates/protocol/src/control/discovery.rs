@@ -1,0 +1,45 @@
+//! How clients and nodes learn the log's epoch and the addresses of moved log replicas.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::define_method;
+use crate::ReplicaId;
+
+/// How long a reader may rely on the epoch that the log replicas last reported. A new epoch gives
+/// out no position for this long, so nobody reads such a position under the previous epoch.
+pub const EPOCH_LEASE: Duration = Duration::from_secs(1);
+
+/// Every client and node sends [`GetLogView`] to the log replicas at least this often.
+pub const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Asks any node what it knows about the log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetLogView {}
+define_method!(GetLogView, "get_log_view", Reader, LogView);
+
+/// What a node knows about the log. A page server fills only `moved_replicas`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LogView {
+    /// The epoch at the end of the replica's log, or [`crate::lineage::ANY_EPOCH`] if it is empty.
+    pub epoch: u64,
+    /// Whether the replica has proof that its disk is current.
+    pub is_proven: bool,
+    /// The version of the replica's newest shard map.
+    pub shard_map_version: u64,
+    /// The addresses that replace those of `cluster.toml`.
+    pub moved_replicas: Vec<MovedReplica>,
+}
+
+/// An address that an operator has given a log replica while the cluster ran.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MovedReplica {
+    /// The replica's id.
+    pub id: ReplicaId,
+    /// Its `host:port`.
+    pub address: String,
+    /// The highest version is the current address. That of `cluster.toml` has version 0.
+    pub version: u64,
+}

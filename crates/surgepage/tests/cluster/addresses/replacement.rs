@@ -1,0 +1,147 @@
+//! Nodes that are replaced while the others, and the clients, keep running.
+
+use surgepage_client::{Client, PageId};
+use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
+use surgepage_protocol::{ReplicaId, ServerId};
+
+use super::proxy::Proxy;
+use crate::checked_load::CheckedLoad;
+use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
+
+/// Pauses the leader until another replica leads.
+async fn force_election(cluster: &TestCluster) {
+    let leader = cluster.find_leader().await;
+    cluster.pause(leader);
+    cluster.connect().get_saved_position().await.unwrap();
+    cluster.resume(leader);
+    cluster.start_and_wait().await;
+}
+
+fn publish_address(cluster: &TestCluster, node: NodeId) {
+    let output = match node {
+        NodeId::LogReplica(id) => {
+            cluster.run_command(&["log", "replace-replica", "--id", &id.to_string()])
+        }
+        NodeId::PageServer(id) => cluster.run_command(&["servers", "add", &id.to_string()]),
+    };
+    output.expect_success();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_node_is_replaced_under_load_without_a_restart_of_any_other() {
+    let mut cluster =
+        TestCluster::start_with(ClusterLayout::default(), |config| config.shard_count = 16).await;
+    let initial_config = cluster.get_config().clone();
+    let idle_client = cluster.connect();
+    idle_client.get_saved_position().await.unwrap();
+    let load = CheckedLoad::start(cluster.connect());
+    // The first node gets a new address, and each later one that of the node before it.
+    let port = PortReservation::acquire().unwrap();
+    let mut free_address = port.get_address();
+    for node in cluster.list_nodes() {
+        cluster.run_command(&["ok-to-stop", "--wait", "60s", &to_argument(node)]).expect_success();
+        cluster.wipe(node).unwrap();
+        let address = std::mem::replace(&mut free_address, cluster.get_address(node));
+        cluster.set_address(node, &address, None);
+        publish_address(&cluster, node);
+        cluster.start_and_wait().await;
+        force_election(&cluster).await;
+        load.wait_for_progress().await;
+    }
+    load.finish().await;
+    let saved = cluster.connect().get_saved_position().await.unwrap();
+    for client in [idle_client, Client::new(&initial_config).unwrap().with_timeout(TIMEOUT)] {
+        assert_eq!(client.get_saved_position().await.unwrap(), saved);
+        assert!(client.get_page(PageId::new(9, 0), saved).await.unwrap().is_some());
+    }
+}
+
+fn to_argument(node: NodeId) -> String {
+    match node {
+        NodeId::LogReplica(id) => format!("log-replica:{id}"),
+        NodeId::PageServer(id) => format!("page-server:{id}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nodes_restart_with_a_configuration_that_has_no_current_replica_address() {
+    let mut cluster = TestCluster::start().await;
+    let (initial_config, client) = (cluster.get_config().clone(), cluster.connect());
+    let writer = client.open_writer().await.unwrap();
+    let ports = [(); 3].map(|()| PortReservation::acquire().unwrap());
+    for (node, port) in cluster.list_nodes().into_iter().zip(&ports) {
+        cluster.wipe(node).unwrap();
+        cluster.set_address(node, &port.get_address(), None);
+        publish_address(&cluster, node);
+        cluster.start_and_wait().await;
+    }
+    wait_until("every node has stored the addresses", async || {
+        let mut nodes = initial_config.list_nodes();
+        let is_stored = nodes.all(|node| {
+            let text = std::fs::read_to_string(node.data_directory.join("replica-addresses.json"));
+            text.is_ok_and(|text| ports.iter().all(|port| text.contains(&port.get_address())))
+        });
+        is_stored.then_some(())
+    })
+    .await;
+
+    cluster.kill_all();
+    for (index, node) in cluster.list_nodes().into_iter().enumerate() {
+        cluster.update_config(|config| *config = initial_config.clone()).unwrap();
+        if let Some(port) = ports.get(index) {
+            cluster.set_address(node, &port.get_address(), None);
+        }
+        cluster.start(node).unwrap();
+        let connect = async || tokio::net::TcpStream::connect(cluster.get_address(node)).await.ok();
+        wait_until("the node has read its configuration", connect).await;
+    }
+    let append = writer.append(encode_write(PageId::new(1, 0), 0, b"x"));
+    let position = tokio::time::timeout(TIMEOUT, append).await.unwrap().unwrap().end;
+    assert!(client.get_page(PageId::new(1, 0), position).await.unwrap().is_some());
+    let status = cluster.run_command(&["status", "--json"]).expect_json();
+    assert_eq!(status["log_replicas"][0]["address"], ports[0].get_address());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_replica_moves_with_its_disk() {
+    let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
+    let mut cluster = TestCluster::start_with(layout, |_| {}).await;
+    let load = CheckedLoad::start(cluster.connect());
+    load.wait_for_progress().await;
+    let (node, port) = (NodeId::LogReplica(ReplicaId(0)), PortReservation::acquire().unwrap());
+    cluster.kill(node);
+    cluster.set_address(node, &port.get_address(), None);
+    publish_address(&cluster, node);
+    cluster.start_and_wait().await;
+    load.finish().await;
+}
+
+/// Each node's address is a proxy, whose connections become silent as if a DNS name had moved.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_silent_connection_is_replaced() {
+    let mut cluster = TestCluster::create(ClusterLayout::default(), |_| {});
+    let mut routes = Vec::new();
+    for node in cluster.list_nodes() {
+        let listen_address = cluster.get_address(node);
+        let proxy = Proxy::start(&listen_address).await;
+        cluster.set_address(node, &proxy.address, Some(&listen_address));
+        routes.push((proxy, listen_address));
+    }
+    cluster.start_and_wait().await;
+    let client = cluster.connect();
+    let load = CheckedLoad::start(client.clone());
+    let mut subscription = client.subscribe(Default::default());
+    subscription.read_batch().await.unwrap();
+    load.wait_for_progress().await;
+    routes.iter().for_each(|(proxy, listen_address)| proxy.set_target(Some(listen_address)));
+    load.finish().await;
+    let saved = client.get_saved_position().await.unwrap();
+    while subscription.read_batch().await.unwrap().end < saved {}
+
+    cluster.kill(NodeId::PageServer(ServerId(0)));
+    wait_until("the leader gets the reports of server 1", async || {
+        let placement = client.get_cluster_status().await.find_leader()?.placement.clone()?;
+        (placement.silent_servers == [ServerId(0)]).then_some(())
+    })
+    .await;
+}
