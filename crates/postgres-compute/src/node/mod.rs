@@ -97,8 +97,10 @@ impl ComputeNode {
         options: &NodeOptions,
     ) -> Result<Self> {
         let store = MetadataStore::open(config).await?;
-        let client = Client::new(config)?;
         let directory = NodeDirectory::create(&options.directory, &installation.account)?;
+        let client = Client::with_state_directory(config, &directory.path)?;
+        // PostgreSQL's buffers and local files hold the state of one log.
+        client.pin_epoch().await?;
         let data_directory = directory.data_directory.clone();
         let snapshot = match options.role {
             Role::FixedPosition(position) => store.load_snapshot(position).await?,
@@ -125,6 +127,8 @@ impl ComputeNode {
             restored_wal_phase,
         });
         let mut tasks = JoinSet::new();
+        let client = context.client.clone();
+        tasks.spawn(async move { Err(client.wait_for_epoch_end().await.into()) });
         tasks.spawn(catch_up::restore_free_space_maps(context.clone()));
         let target = find_catch_up_target(&context, options.role).await?;
         let feedback = watch::Sender::new(Feedback { flushed: target, replayed: target, xmin: 0 });
@@ -137,7 +141,7 @@ impl ComputeNode {
             launcher.raise_settings(wal.capacity_settings)?;
         }
 
-        tasks.spawn(page_service::serve_pages(page_listener, context.clone(), config.clone()));
+        tasks.spawn(page_service::serve_pages(page_listener, context.clone()));
         tasks.spawn(service::serve_library(library_listener, context.clone()));
         if options.role == Role::ReadNode {
             tasks.spawn(follower::serve_wal_receiver(

@@ -14,7 +14,6 @@ use surgepage_client::{Client, ClientError, ServiceError};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
 use surgepage_postgres_preload::message::{FAILURE, PageRange, Request};
-use surgepage_protocol::config::ClusterConfig;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::{JoinSet, LocalSet};
@@ -34,18 +33,13 @@ const POLL_DURATION: Duration = Duration::from_micros(200);
 #[derive(Clone)]
 struct SharedState {
     context: Arc<NodeContext>,
-    config: ClusterConfig,
     /// On a primary, the saved position of at least [`RECEIVE_DELAY`] ago. Otherwise 0.
     delayed_position: Arc<AtomicU64>,
 }
 
 /// Distributes the connections of `listener` over the threads, until one of those fails.
-pub async fn serve_pages(
-    listener: UnixListener,
-    context: Arc<NodeContext>,
-    config: ClusterConfig,
-) -> Result<()> {
-    let state = SharedState { context, config, delayed_position: Arc::default() };
+pub async fn serve_pages(listener: UnixListener, context: Arc<NodeContext>) -> Result<()> {
+    let state = SharedState { context, delayed_position: Arc::default() };
     let mut threads = JoinSet::new();
     let mut senders = Vec::new();
     for _ in 0..count_polling_threads().max(1) {
@@ -71,8 +65,8 @@ pub async fn serve_pages(
     }
 }
 
-/// Starts a thread that runs until the returned sender is dropped. Waits until it has the shard
-/// map, so that its first read does not depend on the log.
+/// Starts a thread that runs until the returned sender is dropped. Waits until it has its
+/// connections.
 async fn spawn_thread(
     state: SharedState,
     threads: &mut JoinSet<Result<()>>,
@@ -96,8 +90,8 @@ async fn accept_sockets(
     mut sockets: mpsc::Receiver<net::UnixStream>,
     ready_sender: oneshot::Sender<()>,
 ) -> Result<()> {
-    let client = Client::new(&state.config)?.with_timeout(READ_TIMEOUT);
-    client.get_shard_map().await?;
+    let client = state.context.client.create_sibling().with_timeout(READ_TIMEOUT);
+    client.open_connections().await?;
     let _ = ready_sender.send(());
     let reader = Rc::new(PageReader { state, client, activity: Notify::new() });
     let poller = reader.clone();
