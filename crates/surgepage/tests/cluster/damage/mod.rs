@@ -5,6 +5,7 @@
 
 mod backup;
 mod log_replica;
+mod page_server;
 
 use std::fs;
 use std::path::{Path, PathBuf};
