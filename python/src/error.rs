@@ -24,6 +24,7 @@ pub fn convert_error(error: ClientError) -> PyErr {
             ServiceError::PositionMismatch { log_end, .. } => {
                 ("PositionMismatchError", Some(("log_end", log_end)))
             }
+            ServiceError::LeaseEnded { .. } => ("LeaseEndedError", None),
             ServiceError::Fenced { .. } => ("FencedError", None),
             ServiceError::Corrupt { .. } => ("CorruptError", None),
             ServiceError::PermissionDenied { .. } => ("PermissionDeniedError", None),

@@ -30,6 +30,10 @@ class TooOldError(SurgepageError):
     oldest_readable: int
 
 
+class LeaseEndedError(SurgepageError):
+    """The lease expired, was released, or was ended to free a page server's memory or disk."""
+
+
 class PositionMismatchError(SurgepageError):
     """The batch was not saved, because the log does not end at `expected_start`."""
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
-use crate::ReplicaId;
+use crate::{LeaseId, ReplicaId};
 
 /// A node's refusal of a request. It is the JSON body of an error frame, tagged by `code`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -16,6 +16,9 @@ pub enum ServiceError {
     /// The position is no longer retained.
     #[error("position {requested} is too old: the oldest readable position is {oldest_readable}")]
     TooOld { requested: Position, oldest_readable: Position },
+    /// The lease has ended, so it cannot be renewed.
+    #[error("lease {lease} has ended: {reason}")]
+    LeaseEnded { lease: LeaseId, reason: String },
     /// The worker does not hold the page's shard. Retryable with a newer shard map.
     #[error("the worker does not hold the shard in shard map version {shard_map_version}")]
     WrongServer { shard_map_version: u64 },

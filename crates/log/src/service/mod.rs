@@ -204,7 +204,13 @@ impl LeaderService {
                 workers.remove_absent_workers(now, self.proposer.state.get_shard_map());
             }
             self.override_timer.refresh_overrides(now, &mut self.proposer);
-            self.lease_deadlines.advance_horizon(now, history, &self.config, &mut self.proposer);
+            self.lease_deadlines.advance_horizon(
+                now,
+                history,
+                &self.reports,
+                &self.config,
+                &mut self.proposer,
+            );
             consensus.trim_position =
                 self.reports.compute_trim_position(now, self.config.archive.is_some());
         }
@@ -331,6 +337,7 @@ impl LeaderService {
         let saved = saved.max(report.received);
         let mut reply = self.admission.limiter.handle_report(now, saved, &report);
         reply.overrides = consensus.log.get_state().get_overrides();
+        (reply.horizon, reply.epoch) = (consensus.log.get_state().horizon, self.epoch);
         self.reports.latest.insert(worker, (now, report));
         Ok(Response::Progress(reply))
     }

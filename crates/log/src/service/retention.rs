@@ -12,10 +12,17 @@ use surgepage_protocol::control::log::AcquireLease;
 use surgepage_protocol::{LeaseId, ServiceError};
 
 use super::proposer::Proposer;
+use super::reports::WorkerReports;
 use crate::entry::ControlCommand;
 use crate::state::Lease;
 
 const MAX_LEASES: usize = 4096;
+
+const UNKNOWN_END_REASON: &str = "it was released, or it ended under an earlier log leader";
+
+/// A shortage ends the leases in the oldest quarter of the log that only leases retain, and then
+/// gives workers this long to reclaim it.
+const REVOCATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How many samples of the saved position span `history`.
 const SAMPLES_PER_HISTORY: u32 = 1000;
@@ -44,7 +51,12 @@ impl SavedHistory {
 
 /// The leases' deadlines on this leader's clock.
 #[derive(Default)]
-pub(super) struct LeaseDeadlines(BTreeMap<LeaseId, Duration>);
+pub(super) struct LeaseDeadlines {
+    deadlines: BTreeMap<LeaseId, Duration>,
+    /// Why this leader ended each of its most recently ended leases.
+    end_reasons: VecDeque<(LeaseId, String)>,
+    next_revocation_time: Duration,
+}
 
 impl LeaseDeadlines {
     pub fn acquire_lease(
@@ -60,52 +72,71 @@ impl LeaseDeadlines {
                 config.max_lease_duration
             )));
         }
+        let lineage = state.get_lineage();
+        let [epoch_first_id, term_first_id] =
+            [lineage.get_epoch_start(), lineage.get_newest_origin()]
+                .map(|origin| LeaseId(state.compute_first_id(origin.unwrap_or_default().term)));
+        if let Some(lease) = lease.filter(|lease| !state.leases.contains_key(lease)) {
+            if !(epoch_first_id..=state.last_lease).contains(&lease) {
+                let reason = format!("lease {lease} was never granted in this epoch of the log");
+                return Err(ServiceError::Invalid { reason });
+            }
+            let entry = self.end_reasons.iter().find(|(id, _)| *id == lease);
+            let reason = entry.map_or(UNKNOWN_END_REASON, |(_, reason)| reason).to_owned();
+            return Err(ServiceError::LeaseEnded { lease, reason });
+        }
         if position < state.horizon {
             return Err(ServiceError::TooOld {
                 requested: position,
                 oldest_readable: state.horizon,
             });
         }
-        let lineage = state.get_lineage();
-        let [epoch_first_id, term_first_id] =
-            [lineage.get_epoch_start(), lineage.get_newest_origin()]
-                .map(|origin| LeaseId(state.compute_first_id(origin.unwrap_or_default().term)));
-        if let Some(lease) = lease
-            && !state.leases.contains_key(&lease)
-            && !(epoch_first_id..=state.last_lease).contains(&lease)
-        {
-            let reason = format!("lease {lease} was never granted in this epoch of the log");
-            return Err(ServiceError::Invalid { reason });
-        }
         let lease = lease.unwrap_or(term_first_id.max(LeaseId(state.last_lease.0 + 1)));
         if state.leases.len() >= MAX_LEASES && !state.leases.contains_key(&lease) {
             return Err(ServiceError::unavailable(format!("all {MAX_LEASES} leases are in use")));
         }
-        self.0.remove(&lease);
+        self.deadlines.remove(&lease);
         proposer
             .propose_control(ControlCommand::SetLease(lease, Lease { position, duration, tag }));
         Ok(lease)
     }
 
-    /// Ends the leases that are past their duration or `max_lease_lag`, and moves the horizon.
+    /// Ends the leases that are past their duration or `max_lease_lag`, or that a worker has no room
+    /// for, and moves the horizon.
     pub fn advance_horizon(
         &mut self,
         now: Duration,
         history: &SavedHistory,
+        reports: &WorkerReports,
         config: &ClusterConfig,
         proposer: &mut Proposer,
     ) {
         let mut horizon = history.expired_position;
+        let shortage = reports.find_shortage(now).filter(|_| now >= self.next_revocation_time);
+        let positions = proposer.state.leases.values().map(|lease| lease.position);
+        let oldest = positions.fold(horizon, Position::min);
+        let revoked_end = oldest + horizon.bytes_since(oldest).div_ceil(4);
         for (id, lease) in proposer.state.leases.clone() {
-            let deadline = *self.0.entry(id).or_insert(now.saturating_add(lease.duration));
+            let deadline = *self.deadlines.entry(id).or_insert(now.saturating_add(lease.duration));
             let lag_bytes = proposer.get_log_end().bytes_since(lease.position);
-            if now >= deadline || lag_bytes > config.max_lease_lag.as_u64() {
-                proposer.propose_control(ControlCommand::ReleaseLease(id));
+            let reason = if now >= deadline {
+                format!("it was not renewed within {:?}", lease.duration)
+            } else if lag_bytes > config.max_lease_lag.as_u64() {
+                format!("it was {lag_bytes} bytes behind the log, which is above max_lease_lag")
+            } else if let Some((worker, resource)) =
+                shortage.filter(|_| lease.position < revoked_end)
+            {
+                self.next_revocation_time = now + REVOCATION_INTERVAL;
+                format!("{worker} had no {resource} left for its {lag_bytes} bytes of log")
             } else {
                 horizon = horizon.min(lease.position);
-            }
+                continue;
+            };
+            self.end_reasons.push_front((id, reason));
+            proposer.propose_control(ControlCommand::ReleaseLease(id));
         }
-        self.0.retain(|id, _| proposer.state.leases.contains_key(id));
+        self.end_reasons.truncate(MAX_LEASES);
+        self.deadlines.retain(|id, _| proposer.state.leases.contains_key(id));
         if horizon > proposer.state.horizon {
             proposer.propose_control(ControlCommand::AdvanceHorizon(horizon));
         }

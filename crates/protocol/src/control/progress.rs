@@ -59,6 +59,12 @@ pub struct ProgressReply {
     /// The live controls in force.
     #[serde(default)]
     pub overrides: ActiveOverrides,
+    /// The replicated horizon.
+    #[serde(default)]
+    pub horizon: Position,
+    /// The epoch of the log to which the positions refer.
+    #[serde(default)]
+    pub epoch: u64,
 }
 
 /// How far one resource lets the log grow.
