@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{FallocateFlags, Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use surgepage_format::compute_checksum;
@@ -154,6 +155,14 @@ impl DataDirectory {
             total_bytes: (statistics.f_blocks - statistics.f_bfree + statistics.f_bavail)
                 * statistics.f_frsize,
         })
+    }
+
+    /// Allocates `byte_count` bytes to a file without a name. Dropping it frees them. It blocks.
+    pub fn reserve_space(&self, byte_count: u64) -> io::Result<File> {
+        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        let file = rustix::fs::openat(&self.locked_directory, ".", flags, Mode::WUSR)?;
+        rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, byte_count)?;
+        Ok(file.into())
     }
 
     /// Reads the file `name` of [`Self::write_metadata`], if it exists. A file that another node

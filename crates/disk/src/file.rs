@@ -79,6 +79,16 @@ impl DiskFile {
         Ok(self.0.file.metadata()?.len())
     }
 
+    /// Returns the space of `range` to the file system, and keeps the file's length. It blocks.
+    pub fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        let length = range.end.min(self.get_length()?).saturating_sub(range.start);
+        if length > 0 {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            rustix::fs::fallocate(&self.0.file, flags, range.start, length)?;
+        }
+        Ok(())
+    }
+
     /// Performs a whole operation on the calling thread. It blocks.
     pub fn run_operation(
         &self,

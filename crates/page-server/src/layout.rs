@@ -143,22 +143,22 @@ impl StoreFiles {
 }
 
 /// Opens or creates the store at `path` for writing. A corrupt one is renamed and replaced by an
-/// empty one, which the shard loader then fills.
+/// empty one, which the shard loader then fills. The third value is the reason for that.
 pub(crate) fn open_store(
     path: &Path,
     config: StoreConfig,
     format: &Arc<dyn RecordFormat>,
-) -> Result<(Store, StoreFiles), OpenError> {
-    let open_or_create = || {
+) -> Result<(Store, StoreFiles, Option<String>), OpenError> {
+    let open_or_create = |rebuild_reason| {
         fs::create_dir_all(path)?;
         sync_directory(&path.join(".."))?;
         let files = StoreFiles::open(path, DiskFile::open)?;
         files.get_file(StoreFile::Manifest).run_operation(Operation::Sync, 0, &mut [])?;
         let store = files.read_store(config, format.clone())?;
         files.initialize_manifest(&store)?;
-        Ok((store, files))
+        Ok((store, files, rebuild_reason))
     };
-    match open_or_create() {
+    match open_or_create(None) {
         Err(OpenError::Corrupt(reason)) => {
             let corrupt_path = path.with_extension("corrupt");
             tracing::error!(
@@ -170,7 +170,7 @@ pub(crate) fn open_store(
                 fs::remove_dir_all(&corrupt_path)?;
             }
             fs::rename(path, corrupt_path)?;
-            open_or_create()
+            open_or_create(Some(reason))
         }
         result => result,
     }

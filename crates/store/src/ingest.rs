@@ -99,7 +99,8 @@ impl Store {
         Ok(())
     }
 
-    pub(crate) fn advance_horizon(&mut self, horizon: Position) {
+    /// Gives up the positions before `horizon`, which is at most the received position.
+    pub fn advance_horizon(&mut self, horizon: Position) {
         self.horizon = self.horizon.max(horizon);
         self.ingest.truncations_start = self.ingest.truncations_start.max(horizon);
         while self.ingest.truncations.pop_front_if(|(position, _)| *position <= horizon).is_some() {

@@ -21,6 +21,7 @@ mod checkpoint;
 mod commit;
 mod config;
 mod error;
+mod free_space;
 mod gather;
 mod gathered_records;
 mod history;

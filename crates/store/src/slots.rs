@@ -52,6 +52,16 @@ impl SlotAllocator {
         })
     }
 
+    /// Returns the first run of free slots from `first_slot`, within one extent.
+    pub fn find_free_run(&self, first_slot: u32) -> Option<Range<u32>> {
+        (first_slot / EXTENT_SLOTS..self.extents.len() as u32).find_map(|index| {
+            let slot = first_slot.max(index * EXTENT_SLOTS);
+            let free_bits = self.extents[index as usize] >> (slot % EXTENT_SLOTS);
+            let start = slot + free_bits.trailing_zeros();
+            Some(start..start + free_bits.checked_shr(start - slot)?.trailing_ones())
+        })
+    }
+
     /// Marks `slot` as used during recovery. Returns whether it was free.
     pub fn claim_slot(&mut self, slot: u32) -> bool {
         while self.get_slot_count() <= slot.into() {

@@ -43,6 +43,8 @@ pub(crate) struct Assignment {
     pub loading_count: u32,
     /// Whether a map is known, and all of `shards.serving` are durable.
     pub has_serving_shards: bool,
+    /// Why the store was replaced by an empty one, until it has those shards again.
+    pub rebuild_reason: Option<String>,
 }
 
 impl Assignment {
@@ -78,5 +80,6 @@ impl Assignment {
         self.loading_count = self.shards.held.difference(&self.durable_shards).count() as u32;
         self.has_serving_shards =
             self.shards.map_version > 0 && self.shards.serving.is_subset(&self.durable_shards);
+        self.rebuild_reason.take_if(|_| self.has_serving_shards);
     }
 }

@@ -4,10 +4,12 @@ mod assignment;
 mod commits;
 mod connection;
 mod control;
+mod disk_space;
 mod handle;
 mod hot_pages;
 mod lineage;
 mod polling;
+mod problems;
 mod progress;
 mod readiness;
 mod replay;
@@ -28,6 +30,7 @@ use surgepage_store::Store;
 
 pub(crate) use self::assignment::{AssignedShards, Assignment};
 use self::commits::CommitPacer;
+use self::disk_space::DiskSpaceMonitor;
 pub(crate) use self::handle::{WorkerCell, WorkerHandle};
 use self::readiness::Readiness;
 use self::replay::ReplayDriver;
@@ -46,6 +49,7 @@ pub(crate) struct Worker {
     pub assignment: Assignment,
     pub log: LogState,
     io: StoreIo,
+    disk_space: DiskSpaceMonitor,
     replay: ReplayDriver,
     commits: CommitPacer,
     readiness: Readiness,
@@ -80,7 +84,9 @@ impl Worker {
     /// neither the apply lag nor the writes that pause ingest.
     pub fn can_install_pages(&self) -> bool {
         const MAX_BACKGROUND_BACKLOG: usize = 40;
-        self.store.can_ingest() && self.io.disk.get_background_backlog() < MAX_BACKGROUND_BACKLOG
+        self.store.can_ingest()
+            && !self.disk_space.budget.is_exhausted()
+            && self.io.disk.get_background_backlog() < MAX_BACKGROUND_BACKLOG
     }
 
     pub fn start_shutdown(&mut self) {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_protocol::control::page_server::WorkerStatus;
-use surgepage_protocol::control::progress::ReportProgress;
+use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
+use surgepage_protocol::lineage::ANY_EPOCH;
 
 use super::{Worker, WorkerCell};
 use crate::cluster::INCARNATION;
@@ -21,13 +22,12 @@ pub(super) async fn report_progress(cell: Rc<WorkerCell>, client: Client) {
         let result = client.call_leader(&cell.update_state(Worker::build_report)).await;
         let interval_micros = cell.update_state(|worker| {
             match result {
-                Ok(reply) => worker.log.progress = reply,
+                Ok(reply) => worker.apply_progress_reply(reply),
                 Err(error) => {
                     tracing::debug!(%error, "cannot report progress to the log leader");
                     worker.log.progress.is_in_sync = false;
                 }
             }
-            worker.log.saved = worker.log.saved.max(worker.log.progress.saved);
             worker.log.progress.report_interval_micros
         });
         tokio::time::sleep(Duration::from_micros(interval_micros).max(MIN_REPORT_INTERVAL)).await;
@@ -35,6 +35,21 @@ pub(super) async fn report_progress(cell: Rc<WorkerCell>, client: Client) {
 }
 
 impl Worker {
+    fn apply_progress_reply(&mut self, reply: ProgressReply) {
+        let (log, received) = (&mut self.log, self.store.get_positions().received);
+        if ![ANY_EPOCH, reply.epoch].contains(&log.progress.epoch) {
+            // A new epoch may be shorter, and the frames that are still buffered may be lost ones.
+            log.saved = received;
+            log.shard_epoch += 1;
+        }
+        (log.saved, log.progress) = (log.saved.max(reply.saved), reply);
+        // Frames carry the horizon too, but they wait for the memory or disk space that it frees.
+        if reply.epoch == log.lineage.get_epoch() {
+            self.reads.advance_horizon(reply.horizon);
+            self.store.advance_horizon(reply.horizon.min(log.max_horizon).min(received));
+        }
+    }
+
     fn build_report(&mut self) -> ReportProgress {
         let positions = self.store.get_positions();
         ReportProgress {
@@ -86,7 +101,7 @@ impl Worker {
             disk_written_bytes: disk.written_bytes,
             disk_read_count: disk.read_count,
             disk_write_count: disk.write_count,
-            is_disk_full: self.io.is_disk_full(),
+            is_disk_full: self.is_disk_full(),
             busy_seconds: self.replay.get_busy_time().as_secs_f64(),
             standby_log_bytes: self.log.standby_bytes,
             records_indexed: counters.records_indexed,
@@ -99,7 +114,7 @@ impl Worker {
             reads: self.reads.get_counters().statistics,
             replay: self.replay.get_statistics(),
             pages_repaired: self.scrubber.repaired_count,
-            problems: self.server.find_identity_problem().into_iter().collect(),
+            problems: self.list_problems(),
         }
     }
 }

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use surgepage_controller::replay::{
     PolicyError, ReplayController, ReplayPlan, ReplaySettings, WorkerSample, parse_policy,
 };
-use surgepage_disk::Engine;
 use surgepage_format::Position;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::progress::ResourceLimit;
@@ -15,21 +14,12 @@ use surgepage_store::Store;
 use super::Worker;
 use super::hot_pages::HotPageTracker;
 
-const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Spare image slots make writes sequential. In memory or on a nearly full disk they cost more
-/// than they gain.
-const AMPLE_SPARE_SLOT_FRACTION: f64 = 0.5;
-const SCARCE_SPARE_SLOT_FRACTION: f64 = 0.02;
-const SCARCE_FREE_SPACE_FRACTION: f64 = 0.1;
-
 pub(super) struct ReplayDriver {
     controller: ReplayController,
     /// The zero of the controller's clock.
     start: Instant,
     /// Its times and counts are current. [`Worker::take_sample`] fills in the rest.
     sample: WorkerSample,
-    next_disk_space_check: Instant,
     hot_page_tracker: HotPageTracker,
 }
 
@@ -43,7 +33,6 @@ impl ReplayDriver {
             controller: ReplayController::new(parse_policy(&config.policy)?, settings),
             start: now,
             sample: WorkerSample::default(),
-            next_disk_space_check: now,
             hot_page_tracker: HotPageTracker::new(now),
         })
     }
@@ -112,10 +101,7 @@ impl Worker {
 
     /// Runs oldest-first replay until `deadline`, if it has budget. Returns whether there was work.
     pub(super) fn run_oldest_quantum(&mut self, start: Instant, deadline: Instant) -> bool {
-        if self.replay.get_budget_deadline(start).is_some() {
-            return false;
-        }
-        let max_position = self.replay.get_plan().replay_up_to;
+        let Some(max_position) = self.find_replay_target(start) else { return false };
         let Some(end) = self.run_steps(deadline, |store| store.run_oldest_step(max_position))
         else {
             return false;
@@ -126,15 +112,29 @@ impl Worker {
         true
     }
 
-    pub(super) fn update_plan(&mut self, now: Instant) {
-        if now >= self.replay.next_disk_space_check {
-            self.replay.next_disk_space_check = now + DISK_SPACE_INTERVAL;
-            self.measure_disk_space();
+    /// Returns the position up to which oldest-first replay may start pages, if it may run.
+    fn find_replay_target(&self, now: Instant) -> Option<Position> {
+        let (budget, positions) = (self.disk_space.budget, self.store.get_positions());
+        let plan = self.replay.get_plan();
+        if budget.is_replay_stopped {
+            None
+        } else if budget.is_scarce()
+            && positions.applied < positions.horizon
+            && plan.cpu_share > 0.0
+        {
+            // Only their replay frees the journal space of records behind the horizon.
+            Some(plan.replay_up_to.max(positions.horizon))
+        } else {
+            self.replay.get_budget_deadline(now).is_none().then_some(plan.replay_up_to)
         }
+    }
+
+    pub(super) fn update_plan(&mut self, now: Instant) {
         let sample = self.take_sample();
         self.replay.controller.set_overrides(self.log.progress.overrides);
         let plan = self.replay.controller.update_plan(now - self.replay.start, &sample);
-        self.store.set_chain_limit(plan.chain_limit);
+        let is_replay_stopped = self.disk_space.budget.is_replay_stopped;
+        self.store.set_chain_limit(plan.chain_limit.filter(|_| !is_replay_stopped));
         self.io.disk.set_target_queue_delay(plan.disk_queue_delay);
         self.reads.set_load(self.replay.controller.compute_load(&sample));
         self.replay.hot_page_tracker.add_replays(now, self.store.take_urgent_replays());
@@ -192,28 +192,11 @@ impl Worker {
             memory_usage: usage.pinned_memory_bytes as f64 / self.server.memory.store_bytes as f64,
             record_memory_usage: usage.pending_journal_bytes as f64
                 / usage.spill_threshold_bytes as f64,
+            disk_usage: if self.is_disk_full() { 1.0 } else { self.disk_space.budget.usage },
             write_buffer_usage: self.store.get_write_buffer_usage(),
             overdue_replay_time: self.store.sum_overdue_replay_time(),
             ..self.replay.sample
         };
         self.replay.sample
-    }
-
-    fn measure_disk_space(&mut self) {
-        let Ok(space) = self.server.directory.get_disk_space() else { return };
-        let total_bytes = space.total_bytes.max(1) as f64;
-        let free_fraction = space.free_bytes as f64 / total_bytes;
-        let is_scarce =
-            self.server.engine == Engine::Inline || free_fraction < SCARCE_FREE_SPACE_FRACTION;
-        self.store.set_spare_slot_fraction(if is_scarce {
-            SCARCE_SPARE_SLOT_FRACTION
-        } else {
-            AMPLE_SPARE_SLOT_FRACTION
-        });
-        // The workers share the disk equally.
-        let reusable_bytes =
-            self.store.get_usage().reusable_disk_bytes * self.server.workers.len() as u64;
-        let usage = 1.0 - free_fraction - reusable_bytes as f64 / total_bytes;
-        self.replay.sample.disk_usage = if self.io.is_disk_full() { 1.0 } else { usage.max(0.0) };
     }
 }

@@ -82,6 +82,7 @@ impl Scheduler {
     /// Returns whether there was work.
     fn run_turn(&mut self, worker: &mut Worker, start: Instant) -> Result<bool, ServerError> {
         let mut has_worked = worker.io.deliver_completions(&mut worker.store);
+        worker.measure_disk_space_if_due(start);
         if start - self.last_tick >= UPDATE_INTERVAL {
             self.last_tick = start;
             worker.run_periodic_work(start);
@@ -147,6 +148,9 @@ impl Worker {
         self.update_plan(now);
         self.commits.request_commit_if_due(&mut self.store, now);
         self.io.retry_refused_writes(now);
+        if self.disk_space.budget.is_scarce() {
+            self.io.punch_free_ranges(&self.store, now);
+        }
         if !self.log.progress.overrides.is_scrub_paused {
             self.scrubber.start_due_reads(&mut self.store, &mut self.reads, now);
         }

@@ -7,13 +7,17 @@ use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use surgepage_disk::{Completion, Disk, Engine, Operation, Priority, Request};
-use surgepage_store::{IoBuffer, IoKind, IoPriority, IoTag, Store};
+use surgepage_store::{IoBuffer, IoKind, IoPriority, IoTag, Store, StoreFile};
 use surgepage_transport::fault::{get_disk_delay, is_disk_full, is_sync_failing};
 
 use crate::ServerError;
 use crate::layout::StoreFiles;
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long one call may punch holes, and the pause after a pass over all files.
+const PUNCH_QUANTUM: Duration = Duration::from_millis(2);
+const PUNCH_PASS_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct TaggedBuffer {
     tag: IoTag,
@@ -38,6 +42,9 @@ pub(crate) struct StoreIo {
     /// The writes that found the disk full. The store bounds its unfinished writes.
     refused_writes: Vec<Request<TaggedBuffer>>,
     last_refusal: Option<Instant>,
+    /// The index in [`StoreFile::ALL`] and the offset at which punching continues.
+    punch_cursor: (usize, u64),
+    next_punch_time: Instant,
     /// The first fatal error. The store never sees its request complete.
     failure: Option<ServerError>,
 }
@@ -57,7 +64,15 @@ fn push_request(disk: &mut Disk<TaggedBuffer>, request: Request<TaggedBuffer>) {
 impl StoreIo {
     pub fn new(engine: Engine, files: StoreFiles) -> io::Result<Self> {
         let disk = Disk::new(engine, get_disk_delay)?;
-        Ok(Self { disk, files, refused_writes: Vec::new(), last_refusal: None, failure: None })
+        Ok(Self {
+            disk,
+            files,
+            refused_writes: Vec::new(),
+            last_refusal: None,
+            punch_cursor: (0, 0),
+            next_punch_time: Instant::now(),
+            failure: None,
+        })
     }
 
     pub fn is_disk_full(&self) -> bool {
@@ -140,6 +155,25 @@ impl StoreIo {
             (operation, _) => {
                 let operation = if operation == Operation::Write { "write" } else { "sync" };
                 self.failure.get_or_insert(ServerError::Disk { operation, path, error });
+            }
+        }
+    }
+
+    /// Returns some of the store's free space to the file system, so that any file can use it.
+    pub fn punch_free_ranges(&mut self, store: &Store, now: Instant) {
+        let start = Instant::now();
+        while now >= self.next_punch_time && start.elapsed() < PUNCH_QUANTUM {
+            let (file_index, offset) = self.punch_cursor;
+            let Some(&file) = StoreFile::ALL.get(file_index) else {
+                (self.punch_cursor, self.next_punch_time) = ((0, 0), now + PUNCH_PASS_INTERVAL);
+                return;
+            };
+            self.punch_cursor = (file_index + 1, 0);
+            if let Some(range) = store.find_free_range(file, offset) {
+                match self.files.get_file(file).punch_hole(range.clone()) {
+                    Ok(()) => self.punch_cursor = (file_index, range.end),
+                    Err(error) => tracing::warn!(?file, %error, "cannot free disk space"),
+                }
             }
         }
     }

@@ -16,6 +16,7 @@ use tokio::task::{JoinSet, spawn_local};
 
 use super::commits::CommitPacer;
 use super::connection::serve_connection;
+use super::disk_space::DiskSpaceMonitor;
 use super::handle::{Mailbox, Message};
 use super::lineage::{drop_shards_without_origin, recover_lineage};
 use super::progress::report_progress;
@@ -87,12 +88,13 @@ fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError>
         ..StoreConfig::new(config.shard_count, config.start_position, server.memory.store_bytes)
     };
     let start = Instant::now();
-    let (mut store, files) = open_store(&path, store_config, &server.format)
+    let (mut store, files, rebuild_reason) = open_store(&path, store_config, &server.format)
         .map_err(|error| ServerError::Open { path, error })?;
     let (now, positions) = (Instant::now(), store.get_positions());
     tracing::info!(worker = id.index, %positions.received, %positions.applied, elapsed = ?now - start, "opened the store");
     drop_shards_without_origin(&server, &mut store);
     let mut assignment = Assignment::default();
+    assignment.rebuild_reason = rebuild_reason;
     assignment.record_durable_shards(&store);
     // A shard becomes ready only after a subscription.
     let is_lineage_current = assignment.get_ready_count() > 0;
@@ -114,6 +116,7 @@ fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError>
             is_paused: false,
         },
         io: StoreIo::new(server.engine, files)?,
+        disk_space: DiskSpaceMonitor::new(now),
         replay: ReplayDriver::new(config, now)?,
         commits: CommitPacer::new(config.max_apply_lag.as_u64(), now),
         readiness: Readiness::CatchingUp,

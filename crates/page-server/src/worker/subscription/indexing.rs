@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
+use surgepage_protocol::records::{Change, RecordsFrame, RecordsHeader, decode_entry};
 use surgepage_store::IngestError;
 use tokio::task::yield_now;
 
@@ -47,8 +47,7 @@ impl Indexer {
         while let Some(records) = remainder {
             let part;
             (part, remainder) = records.split_at(records.header.start + max_span_bytes)?;
-            let end = part.header.end;
-            cell.wait_until(|worker| is_obsolete(worker) || worker.has_room_to_ingest(end)).await;
+            cell.wait_until(|worker| is_obsolete(worker) || worker.can_ingest_frame(&part)).await;
             if cell.read_state(is_obsolete) {
                 return Ok(());
             }
@@ -80,6 +79,15 @@ impl Indexer {
 impl Worker {
     pub(super) fn can_ingest(&self) -> bool {
         !self.log.is_paused && self.store.can_ingest()
+    }
+
+    fn can_ingest_frame(&self, frame: &RecordsFrame) -> bool {
+        let mut entries = frame.entries;
+        let mut changes = std::iter::from_fn(|| Some(decode_entry(&mut entries).ok()?.1));
+        // Truncations free disk space, so they do not wait for it.
+        self.has_room_to_ingest(frame.header.end)
+            && (!self.disk_space.budget.is_exhausted()
+                || changes.all(|change| matches!(change, Change::Truncation(_))))
     }
 
     fn ingest_frame(&mut self, mut frame: RecordsFrame, now: Instant) -> Result<(), IngestError> {

@@ -65,3 +65,45 @@ async fn directory_of_another_cluster_is_refused_without_its_toml_files() {
         fs::copy(own_directory.join(restored_file), directory.join(restored_file)).unwrap();
     }
 }
+
+#[tokio::test]
+async fn worker_forgets_the_saved_position_of_a_log_that_a_forced_recovery_shortened() {
+    let layout = ClusterLayout { page_server_count: 1, ..ClusterLayout::default() };
+    let mut cluster = TestCluster::start_with(layout, |config| config.no_archive = true).await;
+    // With this bound and without commits, the worker hears of far more log than it receives.
+    let max_apply_lag = cluster.get_config().max_apply_lag;
+    cluster.kill(SERVER);
+    cluster.update_config(|config| config.max_apply_lag = ByteSize::mib(1)).unwrap();
+    cluster.start_and_wait().await;
+    cluster.update_config(|config| config.max_apply_lag = max_apply_lag).unwrap();
+    let mut scenario = Scenario::connect(cluster).await;
+    scenario.inject_fault(InjectedFault::FullDisk, LONG_HISTORY).await;
+    scenario.cluster.pause(SERVER);
+    // A new leader has none of the paused worker's limits.
+    scenario.cluster.kill(scenario.cluster.find_leader().await);
+    scenario.cluster.start_all().unwrap();
+    scenario.append_records(2 << 20).await;
+
+    let (cluster, end) = (&scenario.cluster, scenario.history.end);
+    let survivor = cluster.find_leader().await;
+    cluster.kill(survivor);
+    let lost_batch = encode_write(PageId::new(2, 0), 0, &[1; 4000]).repeat(2000);
+    scenario.writer.append(lost_batch.clone()).await.unwrap();
+    let lost_end = scenario.writer.append(lost_batch).await.unwrap().end;
+    cluster.resume(SERVER);
+    scenario.wait_for_status("it hears of the log", |status| status.replay.saved == lost_end).await;
+    let lost_nodes =
+        cluster.list_nodes().into_iter().filter(|node| ![survivor, SERVER].contains(node));
+    lost_nodes.for_each(|node| cluster.wipe(node).unwrap());
+    cluster.start_all().unwrap();
+    let arguments = ["log", "force-recover", "--accept-loss-after", &end.to_string()];
+    let recover = async || (cluster.run_command(&arguments).exit_code == Some(0)).then_some(());
+    wait_until("the forced recovery succeeds", recover).await;
+
+    scenario.client = cluster.connect();
+    scenario.inject_fault(InjectedFault::FullDisk, Duration::ZERO).await;
+    scenario.wait_for_status("it forgets the lost log", |status| status.replay.saved == end).await;
+    scenario.writer = scenario.client.open_writer().await.unwrap();
+    scenario.append_records(2 << 20).await;
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+}

@@ -72,6 +72,10 @@ impl Scenario {
             config.position_wait_timeout = TIMEOUT;
         })
         .await;
+        Self::connect(cluster).await
+    }
+
+    async fn connect(cluster: TestCluster) -> Self {
         let client = cluster.connect();
         let writer = client.open_writer().await.unwrap();
         Self { cluster, client, writer, history: PageHistory::new(), leased_positions: Vec::new() }
