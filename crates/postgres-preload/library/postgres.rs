@@ -197,7 +197,6 @@ unsafe extern "C" {
     pub fn SignalHandlerForConfigReload(signal: c_int);
     pub fn SignalHandlerForShutdownRequest(signal: c_int);
     pub fn WaitLatch(latch: Opaque, events: c_int, timeout_ms: c_long, wait_event: u32) -> c_int;
-    pub fn ExtractSetVariableArgs(statement: *const Node) -> *const c_char;
     pub fn defGetString(option: *const Node) -> *const c_char;
     pub fn errcode(code: c_int) -> c_int;
     pub fn errfinish(file: *const c_char, line: c_int, function: *const c_char);

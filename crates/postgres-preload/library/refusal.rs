@@ -1,22 +1,34 @@
 //! Refuses the builds, settings and statements with which a compute node would be incorrect.
 
-use std::ffi::{CStr, CString, c_char, c_int};
-use std::ptr::null;
+mod dry_run;
+mod report;
+mod setting_check;
+
+use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
 
+use self::report::convert_text;
+pub use self::report::raise_error;
+use self::setting_check::get_setting;
 use crate::descriptor::has_seen_open;
 use crate::postgres::{self, List, Node, Opaque, PlannedStatement, UtilityFunction};
-use crate::settings::{RESTRICTED_SETTINGS, find_setting_refusal};
 use crate::shared::get_catch_up_end;
 
 /// The build that the declarations in [`postgres`] describe.
-const EXPECTED_BUILD: [(&str, &str); 4] = [
-    ("server_version_num", "180006"),
-    ("block_size", "8192"),
-    ("wal_block_size", "8192"),
-    ("segment_size", "131072"),
+const EXPECTED_BUILD: [(&CStr, &str); 4] = [
+    (c"server_version_num", "180006"),
+    (c"block_size", "8192"),
+    (c"wal_block_size", "8192"),
+    (c"segment_size", "131072"),
 ];
 
+type AccessHook = Option<unsafe extern "C" fn(c_int, u32, u32, c_int, Opaque)>;
+
+unsafe extern "C" {
+    static mut object_access_hook: AccessHook;
+}
+
+static NEXT_ACCESS_HOOK: OnceLock<AccessHook> = OnceLock::new();
 static NEXT_UTILITY_FUNCTION: OnceLock<UtilityFunction> = OnceLock::new();
 
 /// Stops the postmaster unless it can be a compute node.
@@ -24,6 +36,8 @@ pub fn check_server() {
     if let Some(reason) = find_server_refusal() {
         raise_error(reason);
     }
+    setting_check::check_settings();
+    dry_run::install_exit_hook();
 }
 
 pub fn install_statement_hook() {
@@ -32,6 +46,9 @@ pub fn install_statement_hook() {
         unsafe { (&raw mut postgres::ProcessUtility_hook).replace(Some(process_utility)) };
     NEXT_UTILITY_FUNCTION
         .get_or_init(|| previous_hook.unwrap_or(postgres::standard_ProcessUtility));
+    // SAFETY: as above.
+    let previous_hook = unsafe { (&raw mut object_access_hook).replace(Some(check_object_access)) };
+    NEXT_ACCESS_HOOK.get_or_init(|| previous_hook);
 }
 
 fn find_server_refusal() -> Option<String> {
@@ -42,18 +59,38 @@ fn find_server_refusal() -> Option<String> {
     for (name, expected) in EXPECTED_BUILD {
         let value = get_setting(name);
         if value != expected {
-            return Some(format!("surgepage needs {name} = {expected}, but it is {value}"));
+            return Some(format!("surgepage needs {name:?} = {expected}, but it is {value}"));
         }
     }
-    RESTRICTED_SETTINGS
-        .iter()
-        .find_map(|setting| find_setting_refusal(setting.name, &get_setting(setting.name)))
+    None
 }
 
-fn get_setting(name: &str) -> String {
-    let name = CString::new(name).unwrap_or_default();
-    // SAFETY: with `missing_ok`, the function raises no error and returns a C string or null.
-    unsafe { convert_text(postgres::GetConfigOption(name.as_ptr(), true, false)) }.to_owned()
+unsafe extern "C" fn check_object_access(
+    access: c_int,
+    class_id: u32,
+    object_id: u32,
+    sub_id: c_int,
+    argument: Opaque,
+) {
+    const OAT_FUNCTION_EXECUTE: c_int = 4;
+    const PG_BACKUP_START: u32 = 2172;
+    const PG_PROMOTE: u32 = 3436;
+    let refusal = match (access, object_id) {
+        (OAT_FUNCTION_EXECUTE, PG_BACKUP_START) => {
+            Some("pg_backup_start(): a copy of the node's files has no pages; use pg_basebackup")
+        }
+        (OAT_FUNCTION_EXECUTE, PG_PROMOTE) => {
+            Some("pg_promote(): it does not fence the primary; use `surgepage postgres promote`")
+        }
+        _ => None,
+    };
+    if let Some(refusal) = refusal {
+        raise_error(format!("surgepage does not support {refusal}"));
+    }
+    if let Some(Some(next_hook)) = NEXT_ACCESS_HOOK.get() {
+        // SAFETY: the arguments are forwarded unchanged.
+        unsafe { next_hook(access, class_id, object_id, sub_id, argument) };
+    }
 }
 
 #[allow(clippy::too_many_arguments, reason = "PostgreSQL defines the signature")]
@@ -92,7 +129,6 @@ unsafe fn find_statement_refusal(statement: *const Node) -> Option<String> {
     const CREATE_TABLESPACE: c_int = 162;
     const CREATE_DATABASE: c_int = 232;
     const ALTER_DATABASE: c_int = 233;
-    const ALTER_SYSTEM: c_int = 237;
     const COPY_REASON: &str = "it copies files without logging their pages";
     // SAFETY: the tag determines the node's fields.
     unsafe {
@@ -107,14 +143,6 @@ unsafe fn find_statement_refusal(statement: *const Node) -> Option<String> {
             }
             CREATE_TABLESPACE if convert_text(get_field(statement, 2)).starts_with('/') => {
                 ("a tablespace LOCATION", "a compute node keeps no files outside its directory")
-            }
-            ALTER_SYSTEM => {
-                let assignment: *const Node = get_field(statement, 0);
-                let value = postgres::ExtractSetVariableArgs(assignment).as_ref()?;
-                return find_setting_refusal(
-                    convert_text(get_field(assignment, 0)),
-                    convert_text(value),
-                );
             }
             _ => return None,
         };
@@ -138,28 +166,4 @@ unsafe fn find_option(statement: *const Node, name: &str) -> Option<*const Node>
 unsafe fn get_field<T>(node: *const Node, index: usize) -> *const T {
     // SAFETY: guaranteed by the caller.
     unsafe { (&raw const (*node).fields).cast::<*const T>().add(index).read() }
-}
-
-/// # Safety
-/// `text` must be null or a C string that outlives the result.
-unsafe fn convert_text<'a>(text: *const c_char) -> &'a str {
-    if text.is_null() {
-        return "";
-    }
-    // SAFETY: guaranteed by the caller.
-    let bytes = unsafe { CStr::from_ptr(text) }.to_bytes();
-    bytes.utf8_chunks().next().map_or("", |chunk| chunk.valid())
-}
-
-pub fn raise_error(reason: String) {
-    const ERRCODE_FEATURE_NOT_SUPPORTED: c_int = 1088;
-    // SAFETY: this is the expansion of `ereport`. PostgreSQL copies the text, which is freed
-    // before `errfinish` jumps out of this frame.
-    unsafe {
-        postgres::errstart(postgres::ERROR, null());
-        postgres::errcode(ERRCODE_FEATURE_NOT_SUPPORTED);
-        postgres::errmsg_internal(c"%.*s".as_ptr(), reason.len() as c_int, reason.as_ptr());
-        drop(reason);
-        postgres::errfinish(c"surgepage".as_ptr(), 0, c"raise_error".as_ptr());
-    }
 }

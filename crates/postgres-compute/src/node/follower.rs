@@ -21,7 +21,12 @@ const MAX_MESSAGE_BYTES: u64 = 16 << 20;
 /// Returns the `primary_conninfo` of a read node.
 pub fn build_connection_string(data_directory: &Path) -> String {
     let host = data_directory.display().to_string().replace('\\', r"\\").replace('\'', r"\'");
-    format!("host='{host}' hostaddr='' port=1 user=surgepage")
+    // libpq would take a missing parameter from the environment.
+    format!(
+        "host='{host}' hostaddr='' port=1 user=surgepage channel_binding=disable require_auth='' \
+         requirepeer='' gssencmode=disable sslcertmode=allow target_session_attrs=any \
+         min_protocol_version=3.0 max_protocol_version=3.0"
+    )
 }
 
 /// Serves one WAL receiver at a time. `pg_wal` already has the WAL up to `local_end`.

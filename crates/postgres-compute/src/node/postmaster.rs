@@ -16,7 +16,7 @@ use surgepage_postgres_preload::LIBRARY;
 use surgepage_postgres_preload::message::{
     CATCH_UP_END_VARIABLE, DISABLED_RULE_VARIABLE, LIBRARY_PATH, PAUSE_FILE_VARIABLE,
 };
-use surgepage_postgres_preload::settings::RESTRICTED_SETTINGS;
+use surgepage_postgres_preload::settings::{DRY_RUN_VARIABLE, RESTRICTED_SETTINGS, Restriction};
 use surgepage_postgres_process::{Installation, run_command};
 use tokio::process::Child;
 
@@ -37,7 +37,6 @@ wal_init_zero = off
 io_workers = 8
 io_combine_limit = 256kB
 io_max_combine_limit = 256kB
-max_worker_processes = 10
 hot_standby_feedback = on
 wal_receiver_status_interval = 1s
 include_if_exists 'postgresql.conf'
@@ -45,21 +44,6 @@ include_if_exists 'postgresql.conf'
 
 /// For a backup of a server that keeps its configuration outside the data directory.
 const DEFAULT_AUTHENTICATION: &str = "local all all peer\nhost all all all scram-sha-256\n";
-
-/// Settings that would tie the node to the server from which the database was imported, or make
-/// recovery differ from the log. The node's options cannot change them.
-const RESERVED_SETTINGS: [(&str, &str); 10] = [
-    ("data_directory", "."),
-    ("config_file", CONFIG_FILE_NAME),
-    ("external_pid_file", "surgepage.pid"),
-    ("synchronous_standby_names", ""),
-    ("primary_slot_name", ""),
-    ("wal_receiver_create_temp_slot", "off"),
-    ("wal_receiver_timeout", "0"),
-    ("restore_command", ""),
-    ("recovery_target_timeline", "current"),
-    ("hot_standby", "on"),
-];
 
 /// The validated command line of a node's PostgreSQL.
 pub struct Launcher {
@@ -71,7 +55,7 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    /// Writes the node's own files, and has PostgreSQL and the library check the settings.
+    /// Writes the node's own files, and checks the settings with a dry run of the postmaster.
     pub fn prepare(
         installation: &Installation,
         directory: &NodeDirectory,
@@ -101,8 +85,12 @@ impl Launcher {
         launcher
             .settings
             .push(format!("shared_preload_libraries={LIBRARY_PATH}{separator}{other_libraries}"));
-        // Computing this setting loads the libraries.
-        launcher.query_setting("shared_memory_size")?;
+        run_command(
+            launcher
+                .create_command(Position(0))
+                .env(DRY_RUN_VARIABLE, "1")
+                .args(["-clogging_collector=off", "-clog_destination=stderr"]),
+        )?;
         Ok(launcher)
     }
 
@@ -167,13 +155,9 @@ fn check_port(options: &NodeOptions) -> Result<()> {
 
 fn list_settings(directory: &NodeDirectory, options: &NodeOptions) -> Result<Vec<String>> {
     let socket_directory = directory.path.display().to_string().replace('"', "\"\"");
-    let mut settings = vec![
-        format!("unix_socket_directories=\"{socket_directory}\""),
-        "hba_file=pg_hba.conf".to_owned(),
-        "ident_file=pg_ident.conf".to_owned(),
-    ];
-    for setting in &RESTRICTED_SETTINGS {
-        if let [value] = setting.allowed_values {
+    let mut settings = vec![format!("unix_socket_directories=\"{socket_directory}\"")];
+    for setting in RESTRICTED_SETTINGS {
+        if let Restriction::Fixed(value) = setting.restriction {
             settings.push(format!("{}={value}", setting.name));
         }
     }
@@ -187,17 +171,16 @@ fn list_settings(directory: &NodeDirectory, options: &NodeOptions) -> Result<Vec
         }
     }
     let port = options.port.to_string();
-    let mut reserved_settings = RESERVED_SETTINGS.to_vec();
-    reserved_settings.extend([
-        ("listen_addresses", &options.listen_addresses[..]),
+    let reserved_settings = [
+        ("data_directory", "."),
+        ("config_file", CONFIG_FILE_NAME),
+        ("listen_addresses", &options.listen_addresses),
         ("port", &port),
         ("primary_conninfo", &wal_source),
-    ]);
+    ];
     for (name, value) in &options.settings {
-        if reserved_settings
-            .iter()
-            .any(|(reserved_name, _)| reserved_name.eq_ignore_ascii_case(name))
-        {
+        let name = name.to_ascii_lowercase().replace('-', "_");
+        if reserved_settings.iter().any(|(reserved_name, _)| *reserved_name == name) {
             refuse!("the setting {name} cannot be overridden, because the compute node sets it");
         }
         settings.push(format!("{name}={value}"));
