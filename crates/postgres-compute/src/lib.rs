@@ -20,5 +20,5 @@ mod xlog_record;
 pub use error::ComputeError;
 pub use import::Backup;
 pub use node::{ComputeNode, NodeOptions, Role, request_promotion};
-pub use replication::{StreamOptions, stream_wal};
+pub use replication::{ConnectionParameters, StreamOptions, stream_wal};
 pub use restore::RestoredDatabase;

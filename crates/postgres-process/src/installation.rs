@@ -1,4 +1,4 @@
-//! Locates the binaries of the tested PostgreSQL version, and installs them on request.
+//! Locates the binaries of a supported PostgreSQL version, and installs them on request.
 
 use std::env;
 use std::fs::{self, File};
@@ -10,7 +10,10 @@ use nix::unistd::Uid;
 
 use crate::{Account, ProcessError, run_command};
 
-/// The one supported version. Minor releases change redo without changing the WAL magic number.
+/// PostgreSQL keeps its WAL format and its extension ABI within a major version.
+pub const MAJOR_VERSION: &str = "18";
+
+/// The release that the demo and the tests install.
 pub const TESTED_VERSION: &str = "18.6";
 
 /// The environment variable that names the directory of PostgreSQL's binaries.
@@ -19,7 +22,12 @@ pub const BIN_DIRECTORY_VARIABLE: &str = "SURGEPAGE_POSTGRES_BIN";
 /// Where the Debian and RPM packages put the binaries, outside `PATH`.
 const PACKAGE_DIRECTORIES: [&str; 2] = ["/usr/lib/postgresql/18/bin", "/usr/pgsql-18/bin"];
 
-/// An installation of [`TESTED_VERSION`].
+/// Returns whether `version`, such as `18.7 (Debian 18.7-1)`, is a release of [`MAJOR_VERSION`].
+pub fn is_supported_version(version: &str) -> bool {
+    version.split('.').next() == Some(MAJOR_VERSION)
+}
+
+/// An installation of [`MAJOR_VERSION`].
 #[derive(Clone, Debug)]
 pub struct Installation {
     /// The directory of `postgres`, `psql` and the other programs.
@@ -41,7 +49,7 @@ impl Installation {
             .find_map(|directory| Self::open(&directory).ok())
             .ok_or_else(|| {
                 ProcessError::NotFound(format!(
-                    "PostgreSQL {TESTED_VERSION} is not installed: put its bin directory on PATH \
+                    "PostgreSQL {MAJOR_VERSION} is not installed: put its bin directory on PATH \
                      or in {BIN_DIRECTORY_VARIABLE}, or run `micromamba create -p {} -c \
                      conda-forge postgresql={TESTED_VERSION}`",
                     get_cache_prefix().display()
@@ -100,9 +108,9 @@ impl Installation {
     fn open(directory: &Path) -> Result<Self, ProcessError> {
         let server_path = directory.join("postgres");
         let version_line = run_command(Command::new(&server_path).arg("--version"))?;
-        if version_line.split_whitespace().nth(2) != Some(TESTED_VERSION) {
+        if !version_line.split_whitespace().nth(2).is_some_and(is_supported_version) {
             return Err(ProcessError::NotFound(format!(
-                "{} is \"{version_line}\", but the only tested version is {TESTED_VERSION}",
+                "{} is \"{version_line}\", but surgepage needs {MAJOR_VERSION}.x",
                 server_path.display()
             )));
         }

@@ -13,14 +13,16 @@ use std::process::Command;
 
 pub use account::Account;
 pub use endpoint::Endpoint;
-pub use installation::{BIN_DIRECTORY_VARIABLE, Installation, TESTED_VERSION};
+pub use installation::{
+    BIN_DIRECTORY_VARIABLE, Installation, MAJOR_VERSION, TESTED_VERSION, is_supported_version,
+};
 pub use pgbench::PgbenchRun;
 pub use server::{TemporaryServer, find_free_port};
 
 /// A failure to find or run PostgreSQL.
 #[derive(Debug, thiserror::Error)]
 pub enum ProcessError {
-    /// There is no installation of the tested version.
+    /// There is no installation of a supported version.
     #[error("{0}")]
     NotFound(String),
     /// A program could not be started, or it failed.

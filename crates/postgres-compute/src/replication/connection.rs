@@ -1,30 +1,22 @@
 //! An authenticated physical replication connection to a stock primary.
 
+use std::collections::HashMap;
 use std::io;
-use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
-use postgres_protocol::authentication::md5_hash;
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use bytes::{Buf, Bytes};
 use postgres_protocol::message::frontend;
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
-use surgepage_postgres_process::TESTED_VERSION;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, UnixStream};
+use surgepage_postgres_process::{MAJOR_VERSION, is_supported_version};
 use tokio::time::timeout;
-use tokio_postgres::config::{Host, SslMode};
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use super::StreamOptions;
-use super::wire::{MessageStream, Socket, get_timestamp};
-use crate::error::{ComputeError, Result, WithPath, refuse};
+use super::authentication::Authentication;
+use super::parameters::ConnectionParameters;
+use super::socket::open_socket;
+use super::wire::{MessageStream, get_timestamp};
+use crate::error::{ComputeError, Result, refuse};
 
 /// How long a primary may send nothing before its connection counts as failed.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -43,27 +35,47 @@ pub struct PrimaryConnection {
 }
 
 impl PrimaryConnection {
-    /// Connects, and refuses a server of an untested version.
+    /// Connects, and refuses a server of another major version.
     pub async fn connect(options: &StreamOptions) -> Result<Self> {
-        let socket = apply_silence_timeout(open_socket(options)).await?;
+        let duration = options.primary.connect_timeout.unwrap_or(SILENCE_TIMEOUT);
+        timeout(duration, Self::start_session(&options.primary)).await.map_err(|_| {
+            let reason = format!("the primary did not accept the connection within {duration:?}");
+            io::Error::new(io::ErrorKind::TimedOut, reason)
+        })?
+    }
+
+    async fn start_session(parameters: &ConnectionParameters) -> Result<Self> {
+        let (socket, channel_binding) = open_socket(parameters).await?;
         let mut connection = Self { stream: MessageStream::new(socket) };
-        let user = options.primary.get_user().unwrap_or("postgres");
-        let name = options.primary.get_application_name().unwrap_or("surgepage");
-        let parameters = [("user", user), ("replication", "true"), ("application_name", name)];
-        frontend::startup_message(parameters, &mut connection.stream.output)?;
-        connection.authenticate(user, options.primary.get_password()).await?;
+        let fields = [
+            ("replication", "true"),
+            ("user", &parameters.user),
+            ("application_name", &parameters.application_name),
+            ("options", &parameters.options),
+        ];
+        let fields = fields.into_iter().filter(|(_, value)| !value.is_empty());
+        frontend::startup_message(fields, &mut connection.stream.output)?;
+        let mut state = Authentication::NotStarted(channel_binding);
+        while !matches!(state, Authentication::Accepted) {
+            connection.stream.flush().await?;
+            if let (b'R', request) = connection.read_message().await? {
+                state = state.answer_request(parameters, request, &mut connection.stream.output)?;
+            }
+        }
+        let mut settings = HashMap::new();
         loop {
             let (tag, body) = connection.read_message().await?;
-            if tag == b'Z' {
-                return Ok(connection);
-            }
-            if let Some(value) = String::from_utf8_lossy(&body).strip_prefix("server_version\0")
-                && let Some(version) = value.split([' ', '\0']).next()
-                && version != TESTED_VERSION
-            {
-                refuse!(
-                    "the primary runs PostgreSQL {version}, but the only tested version is {TESTED_VERSION}"
-                );
+            match (tag, String::from_utf8_lossy(&body).trim_end_matches('\0').split_once('\0')) {
+                (b'Z', _) => return check_session_kind(parameters, &settings).map(|()| connection),
+                (b'S', Some(("server_version", version))) if !is_supported_version(version) => {
+                    refuse!(
+                        "the primary runs PostgreSQL {version}, but surgepage needs {MAJOR_VERSION}.x"
+                    )
+                }
+                (b'S', Some((name, value))) => {
+                    drop(settings.insert(name.to_owned(), value.to_owned()))
+                }
+                _ => {}
             }
         }
     }
@@ -137,49 +149,21 @@ impl PrimaryConnection {
             message: find_field('M').to_owned(),
         })
     }
+}
 
-    async fn authenticate(&mut self, user: &str, password: Option<&[u8]>) -> Result<()> {
-        const ACCEPTED: u32 = 0;
-        const MD5_PASSWORD: u32 = 5;
-        const SASL_START: u32 = 10;
-        const SASL_CONTINUE: u32 = 11;
-        const SASL_FINAL: u32 = 12;
-        let mut scram =
-            ScramSha256::new(password.unwrap_or_default(), ChannelBinding::unsupported());
-        let mut awaits_server_signature = false;
-        loop {
-            self.stream.flush().await?;
-            let (b'R', mut body) = self.read_message().await? else { continue };
-            let output = &mut self.stream.output;
-            match (body.try_get_u32()?, password) {
-                (ACCEPTED, _) if awaits_server_signature => {
-                    refuse!("the primary ended SCRAM authentication without its signature")
-                }
-                (ACCEPTED, _) => return Ok(()),
-                (_, None) => refuse!("the primary requires a password for {user}: set PGPASSWORD"),
-                (MD5_PASSWORD, Some(password)) => {
-                    let hash =
-                        md5_hash(user.as_bytes(), password, body.try_get_u32()?.to_be_bytes());
-                    frontend::password_message(hash.as_bytes(), output)?;
-                }
-                (SASL_START, _) => {
-                    awaits_server_signature = true;
-                    frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), output)?
-                }
-                (SASL_CONTINUE, _) => {
-                    scram.update(&body)?;
-                    frontend::sasl_response(scram.message(), output)?;
-                }
-                (SASL_FINAL, _) => {
-                    scram.finish(&body)?;
-                    awaits_server_signature = false;
-                }
-                (method, _) => {
-                    refuse!("authentication method {method} is not supported: use scram-sha-256")
-                }
-            }
-        }
+fn check_session_kind(
+    parameters: &ConnectionParameters,
+    settings: &HashMap<String, String>,
+) -> Result<()> {
+    let is_on = |name| settings.get(name).is_some_and(|value| value == "on");
+    let is_read_only = is_on("in_hot_standby") || is_on("default_transaction_read_only");
+    let role = if is_on("in_hot_standby") { "standby" } else { "primary" };
+    let access = if is_read_only { "read-only" } else { "read-write" };
+    let expected = parameters.target_session_attrs;
+    if !["any", "prefer-standby", role, access].contains(&expected) {
+        refuse!("target_session_attrs={expected}, but the server is a {access} {role}");
     }
+    Ok(())
 }
 
 async fn apply_silence_timeout<T>(operation: impl Future<Output = Result<T>>) -> Result<T> {
@@ -204,53 +188,6 @@ fn decode_copy_data(mut body: Bytes, position: Position) -> Result<StreamMessage
         )));
     }
     Ok(StreamMessage::Wal(body))
-}
-
-async fn open_socket(options: &StreamOptions) -> Result<Box<dyn Socket>> {
-    let port = options.primary.get_ports().first().copied().unwrap_or(5432);
-    let host = match (options.primary.get_hosts(), options.primary.get_hostaddrs()) {
-        ([Host::Tcp(host)], []) => host,
-        ([Host::Unix(directory)], []) => {
-            let path = directory.join(format!(".s.PGSQL.{port}"));
-            return Ok(Box::new(UnixStream::connect(&path).await.with_path(&path)?));
-        }
-        _ => refuse!("the primary's connection string must have exactly one host and no hostaddr"),
-    };
-    let socket = TcpStream::connect((host.as_str(), port)).await.map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot connect to {host}:{port}: {error}"))
-    })?;
-    socket.set_nodelay(true)?;
-    match (&options.root_certificate, options.primary.get_ssl_mode()) {
-        (_, SslMode::Disable) => Ok(Box::new(socket)),
-        (Some(path), _) => start_tls(socket, host, path).await,
-        (None, SslMode::Prefer) if socket.peer_addr()?.ip().is_loopback() => Ok(Box::new(socket)),
-        (None, _) => {
-            refuse!("TLS to {host} needs --root-certificate; for plaintext, use sslmode=disable")
-        }
-    }
-}
-
-/// Verifies the server's certificate and host name, as `sslmode=verify-full` does.
-async fn start_tls(mut socket: TcpStream, host: &str, root_path: &Path) -> Result<Box<dyn Socket>> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(root_path)
-        .and_then(Iterator::collect)
-        .map_err(io::Error::other)
-        .with_path(root_path)?;
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
-    let mut request = BytesMut::new();
-    frontend::ssl_request(&mut request);
-    socket.write_all(&request).await?;
-    if socket.read_u8().await? != b'S' {
-        refuse!("the primary at {host} does not accept TLS");
-    }
-    let config = ClientConfig::builder_with_provider(default_provider().into())
-        .with_safe_default_protocol_versions()
-        .map_err(io::Error::other)?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-    Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(server_name, socket).await?))
 }
 
 /// Decodes a row of text columns. NULL becomes the empty string.

@@ -1,9 +1,15 @@
 //! Both ends of PostgreSQL's physical replication protocol.
 
+mod authentication;
+mod certificate;
 mod connection;
+mod connection_string;
 mod continuity;
+mod parameters;
 pub mod sender;
+mod socket;
 mod stream;
 mod wire;
 
+pub use parameters::ConnectionParameters;
 pub use stream::{StreamOptions, stream_wal};

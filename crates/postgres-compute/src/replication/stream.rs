@@ -4,7 +4,6 @@
 //! `synchronous_standby_names` slows down with it.
 
 use std::io;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -17,6 +16,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::connection::{PrimaryConnection, SILENCE_TIMEOUT, StreamMessage};
 use super::continuity::SavedWal;
+use super::parameters::ConnectionParameters;
 use super::wire::get_timestamp;
 use crate::error::{ComputeError, Result, refuse};
 use crate::node::watch_reader_xmin;
@@ -29,11 +29,9 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// Where a stream comes from.
 pub struct StreamOptions {
     /// The primary's address and credentials. `application_name` defaults to `surgepage`.
-    pub primary: tokio_postgres::Config,
+    pub primary: ConnectionParameters,
     /// The physical replication slot, which is created if it does not exist.
     pub slot: String,
-    /// A PEM file that verifies the primary's certificate. With it, TCP connections use TLS.
-    pub root_certificate: Option<PathBuf>,
 }
 
 /// Appends the primary's WAL to the log, and reconnects after the primary fails. Returns only when

@@ -22,6 +22,7 @@ const PAGE_TAG: usize = SPECIAL + 14;
 const GIST_PAGE_TAG: u16 = 0xff81;
 const LEAF: u16 = 0x01;
 const DELETED: u16 = 0x02;
+/// No release reads this flag. Redo sets it until 18.6, and the WAL does not name its release.
 const TUPLES_DELETED: u16 = 0x04;
 const FOLLOW_RIGHT: u16 = 0x08;
 const HAS_GARBAGE: u16 = 0x10;

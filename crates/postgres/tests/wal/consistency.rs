@@ -12,7 +12,7 @@ use surgepage_postgres::wal::{BlockList, Frame, Record, RecordType, WalReader};
 use surgepage_postgres::{Fork, Lsn, RelationFile};
 use surgepage_postgres_process::{Endpoint, Installation};
 
-use crate::mask::mask_page;
+use crate::mask::{clear_tuples_deleted_flag, lacks_tuples_deleted_flag, mask_page};
 use crate::recording::{self, Recording, describe_difference};
 
 const COPY_DATABASE: RecordType = RecordType { manager: 4, opcode: 0 };
@@ -42,6 +42,7 @@ fn copy_database(database: &mut PageSet, main_data: &[u8]) {
 
 #[derive(Default)]
 struct Coverage {
+    lacks_gist_flag: bool,
     record_count: u64,
     compared_page_count: u64,
     record_types: BTreeSet<RecordType>,
@@ -79,6 +80,9 @@ impl Coverage {
                 reset_tuples_deleted_flag(page, &expected)?;
             }
             let mut actual = **page;
+            if self.lacks_gist_flag && record.record_type.manager == GIST_DELETE.manager {
+                clear_tuples_deleted_flag(&mut actual);
+            }
             if block.file.fork == Fork::VisibilityMap {
                 // CREATE DATABASE copies bits that it does not log, so the primary may have more.
                 expected[..10].copy_from_slice(&actual[..10]);
@@ -120,7 +124,10 @@ fn check_workload(
     let base_settings = ["wal_consistency_checking = all", "full_page_writes = off"];
     let Recording { mut primary, backup: _backup, mut database, mut wal } =
         Recording::start(installation, &[&base_settings, settings].concat())?;
-    let mut coverage = Coverage::default();
+    let mut coverage = Coverage {
+        lacks_gist_flag: lacks_tuples_deleted_flag(&primary.endpoint)?,
+        ..Default::default()
+    };
     thread::scope(|scope| {
         let workload = scope.spawn(|| {
             run_workload(&primary.endpoint)?;

@@ -77,3 +77,19 @@ fn mask_heap_tuples(block: u32, page: &mut Page) {
         }
     }
 }
+
+/// Returns whether `server` never sets GiST's `F_TUPLES_DELETED`, which no release reads.
+pub fn lacks_tuples_deleted_flag(
+    server: &surgepage_postgres_process::Endpoint,
+) -> anyhow::Result<bool> {
+    Ok(server.run_sql("show server_version_num")?.parse::<u32>()? >= 180_007)
+}
+
+/// Clears that flag if `page` is a GiST page.
+pub fn clear_tuples_deleted_flag(page: &mut Page) {
+    if page[16..18] == (PAGE_SIZE as u16 - 16).to_le_bytes()
+        && page[PAGE_SIZE - 2..] == [0x81, 0xff]
+    {
+        clear_bits(page, PAGE_SIZE - 4, 0x4);
+    }
+}

@@ -12,6 +12,7 @@ use surgepage_postgres::capture::PageSet;
 use surgepage_postgres::{Fork, Lsn, PostgresFormat, RelationFile};
 use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer, run_command};
 
+use crate::mask::{clear_tuples_deleted_flag, lacks_tuples_deleted_flag};
 use crate::recording::{self, Recording, describe_difference};
 
 fn get_insert_position(endpoint: &Endpoint) -> Result<Position> {
@@ -29,7 +30,11 @@ fn get_logged_page(database: &PageSet, page_id: PageId, fork: Fork) -> Page {
 }
 
 /// Returns how many pages were compared.
-fn compare_databases(replayed: &PageSet, standby: &PageSet) -> Result<usize> {
+fn compare_databases(
+    replayed: &PageSet,
+    standby: &PageSet,
+    lacks_gist_flag: bool,
+) -> Result<usize> {
     let page_ids: BTreeSet<_> = replayed.pages.keys().chain(standby.pages.keys()).collect();
     let mut page_count = 0;
     for &page_id in page_ids {
@@ -40,6 +45,9 @@ fn compare_databases(replayed: &PageSet, standby: &PageSet) -> Result<usize> {
             continue;
         }
         let mut actual = get_logged_page(replayed, page_id, file.fork);
+        if lacks_gist_flag {
+            clear_tuples_deleted_flag(&mut actual);
+        }
         PostgresFormat.finish_page(page_id, &mut actual);
         let expected = get_logged_page(standby, page_id, file.fork);
         ensure!(
@@ -86,6 +94,7 @@ fn compare_at_random_lsns(settings: &[&str], lsn_count: usize) -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let Recording { mut primary, backup: mut standby, mut database, mut wal } =
         Recording::start(&installation, settings)?;
+    let lacks_gist_flag = lacks_tuples_deleted_flag(&primary.endpoint)?;
     let first = get_insert_position(&primary.endpoint)?;
     recording::run_record_type_scripts(&primary.endpoint)?;
     recording::run_ledger(&primary.endpoint)?;
@@ -108,7 +117,8 @@ fn compare_at_random_lsns(settings: &[&str], lsn_count: usize) -> Result<()> {
         }
         let lsn = Lsn(wal.get_position());
         let expected = recover_to_lsn(&mut standby, &capture_directory, lsn)?;
-        page_count += compare_databases(&database, &expected).context(format!("at LSN {lsn}"))?;
+        page_count += compare_databases(&database, &expected, lacks_gist_flag)
+            .context(format!("at LSN {lsn}"))?;
     }
     println!("{page_count} pages compared");
     assert!(page_count > 2000 * lsn_count);

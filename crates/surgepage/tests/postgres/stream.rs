@@ -156,11 +156,15 @@ fn stream_refuses_another_system_timeline_or_version() -> Result<()> {
     let endpoint = &other_server.endpoint;
     let listener =
         UnixListener::bind(endpoint.socket_directory.join(format!(".s.PGSQL.{}", endpoint.port)))?;
-    thread::spawn(move || {
-        let (mut socket, _) = listener.accept()?;
-        socket.write_all(b"R\0\0\0\x08\0\0\0\0S\0\0\0\x18server_version\x0018.7\0")?;
-        socket.read_to_end(&mut Vec::new())
-    });
-    assert_error_contains(run_stream(endpoint), "runs PostgreSQL 18.7");
+    for (version, expected) in [("19.0", "runs PostgreSQL 19.0"), ("18.9", "reported: accepted")] {
+        let listener = listener.try_clone()?;
+        thread::spawn(move || {
+            let (mut socket, _) = listener.accept()?;
+            write!(socket, "R\0\0\0\x08\0\0\0\0S\0\0\0\x18server_version\0{version}\0")?;
+            socket.write_all(b"Z\0\0\0\x05IE\0\0\0\x0fMaccepted\0\0")?;
+            socket.read_to_end(&mut Vec::new())
+        });
+        assert_error_contains(run_stream(endpoint), expected);
+    }
     Ok(())
 }

@@ -1,17 +1,15 @@
 //! `surgepage postgres stream`.
 
-use std::path::PathBuf;
-
 use anyhow::Context;
-use surgepage_postgres_compute::{StreamOptions, stream_wal};
+use surgepage_postgres_compute::{ConnectionParameters, StreamOptions, stream_wal};
 
 use crate::arguments::ClusterArguments;
 use crate::exit_status::UsageError;
 
 /// Follow the stock primary whose backup was imported, and confirm only saved WAL
 ///
-/// Set synchronous_standby_names = 'surgepage' on the primary to make its commits wait. A password
-/// comes from PGPASSWORD or the connection string.
+/// Set synchronous_standby_names = 'surgepage' on the primary to make its commits wait. libpq's
+/// environment variables, such as PGPASSWORD, supply what the connection string lacks.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   surgepage postgres stream --cluster cluster.toml --primary 'host=localhost user=replicator'")]
@@ -26,19 +24,19 @@ pub struct Arguments {
     slot: String,
     /// Use TLS, and verify the primary with this PEM file
     #[arg(long, env = "PGSSLROOTCERT", value_name = "FILE")]
-    root_certificate: Option<PathBuf>,
+    root_certificate: Option<String>,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { cluster, primary, slot, root_certificate } = arguments;
-    // The parser lacks this mode, and TLS always verifies the primary.
-    let primary = primary.replace("sslmode=verify-full", "sslmode=require");
-    let primary = primary.parse().context(UsageError("--primary is invalid".to_owned()))?;
-    let mut options = StreamOptions { primary, slot, root_certificate };
-    if let (None, Ok(password)) = (options.primary.get_password(), std::env::var("PGPASSWORD")) {
-        options.primary.password(password);
-    }
+    let get_variable = |name: &str| match name {
+        "PGSSLROOTCERT" => root_certificate.clone(),
+        _ => std::env::var(name).ok(),
+    };
+    let primary = ConnectionParameters::parse(&primary, &get_variable)
+        .context(UsageError("--primary is invalid".to_owned()))?;
+    let options = StreamOptions { primary, slot };
     let (config, mut wait_for_signal) = (cluster.load_config()?, super::catch_stop_signals()?);
     tokio::select! {
         result = stream_wal(&config, &options) => Ok(result?),

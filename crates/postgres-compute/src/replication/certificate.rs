@@ -1,0 +1,244 @@
+//! Verifies a primary's certificate as libpq does.
+//!
+//! libpq accepts three kinds of certificate that webpki does not, and PostgreSQL's manual creates
+//! all of them: one with the host only in its common name, one of X.509 version 1, and one that is
+//! marked as a CA.
+
+use std::net::IpAddr;
+
+use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
+use tokio_rustls::rustls::client::danger::{
+    HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
+};
+use tokio_rustls::rustls::client::verify_server_cert_signed_by_trust_anchor;
+use tokio_rustls::rustls::crypto::{
+    WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key,
+};
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use tokio_rustls::rustls::server::ParsedCertificate;
+use tokio_rustls::rustls::{
+    CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+};
+use x509_parser::prelude::{FromDer, GeneralName, ParsedExtension, X509Certificate, X509Version};
+use x509_parser::signature_algorithm::SignatureAlgorithm;
+
+#[derive(Debug)]
+pub struct LibpqVerifier {
+    /// `None` accepts any certificate, for a connection that channel binding authenticates.
+    pub roots: Option<Vec<CertificateDer<'static>>>,
+    /// The name that the certificate must have, if any.
+    pub host: Option<String>,
+    pub algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for LibpqVerifier {
+    fn verify_server_cert(
+        &self,
+        end_entity: &CertificateDer,
+        intermediates: &[CertificateDer],
+        _server_name: &ServerName,
+        _ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let Some(roots) = &self.roots else { return Ok(ServerCertVerified::assertion()) };
+        let certificate = parse_certificate(end_entity)?;
+        let name_source = match &self.host {
+            Some(host) => Some(find_name(&certificate, host).ok_or_else(|| {
+                Error::General(format!(
+                    "the certificate of {} is not for {host}",
+                    certificate.subject()
+                ))
+            })?),
+            None => None,
+        };
+        // webpki does not apply an issuer's name constraints to a common name.
+        if name_source == Some(NameSource::CommonName)
+            || certificate.version() != X509Version::V3
+            || certificate.is_ca()
+        {
+            verify_unconstrained_chain(&certificate, intermediates, roots)?;
+        } else {
+            let mut store = RootCertStore::empty();
+            store.add_parsable_certificates(roots.iter().cloned());
+            let (certificate, algorithms) =
+                (ParsedCertificate::try_from(end_entity)?, self.algorithms.all);
+            verify_server_cert_signed_by_trust_anchor(
+                &certificate,
+                &store,
+                intermediates,
+                now,
+                algorithms,
+            )?;
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let certificate = parse_certificate(certificate)?;
+        let key = &certificate.public_key().subject_public_key.data;
+        let schemes = self.algorithms.mapping.iter().filter(|(scheme, _)| *scheme == signed.scheme);
+        schemes
+            .flat_map(|(_, algorithms)| *algorithms)
+            .find_map(|algorithm| algorithm.verify_signature(key, message, signed.signature()).ok())
+            .map(|()| HandshakeSignatureValid::assertion())
+            .ok_or(CertificateError::BadSignature.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let key = parse_certificate(certificate)?.tbs_certificate.subject_pki.raw.into();
+        verify_tls13_signature_with_raw_key(message, &key, signed, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
+
+/// Returns the `tls-server-end-point` channel binding of RFC 5929: the hash of `encoded` with the
+/// function of its signature, or `None` if that has no known function.
+pub fn compute_channel_binding(encoded: &CertificateDer) -> Option<Vec<u8>> {
+    let algorithm = parse_certificate(encoded).ok()?.signature_algorithm;
+    let identifier = match SignatureAlgorithm::try_from(&algorithm) {
+        Ok(SignatureAlgorithm::RSASSA_PSS(parameters)) => {
+            parameters.hash_algorithm_oid().to_id_string()
+        }
+        _ => algorithm.algorithm.to_id_string(),
+    };
+    // Each arm has the identifiers with RSA, with ECDSA and alone. SHA-256 replaces SHA-1.
+    Some(match &*identifier {
+        "1.2.840.113549.1.1.5" | "1.2.840.10045.4.1" | "1.3.14.3.2.26" => {
+            Sha256::digest(encoded).to_vec()
+        }
+        "1.2.840.113549.1.1.14" | "1.2.840.10045.4.3.1" | "2.16.840.1.101.3.4.2.4" => {
+            Sha224::digest(encoded).to_vec()
+        }
+        "1.2.840.113549.1.1.11" | "1.2.840.10045.4.3.2" | "2.16.840.1.101.3.4.2.1" => {
+            Sha256::digest(encoded).to_vec()
+        }
+        "1.2.840.113549.1.1.12" | "1.2.840.10045.4.3.3" | "2.16.840.1.101.3.4.2.2" => {
+            Sha384::digest(encoded).to_vec()
+        }
+        "1.2.840.113549.1.1.13" | "1.2.840.10045.4.3.4" | "2.16.840.1.101.3.4.2.3" => {
+            Sha512::digest(encoded).to_vec()
+        }
+        _ => return None,
+    })
+}
+
+fn parse_certificate<'a>(encoded: &'a CertificateDer) -> Result<X509Certificate<'a>, Error> {
+    Ok(X509Certificate::from_der(encoded).map_err(|_| CertificateError::BadEncoding)?.1)
+}
+
+#[derive(PartialEq)]
+enum NameSource {
+    AlternativeName,
+    CommonName,
+}
+
+/// The common name counts only if no alternative name has the type of `host`.
+fn find_name(certificate: &X509Certificate, host: &str) -> Option<NameSource> {
+    let address = host.parse().ok().map(|address| match address {
+        IpAddr::V4(address) => address.octets().to_vec(),
+        IpAddr::V6(address) => address.octets().to_vec(),
+    });
+    let matches_host = |pattern: &str| match (pattern.strip_prefix("*."), host.split_once('.')) {
+        (Some(expected), Some((_, domain))) => expected.eq_ignore_ascii_case(domain),
+        _ => pattern.eq_ignore_ascii_case(host),
+    };
+    let mut uses_common_name = true;
+    let extension = certificate.subject_alternative_name().ok()?;
+    for name in extension.iter().flat_map(|extension| &extension.value.general_names) {
+        let (is_match, is_address) = match name {
+            GeneralName::DNSName(pattern) => (matches_host(pattern), false),
+            GeneralName::IPAddress(octets) => (address.as_deref() == Some(octets), true),
+            _ => continue,
+        };
+        if is_match {
+            return Some(NameSource::AlternativeName);
+        }
+        uses_common_name &= is_address != address.is_some();
+    }
+    let common_name = certificate.subject().iter_common_name().next()?.as_str().ok()?;
+    (uses_common_name && matches_host(common_name)).then_some(NameSource::CommonName)
+}
+
+/// Validates the path from `leaf` to one of `roots`, and refuses one that has name constraints.
+fn verify_unconstrained_chain(
+    leaf: &X509Certificate,
+    intermediates: &[CertificateDer],
+    roots: &[CertificateDer],
+) -> Result<(), Error> {
+    let mut issuers: Vec<_> = roots.iter().flat_map(parse_certificate).collect();
+    let root_count = issuers.len();
+    issuers.extend(intermediates.iter().flat_map(parse_certificate));
+    let mut certificate = leaf;
+    for depth in 0..intermediates.len() + 2 {
+        let is_root = issuers[..root_count].contains(certificate);
+        if let Some(defect) = find_defect(certificate, depth, is_root) {
+            return Err(Error::General(format!(
+                "the certificate of {} {defect}",
+                certificate.subject()
+            )));
+        }
+        if is_root {
+            return Ok(());
+        }
+        let signers = issuers.iter().filter(|issuer| {
+            issuer.subject() == certificate.issuer()
+                && certificate.verify_signature(Some(issuer.public_key())).is_ok()
+        });
+        let issuer = signers.min_by_key(|issuer| !issuer.validity().is_valid());
+        certificate = issuer.ok_or(CertificateError::UnknownIssuer)?;
+    }
+    Err(CertificateError::UnknownIssuer.into())
+}
+
+/// Returns why `certificate` cannot be `depth` steps above the server's in a path.
+fn find_defect(certificate: &X509Certificate, depth: usize, is_root: bool) -> Option<&'static str> {
+    const SHA1_WITH_RSA: [&str; 2] = ["1.2.840.113549.1.1.5", "1.3.14.3.2.29"];
+    if !certificate.validity().is_valid() {
+        return Some("has expired or is not valid yet");
+    }
+    if !is_root
+        && SHA1_WITH_RSA.contains(&&*certificate.signature_algorithm.algorithm.to_id_string())
+    {
+        return Some("is signed with SHA-1");
+    }
+    let is_version_1_root = is_root && certificate.version() == X509Version::V1;
+    if depth > 0 && !certificate.is_ca() && !is_version_1_root {
+        return Some("is not a CA");
+    }
+    certificate.extensions().iter().find_map(|extension| match extension.parsed_extension() {
+        ParsedExtension::BasicConstraints(constraints) => constraints
+            .path_len_constraint
+            .is_some_and(|max_length| depth > max_length as usize + 1)
+            .then_some("does not allow so many intermediate certificates"),
+        ParsedExtension::KeyUsage(usage) => {
+            let is_allowed =
+                if depth > 0 { usage.key_cert_sign() } else { usage.digital_signature() };
+            (!is_allowed).then_some("has the wrong key usage")
+        }
+        ParsedExtension::ExtendedKeyUsage(usage) => {
+            (!usage.server_auth).then_some("is not for servers")
+        }
+        ParsedExtension::NameConstraints(_) => Some(
+            "has name constraints; unlike libpq, surgepage then needs a version 3 server \
+             certificate that is not a CA and has the host as an alternative name",
+        ),
+        ParsedExtension::SubjectAlternativeName(_) => None,
+        ParsedExtension::ParseError { .. } => Some("has an invalid extension"),
+        _ => {
+            extension.critical.then_some("has a critical extension that surgepage does not support")
+        }
+    })
+}
