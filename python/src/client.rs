@@ -30,7 +30,12 @@ pub struct Client {
 impl Client {
     #[new]
     #[pyo3(signature = (cluster, *, credential = None, timeout = 10.0))]
-    fn new(py: Python<'_>, cluster: PathBuf, credential: Option<&str>, timeout: f64) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        cluster: PathBuf,
+        credential: Option<&str>,
+        timeout: f64,
+    ) -> PyResult<Self> {
         let mut config =
             ClusterConfig::load(&cluster).map_err(|error| create_error("ConfigError", error))?;
         if let Some(name) = credential {

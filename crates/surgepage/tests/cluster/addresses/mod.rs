@@ -10,6 +10,7 @@ use std::time::Duration;
 use surgepage_client::ClusterConfig;
 use surgepage_local_cluster::NodeId;
 
+use self::proxy::Proxy;
 use crate::harness::TestCluster;
 
 fn shorten_intervals(config: &mut ClusterConfig) {
@@ -20,6 +21,18 @@ fn shorten_intervals(config: &mut ClusterConfig) {
 impl TestCluster {
     fn get_address(&self, node: NodeId) -> String {
         self.get_config().find_node(node).unwrap().address.to_owned()
+    }
+
+    /// Makes a proxy the address of each node. Returns each with the node's `listen_address`.
+    async fn insert_proxies(&mut self) -> Vec<(Proxy, String)> {
+        let mut routes = Vec::new();
+        for node in self.list_nodes() {
+            let listen_address = self.get_address(node);
+            let proxy = Proxy::start(&listen_address).await;
+            self.set_address(node, &proxy.address, Some(&listen_address));
+            routes.push((proxy, listen_address));
+        }
+        routes
     }
 
     /// Changes `cluster.toml`, which running nodes do not read.

@@ -17,6 +17,21 @@ async fn wait_for_address_problem(cluster: &TestCluster, is_expected: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_reads_of_a_connected_client_need_no_new_connection() {
+    let layout = ClusterLayout { workers_per_server: 2, ..Default::default() };
+    let mut cluster = TestCluster::create(layout, |_| {});
+    let routes = cluster.insert_proxies().await;
+    cluster.start_and_wait().await;
+    let mut history = PageHistory::new();
+    history.append_records(&cluster.connect().open_writer().await.unwrap(), 100_000).await;
+    let client = cluster.connect();
+    client.open_connections().await.unwrap();
+    routes.iter().for_each(|(proxy, _)| proxy.silence_new_connections());
+    assert_eq!(client.get_saved_position().await.unwrap(), history.end);
+    history.assert_pages_match(&client, history.end).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn copy_is_not_dropped_for_one_at_a_wrong_address() {
     let layout = ClusterLayout::default();
     let mut cluster = TestCluster::start_with(layout, shorten_intervals).await;

@@ -23,6 +23,13 @@ impl Proxy {
         Self { address, target }
     }
 
+    pub fn silence_new_connections(&self) {
+        self.target.send_if_modified(|target| {
+            *target = None;
+            false
+        });
+    }
+
     /// Makes the open connections silent. New ones lead to `target`, or without one are silent too.
     pub fn set_target(&self, target: Option<&str>) {
         self.target.send_replace(target.map(str::to_owned));

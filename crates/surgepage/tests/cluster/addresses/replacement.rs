@@ -4,7 +4,6 @@ use surgepage_client::{Client, PageId};
 use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
 use surgepage_protocol::{ReplicaId, ServerId};
 
-use super::proxy::Proxy;
 use crate::checked_load::CheckedLoad;
 use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
 
@@ -120,13 +119,7 @@ async fn only_replica_moves_with_its_disk() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_silent_connection_is_replaced() {
     let mut cluster = TestCluster::create(ClusterLayout::default(), |_| {});
-    let mut routes = Vec::new();
-    for node in cluster.list_nodes() {
-        let listen_address = cluster.get_address(node);
-        let proxy = Proxy::start(&listen_address).await;
-        cluster.set_address(node, &proxy.address, Some(&listen_address));
-        routes.push((proxy, listen_address));
-    }
+    let routes = cluster.insert_proxies().await;
     cluster.start_and_wait().await;
     let client = cluster.connect();
     let load = CheckedLoad::start(client.clone());

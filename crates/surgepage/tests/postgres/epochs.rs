@@ -1,0 +1,36 @@
+//! Compute nodes that outlast the epoch of their log.
+
+use anyhow::{Context, Result};
+use surgepage_local_cluster::NodeId;
+use surgepage_protocol::ReplicaId;
+
+use crate::harness::{BINARY, TestDatabase, wait_until};
+
+#[test]
+fn node_exits_after_a_forced_recovery_of_the_log() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let lsn = primary.endpoint.run_sql("create table t (); select pg_current_wal_flush_lsn()")?;
+    let mut node = database.start_node(&["--lsn", &lsn])?;
+    drop(primary);
+    let (cluster, client) = (&database.cluster, database.cluster.create_client()?);
+    let get_survivor_status = || {
+        let mut status = database.runtime.block_on(client.get_cluster_status());
+        status.log_replicas.remove(0).status.context("log replica 0 does not answer")
+    };
+    wait_until("log replica 0 has the whole log", || {
+        let saved = database.runtime.block_on(client.get_saved_position())?;
+        Ok(get_survivor_status().is_ok_and(|status| status.saved == saved))
+    })?;
+    (1..3).try_for_each(|id| cluster.wipe(NodeId::LogReplica(ReplicaId(id))))?;
+    cluster.start_all()?;
+    wait_until("the forced recovery succeeds", || {
+        let Ok(status) = get_survivor_status() else { return Ok(false) };
+        let mut command = std::process::Command::new(BINARY);
+        command.args(["log", "force-recover", "--accept-loss-after", &status.log_end.to_string()]);
+        Ok(command.arg("--cluster").arg(cluster.get_config_path()).output()?.status.success())
+    })?;
+    wait_until("the node names the cause", || Ok(node.read_log().contains("has ended: a forced")))?;
+    assert!(!node.wait_for_exit()?.success());
+    Ok(())
+}
