@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use rustix::thread::{CpuSet, sched_setaffinity};
-use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_store::{StoreConfig, StoreOwner};
@@ -56,7 +55,7 @@ fn run_worker(server: Arc<Server>, mailbox: Mailbox) -> Result<(), ServerError> 
     }
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     runtime.block_on(async {
-        let client = Client::new(&server.config)?;
+        let client = server.client.create_sibling();
         let cell = Rc::new(WorkerCell::new(open_worker(server, mailbox.id)?));
         let mut tasks = JoinSet::new();
         tasks.spawn_local(follow_log(cell.clone()));
