@@ -1,9 +1,11 @@
-//! The handle of an archive, its ownership by one cluster, and small named objects.
+//! The handle of an archive, its identity, and small named objects.
+
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
@@ -11,8 +13,12 @@ use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use uuid::Uuid;
 
-use crate::backend::Backend;
-use crate::{ArchiveError, envelope};
+use crate::backend::{Backend, MAX_SMALL_REQUESTS_IN_FLIGHT};
+use crate::envelope::{Envelope, FORMAT_VERSION, HEADER_BYTES};
+use crate::{ArchiveError, ReadCounters};
+
+/// How long a request is retried if its failure would discard much work.
+const LONG_RETRY_TIMEOUT: Duration = Duration::from_mins(5);
 
 pub(crate) const IDENTITY_PATH: &str = "identity";
 const IMPORT_COMPLETE_PATH: &str = "import-complete";
@@ -28,6 +34,8 @@ pub(crate) struct Identity {
     pub import_source: Option<String>,
     /// Where the archived log begins, if the archive was created for a running cluster.
     pub first_archived: Option<Position>,
+    /// A random id in every other object. Format version 1 has none.
+    pub archive_id: Option<Uuid>,
 }
 
 impl Identity {
@@ -49,12 +57,13 @@ pub struct Archive {
 impl Archive {
     /// Opens the existing archive of `config`. Its import, if it has one, must be complete.
     pub async fn open(config: &ClusterConfig) -> Result<Self, ArchiveError> {
-        let archive = Self::connect(config, false)?.load_identity().await?;
+        let archive = Self::connect(config, false).await?.load_identity().await?;
         if let Some(source) = &archive.identity.import_source
             && !archive.is_import_complete().await?
         {
             return Err(ArchiveError::Invalid(format!(
-                "the import of {source} is not complete: run the same command again to resume it"
+                "the import of {source} is not complete, since the archive object \
+                 {IMPORT_COMPLETE_PATH} is missing: run the same command again to resume it"
             )));
         }
         Ok(archive)
@@ -72,13 +81,44 @@ impl Archive {
     /// Claims an unused prefix for a running cluster, whose log is archived from `saved` on. The
     /// archive can restore nothing until every shard has a snapshot.
     pub async fn create_at(config: &ClusterConfig, saved: Position) -> Result<(), ArchiveError> {
-        let archive = Self::connect(config, true)?;
+        let archive = Self::connect(config, true).await?;
         if archive.find_body(&IDENTITY_PATH.into()).await?.is_some() {
             let url = archive.config.url;
             return Err(ArchiveError::Invalid(format!("there is already an archive at {url}")));
         }
         let identity = Identity { first_archived: Some(saved), ..archive.identity.clone() };
-        archive.write_json(&IDENTITY_PATH.into(), &identity, PutMode::Create).await
+        archive.create_identity(identity).await
+    }
+
+    /// Returns the id that distinguishes this archive from others with the same cluster id.
+    pub fn get_id(&self) -> Uuid {
+        self.identity.archive_id.unwrap_or(self.cluster_id)
+    }
+
+    /// Returns the counters of this handle and its clones.
+    pub fn get_read_counters(&self) -> &ReadCounters {
+        &self.backend.read_counters
+    }
+
+    /// Returns a handle whose requests outlast an outage of minutes.
+    pub(crate) fn with_long_retries(mut self) -> Self {
+        self.backend.retry_timeout = LONG_RETRY_TIMEOUT;
+        self
+    }
+
+    pub(crate) fn get_envelope(&self, path: &Path) -> Envelope {
+        let version = if self.identity.archive_id.is_some() { FORMAT_VERSION } else { 1 };
+        let id = if path.as_ref() == IDENTITY_PATH { self.cluster_id } else { self.get_id() };
+        Envelope { version, id }
+    }
+
+    /// Writes `identity` unless the prefix has one. The objects of an archive must not precede it.
+    async fn create_identity(&self, identity: Identity) -> Result<(), ArchiveError> {
+        let path = IDENTITY_PATH.into();
+        if !self.backend.has_archive_directory().await? {
+            return self.write_json(&path, &identity, PutMode::Create).await;
+        }
+        self.read_body(&path).await.map(drop)
     }
 
     /// Checks that the prefix still holds the archive that was opened.
@@ -94,17 +134,16 @@ impl Archive {
         config: &ClusterConfig,
         import_source: Option<String>,
     ) -> Result<Self, ArchiveError> {
-        let archive = Self::connect(config, true)?;
-        let path = IDENTITY_PATH.into();
+        let archive = Self::connect(config, true).await?;
         // Reading first keeps the owner on a store that ignores conditional writes.
-        if archive.find_body(&path).await?.is_none() {
+        if let Err(ArchiveError::NotCreated { .. }) = archive.clone().load_identity().await {
             let identity = Identity { import_source, ..archive.identity.clone() };
-            archive.write_json(&path, &identity, PutMode::Create).await?;
+            archive.create_identity(identity).await?;
         }
         archive.load_identity().await
     }
 
-    fn connect(cluster: &ClusterConfig, may_create: bool) -> Result<Self, ArchiveError> {
+    async fn connect(cluster: &ClusterConfig, may_create: bool) -> Result<Self, ArchiveError> {
         let config = cluster.archive.clone().ok_or_else(|| {
             ArchiveError::Invalid("the cluster configuration has no [archive] table".to_owned())
         })?;
@@ -114,15 +153,23 @@ impl Archive {
             shard_count: cluster.shard_count,
             import_source: None,
             first_archived: None,
+            archive_id: Some(Uuid::new_v4()),
         };
-        let backend = Backend::open(&config, may_create)?;
+        let backend = Backend::open(config.clone(), may_create).await?;
         Ok(Self { backend, config, cluster_id: cluster.cluster_id, identity })
     }
 
-    async fn load_identity(mut self) -> Result<Self, ArchiveError> {
-        let Some(stored) = self.find_json::<Identity>(&IDENTITY_PATH.into()).await? else {
-            return Err(ArchiveError::NotCreated { url: self.config.url });
+    /// Adopts the stored identity, which `archive create` may have replaced.
+    pub(crate) async fn load_identity(mut self) -> Result<Self, ArchiveError> {
+        let stored = match self.find_json::<Identity>(&IDENTITY_PATH.into()).await {
+            Ok(Some(stored)) => stored,
+            Ok(None) => return Err(ArchiveError::NotCreated { url: self.config.url }),
+            Err(ArchiveError::ForeignObject { id, .. }) => {
+                return Err(ArchiveError::OtherCluster { owner: id, cluster_id: self.cluster_id });
+            }
+            Err(error) => return Err(error),
         };
+        self.identity.archive_id = stored.archive_id;
         self.identity.import_source.clone_from(&stored.import_source);
         self.identity.first_archived = stored.first_archived;
         if stored != self.identity {
@@ -149,7 +196,8 @@ impl Archive {
 
     /// Stores or replaces a small object. `/` in `name` separates directories.
     pub async fn put_object(&self, name: &str, contents: Bytes) -> Result<(), ArchiveError> {
-        self.write_body(&build_object_path(name)?, &contents, PutMode::Overwrite).await
+        let archive = self.clone().load_identity().await?;
+        archive.write_body(&build_object_path(name)?, &contents, PutMode::Overwrite).await
     }
 
     /// Returns the contents of an object from [`Self::put_object`], if it exists.
@@ -169,34 +217,39 @@ impl Archive {
 
     /// Deletes an object from [`Self::put_object`], if it exists.
     pub async fn delete_object(&self, name: &str) -> Result<(), ArchiveError> {
-        self.delete_path(&build_object_path(name)?).await
+        self.backend.delete(&build_object_path(name)?).await
     }
 
-    pub(crate) async fn delete_path(&self, path: &Path) -> Result<(), ArchiveError> {
-        match self.backend.store.delete(path).await {
-            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
-    }
-
+    /// Returns the sorted objects under `path`.
     pub(crate) async fn list_directory(
         &self,
         path: &Path,
     ) -> Result<Vec<ObjectMeta>, ArchiveError> {
-        let objects = self.backend.store.list(Some(path)).try_collect().await?;
-        self.backend.check_mounted().map(|()| objects)
+        self.backend.list_objects(path, None).await
+    }
+
+    /// Returns the sorted paths under each of `directories`, which it lists in parallel.
+    pub(crate) async fn list_directories(
+        &self,
+        directories: Vec<Path>,
+    ) -> Result<Vec<Vec<Path>>, ArchiveError> {
+        let list_paths = |directory| async move {
+            let objects = self.list_directory(&directory).await?;
+            Ok(objects.into_iter().map(|object| object.location).collect())
+        };
+        let listings = stream::iter(directories).map(list_paths);
+        listings.buffered(MAX_SMALL_REQUESTS_IN_FLIGHT).try_collect().await
     }
 
     pub(crate) async fn read_body(&self, path: &Path) -> Result<Bytes, ArchiveError> {
-        let bytes = self.backend.store.get(path).await?.bytes().await?;
-        envelope::extract_body(bytes, path, self.cluster_id)
+        self.get_envelope(path).extract_body(self.backend.get(path, None).await?, path)
     }
 
-    async fn find_body(&self, path: &Path) -> Result<Option<Bytes>, ArchiveError> {
+    pub(crate) async fn find_body(&self, path: &Path) -> Result<Option<Bytes>, ArchiveError> {
         match self.read_body(path).await {
-            Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {
+            Err(ArchiveError::Missing { .. }) => {
                 if path.as_ref() != IDENTITY_PATH {
-                    self.backend.check_mounted()?;
+                    self.backend.check_mounted().await?;
                 }
                 Ok(None)
             }
@@ -212,15 +265,15 @@ impl Archive {
         value.transpose().map_err(|error| ArchiveError::corrupt(path, error))
     }
 
-    async fn write_body(
+    pub(crate) async fn write_body(
         &self,
         path: &Path,
         body: &[u8],
         mode: PutMode,
     ) -> Result<(), ArchiveError> {
-        let mut bytes = [&[0; envelope::HEADER_BYTES], body].concat();
-        envelope::write_header(&mut bytes, self.cluster_id);
-        self.backend.put(path, bytes, mode).await
+        let mut bytes = [&[0; HEADER_BYTES], body].concat();
+        self.get_envelope(path).write_header(&mut bytes, path);
+        self.backend.put(path, bytes, mode).await.map(drop)
     }
 
     pub(crate) async fn write_json(

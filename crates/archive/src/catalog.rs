@@ -6,10 +6,9 @@ use futures_util::future::try_join_all;
 use surgepage_format::Position;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
+use crate::backend::MAX_SMALL_REQUESTS_IN_FLIGHT;
 use crate::snapshot::{BlockLocation, MANIFEST_DIRECTORY, Manifest, SnapshotName};
 use crate::{Archive, ArchiveError};
-
-const MAX_MANIFEST_READS_IN_FLIGHT: usize = 16;
 
 /// One shard's part of a snapshot.
 pub(crate) struct ShardSnapshot {
@@ -29,6 +28,16 @@ impl Archive {
 
     pub(crate) fn get_replay_start(&self, snapshot: Option<&ShardSnapshot>) -> Position {
         snapshot.map_or(self.identity.start_position, |snapshot| snapshot.name.start)
+    }
+
+    /// Returns the position after which `shards` need the log, given their `snapshots`.
+    pub(crate) fn get_oldest_replay_start(
+        &self,
+        shards: &ShardSet,
+        snapshots: &BTreeMap<ShardId, ShardSnapshot>,
+    ) -> Position {
+        let starts = shards.0.iter().map(|shard| self.get_replay_start(snapshots.get(shard)));
+        starts.min().unwrap_or(Position::MAX)
     }
 
     /// Returns the snapshots that end at or before `position`, oldest first.
@@ -67,7 +76,7 @@ impl Archive {
                 next_missing.is_some_and(|&shard| shard <= name.last_shard)
             };
             let candidates = names.by_ref().filter(may_hold_missing_shard);
-            let candidates: Vec<_> = candidates.take(MAX_MANIFEST_READS_IN_FLIGHT).collect();
+            let candidates: Vec<_> = candidates.take(MAX_SMALL_REQUESTS_IN_FLIGHT).collect();
             if candidates.is_empty() {
                 return Ok(snapshots);
             }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use surgepage_format::Position;
 use uuid::Uuid;
@@ -16,13 +17,17 @@ pub enum ArchiveError {
     /// A request to the object store failed.
     #[error("the archive request failed: {0}")]
     Store(object_store::Error),
+    /// A request made no progress.
+    #[error("the archive did not answer a request within {0:?}")]
+    Timeout(Duration),
     /// An operation on a local file failed.
     #[error("{path}: {error}")]
     File { path: PathBuf, error: io::Error },
     /// The prefix has no `identity` object.
     #[error(
-        "there is no archive at {url}: a log replica or an import creates it, and every node \
-         must reach the same storage"
+        "there is no archive at {url}, or its object `identity` is missing; is the storage mounted? \
+         A new cluster's first start or an import creates an archive, and `surgepage archive \
+         create` replaces a lost one"
     )]
     NotCreated { url: String },
     /// The prefix belongs to another cluster.
@@ -31,12 +36,44 @@ pub enum ArchiveError {
          cluster its own archive url"
     )]
     OtherCluster { owner: Uuid, cluster_id: Uuid },
+    /// The archive belongs to a log with the same cluster id and another history.
+    #[error(
+        "the archive belongs to another log, of the replicas at {}; if that log's disks are lost, \
+         run `surgepage restore`; otherwise mount them, or give this cluster its own archive url",
+        owner_addresses.join(", ")
+    )]
+    OtherLog { owner_addresses: Vec<String> },
+    /// The archive belongs to replicas of the same log at other locations.
+    #[error(
+        "the archive belongs to the log replicas at {}; if this cluster is a copy of theirs, give \
+         it its own archive url; if it replaces them, run `surgepage archive claim`",
+        owner_addresses.join(", ")
+    )]
+    OtherReplicas { owner_addresses: Vec<String> },
+    /// An intact object was copied from elsewhere.
+    #[error("the archive object {object} belongs to another archive, {id}")]
+    ForeignObject { object: String, id: Uuid },
+    /// An object that a listing or a manifest names does not exist.
+    #[error("the archive object {object} is missing")]
+    Missing { object: String },
+    /// No segment holds a part of the log, although later segments exist.
+    #[error(
+        "the log after position {after} is not archived, although later log is: an archive object \
+         under log/ is missing"
+    )]
+    MissingLog { after: Position },
     /// An object is damaged, or has an unknown format version.
     #[error("the archive object {object} is unreadable: {reason}")]
     Corrupt { object: String, reason: String },
     /// The position is past the archived log. It may be uploaded later.
     #[error("position {requested} is not archived: the archived log ends at {archived}")]
     NotYetArchived { requested: Position, archived: Position },
+    /// The log at the position is archived, but the snapshot that some shard needs is not.
+    #[error(
+        "position {requested} is older than the archive's first snapshot of some shard; it has \
+         expired, or an archive object under manifests/ is missing"
+    )]
+    NoSnapshot { requested: Position },
     /// The position precedes the cluster's start, or retention has deleted it.
     #[error("position {requested} is older than the archive retains")]
     Expired { requested: Position },
@@ -49,6 +86,11 @@ impl From<object_store::Error> for ArchiveError {
 }
 
 impl ArchiveError {
+    /// Returns whether an object exists, but is not what this archive's nodes wrote.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::ForeignObject { .. })
+    }
+
     pub(crate) fn corrupt(object: impl ToString, reason: impl ToString) -> Self {
         Self::Corrupt { object: object.to_string(), reason: reason.to_string() }
     }

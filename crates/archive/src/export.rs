@@ -1,13 +1,16 @@
 //! Writes every page at a position into a directory that [`crate::PageDirectory`] can import.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat};
+use surgepage_format::{
+    PAGE_SIZE, Page, PageId, Position, RecordFormat, compute_checksum, mix_bits,
+};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use uuid::Uuid;
 
@@ -15,30 +18,75 @@ use crate::shard_tasks::run_shard_tasks;
 use crate::{Archive, ArchiveError, ReconstructOptions, StoredPage, TransferSummary};
 
 pub(crate) const PROGRESS_FILE: &str = "export.json";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// How many shards are exported between two updates of the progress file.
 const SHARDS_PER_STEP: u32 = 256;
 
+/// The length and the checksum of a page file.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FileSummary {
+    pub page_count: u64,
+    /// A sum over the pages that are not all zero, so their order and a copy's holes do not matter.
+    pub checksum: u32,
+}
+
+impl FileSummary {
+    /// Summarizes a file that ends with `pages`, after a hole up to `first_block`.
+    pub fn from_pages(first_block: u32, pages: &[Page]) -> Self {
+        let blocks = (u64::from(first_block)..).zip(pages);
+        let terms = (blocks.filter(|(_, page)| **page != [0; PAGE_SIZE]))
+            .map(|(block, page)| mix_bits(block << 32 | u64::from(compute_checksum(page))) as u32);
+        let page_count = u64::from(first_block) + pages.len() as u64;
+        Self { page_count, checksum: terms.fold(0, u32::wrapping_add) }
+    }
+
+    /// Adds the summary of other pages of the same file.
+    pub fn merge(&mut self, other: Self) {
+        self.page_count = self.page_count.max(other.page_count);
+        self.checksum = self.checksum.wrapping_add(other.checksum);
+    }
+}
+
+/// The summary of each file, by name.
+pub(crate) type FileSummaries = BTreeMap<String, FileSummary>;
+
 /// The contents of [`PROGRESS_FILE`].
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct ExportProgress {
     format_version: u32,
     cluster_id: Uuid,
+    archive_id: Option<Uuid>,
     position: Position,
     pub shard_count: u32,
     /// The shards below this one are durable in the directory.
     pub exported_shard_count: u32,
+    /// The pages of those shards. Format version 1 has no summaries.
+    pub files: Option<FileSummaries>,
 }
 
 impl ExportProgress {
+    fn new(archive: &Archive, position: Position) -> Self {
+        Self {
+            format_version: FORMAT_VERSION,
+            cluster_id: archive.cluster_id,
+            archive_id: archive.identity.archive_id,
+            position,
+            shard_count: archive.identity.shard_count,
+            exported_shard_count: 0,
+            files: Some(FileSummaries::new()),
+        }
+    }
+
     pub fn load(directory: &Path) -> io::Result<Option<Self>> {
         let progress: Self = match fs::read(directory.join(PROGRESS_FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => serde_json::from_slice(&result?)?,
+            result => serde_json::from_slice(&result?).map_err(|error| {
+                io::Error::other(format!("{PROGRESS_FILE} is damaged: {error}"))
+            })?,
         };
         match progress.format_version {
-            FORMAT_VERSION => Ok(Some(progress)),
+            1..=FORMAT_VERSION => Ok(Some(progress)),
             version => Err(io::Error::other(format!("export format version {version} is unknown"))),
         }
     }
@@ -54,11 +102,18 @@ impl ExportProgress {
     }
 }
 
+/// Returns the position of the interrupted export in `directory`, if there is one.
+pub fn find_interrupted_export(directory: &Path) -> Result<Option<Position>, ArchiveError> {
+    let progress = ExportProgress::load(directory).map_err(ArchiveError::for_file(directory))?;
+    let progress = progress.filter(|progress| progress.exported_shard_count < progress.shard_count);
+    Ok(progress.map(|progress| progress.position))
+}
+
 /// Exports the pages at `position` into `directory`, which is new, empty, or holds an interrupted
-/// run of the same export. Without a position, a new export is of the end of the archived log.
+/// run of the same export.
 pub async fn export_pages(
     archive: &Archive,
-    position: Option<Position>,
+    position: Position,
     directory: &Path,
     options: ReconstructOptions,
 ) -> Result<TransferSummary, ArchiveError> {
@@ -68,13 +123,14 @@ pub async fn export_pages(
     let shards = ShardSet((exported_shard_count..shard_count).map(ShardId).collect());
     let reconstruction = Arc::new(archive.reconstruct_pages(&shards, position, options).await?);
     progress.store(directory).map_err(ArchiveError::for_file(directory))?;
+    let files = Arc::new(Mutex::new(progress.files.take().unwrap_or_default()));
     let mut page_count = 0;
     while progress.exported_shard_count < shard_count {
         let step_end = shard_count.min(progress.exported_shard_count + SHARDS_PER_STEP);
         let shards = ShardSet((progress.exported_shard_count..step_end).map(ShardId).collect());
         page_count += run_shard_tasks(shards, |queue| {
             let (reconstruction, format) = (reconstruction.clone(), format.clone());
-            let directory = directory.to_owned();
+            let (directory, files) = (directory.to_owned(), files.clone());
             async move {
                 let mut page_count = 0;
                 for shard in queue {
@@ -82,7 +138,7 @@ pub async fn export_pages(
                     while let Some(first_page) = next_page {
                         let pages;
                         (pages, next_page) = reconstruction.read_pages(shard, first_page).await?;
-                        write_pages(&directory, &*format, &pages)?;
+                        write_pages(&directory, &*format, &pages, &files)?;
                         page_count += pages.len() as u64;
                     }
                 }
@@ -91,6 +147,7 @@ pub async fn export_pages(
         })
         .await?;
         progress.exported_shard_count = step_end;
+        progress.files = Some(files.lock().expect("no task panics with the lock").clone());
         progress.store(directory).map_err(ArchiveError::for_file(directory))?;
     }
     Ok(TransferSummary { position, page_count, resumed_shard_count: exported_shard_count })
@@ -98,17 +155,18 @@ pub async fn export_pages(
 
 async fn start_export(
     archive: &Archive,
-    position: Option<Position>,
+    position: Position,
     directory: &Path,
 ) -> Result<ExportProgress, ArchiveError> {
     let to_error = ArchiveError::for_file(directory);
     fs::create_dir_all(directory).map_err(&to_error)?;
     if let Some(progress) = ExportProgress::load(directory).map_err(&to_error)? {
-        let is_interrupted = progress.exported_shard_count < progress.shard_count;
-        let is_same_position =
-            position.map_or(is_interrupted, |position| position == progress.position);
-        if progress.cluster_id == archive.cluster_id && is_same_position {
-            return Ok(progress);
+        if progress.archive_id.unwrap_or(progress.cluster_id) == archive.get_id()
+            && position == progress.position
+        {
+            // An export without summaries is written again.
+            let restart = || ExportProgress::new(archive, progress.position);
+            return Ok(if progress.files.is_none() { restart() } else { progress });
         }
         return Err(to_error(io::Error::other(format!(
             "the output directory already holds an export of cluster {} at position {}",
@@ -118,16 +176,7 @@ async fn start_export(
     if fs::read_dir(directory).map_err(&to_error)?.next().is_some() {
         return Err(to_error(io::Error::other("the output directory is not empty")));
     }
-    Ok(ExportProgress {
-        format_version: FORMAT_VERSION,
-        cluster_id: archive.cluster_id,
-        position: match position {
-            Some(position) => position,
-            None => archive.find_log_end().await?,
-        },
-        shard_count: archive.identity.shard_count,
-        exported_shard_count: 0,
-    })
+    Ok(ExportProgress::new(archive, position))
 }
 
 /// Writes `pages`, which are in id order, with one system call for each run of adjacent pages.
@@ -135,6 +184,7 @@ fn write_pages(
     directory: &Path,
     format: &dyn RecordFormat,
     pages: &[StoredPage],
+    files: &Mutex<FileSummaries>,
 ) -> Result<(), ArchiveError> {
     let is_adjacent = |left: &StoredPage, right: &StoredPage| {
         left.page_id.file == right.page_id.file && left.page_id.block + 1 == right.page_id.block
@@ -155,6 +205,9 @@ fn write_pages(
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path);
         file.and_then(|file| file.write_all_at(images.as_flattened(), offset))
             .map_err(ArchiveError::for_file(&path))?;
+        let summary = FileSummary::from_pages(first_page.block, &images);
+        let mut files = files.lock().expect("no task panics with the lock");
+        files.entry(first_page.file.to_string()).or_default().merge(summary);
     }
     Ok(())
 }

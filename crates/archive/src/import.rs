@@ -68,7 +68,8 @@ pub async fn import_pages(
 }
 
 /// Makes the pages that `source` has at the `start_position` of `target` the contents of that new
-/// cluster, and copies the named objects. No node of the new cluster may have started.
+/// cluster, and copies the named objects, except the directory named after the record format, which
+/// that format's engine restores. No node of the new cluster may have started.
 pub async fn restore_cluster(
     source: &Archive,
     target: &ClusterConfig,
@@ -89,8 +90,11 @@ pub async fn restore_cluster(
     let description = format!("cluster {} at position {position}", source.cluster_id);
     let (archive, shards) = start_import(target, description).await?;
     if !shards.0.is_empty() {
+        let format_directory = format!("{record_format}/");
         for name in source.list_objects("").await? {
-            if let Some(contents) = source.get_object(&name).await? {
+            if !name.starts_with(&format_directory)
+                && let Some(contents) = source.get_object(&name).await?
+            {
                 archive.put_object(&name, contents).await?;
             }
         }

@@ -18,9 +18,32 @@ pub struct RestorableRange {
 }
 
 impl Archive {
-    /// Returns the positions that the archive can restore.
+    /// Returns the newest gap-free range of positions that the archive can restore.
     pub async fn find_restorable_range(&self) -> Result<RestorableRange, ArchiveError> {
-        let (log_start, newest) = (self.read_log_start().await?, self.find_log_end().await?);
+        let log_start = self.read_log_start().await?;
+        let mut runs = vec![SegmentRange { start: log_start, end: log_start }];
+        for mut run in self.list_segments_before(Position::MAX).await? {
+            while let Some(previous) = runs.pop_if(|previous| previous.end >= run.start) {
+                run.start = run.start.min(previous.start).max(log_start);
+                run.end = run.end.max(previous.end);
+            }
+            runs.push(run);
+        }
+        // The log after a gap is of use only once every shard has a snapshot in it.
+        for run in runs.iter().rev() {
+            if let Some(oldest) = self.find_oldest_restorable(run.start, run.end).await? {
+                return Ok(RestorableRange { oldest: Some(oldest), newest: run.end });
+            }
+        }
+        Ok(RestorableRange { oldest: None, newest: runs[runs.len() - 1].end })
+    }
+
+    /// Returns the oldest position that snapshots and the log from `log_start` to `newest` restore.
+    async fn find_oldest_restorable(
+        &self,
+        log_start: Position,
+        newest: Position,
+    ) -> Result<Option<Position>, ArchiveError> {
         let ends = self.list_snapshots(newest).await?.into_iter().map(|name| name.end);
         let mut candidates: Vec<_> =
             std::iter::once(log_start).chain(ends.filter(|end| *end > log_start)).collect();
@@ -34,7 +57,7 @@ impl Archive {
                 low = middle + 1;
             }
         }
-        Ok(RestorableRange { oldest: candidates.get(low).copied(), newest })
+        Ok(candidates.get(low).copied())
     }
 
     async fn has_snapshots_for(

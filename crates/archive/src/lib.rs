@@ -2,16 +2,19 @@
 //!
 //! | Object | Content |
 //! |---|---|
-//! | `identity` | The cluster that owns the prefix, and whether it began with an import. |
+//! | `identity` | The ids of the cluster and the archive, and whether it began with an import. |
+//! | `owners/GENERATION` | The epoch and the replicas of the log that may write the archive. |
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
 //! | `log/DIRECTORY/END-START` | The batches from `START` to `END`. |
 //! | `log-start` | The position before which retention has deleted the log. |
+//! | `ages` | The running time since earlier ends of the log, for retention. |
 //! | `pins/NAME` | A position after which retention keeps the log. |
 //! | `packs/ID/INDEX` | Page images of one snapshot. |
 //! | `manifests/END-START-FIRST-LAST-ID` | A snapshot's shards and their offsets in its packs. |
+//! | `shard-log/indexes/CHUNK`, `shard-log/packs/CHUNK/START-INDEX` | Recent log, by shard. |
 //! | `objects/NAME` | A small object of a database engine. |
 //!
-//! Every object has a format version, the cluster's id and checksums, and appears atomically.
+//! Every object has a format version, the archive's id and checksums, and appears atomically.
 
 mod archive;
 mod backend;
@@ -22,23 +25,33 @@ mod error;
 mod export;
 mod import;
 mod inventory;
+mod log_checksums;
+mod log_download;
 mod log_segment;
+mod owner;
 mod page_directory;
 mod page_window;
 mod reconstruct;
 mod record_spill;
 mod retention;
+mod shard_log;
 mod shard_tasks;
 mod snapshot;
 
 pub use archive::Archive;
+pub use backend::ReadCounters;
 pub use error::ArchiveError;
-pub use export::export_pages;
+pub use export::{export_pages, find_interrupted_export};
 pub use import::{Extent, PageSource, import_pages, restore_cluster};
 pub use inventory::RestorableRange;
-pub use log_segment::{Batch, LogUploader, SEGMENT_BYTES, SegmentBuilder};
+pub use log_checksums::{BatchChecksum, LogChecksums};
+pub use log_segment::{
+    Batch, LogUploader, SEGMENT_BYTES, SegmentBuilder, SegmentRange, StoredSegment,
+};
+pub use owner::Claimant;
 pub use page_directory::PageDirectory;
 pub use page_window::PageHistory;
 pub use reconstruct::{ReconstructOptions, Reconstruction};
+pub use shard_log::compute_chunk_bytes;
 pub use shard_tasks::TransferSummary;
 pub use snapshot::{MAX_BLOCK_PAGES, SnapshotWriter, StoredPage};

@@ -6,10 +6,8 @@
 //! ends more than [`MAX_UPLOAD_SPAN_BYTES`] past it.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use futures_util::TryStreamExt;
 use object_store::PutMode;
 use object_store::path::Path;
 use surgepage_format::Position;
@@ -28,7 +26,7 @@ const MAX_UPLOAD_SPAN_BYTES: u64 =
 
 /// A directory holds the segments that end in one GiB of log, which keeps listings short.
 const DIRECTORY_SHIFT: u32 = 30;
-const LOG_DIRECTORY: &str = "log";
+pub(crate) const LOG_DIRECTORY: &str = "log";
 pub(crate) const LOG_START_PATH: &str = "log-start";
 
 /// One atomic append.
@@ -40,20 +38,39 @@ pub struct Batch {
     pub bytes: Bytes,
 }
 
+impl Batch {
+    /// Returns the position of the last record.
+    pub fn get_end(&self) -> Position {
+        self.start + self.bytes.len() as u64
+    }
+}
+
 /// The range of the log that a segment holds, which is also its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SegmentRange {
+pub struct SegmentRange {
+    /// The end of its last batch.
     pub end: Position,
+    /// The end of the log before its first batch.
     pub start: Position,
 }
 
+/// A segment in a listing.
+#[derive(Clone, Copy, Debug)]
+pub struct StoredSegment {
+    /// Its part of the log.
+    pub range: SegmentRange,
+    /// The size of its object.
+    pub object_bytes: u64,
+}
+
 impl SegmentRange {
-    pub fn from_path(path: &Path) -> Option<Self> {
+    pub(crate) fn from_path(path: &Path) -> Option<Self> {
         let [end, start] = parse_name_fields(path)?.map(Position);
         Some(Self { end, start })
     }
 
-    fn to_path(self) -> Path {
+    /// Returns the name of the segment's object.
+    pub fn to_path(self) -> Path {
         let name = format!("{:016x}-{:016x}", self.end.0, self.start.0);
         build_directory_path(self.end.0 >> DIRECTORY_SHIFT).join(name)
     }
@@ -64,12 +81,19 @@ fn build_directory_path(index: u64) -> Path {
 }
 
 /// Collects consecutive saved batches into a segment.
+#[derive(PartialEq, Eq)]
 pub struct SegmentBuilder {
     range: SegmentRange,
     bytes: Vec<u8>,
 }
 
 impl SegmentBuilder {
+    /// Returns an empty segment that follows `start`.
+    pub fn new(start: Position) -> Self {
+        let bytes = [&[0; envelope::HEADER_BYTES][..], &start.0.to_le_bytes()].concat();
+        Self { range: SegmentRange { end: start, start }, bytes }
+    }
+
     /// Appends the batch that starts at [`Self::get_end`]. The segment must not be full.
     pub fn push_batch(&mut self, batch: &[u8]) {
         assert!(!self.is_full() && batch.len() <= MAX_BATCH_BYTES);
@@ -110,20 +134,15 @@ impl LogUploader {
 
     /// Returns an empty segment that follows the last submitted one.
     pub fn start_segment(&self) -> SegmentBuilder {
-        let start = self.get_submitted_end();
-        let range = SegmentRange { end: start, start };
-        SegmentBuilder { range, bytes: vec![0; envelope::HEADER_BYTES + 8] }
+        SegmentBuilder::new(self.get_submitted_end())
     }
 
     /// Starts the upload of `segment`, after waiting for earlier uploads if too many are in flight.
     pub async fn submit_segment(&mut self, segment: SegmentBuilder) -> Result<(), ArchiveError> {
-        let SegmentBuilder { range, mut bytes } = segment;
+        let (range, archive) = (segment.range, self.archive.clone());
         assert!(range.start == self.get_submitted_end() && range.end > range.start);
         self.wait_for_uploads(self.archive.backend.get_max_writes_in_flight() - 1).await?;
-        bytes[envelope::HEADER_BYTES..][..8].copy_from_slice(&range.start.0.to_le_bytes());
-        envelope::write_header(&mut bytes, self.archive.cluster_id);
-        let backend = self.archive.backend.clone();
-        let upload = async move { backend.put(&range.to_path(), bytes, PutMode::Overwrite).await };
+        let upload = async move { archive.write_segment(segment, PutMode::Create).await };
         self.uploads.push_back((range.end, tokio::spawn(upload)));
         Ok(())
     }
@@ -150,47 +169,70 @@ impl LogUploader {
 }
 
 impl Archive {
+    /// Replaces a damaged segment.
+    pub async fn replace_segment(&self, segment: SegmentBuilder) -> Result<(), ArchiveError> {
+        self.write_segment(segment, PutMode::Overwrite).await
+    }
+
+    async fn write_segment(
+        &self,
+        SegmentBuilder { range, mut bytes }: SegmentBuilder,
+        mode: PutMode,
+    ) -> Result<(), ArchiveError> {
+        let path = range.to_path();
+        self.get_envelope(&path).write_header(&mut bytes, &path);
+        let header = bytes[..envelope::HEADER_BYTES].to_vec();
+        if self.backend.put(&path, bytes, mode).await?
+            || self.backend.get(&path, Some(0..header.len() as u64)).await? == header
+        {
+            return Ok(());
+        }
+        Err(ArchiveError::corrupt(path, "it exists with other contents than this log's"))
+    }
+
     /// Returns the end of the gap-free archived log.
     pub async fn find_log_end(&self) -> Result<Position, ArchiveError> {
-        let mut gap_free_end = self.read_log_start().await?;
+        let log_start = self.read_log_start().await?;
+        let last_end = self.find_last_segment_end().await?;
+        let start = log_start.max(Position(last_end.0.saturating_sub(MAX_UPLOAD_SPAN_BYTES)));
+        Ok(self.list_segments_after(start).await?.last().map_or(start, |last| last.range.end))
+    }
+
+    /// Returns the end of the newest segment, which a gap may precede, or else the log's start.
+    pub async fn find_last_segment_end(&self) -> Result<Position, ArchiveError> {
+        let log_start = self.read_log_start().await?;
         for directory in self.list_log_directories().await?.iter().rev() {
             let objects = self.list_directory(directory).await?;
-            let ranges =
-                objects.iter().filter_map(|object| SegmentRange::from_path(&object.location));
-            if let Some(last) = ranges.max() {
-                let before_any_gap = Position(last.end.0.saturating_sub(MAX_UPLOAD_SPAN_BYTES));
-                gap_free_end = gap_free_end.max(before_any_gap);
-                break;
+            let mut paths = objects.iter().rev().map(|object| &object.location);
+            if let Some(last) = paths.find_map(SegmentRange::from_path) {
+                return Ok(last.end.max(log_start));
             }
         }
-        self.refresh_log_end(gap_free_end).await
+        Ok(log_start)
     }
 
-    /// Like [`Self::find_log_end`], but lists only what follows `known_end`, an earlier result.
-    pub async fn refresh_log_end(&self, mut known_end: Position) -> Result<Position, ArchiveError> {
-        while let Some(last) = self.list_next_segments(known_end).await?.last() {
-            known_end = last.end;
+    /// Returns the segments that continue the log from `after`, up to the first gap.
+    pub async fn list_segments_after(
+        &self,
+        mut after: Position,
+    ) -> Result<Vec<StoredSegment>, ArchiveError> {
+        let mut chain = Vec::new();
+        loop {
+            let segments = self.list_next_segments(after).await?;
+            let Some(last) = segments.last() else { return Ok(chain) };
+            after = last.range.end;
+            chain.extend(segments);
         }
-        Ok(known_end)
-    }
-
-    /// Waits, without a timeout, until the archived log reaches `position`.
-    pub async fn wait_until_archived(&self, position: Position) -> Result<(), ArchiveError> {
-        let mut archived = self.find_log_end().await?;
-        while archived < position {
-            tokio::time::sleep(Duration::from_millis(250)).await;
-            archived = self.refresh_log_end(archived).await?;
-        }
-        Ok(())
     }
 
     /// Returns consecutive batches from one segment. The first is the first that ends after `after`.
     pub async fn read_batches(&self, after: Position) -> Result<Vec<Batch>, ArchiveError> {
-        let Some(&range) = self.list_next_segments(after).await?.first() else {
+        let Some(&StoredSegment { range, .. }) = self.list_next_segments(after).await?.first()
+        else {
             return Err(self.explain_missing_log(after, after + 1).await);
         };
         let mut batches = self.read_segment(range).await?;
-        batches.retain(|batch| batch.start + batch.bytes.len() as u64 > after);
+        batches.retain(|batch| batch.get_end() > after);
         Ok(batches)
     }
 
@@ -200,45 +242,55 @@ impl Archive {
         gap_start: Position,
         requested: Position,
     ) -> ArchiveError {
-        match self.read_log_start().await {
-            Ok(log_start) if gap_start < log_start => ArchiveError::Expired { requested },
+        match tokio::try_join!(self.read_log_start(), self.find_last_segment_end()) {
+            Ok((log_start, _)) if gap_start < log_start => ArchiveError::Expired { requested },
+            Ok((_, last_end)) if gap_start < last_end => {
+                ArchiveError::MissingLog { after: gap_start }
+            }
             Ok(_) => ArchiveError::NotYetArchived { requested, archived: gap_start },
             Err(error) => error,
         }
     }
 
-    pub(crate) async fn read_log_start(&self) -> Result<Position, ArchiveError> {
+    /// Returns the position before which the log was never archived, or has expired.
+    pub async fn read_log_start(&self) -> Result<Position, ArchiveError> {
         let first_archived = self.identity.first_archived.unwrap_or(self.identity.start_position);
         Ok(self.find_json(&LOG_START_PATH.into()).await?.unwrap_or(first_archived))
     }
 
     /// Returns the directories of segments in log order.
     pub(crate) async fn list_log_directories(&self) -> Result<Vec<Path>, ArchiveError> {
-        let mut directories = self.backend.list_subdirectories(&LOG_DIRECTORY.into()).await?;
-        directories.sort();
-        Ok(directories)
+        self.backend.list_subdirectories(&LOG_DIRECTORY.into()).await
+    }
+
+    /// Returns every segment that ends at or before `position`, sorted.
+    pub(crate) async fn list_segments_before(
+        &self,
+        position: Position,
+    ) -> Result<Vec<SegmentRange>, ArchiveError> {
+        let mut directories = self.list_log_directories().await?;
+        let last_directory = build_directory_path(position.0 >> DIRECTORY_SHIFT);
+        directories.retain(|directory| *directory <= last_directory);
+        let listings = self.list_directories(directories).await?;
+        let ranges = listings.iter().flatten().filter_map(SegmentRange::from_path);
+        Ok(ranges.filter(|range| range.end <= position).collect())
     }
 
     /// Returns segments of one directory that continue the log from `after` without a gap.
-    pub(crate) async fn list_next_segments(
+    pub async fn list_next_segments(
         &self,
         after: Position,
-    ) -> Result<Vec<SegmentRange>, ArchiveError> {
+    ) -> Result<Vec<StoredSegment>, ArchiveError> {
         let offset = SegmentRange { end: after, start: after }.to_path();
         let first_index = after.0 >> DIRECTORY_SHIFT;
-        let mut chain: Vec<SegmentRange> = Vec::new();
+        let mut chain: Vec<StoredSegment> = Vec::new();
         for directory in [first_index, first_index + 1].map(build_directory_path) {
-            let listing = self.backend.store.list_with_offset(Some(&directory), &offset);
-            let objects: Vec<_> = listing.try_collect().await?;
-            let mut ranges: Vec<_> = objects
-                .iter()
-                .filter_map(|object| SegmentRange::from_path(&object.location))
-                .collect();
-            ranges.sort();
-            for range in ranges {
-                let chain_end = chain.last().map_or(after, |last| last.end);
-                if (range.start..range.end).contains(&chain_end) {
-                    chain.push(range);
+            for object in self.backend.list_objects(&directory, Some(&offset)).await? {
+                let chain_end = chain.last().map_or(after, |last| last.range.end);
+                if let Some(range) = SegmentRange::from_path(&object.location)
+                    && (range.start..range.end).contains(&chain_end)
+                {
+                    chain.push(StoredSegment { range, object_bytes: object.size });
                 }
             }
             if !chain.is_empty() {
@@ -248,10 +300,8 @@ impl Archive {
         Ok(chain)
     }
 
-    pub(crate) async fn read_segment(
-        &self,
-        range: SegmentRange,
-    ) -> Result<Vec<Batch>, ArchiveError> {
+    /// Returns the batches of the segment with `range`.
+    pub async fn read_segment(&self, range: SegmentRange) -> Result<Vec<Batch>, ArchiveError> {
         let path = range.to_path();
         decode_batches(self.read_body(&path).await?, range)
             .ok_or_else(|| ArchiveError::corrupt(path, "its batches do not match its name"))

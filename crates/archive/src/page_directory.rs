@@ -7,15 +7,17 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use surgepage_format::{FileId, PAGE_SIZE, Page, PageId, mix_bits};
 
-use crate::export::{ExportProgress, PROGRESS_FILE};
+use crate::export::{ExportProgress, FileSummaries, FileSummary, PROGRESS_FILE};
 use crate::{ArchiveError, Extent, PageSource};
 
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
+const READER_THREAD_COUNT: usize = 8;
 
 /// A validated directory of page files.
 pub struct PageDirectory {
@@ -23,29 +25,78 @@ pub struct PageDirectory {
     extents: Vec<Extent>,
     /// A hash of the files' names, sizes and modification times.
     fingerprint: u64,
+    /// Whether the files were compared with the checksums of an export.
+    pub is_verified: bool,
 }
 
 impl PageDirectory {
-    /// Lists the pages in the directory at `path`.
+    /// Lists the pages in the directory at `path`. If it is an export, every page is verified.
     pub fn open(path: &Path) -> Result<Self, ArchiveError> {
         let to_error = ArchiveError::for_file(path);
-        if let Some(progress) = ExportProgress::load(path).map_err(&to_error)?
+        let progress = ExportProgress::load(path).map_err(&to_error)?;
+        if let Some(progress) = &progress
             && progress.exported_shard_count < progress.shard_count
         {
             let reason = "the export is not complete: run it again to resume it";
             return Err(to_error(io::Error::other(reason)));
         }
-        let mut directory = Self { path: path.to_owned(), extents: Vec::new(), fingerprint: 0 };
+        let mut directory =
+            Self { path: path.to_owned(), extents: Vec::new(), fingerprint: 0, is_verified: false };
         for entry in fs::read_dir(path).map_err(&to_error)? {
             let name = entry.map_err(&to_error)?.file_name().to_string_lossy().into_owned();
             if name != PROGRESS_FILE && !name.starts_with('.') {
                 directory.add_file(&name).map_err(ArchiveError::for_file(&path.join(&name)))?;
             }
         }
+        if let Some(expected_files) = progress.and_then(|progress| progress.files) {
+            directory.verify_files(&expected_files)?;
+            directory.is_verified = true;
+        }
         if directory.extents.is_empty() {
             return Err(to_error(io::Error::other("the directory holds no pages")));
         }
         Ok(directory)
+    }
+
+    fn verify_files(&self, expected_files: &FileSummaries) -> Result<(), ArchiveError> {
+        let files = self.summarize_files().map_err(ArchiveError::for_file(&self.path))?;
+        for name in expected_files.keys().chain(files.keys()) {
+            let reason = match (expected_files.get(name), files.get(name)) {
+                (expected, actual) if expected == actual => continue,
+                (None, _) => "is not part of the export".to_owned(),
+                (_, None) => "is missing or empty".to_owned(),
+                (Some(expected), Some(actual)) if expected.page_count != actual.page_count => {
+                    format!("has {} pages instead of {}", actual.page_count, expected.page_count)
+                }
+                _ => "fails its checksum".to_owned(),
+            };
+            let error =
+                io::Error::other(format!("according to {PROGRESS_FILE}, the file {reason}"));
+            return Err(ArchiveError::for_file(&self.path.join(name))(error));
+        }
+        Ok(())
+    }
+
+    fn summarize_files(&self) -> io::Result<FileSummaries> {
+        let stripes = Mutex::new(self.extents.iter().copied().flat_map(Extent::split_stripes));
+        let take_stripe = || stripes.lock().expect("no reader panics").next();
+        let files = Mutex::new(FileSummaries::new());
+        let read_stripes = || -> io::Result<()> {
+            let mut pages = Vec::new();
+            while let Some(Extent { first, page_count }) = take_stripe() {
+                pages.resize(page_count as usize, [0; PAGE_SIZE]);
+                self.read_pages(first, &mut pages)?;
+                let summary = FileSummary::from_pages(first.block, &pages);
+                let mut files = files.lock().expect("no reader panics");
+                files.entry(first.file.to_string()).or_default().merge(summary);
+            }
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            let readers = [(); READER_THREAD_COUNT].map(|()| scope.spawn(read_stripes));
+            readers.into_iter().try_for_each(|reader| reader.join().expect("no reader panics"))
+        })?;
+        Ok(files.into_inner().expect("no reader panics"))
     }
 
     fn add_file(&mut self, name: &str) -> io::Result<()> {

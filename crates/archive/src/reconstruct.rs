@@ -15,11 +15,11 @@ use surgepage_protocol::records::{Change, decode_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::catalog::ShardSnapshot;
+use crate::log_download::download_log;
 use crate::page_window::{PageHistory, PageWindow};
 use crate::record_spill::RecordSpill;
-use crate::{Archive, ArchiveError, SEGMENT_BYTES, StoredPage};
+use crate::{Archive, ArchiveError, SegmentRange, StoredPage};
 
-const MAX_SEGMENT_READS_IN_FLIGHT: usize = 8;
 const MAX_BLOCK_READS_IN_FLIGHT: usize = 4;
 
 /// The resources of a reconstruction.
@@ -61,29 +61,29 @@ impl Archive {
         options: ReconstructOptions,
     ) -> Result<Reconstruction, ArchiveError> {
         let (history_start, position) = positions.into_inner();
-        self.check_archived(history_start).await?;
-        let snapshots = self.find_snapshots(shards, history_start).await?;
+        let archive = self.clone().with_long_retries();
+        archive.check_archived(history_start).await?;
+        let snapshots = archive.find_snapshots(shards, history_start).await?;
+        let log_start = self.get_oldest_replay_start(shards, &snapshots);
         // Only a database that started empty can do without a snapshot.
-        if !self.identity.starts_empty() && snapshots.len() < shards.0.len() {
-            return Err(ArchiveError::Expired { requested: history_start });
+        if !self.identity.starts_empty() && snapshots.len() < shards.0.len()
+            || log_start < archive.read_log_start().await?
+        {
+            return Err(ArchiveError::NoSnapshot { requested: history_start });
         }
-        let mut spill = RecordSpill::create(&options.scratch_directory, self.identity.shard_count)
-            .map_err(ArchiveError::for_file(&options.scratch_directory))?;
-        let mut log_start = position;
-        for &shard in &shards.0 {
-            let replay_start = self.get_replay_start(snapshots.get(&shard));
-            spill.select_records(shard, replay_start + 1..=position);
-            log_start = log_start.min(replay_start);
+        let mut spill = RecordSpill::create(&options, self.identity.shard_count, 1)?;
+        for shard in &shards.0 {
+            spill.select_records(*shard, self.get_replay_start(snapshots.get(shard)));
         }
-        let mut reconstruction =
-            Reconstruction { archive: self.clone(), options, snapshots, spill, history_start };
-        reconstruction.download_log(log_start, position).await?;
-        Ok(reconstruction)
+        let range = SegmentRange { start: log_start, end: position };
+        download_log(&archive, &options, shards, &mut spill, range).await?;
+        spill.flush()?;
+        Ok(Reconstruction { archive, options, snapshots, spill, history_start })
     }
 
     /// Checks that `position` is inside the archived log.
     pub async fn check_archived(&self, position: Position) -> Result<(), ArchiveError> {
-        let archived = self.find_log_end().await?;
+        let archived = self.find_last_segment_end().await?;
         if position > archived {
             Err(ArchiveError::NotYetArchived { requested: position, archived })
         } else if position < self.read_log_start().await? {
@@ -95,41 +95,6 @@ impl Archive {
 }
 
 impl Reconstruction {
-    async fn download_log(
-        &mut self,
-        mut cursor: Position,
-        end: Position,
-    ) -> Result<(), ArchiveError> {
-        let Self { archive, options, spill, .. } = self;
-        let to_scratch_error = ArchiveError::for_file(&options.scratch_directory);
-        // The buffers have spare capacity, and a flush copies them. Segments take the last quarter.
-        let max_buffered_bytes = options.memory_limit_bytes / 4;
-        let read_count =
-            (max_buffered_bytes / SEGMENT_BYTES as usize).clamp(1, MAX_SEGMENT_READS_IN_FLIGHT);
-        while cursor < end {
-            let mut ranges = archive.list_next_segments(cursor).await?;
-            if ranges.is_empty() {
-                return Err(archive.explain_missing_log(cursor, end).await);
-            }
-            ranges.retain(|range| range.start < end);
-            let reads = ranges.into_iter().map(|range| archive.read_segment(range));
-            let mut segments = stream::iter(reads).buffered(read_count);
-            while let Some(batches) = segments.try_next().await? {
-                for batch in batches {
-                    let batch_end = batch.start + batch.bytes.len() as u64;
-                    if batch_end > cursor {
-                        options.format.split_batch(batch.start, &batch.bytes, spill).map_err(
-                            |error| ArchiveError::corrupt(format!("at position {cursor}"), error),
-                        )?;
-                        spill.flush_above(max_buffered_bytes).map_err(&to_scratch_error)?;
-                        cursor = batch_end;
-                    }
-                }
-            }
-        }
-        spill.flush_above(0).map_err(to_scratch_error)
-    }
-
     /// Returns the pages of `shard` at the first position, from `first_page` on, in id order, as many
     /// as fit in memory. If more may follow, it also returns the `first_page` of the next call.
     pub async fn read_pages(
@@ -156,7 +121,7 @@ impl Reconstruction {
         shard: ShardId,
         first_page: PageId,
     ) -> Result<(Vec<PageHistory>, Option<PageId>), ArchiveError> {
-        let ReconstructOptions { format, scratch_directory, memory_limit_bytes } = &self.options;
+        let ReconstructOptions { format, memory_limit_bytes, .. } = &self.options;
         let mut window =
             PageWindow::new(&**format, self.history_start, first_page, *memory_limit_bytes);
         if let Some(snapshot) = self.snapshots.get(&shard) {
@@ -171,7 +136,7 @@ impl Reconstruction {
             }
         }
         for run in self.spill.read_runs(shard) {
-            let run = run.map_err(ArchiveError::for_file(scratch_directory))?;
+            let run = run?;
             let mut entries = &run[..];
             while !entries.is_empty() {
                 match decode_entry(&mut entries).expect("the run has passed its checksum") {

@@ -1,118 +1,157 @@
 //! Deletes the segments and snapshots that no position inside the retention needs.
 //!
-//! Each step leaves a consistent archive: `log-start` advances before segments are deleted, and a
-//! manifest is deleted before its packs.
+//! Ages are sums of the running times that leaders report, so no wall clock can expire anything.
+//! Each step leaves a consistent archive: a manifest is deleted before its packs, and segments are
+//! deleted oldest first. No deletion depends on a write, which a full store would refuse.
 
-use std::collections::BTreeSet;
-use std::time::{Duration, SystemTime};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::PutMode;
 use object_store::path::Path;
-use object_store::{ObjectMeta, PutMode};
+use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 use crate::backend::STAGING_DIRECTORY;
-use crate::log_segment::{LOG_START_PATH, SegmentRange};
+use crate::log_segment::LOG_START_PATH;
 use crate::snapshot::{PACK_DIRECTORY, build_pack_directory};
 use crate::{Archive, ArchiveError};
 
 /// A snapshot without a manifest is abandoned once it has had no new pack for this long.
 pub(crate) const ABANDONED_AGE: Duration = Duration::from_hours(24);
 
+/// How many ends of the log are remembered over one retention.
+const SAMPLE_COUNT: u32 = 200;
+
 const PIN_DIRECTORY: &str = "pins";
+const AGES_PATH: &str = "ages";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Ages {
+    /// The newest end of the log that has been older than the retention.
+    retention_start: Position,
+    /// Later ends of the log with their ages, oldest first.
+    log_ends: Vec<(Position, Duration)>,
+    /// The ages of staged files, and of the newest pack of each snapshot without a manifest.
+    unpublished_objects: BTreeMap<String, Duration>,
+}
+
+impl Ages {
+    fn advance_time(&mut self, elapsed: Duration, log_end: Position, retention: Duration) {
+        let log_ages = self.log_ends.iter_mut().map(|(_, age)| age);
+        log_ages.chain(self.unpublished_objects.values_mut()).for_each(|age| *age += elapsed);
+        for (position, _) in self.log_ends.extract_if(.., |(_, age)| *age >= retention) {
+            self.retention_start = position;
+        }
+        if (self.log_ends.last())
+            .is_none_or(|&(position, age)| position < log_end && age >= retention / SAMPLE_COUNT)
+        {
+            self.log_ends.push((log_end, Duration::ZERO));
+        }
+    }
+}
 
 impl Archive {
     /// Keeps the log after `position` past the retention, until the pin `name` is set again.
     pub async fn set_log_pin(&self, name: &str, position: Position) -> Result<(), ArchiveError> {
-        self.write_json(&Path::from(PIN_DIRECTORY).join(name), &position, PutMode::Overwrite).await
+        let archive = self.clone().load_identity().await?;
+        let path = Path::from(PIN_DIRECTORY).join(name);
+        archive.write_json(&path, &position, PutMode::Overwrite).await
     }
 
-    /// Applies the retention as of `now`. Positions from `protected` on stay restorable regardless.
+    /// Returns the oldest position that is inside the retention.
+    pub async fn find_retention_start(&self) -> Result<Position, ArchiveError> {
+        Ok(self.read_ages().await?.retention_start)
+    }
+
+    /// Applies the retention. Positions from `protected` on stay restorable regardless.
+    ///
+    /// `elapsed` is the running time that no call has recorded yet. It is reset once it is recorded.
     pub async fn delete_expired(
         &self,
-        now: SystemTime,
-        mut protected: Position,
-    ) -> Result<(), ArchiveError> {
-        for pin in self.list_directory(&PIN_DIRECTORY.into()).await? {
-            protected = protected.min(self.find_json(&pin.location).await?.unwrap_or(protected));
-        }
-
-        let segments = self.list_old_segments(now, protected).await?;
-        if let Some((last, _)) = segments.last() {
-            let names = self.list_snapshots(last.end).await?;
-            let shards = self.list_shards();
-            let needed = self.select_snapshots(&shards, &names).await?;
-            let starts = shards.0.iter().map(|shard| self.get_replay_start(needed.get(shard)));
-            let needed_start = starts.min().unwrap_or_default();
-            let unneeded_count = segments.partition_point(|(range, _)| range.end <= needed_start);
-            self.delete_segments(&segments[..unneeded_count]).await?;
-            let needed_names: BTreeSet<_> = needed.values().map(|snapshot| snapshot.name).collect();
-            for name in names.into_iter().filter(|name| !needed_names.contains(name)) {
-                self.delete_path(&name.to_path()).await?;
-                self.delete_all(self.list_directory(&build_pack_directory(name.id)).await?).await?;
-            }
-        }
-        self.delete_abandoned(now).await
-    }
-
-    /// Returns the leading segments that are older than the retention and end by `protected`.
-    async fn list_old_segments(
-        &self,
-        now: SystemTime,
+        elapsed: &mut Duration,
         protected: Position,
-    ) -> Result<Vec<(SegmentRange, ObjectMeta)>, ArchiveError> {
-        let max_end = protected.min(self.find_log_end().await?);
-        let mut old_segments = Vec::new();
-        for directory in self.list_log_directories().await? {
-            let mut objects = self.list_directory(&directory).await?;
-            objects.sort_by(|left, right| left.location.cmp(&right.location));
-            for object in objects {
-                let Some(range) = SegmentRange::from_path(&object.location) else { continue };
-                if range.end > max_end || compute_age(&object, now) < self.config.retention {
-                    return Ok(old_segments);
-                }
-                old_segments.push((range, object));
-            }
-        }
-        Ok(old_segments)
-    }
-
-    async fn delete_segments(
-        &self,
-        segments: &[(SegmentRange, ObjectMeta)],
     ) -> Result<(), ArchiveError> {
-        let Some((last, _)) = segments.last() else { return Ok(()) };
-        if last.end > self.read_log_start().await? {
-            self.write_json(&LOG_START_PATH.into(), &last.end, PutMode::Overwrite).await?;
+        self.check_identity().await?;
+        let mut ages = self.read_ages().await?;
+        ages.advance_time(*elapsed, self.find_log_end().await?, self.config.retention);
+        self.delete_abandoned(&mut ages.unpublished_objects).await?;
+        let write_result = self.write_json(&AGES_PATH.into(), &ages, PutMode::Overwrite).await;
+        if write_result.is_ok() {
+            *elapsed = Duration::ZERO;
         }
-        self.delete_all(segments.iter().map(|(_, object)| object.clone()).collect()).await
+        self.delete_before(protected.min(ages.retention_start)).await?;
+        self.delete_unneeded_chunks(protected).await.and(write_result)
     }
 
-    /// Deletes what crashed writers have left.
-    async fn delete_abandoned(&self, now: SystemTime) -> Result<(), ArchiveError> {
-        let is_abandoned = |object: &ObjectMeta| compute_age(object, now) > ABANDONED_AGE;
-        let directories = self.backend.list_subdirectories(&PACK_DIRECTORY.into()).await?;
+    /// Without a readable object, every age starts again from zero.
+    async fn read_ages(&self) -> Result<Ages, ArchiveError> {
+        match self.find_json(&AGES_PATH.into()).await {
+            Err(error) if error.is_damage() => Ok(Ages::default()),
+            result => result.map(Option::unwrap_or_default),
+        }
+    }
+
+    /// Deletes what only positions before `oldest` and before every pin need.
+    async fn delete_before(&self, mut oldest: Position) -> Result<(), ArchiveError> {
+        for pin in self.list_directory(&PIN_DIRECTORY.into()).await? {
+            oldest = oldest.min(self.find_json(&pin.location).await?.unwrap_or(oldest));
+        }
+        let (shards, mut names) = (self.list_shards(), self.list_snapshots(oldest).await?);
+        let needed = self.select_snapshots(&shards, &names).await?;
+        let needed_names: BTreeSet<_> = needed.values().map(|snapshot| snapshot.name).collect();
+        names.retain(|name| !needed_names.contains(name));
+        self.delete_all(names.iter().map(|name| name.to_path()).collect()).await?;
+        self.delete_directories(names.iter().map(|name| build_pack_directory(name.id)).collect())
+            .await?;
+        self.delete_log_before(self.get_oldest_replay_start(&shards, &needed)).await
+    }
+
+    async fn delete_log_before(&self, position: Position) -> Result<(), ArchiveError> {
+        let ranges = self.list_segments_before(position).await?;
+        let Some(last) = ranges.last() else { return Ok(()) };
+        let (path, log_start) = (LOG_START_PATH.into(), last.end.max(self.read_log_start().await?));
+        let write_log_start = || self.write_json(&path, &log_start, PutMode::Overwrite);
+        let is_written = write_log_start().await.is_ok();
+        self.delete_all(ranges.iter().map(|range| range.to_path()).collect()).await?;
+        if is_written { Ok(()) } else { write_log_start().await }
+    }
+
+    /// Deletes what crashed writers have left, and updates `ages` to the objects that remain.
+    async fn delete_abandoned(
+        &self,
+        ages: &mut BTreeMap<String, Duration>,
+    ) -> Result<(), ArchiveError> {
+        let mut directories = self.backend.list_subdirectories(&PACK_DIRECTORY.into()).await?;
         let names = self.list_snapshots(Position::MAX).await?;
         let published: BTreeSet<_> =
             names.iter().map(|name| build_pack_directory(name.id)).collect();
-        for directory in directories.iter().filter(|path| !published.contains(path)) {
-            let packs = self.list_directory(directory).await?;
-            if packs.iter().all(is_abandoned) {
-                self.delete_all(packs).await?;
+        directories.retain(|directory| !published.contains(directory));
+        let mut groups = self.list_directories(directories).await?;
+        let staged_objects = self.list_directory(&STAGING_DIRECTORY.into()).await?;
+        groups.extend(staged_objects.into_iter().map(|object| vec![object.location]));
+        let (old_ages, mut abandoned) = (std::mem::take(ages), Vec::new());
+        for paths in groups {
+            let Some(newest_path) = paths.last().map(Path::to_string) else { continue };
+            match old_ages.get(&newest_path).copied().unwrap_or_default() {
+                age if age > ABANDONED_AGE => abandoned.extend(paths),
+                age => drop(ages.insert(newest_path, age)),
             }
         }
-        let mut staged_objects = self.list_directory(&STAGING_DIRECTORY.into()).await?;
-        staged_objects.retain(is_abandoned);
-        self.delete_all(staged_objects).await
+        self.delete_all(abandoned).await
     }
 
-    async fn delete_all(&self, objects: Vec<ObjectMeta>) -> Result<(), ArchiveError> {
-        let delete = |object: ObjectMeta| async move { self.delete_path(&object.location).await };
+    pub(crate) async fn delete_directories(
+        &self,
+        directories: Vec<Path>,
+    ) -> Result<(), ArchiveError> {
+        self.delete_all(self.list_directories(directories).await?.concat()).await
+    }
+
+    pub(crate) async fn delete_all(&self, paths: Vec<Path>) -> Result<(), ArchiveError> {
+        let delete = |path| async move { self.backend.delete(&path).await };
         let request_count = self.backend.get_max_writes_in_flight();
-        stream::iter(objects).map(delete).buffered(request_count).try_collect().await
+        stream::iter(paths).map(delete).buffered(request_count).try_collect().await
     }
-}
-
-fn compute_age(object: &ObjectMeta, now: SystemTime) -> Duration {
-    now.duration_since(object.last_modified.into()).unwrap_or_default()
 }

@@ -14,8 +14,8 @@ use std::ops::Range;
 use std::time::SystemTime;
 
 use bytes::{Buf, BufMut};
+use object_store::PutMode;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use surgepage_format::{PAGE_SIZE, Page, PageId, Position};
 use surgepage_protocol::shard::ShardId;
@@ -116,7 +116,7 @@ impl SnapshotWriter {
         let (high_bits, low_bits) = Uuid::new_v4().as_u64_pair();
         let id = high_bits ^ low_bits;
         Self {
-            archive,
+            archive: archive.with_long_retries(),
             id,
             start,
             manifest: Manifest::default(),
@@ -142,7 +142,8 @@ impl SnapshotWriter {
             self.pack.reserve_exact(2 * PACK_BYTES - offset);
             self.pack.put_bytes(0, envelope::HEADER_BYTES);
             encode_block(&mut self.pack, shard, position, block_pages);
-            envelope::write_header(&mut self.pack[offset..], self.archive.cluster_id);
+            let path = build_pack_path(self.id, self.pack_index);
+            self.archive.get_envelope(&path).write_header(&mut self.pack[offset..], &path);
             let bytes = offset as u64..self.pack.len() as u64;
             let location = BlockLocation { pack_index: self.pack_index, bytes };
             self.manifest.shards.entry(shard).or_default().push(location);
@@ -186,7 +187,8 @@ impl SnapshotWriter {
         self.renew_packs()?;
         let path = build_pack_path(self.id, self.pack_index);
         self.pack_index += 1;
-        self.archive.backend.put(&path, std::mem::take(&mut self.pack), PutMode::Overwrite).await
+        let pack = std::mem::take(&mut self.pack);
+        self.archive.backend.put(&path, pack, PutMode::Overwrite).await.map(drop)
     }
 }
 
@@ -199,8 +201,8 @@ impl Archive {
         location: BlockLocation,
     ) -> Result<(Position, Vec<StoredPage>), ArchiveError> {
         let path = build_pack_path(snapshot.id, location.pack_index);
-        let bytes = self.backend.store.get_range(&path, location.bytes).await?;
-        let body = envelope::extract_body(bytes, &path, self.cluster_id)?;
+        let bytes = self.backend.get(&path, Some(location.bytes)).await?;
+        let body = self.get_envelope(&path).extract_body(bytes, &path)?;
         decode_block(&body, shard)
             .filter(|(position, _)| (snapshot.start..=snapshot.end).contains(position))
             .ok_or_else(|| ArchiveError::corrupt(path, "a block does not match its manifest"))

@@ -104,6 +104,7 @@ async fn serve_replica(
     let replica = Replica::new(config.clone(), id, format.clone(), limits, recovered, replica_seed);
     let (write_sender, write_receiver) = std::sync::mpsc::channel();
     let handle = LogHandle::new(config, format, disk, storage, replica, write_sender)?;
+    archive::require_archive_check(&handle);
     let writer_failure = writer::spawn_writer(handle.clone(), segment_writer, write_receiver)?;
     peer::spawn_peer_links(&handle);
     tokio::spawn(driver::run_timers(handle.clone()));

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::{DiskTrust, ReplicaStatus};
-use surgepage_protocol::control::problem::Problem;
+use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardMap;
@@ -53,6 +53,7 @@ pub struct Replica {
     pub peer_processes: PeerProcesses,
     saved_history: SavedHistory,
     archived: Position,
+    archive_problem: Option<Problem>,
     /// See [`Self::offer_shard_map`]. It has version 0 without an offer.
     offered_map: ShardMap,
     /// The time during which this replica slowed writers in its earlier terms.
@@ -77,6 +78,7 @@ impl Replica {
             format,
             limits,
             service: None,
+            archive_problem: None,
             peer_processes: PeerProcesses::default(),
             offered_map: ShardMap::default(),
             saved_history: SavedHistory::default(),
@@ -138,6 +140,11 @@ impl Replica {
 
     /// Takes a request. Its reply appears in [`Output::replies`] with `token`.
     pub fn handle_request(&mut self, token: RequestToken, request: Request) {
+        if !matches!(request, Request::ReportProgress(_))
+            && let Err(error) = self.check_archive()
+        {
+            return self.replies.push((token, Err(error)));
+        }
         let leader = self.consensus.get_leader();
         let reply = match &mut self.service {
             Some(service) if leader == Some(self.consensus.id) => {
@@ -182,6 +189,25 @@ impl Replica {
     /// Sets the position up to which the archive holds the log.
     pub fn set_archived(&mut self, archived: Position) {
         self.archived = archived;
+    }
+
+    /// Sets the archive's problem. Above [`Impact::Degraded`], the log may not be the archived one,
+    /// so the replica refuses clients and subscribers.
+    pub fn set_archive_problem(&mut self, problem: Option<Problem>) {
+        self.archive_problem = problem;
+    }
+
+    /// Returns an error while the archive's problem keeps the replica from serving.
+    pub fn check_archive(&self) -> Result<(), ServiceError> {
+        let problem = self.archive_problem.as_ref();
+        (problem.filter(|problem| problem.impact > Impact::Degraded))
+            .map_or(Ok(()), |problem| Err(ServiceError::unavailable(&problem.cause)))
+    }
+
+    /// Returns whether no writer was ever opened in this replica's log.
+    pub fn is_log_unused(&self) -> bool {
+        self.get_log().get_state().last_writer.0 == 0
+            && self.get_log().compute_end_state().last_writer.0 == 0
     }
 
     /// Prepares for the process to exit: a leader hands over, and no replica campaigns.
@@ -234,6 +260,7 @@ impl Replica {
         start: Position,
     ) -> Result<Lineage, ServiceError> {
         self.check_proven()?;
+        self.check_archive()?;
         let lineage = self.get_log().get_state().get_lineage();
         let is_settled =
             self.is_current() && self.get_log().get_commit().term == self.consensus.get_vote().term;
@@ -265,6 +292,7 @@ impl Replica {
     /// Returns the committed shard map as JSON.
     pub fn get_shard_map_json(&self) -> Result<Bytes, ServiceError> {
         self.check_proven()?;
+        self.check_archive()?;
         let state = self.get_log().get_state();
         if state.get_shard_map().version == 0 {
             return Err(ServiceError::unavailable("no shard map is known to be committed yet"));
@@ -325,6 +353,7 @@ impl Replica {
 
     fn list_problems(&self) -> Vec<Problem> {
         let mut problems = self.peer_processes.list_problems(self.consensus.get_time());
+        problems.extend(self.archive_problem.clone());
         if let Some(service) = &self.service {
             problems.extend(service.list_problems());
         }

@@ -8,6 +8,7 @@ use surgepage_client::Client;
 use surgepage_disk::{DataDirectory, Engine};
 use surgepage_format::RecordFormat;
 use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
+use surgepage_protocol::control::problem::ProblemSet;
 use surgepage_protocol::{NodeId, ServerId, WorkerId};
 use surgepage_transport::{Connector, Endpoint, Listener};
 use tokio::runtime::{Builder, LocalOptions};
@@ -23,6 +24,7 @@ use crate::worker::{Worker, WorkerHandle, spawn_worker};
 use crate::{ServerError, transfer};
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const BLOCKING_TASK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What all threads of a page server share.
 pub(crate) struct Server {
@@ -37,6 +39,8 @@ pub(crate) struct Server {
     /// The main thread's client. It learns and stores the addresses of the log replicas.
     pub client: Client,
     pub cluster: ClusterView,
+    /// The problems that background tasks have found.
+    pub problems: ProblemSet,
     pub workers: Vec<WorkerHandle>,
 }
 
@@ -71,6 +75,7 @@ pub fn run(
         connector: Connector::new(&config)?,
         client: Client::with_state_directory(&config, directory.get_path())?,
         cluster: ClusterView::default(),
+        problems: ProblemSet::default(),
         config,
         own_config,
         format,
@@ -82,14 +87,16 @@ pub fn run(
     for mailbox in mailboxes {
         spawn_worker(server.clone(), mailbox, failure_sender.clone())?;
     }
-    Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?.block_on(
-        async {
-            tokio::select! {
-                result = serve_until_signal(server, metadata) => result,
-                Some(error) = failures.recv() => Err(error),
-            }
-        },
-    )
+    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    let result = runtime.block_on(async {
+        tokio::select! {
+            result = serve_until_signal(server, metadata) => result,
+            Some(error) = failures.recv() => Err(error),
+        }
+    });
+    // A thread that a directory archive has blocked may never return.
+    runtime.shutdown_timeout(BLOCKING_TASK_TIMEOUT);
+    result
 }
 
 async fn serve_until_signal(
@@ -108,6 +115,7 @@ async fn serve_until_signal(
     spawn_local(accept_connections(server.clone(), listener));
     spawn_local(cluster::watch_log_replicas(server.clone(), client.clone()));
     spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));
+    spawn_local(transfer::write_due_chunks(server.clone()));
     for worker in &server.workers {
         spawn_local(transfer::load_assigned_shards(server.clone(), client.clone(), worker.clone()));
         spawn_local(transfer::write_due_snapshots(server.clone(), worker.clone()));

@@ -38,8 +38,9 @@ impl ClusterArguments {
 /// The options of a command that sends requests to a cluster.
 #[derive(clap::Args)]
 pub struct ClientArguments {
+    /// The `--cluster` option.
     #[command(flatten)]
-    cluster: ClusterArguments,
+    pub cluster: ClusterArguments,
     /// How long each request is retried
     #[arg(long, value_name = "DURATION", default_value_t = Client::DEFAULT_TIMEOUT.into())]
     timeout: humantime::Duration,

@@ -10,6 +10,7 @@ use surgepage_client::Client;
 use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
 use surgepage_protocol::config::{ClusterConfig, PUBLIC_MODE, read_text, write_text};
+use surgepage_protocol::control::log::GetReplicaStatus;
 
 use crate::record_format::create_record_format;
 
@@ -17,6 +18,8 @@ use crate::record_format::create_record_format;
 const TASK_MEMORY_BYTES: usize = 256 << 20;
 
 const LOG_SERVICE_TIMEOUT: Duration = Duration::from_secs(3);
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn build_reconstruct_options(
     config: &ClusterConfig,
@@ -29,30 +32,42 @@ pub fn build_reconstruct_options(
     })
 }
 
-/// Opens the archive once it holds `position`, or without one, everything that is saved. The
+/// Opens the archive once it holds `position`, which defaults to the end of the saved log. The
 /// cluster is contacted only if the archive does not hold `position` already.
 pub async fn open_archive_at(
     config: &ClusterConfig,
     position: Option<Position>,
-) -> anyhow::Result<Archive> {
+) -> anyhow::Result<(Archive, Position)> {
     let archive = Archive::open(config).await?;
-    let archived = archive.find_log_end().await?;
-    if position.is_none_or(|position| position > archived) {
-        let client = Client::new(config)?.with_timeout(LOG_SERVICE_TIMEOUT);
-        let saved = client.get_saved_position().await.with_context(|| {
-            format!(
-                "the log service does not answer; without it, the newest available position is \
-                 the end of the archived log, --position {archived}"
-            )
-        })?;
-        let position = position.unwrap_or(saved);
-        anyhow::ensure!(
-            position <= saved,
-            "position {position} is past the end of the log, {saved}"
-        );
-        archive.wait_until_archived(position).await?;
+    let archived = archive.find_last_segment_end().await?;
+    if let Some(position) = position.filter(|position| *position <= archived) {
+        return Ok((archive, position));
     }
-    Ok(archive)
+    let connect = async {
+        let client = Client::new(config)?.with_timeout(LOG_SERVICE_TIMEOUT);
+        anyhow::Ok((client.get_saved_position().await?, client))
+    };
+    let (saved, client) = connect.await.with_context(|| {
+        format!(
+            "the log service does not answer; without it, the newest available position is the end \
+             of the archived log, --position {archived}"
+        )
+    })?;
+    let position = position.unwrap_or(saved);
+    anyhow::ensure!(position <= saved, "position {position} is past the end of the log, {saved}");
+    let start_time = Instant::now();
+    loop {
+        let status = client.call_leader(&GetReplicaStatus {}).await?;
+        if archive.get_verified_end(&status)? >= position {
+            return Ok((archive, position));
+        }
+        if let Some(error) = status.archive.and_then(|archive| archive.error)
+            && start_time.elapsed() > UPLOAD_TIMEOUT
+        {
+            anyhow::bail!("position {position} is not archived, and uploads fail: {error}");
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 pub fn format_summary(verb: &str, summary: &TransferSummary, start_time: Instant) -> String {
@@ -69,11 +84,24 @@ pub fn format_summary(verb: &str, summary: &TransferSummary, start_time: Instant
 
 /// Writes the keys that a load determines, and keeps the file's comments and layout.
 pub fn update_config_file(path: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
-    let mut document: toml_edit::DocumentMut = read_text(std::fs::File::open(path)?)?.parse()?;
+    // `toml_edit` holds only signed integers, so the position is replaced in the text.
+    let text = replace_start_position(read_text(std::fs::File::open(path)?)?, Position(0))?;
+    let mut document: toml_edit::DocumentMut = text.parse()?;
     document["record_format"] = toml_edit::value(&config.record_format);
-    document["start_position"] = toml_edit::value(i64::try_from(config.start_position.0)?);
+    document["start_position"] = toml_edit::value(0);
     document["is_imported"] = toml_edit::value(true);
-    Ok(write_text(path, &document.to_string(), PUBLIC_MODE)?)
+    let text = replace_start_position(document.to_string(), config.start_position)?;
+    Ok(write_text(path, &text, PUBLIC_MODE)?)
+}
+
+fn replace_start_position(mut text: String, position: Position) -> anyhow::Result<String> {
+    let table = toml::de::DeTable::parse(&text)?.into_inner();
+    let span = table.get("start_position").map(toml::Spanned::span);
+    drop(table);
+    if let Some(span) = span {
+        text.replace_range(span, &position.to_string());
+    }
+    Ok(text)
 }
 
 /// Returns the configuration file of the local cluster in `directory`. If there is none, it creates

@@ -70,6 +70,10 @@ impl Fixture {
         Ok(Self { directory, config, archive, records })
     }
 
+    pub fn set_record_count(&mut self, record_count: usize) {
+        self.records = (0..record_count).map(generate_record).collect();
+    }
+
     /// Returns the position after the first `record_count` records.
     pub fn get_position(&self, record_count: usize) -> Position {
         START + self.records[..record_count].iter().map(|record| record.bytes.len() as u64).sum()
@@ -144,7 +148,16 @@ impl Fixture {
         archive: &Archive,
         position: Position,
     ) -> Result<Pages, ArchiveError> {
-        let shards = ShardSet((0..SHARD_COUNT).map(ShardId).collect());
+        self.read_shards(archive, 0..SHARD_COUNT, position).await
+    }
+
+    pub async fn read_shards(
+        &self,
+        archive: &Archive,
+        shards: Range<u32>,
+        position: Position,
+    ) -> Result<Pages, ArchiveError> {
+        let shards = ShardSet(shards.map(ShardId).collect());
         let reconstruction =
             archive.reconstruct_pages(&shards, position, self.build_options()).await?;
         let mut all_pages = Pages::new();

@@ -1,6 +1,7 @@
 //! Ownership of a prefix, the archived log, and named objects.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use anyhow::Result;
 use surgepage_archive::Archive;
@@ -78,5 +79,16 @@ async fn batches_are_readable_from_any_position() -> Result<()> {
         assert_eq!(batches[0].start, fixture.get_position(record_count / 10 * 10));
     }
     assert_error(fixture.archive.read_batches(fixture.get_position(1000)).await, "is not archived");
+    Ok(())
+}
+
+#[tokio::test]
+async fn owner_and_group_can_use_a_directory_archive() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..10, 10).await?;
+    for path in fixture.list_files("") {
+        assert_eq!(path.metadata()?.mode() & 0o777, 0o660);
+        assert_eq!(path.parent().unwrap().metadata()?.mode() & 0o777, 0o770);
+    }
     Ok(())
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use surgepage_archive::{Archive, ArchiveError};
 use surgepage_format::native::NativeFormat;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::page_interval::PageContent;
@@ -20,22 +21,27 @@ pub async fn fill_archive(fixture: &Fixture) -> Result<()> {
     fixture.write_snapshot((1..SHARD_COUNT).step_by(2), 1250..1700).await
 }
 
+/// Applies the retention twice, a month of running time apart.
+pub async fn expire_log(archive: &Archive, protected: Position) -> Result<(), ArchiveError> {
+    archive.delete_expired(&mut Duration::default(), protected).await?;
+    archive.delete_expired(&mut Duration::from_hours(30 * 24), protected).await
+}
+
 pub async fn check_retention(fixture: &Fixture) -> Result<()> {
     let archive = &fixture.archive;
-    archive.delete_expired(SystemTime::now(), Position::MAX).await?;
+    archive.delete_expired(&mut Duration::default(), Position::MAX).await?;
     fixture.assert_pages_match(50).await?;
 
-    let next_month = SystemTime::now() + Duration::from_hours(30 * 24);
-    archive.delete_expired(next_month, fixture.get_position(650)).await?;
+    expire_log(archive, fixture.get_position(650)).await?;
     fixture.assert_pages_match(650).await?;
 
     archive.set_log_pin("engine", fixture.get_position(1500)).await?;
-    archive.delete_expired(next_month, Position::MAX).await?;
+    expire_log(archive, Position::MAX).await?;
     fixture.assert_pages_match(1500).await?;
     assert_error(fixture.read_pages(archive, fixture.get_position(50)).await, "older than");
 
     archive.set_log_pin("engine", Position::MAX).await?;
-    archive.delete_expired(next_month, Position::MAX).await?;
+    expire_log(archive, Position::MAX).await?;
     fixture.assert_pages_match(1700).await?;
     assert_error(fixture.read_pages(archive, fixture.get_position(1500)).await, "older than");
     assert_eq!(archive.find_log_end().await?, fixture.get_position(RECORD_COUNT));
@@ -66,14 +72,41 @@ async fn retention_deletes_only_what_no_retained_position_needs() -> Result<()> 
 }
 
 #[tokio::test]
+async fn only_running_time_expires_objects() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 10..20).await?;
+    // A snapshot that is still being written has only packs.
+    fs::remove_file(&fixture.list_files("manifests")[0])?;
+    fill_archive(&fixture).await?;
+    let run_for_hours = async |hour_count| {
+        fixture.archive.delete_expired(&mut Duration::from_hours(hour_count), Position::MAX).await
+    };
+    run_for_hours(0).await?;
+    // A clock that jumps 8 days ahead sees these modification times.
+    let paths = fixture.list_files("");
+    for path in &paths {
+        fs::File::open(path)?.set_modified(SystemTime::now() - Duration::from_hours(8 * 24))?;
+    }
+    run_for_hours(1).await?;
+    assert_eq!(fixture.list_files(""), paths);
+    run_for_hours(7 * 24 - 2).await?;
+    fixture.assert_pages_match(50).await?;
+    run_for_hours(1).await?;
+    assert_error(
+        fixture.read_pages(&fixture.archive, fixture.get_position(50)).await,
+        "older than",
+    );
+    Ok(())
+}
+
+#[tokio::test]
 async fn slow_snapshot_does_not_supersede_one_that_started_later() -> Result<()> {
     let fixture = Fixture::create().await?;
     fixture.upload_log(0..RECORD_COUNT, 100).await?;
     fixture.write_snapshot(0..SHARD_COUNT, 600..700).await?;
     fixture.write_snapshot(0..SHARD_COUNT, 200..1000).await?;
-    let next_month = SystemTime::now() + Duration::from_hours(30 * 24);
     for protected_count in [800, 1500] {
-        fixture.archive.delete_expired(next_month, fixture.get_position(protected_count)).await?;
+        expire_log(&fixture.archive, fixture.get_position(protected_count)).await?;
         fixture.assert_pages_match(protected_count).await?;
         fixture.assert_pages_match(RECORD_COUNT).await?;
     }
@@ -93,8 +126,8 @@ async fn unmounted_directory_does_not_read_as_an_empty_archive() -> Result<()> {
     assert_error(archive.find_log_end().await, "has disappeared");
     assert_error(archive.list_objects("").await, "has disappeared");
     assert_error(archive.get_object("name").await, "has disappeared");
-    assert_error(archive.put_object("name", "contents".into()).await, "has disappeared");
-    assert_error(archive.delete_expired(SystemTime::now(), Position::MAX).await, "has disappeared");
+    assert_error(archive.put_object("name", "contents".into()).await, "is the storage mounted");
+    assert_error(expire_log(archive, Position::MAX).await, "is the storage mounted");
     fs::rename(&moved_path, &path)?;
     fixture.assert_pages_match(RECORD_COUNT).await
 }
@@ -154,4 +187,24 @@ async fn histories_are_exact_across_truncations_and_newer_snapshots() -> Result<
         assert!(pages == fixture.compute_pages(record_count), "after {record_count} records");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn retention_frees_space_in_a_store_that_refuses_writes() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fill_archive(&fixture).await?;
+    fixture.archive.delete_expired(&mut Duration::default(), Position::MAX).await?;
+    let staging_path = fixture.directory.path().join("archive/staging");
+    fs::remove_dir(&staging_path)?;
+    fs::write(&staging_path, [])?;
+    let mut elapsed = Duration::from_hours(30 * 24);
+    assert_error(
+        fixture.archive.delete_expired(&mut elapsed, Position::MAX).await,
+        "Not a directory",
+    );
+    let file_counts = ["log", "manifests", "packs"].map(|name| fixture.list_files(name).len());
+    assert_eq!(file_counts, [10, 2, 2]);
+    let range = fixture.archive.find_restorable_range().await?;
+    assert_eq!(range.oldest, Some(fixture.get_position(1700)));
+    fixture.assert_pages_match(1700).await
 }

@@ -14,7 +14,7 @@ use surgepage_protocol::config::ArchiveConfig;
 use tokio::process::{Child, Command};
 
 use crate::fixture::{Fixture, assert_error, build_config};
-use crate::{log, pages};
+use crate::{log, ownership, pages};
 
 const IDENTITIES: &str = r#"{"identities": [{"name": "test", "actions": ["Admin"],
     "credentials": [{"accessKey": "test-id", "secretKey": "test-secret"}]}]}"#;
@@ -54,6 +54,7 @@ async fn archive_works_on_an_s3_server() -> Result<()> {
     let ports = std::array::from_fn(|_| PortReservation::acquire().unwrap());
     let _server = match start_server(directory.path(), &ports) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            anyhow::ensure!(std::env::var_os("CI").is_none(), "CI needs `weed` on PATH");
             eprintln!("skipped: the SeaweedFS program `weed` is not on PATH");
             return Ok(());
         }
@@ -80,6 +81,7 @@ async fn archive_works_on_an_s3_server() -> Result<()> {
         }
     };
     log::check_ownership(&fixture).await;
+    ownership::check_concurrent_claims(&fixture).await;
     log::check_named_objects(&fixture.archive).await?;
     pages::fill_archive(&fixture).await?;
     pages::check_retention(&fixture).await?;

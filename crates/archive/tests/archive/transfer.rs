@@ -5,12 +5,14 @@ use std::{fs, io};
 
 use anyhow::Result;
 use surgepage_archive::{
-    Archive, Extent, PageDirectory, PageSource, export_pages, import_pages, restore_cluster,
+    Archive, Extent, PageDirectory, PageSource, SnapshotWriter, StoredPage, export_pages,
+    import_pages, restore_cluster,
 };
 use surgepage_format::{Page, PageId, Position};
 use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
+use surgepage_protocol::shard::ShardId;
 
-use crate::fixture::{Fixture, SHARD_COUNT, assert_error, build_config};
+use crate::fixture::{Fixture, Pages, SHARD_COUNT, assert_error, build_config};
 use crate::pages::fill_archive;
 
 /// A source whose reads fail.
@@ -37,13 +39,35 @@ fn build_target(fixture: &Fixture, start_position: Position) -> ClusterConfig {
     )
 }
 
+/// Returns the file summaries of an export of `pages` that has completed `shard_count` shards.
+async fn summarize_first_shards(
+    fixture: &Fixture,
+    pages: &Pages,
+    shard_count: u32,
+) -> Result<serde_json::Value> {
+    let (partial, position) = (Fixture::create().await?, fixture.get_position(0));
+    let mut writer = SnapshotWriter::new(partial.archive.clone(), position);
+    for (&page_id, image) in pages {
+        let shard = ShardId::for_page(page_id, SHARD_COUNT);
+        if shard.0 < shard_count {
+            let page = StoredPage { page_id, image: Some(image.clone()) };
+            writer.write_pages(shard, position, &[page]).await?;
+        }
+    }
+    writer.publish(position).await?;
+    let directory = partial.directory.path().join("export");
+    export_pages(&partial.archive, position, &directory, partial.build_options()).await?;
+    let progress = fs::read(directory.join("export.json"))?;
+    Ok(serde_json::from_slice::<serde_json::Value>(&progress)?["files"].take())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_export_and_import_resume() -> Result<()> {
     let fixture = Fixture::create().await?;
     fill_archive(&fixture).await?;
     let output_directory = fixture.directory.path().join("export");
     let export = |record_count| {
-        let position = Some(fixture.get_position(record_count));
+        let position = fixture.get_position(record_count);
         export_pages(&fixture.archive, position, &output_directory, fixture.build_options())
     };
     let expected_pages = fixture.compute_pages(1333);
@@ -51,11 +75,10 @@ async fn interrupted_export_and_import_resume() -> Result<()> {
     assert_error(export(1400).await, "already holds an export");
 
     let progress_path = output_directory.join("export.json");
-    let progress = fs::read_to_string(&progress_path)?;
-    fs::write(
-        progress_path,
-        progress.replace("exported_shard_count\": 8", "exported_shard_count\": 3"),
-    )?;
+    let mut progress: serde_json::Value = serde_json::from_slice(&fs::read(&progress_path)?)?;
+    progress["exported_shard_count"] = 3.into();
+    progress["files"] = summarize_first_shards(&fixture, &expected_pages, 3).await?;
+    fs::write(progress_path, progress.to_string())?;
     assert_error(PageDirectory::open(&output_directory), "not complete");
     assert_eq!(export(1333).await?.resumed_shard_count, 3);
 

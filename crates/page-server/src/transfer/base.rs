@@ -1,35 +1,32 @@
 //! Loads shards that no other copy provides: from the archive, or empty at the start of the log.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use surgepage_archive::{Archive, PageHistory, ReconstructOptions};
+use surgepage_archive::{PageHistory, ReconstructOptions};
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use surgepage_store::{InstallError, Store};
-use tokio::runtime::Builder;
-use tokio::sync::oneshot;
 
 use super::TransferError;
+use super::archive_access::{
+    find_verified_end, open_archive, report_result, run_on_new_thread, wait_until_archived,
+};
 use super::target::IntervalId;
 use crate::server::Server;
 use crate::worker::WorkerHandle;
 
 /// Loads `shards`. `log` is the leader's status. The caller ends the load.
 pub(super) async fn load_base_shards(
-    server: &Arc<Server>,
+    server: &Server,
     worker: &WorkerHandle,
     shards: &[ShardId],
     log: &ReplicaStatus,
 ) -> Result<(), TransferError> {
     if server.config.archive.is_some() {
-        let (server, worker, shards, log) =
-            (server.clone(), worker.clone(), shards.to_vec(), log.clone());
-        return run_on_new_thread(async move || {
-            load_from_archive(&server, &worker, &shards, &log).await
-        })
-        .await;
+        let result = load_from_archive(server, worker, shards, log).await;
+        report_result(server, "rebuild_failing", &result);
+        return result;
     }
     let log_start = server.config.start_position;
     if log.trimmed > log_start
@@ -43,46 +40,37 @@ pub(super) async fn load_base_shards(
     Ok(())
 }
 
-/// Runs a reconstruction away from the main thread, which accepts connections.
-async fn run_on_new_thread(
-    run: impl AsyncFnOnce() -> Result<(), TransferError> + Send + 'static,
-) -> Result<(), TransferError> {
-    let (sender, result) = oneshot::channel();
-    std::thread::Builder::new().name("archive-load".into()).spawn(move || {
-        let runtime = Builder::new_current_thread().enable_all().build();
-        sender.send(runtime.map(|runtime| runtime.block_on(run())))
-    })?;
-    result.await.expect("the reconstruction does not panic")?
-}
-
 async fn load_from_archive(
     server: &Server,
     worker: &WorkerHandle,
     shards: &[ShardId],
     log: &ReplicaStatus,
 ) -> Result<(), TransferError> {
-    let archive = Archive::open(&server.config).await?;
+    let archive = open_archive(server).await?;
     // An empty store replays its history from the log, so it need not wait for the archive.
-    let empty_store_position = log.horizon.min(archive.find_log_end().await?);
+    let empty_store_position = log.horizon.min(find_verified_end(server, &archive).await?);
     let position = worker.start_loading(shards, empty_store_position, log.horizon, true).await;
     let history_start = log.horizon.min(position);
     let shard_count = shards.len();
     tracing::info!(worker = worker.id.index, shard_count, %position, "loading from the archive");
-    archive.wait_until_archived(position).await?;
+    wait_until_archived(server, &archive, position).await?;
     let shard_set = ShardSet(shards.iter().copied().collect());
-    let options = build_reconstruct_options(server);
-    let reconstruction =
-        archive.reconstruct_history(&shard_set, history_start..=position, options).await?;
-    for &shard in shards {
-        let mut next_page = Some(PageId::default());
-        while let Some(first_page) = next_page {
-            let pages;
-            (pages, next_page) = reconstruction.read_histories(shard, first_page).await?;
-            install_histories(worker, pages, position).await?;
+    let (worker, options) = (worker.clone(), build_reconstruct_options(server));
+    run_on_new_thread(async move || {
+        let reconstruction =
+            archive.reconstruct_history(&shard_set, history_start..=position, options).await?;
+        for shard in shard_set.0 {
+            let mut next_page = Some(PageId::default());
+            while let Some(first_page) = next_page {
+                let pages;
+                (pages, next_page) = reconstruction.read_histories(shard, first_page).await?;
+                install_histories(&worker, pages, position).await?;
+            }
+            worker.finish_shards(&[shard], history_start).await;
         }
-        worker.finish_shards(&[shard], history_start).await;
-    }
-    Ok(())
+        Ok(())
+    })
+    .await
 }
 
 /// Installs `histories`, which end at `end`.

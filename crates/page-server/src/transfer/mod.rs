@@ -2,12 +2,14 @@
 //!
 //! These tasks run on the main thread, so the workers spend time only on installing pages.
 
+mod archive_access;
 mod base;
 mod copy;
 mod loader;
 mod pacer;
 mod peer;
 mod repair;
+mod shard_log;
 mod snapshot;
 mod target;
 
@@ -15,6 +17,7 @@ use std::time::Duration;
 
 pub(crate) use loader::load_assigned_shards;
 pub(crate) use repair::repair_damaged_pages;
+pub(crate) use shard_log::write_due_chunks;
 pub(crate) use snapshot::write_due_snapshots;
 use surgepage_archive::ArchiveError;
 use surgepage_client::ClientError;

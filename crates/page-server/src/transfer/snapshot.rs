@@ -7,13 +7,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use surgepage_archive::{Archive, SnapshotWriter};
-use surgepage_format::{PAGE_SIZE, Position};
+use surgepage_archive::SnapshotWriter;
+use surgepage_format::{PAGE_SIZE, Position, mix_bits};
+use surgepage_protocol::WorkerId;
 use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::shard::{ShardId, ShardMap, ShardSet};
 use tokio::time::sleep;
 
 use super::TransferError;
+use super::archive_access::{
+    is_large_cluster, open_archive, report_result, report_stall, wait_until_archived,
+};
 use super::peer::{PAGES_PER_REQUEST, Peer};
 use crate::server::Server;
 use crate::worker::{Worker, WorkerHandle};
@@ -50,13 +54,29 @@ pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandl
         has_old_pages,
         replay_starts: BTreeMap::new(),
     };
+    let mut has_failed = false;
     loop {
         sleep(CHECK_INTERVAL).await;
-        if let Err(error) = snapshotter.run_pass().await {
+        let result = snapshotter.run_pass().await;
+        // Another worker's problem is not this one's to clear.
+        if std::mem::replace(&mut has_failed, result.is_err()) || has_failed {
+            report_result(&snapshotter.server, "snapshot_failing", &result);
+        }
+        if let Err(error) = result {
             tracing::warn!(worker = snapshotter.worker.id.index, %error, "a snapshot failed");
             sleep(RETRY_DELAY).await;
         }
     }
+}
+
+/// Returns the log before the first snapshot of `worker`. In a large cluster it is spread evenly from
+/// 0.5 to 1.5 intervals, and later snapshots keep that offset.
+fn compute_first_interval(map: &ShardMap, worker: WorkerId, interval_bytes: u64) -> u64 {
+    if !is_large_cluster(map) {
+        return interval_bytes;
+    }
+    let hash = mix_bits(u64::from(worker.server.0) << 16 | u64::from(worker.index));
+    interval_bytes.div_ceil(2) + ((u128::from(hash) * u128::from(interval_bytes)) >> 64) as u64
 }
 
 impl Snapshotter {
@@ -67,7 +87,7 @@ impl Snapshotter {
             return Ok(());
         }
         // An earlier process or another copy may have written newer snapshots.
-        let archive = Archive::open(&self.server.config).await?;
+        let archive = open_archive(&self.server).await?;
         self.replay_starts
             .extend(archive.find_replay_starts(&ShardSet(shards.into_iter().collect())).await?);
         let mut shards = self.list_due_shards(&map).await.into_iter().peekable();
@@ -85,8 +105,8 @@ impl Snapshotter {
             }
             let end = self.worker.get_received_position().await;
             // A visible snapshot never holds a record that the archived log lacks.
-            archive.wait_until_archived(end).await?;
-            writer.publish(end).await?;
+            wait_until_archived(&self.server, &archive, end).await?;
+            report_stall(&self.server, writer.publish(end)).await?;
             let shard_count = written_shards.len();
             tracing::info!(worker = self.worker.id.index, shard_count, %start, %end, "wrote a snapshot");
             self.replay_starts.extend(written_shards.into_iter().map(|shard| (shard, start)));
@@ -103,6 +123,7 @@ impl Snapshotter {
         let shard_bytes = status.stored_page_count * PAGE_SIZE as u64
             / u64::from(status.ready_shard_count.max(1));
         let interval_bytes = self.min_distance_bytes.max(shard_bytes * map.shards.len() as u64);
+        let first_interval_bytes = compute_first_interval(map, self.worker.id, interval_bytes);
         let mut due_shards = Vec::new();
         for (shard, copies) in (0..).map(ShardId).zip(&map.shards) {
             let interval_count = match copies.serving.iter().position(|id| *id == self.worker.id) {
@@ -111,9 +132,12 @@ impl Snapshotter {
                 Some(_) => STANDBY_INTERVAL_COUNT,
             };
             let replay_start = self.replay_starts.get(&shard).copied();
-            let distance_bytes = status
-                .received
-                .bytes_since(replay_start.unwrap_or(self.server.config.start_position));
+            let log_start = self.server.config.start_position;
+            let (start, interval_bytes) = match replay_start {
+                Some(start) if start > log_start => (start, interval_bytes),
+                _ => (log_start, first_interval_bytes),
+            };
+            let distance_bytes = status.received.bytes_since(start);
             let is_missing = replay_start.is_none() && self.has_old_pages && interval_count == 1;
             if is_missing || distance_bytes / interval_bytes >= interval_count {
                 due_shards.push((replay_start, shard));
@@ -138,9 +162,8 @@ impl Snapshotter {
             for page_ids in list.iter_pages().collect::<Vec<_>>().chunks(PAGES_PER_REQUEST) {
                 self.wait_for_budget(page_ids.len(), log_share).await;
                 let position = self.worker.get_received_position().await;
-                writer
-                    .write_pages(shard, position, &peer.copy_pages(page_ids, position).await?)
-                    .await?;
+                let pages = peer.copy_pages(page_ids, position).await?;
+                report_stall(&self.server, writer.write_pages(shard, position, &pages)).await?;
             }
             next_cursor = list.next_cursor;
         }
@@ -167,5 +190,31 @@ impl Snapshotter {
         while !self.worker.call(|worker| worker.can_run_snapshot()).await {
             sleep(10 * PACING_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_protocol::ServerId;
+    use surgepage_protocol::shard::ServerEntry;
+
+    use super::*;
+
+    #[test]
+    fn first_snapshots_of_4000_workers_are_spread_over_one_interval() {
+        let build_entry = |id| ServerEntry {
+            id: ServerId(id),
+            address: String::new(),
+            zone: None,
+            worker_count: 4,
+            is_draining: false,
+        };
+        let map = ShardMap { servers: (0..1000).map(build_entry).collect(), ..ShardMap::default() };
+        let mut worker_counts = [0; 10];
+        for number in 0..4000 {
+            let worker = WorkerId { server: ServerId(number / 4), index: number as u16 % 4 };
+            worker_counts[(compute_first_interval(&map, worker, 1000) as usize - 500) / 100] += 1;
+        }
+        assert!(worker_counts.iter().all(|count| (340..460).contains(count)), "{worker_counts:?}");
     }
 }

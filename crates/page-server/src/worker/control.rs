@@ -95,7 +95,7 @@ impl Server {
             process: get_process_usage(),
             workers: join_all(self.workers.iter().map(|worker| worker.call(Worker::get_status)))
                 .await,
-            problems: Vec::new(),
+            problems: self.problems.list_problems(),
         }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+use uuid::Uuid;
 
 use super::define_method;
 use crate::ServerId;
@@ -49,7 +50,9 @@ pub struct PlacementStatus {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ArchiveStatus {
-    /// The end of the archived log.
+    /// The id of the archive, once the replica has compared it with its own log.
+    pub archive_id: Option<Uuid>,
+    /// The end of the archived log, as far as the replica has compared it.
     pub archived: Position,
     /// The error of the latest request to the archive, if it failed.
     pub error: Option<String>,
@@ -62,6 +65,7 @@ impl ArchiveStatus {
     pub fn merge(self, other: Self) -> Self {
         let seconds = self.seconds_until_log_full.into_iter().chain(other.seconds_until_log_full);
         Self {
+            archive_id: self.archive_id.or(other.archive_id),
             archived: self.archived.max(other.archived),
             error: self.error.or(other.error),
             seconds_until_log_full: seconds.reduce(f64::min),

@@ -2,6 +2,8 @@
 
 use anyhow::Context;
 use surgepage_archive::{Archive, RestorableRange};
+use surgepage_client::Client;
+use surgepage_protocol::control::log::{GetLineage, GetReplicaStatus, ReplicaStatus};
 
 use crate::arguments::{ClientArguments, OutputArguments};
 
@@ -30,6 +32,11 @@ enum Action {
     /// Start an empty archive at a running cluster's saved position
     #[command(after_help = "Example:\n  surgepage archive create --cluster cluster.toml")]
     Create(CommonArguments),
+    /// Give the archive to a running cluster whose log replicas have all moved at once
+    ///
+    /// Replicas that still run at the old addresses then refuse every request.
+    #[command(after_help = "Example:\n  surgepage archive claim --cluster cluster.toml")]
+    Claim(CommonArguments),
 }
 
 #[derive(clap::Args)]
@@ -42,10 +49,11 @@ struct CommonArguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
-    let (Action::Range(common) | Action::Position { common, .. } | Action::Create(common)) =
-        &action;
-    let client = common.client.create_client()?;
-    let config = client.get_config();
+    let (Action::Range(common)
+    | Action::Position { common, .. }
+    | Action::Create(common)
+    | Action::Claim(common)) = &action;
+    let config = &common.client.cluster.load_config()?;
     match action {
         Action::Range(_) => {
             let range = Archive::open(config).await?.find_restorable_range().await?;
@@ -57,8 +65,24 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 position.with_context(|| format!("the archive holds no log from before {time}"))?;
             common.output.print(&position, ToString::to_string)
         }
+        Action::Claim(_) => {
+            let client = common.client.create_client()?;
+            let leader = find_leader(&client).await?;
+            let archive = Archive::open(config).await?;
+            let archived = archive.find_last_segment_end().await?;
+            let saved = client.call_replica(leader.id, &GetReplicaStatus {}).await?.saved;
+            anyhow::ensure!(
+                archived <= saved,
+                "the archive holds log up to position {archived}, but this log ends at {saved}"
+            );
+            let lineage = client.call_replica(leader.id, &GetLineage {}).await?;
+            archive.move_ownership(config, &lineage).await?;
+            common.output.print(&archived, |archived| {
+                format!("this cluster continues the archive from position {archived}")
+            })
+        }
         Action::Create(_) => {
-            let saved = client.get_saved_position().await?;
+            let saved = find_leader(&common.client.create_client()?).await?.saved;
             Archive::create_at(config, saved).await?;
             common.output.print(&saved, |saved| {
                 format!(
@@ -68,6 +92,12 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             })
         }
     }
+}
+
+/// Returns the leader's status, which it gives even while the archive keeps it from serving.
+async fn find_leader(client: &Client) -> anyhow::Result<ReplicaStatus> {
+    let status = client.get_cluster_status().await;
+    status.find_leader().cloned().context("the log service has no leader")
 }
 
 fn format_range(&RestorableRange { oldest, newest }: &RestorableRange) -> String {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
-use surgepage_archive::export_pages;
+use surgepage_archive::{export_pages, find_interrupted_export};
 use surgepage_format::Position;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
@@ -33,7 +33,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { cluster, output_directory, position, output } = arguments;
     let (config, start_time) = (cluster.load_config()?, Instant::now());
     let options = build_reconstruct_options(&config, &output_directory)?;
-    let archive = open_archive_at(&config, position).await?;
+    let position = position.or(find_interrupted_export(&output_directory)?);
+    let (archive, position) = open_archive_at(&config, position).await?;
     let summary = export_pages(&archive, position, &output_directory, options).await?;
     output.print(&summary, |summary| format_summary("exported", summary, start_time))
 }

@@ -45,6 +45,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (config, start_time) = (arguments.cluster.load_config()?, Instant::now());
     let source = PageDirectory::open(&arguments.input_directory)
         .map_err(|error| UsageError(error.to_string()))?;
+    if !source.is_verified {
+        eprintln!("the directory has no export.json with checksums, so its files are not verified");
+    }
     let summary = if arguments.online {
         append_images(&config, &source).await?
     } else {

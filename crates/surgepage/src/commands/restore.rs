@@ -47,13 +47,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { cluster, position, target, local_directory, scratch_directory, output } =
         arguments;
     let (source_config, start_time) = (cluster.load_config()?, Instant::now());
-    let archive = open_archive_at(&source_config, Some(position)).await?;
+    let (archive, _) = open_archive_at(&source_config, Some(position)).await?;
     archive.check_archived(position).await?;
     let database = RestoredDatabase::prepare(&source_config, position).await?;
     let target_path = match local_directory {
         Some(directory) => prepare_local_cluster(&directory, |config| {
             config.record_format.clone_from(&source_config.record_format);
             config.shard_count = source_config.shard_count;
+            // The new cluster gets its own certificate authority.
+            config.tls = source_config.tls.as_ref().map(|_| Default::default());
         })?,
         None => std::path::absolute(target.expect("clap requires --target without --dir"))?,
     };

@@ -1,5 +1,9 @@
 //! Trimming behind the archive, rebuilding from it, outages, and import, export and restore.
 
+mod commands;
+mod outages;
+mod ownership;
+
 use std::fs;
 use std::time::Duration;
 
@@ -47,10 +51,39 @@ async fn wait_for_replicas(
     .await
 }
 
-async fn wait_until_archived(client: &Client, position: Position) {
+pub async fn wait_until_archived(client: &Client, position: Position) {
     let is_archived =
         |replica: &ReplicaStatus| replica.archive.as_ref().unwrap().archived >= position;
     wait_for_replicas(client, "the log is archived", is_archived).await
+}
+
+/// Returns the cause of the problem `kind`, once a node reports it.
+async fn wait_for_problem(client: &Client, kind: &str) -> String {
+    wait_until(&format!("a node reports {kind}"), async || {
+        let mut problems = client.get_cluster_status().await.problems.into_iter();
+        problems.find(|entry| entry.problem.kind == kind).map(|entry| entry.problem.cause)
+    })
+    .await
+}
+
+/// Starts a cluster, and waits until `byte_count` bytes of records are archived.
+async fn start_with_history(byte_count: u64) -> (TestCluster, PageHistory) {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), shorten_intervals).await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    history.append_records(&client.open_writer().await.unwrap(), byte_count).await;
+    wait_until_archived(&client, history.end).await;
+    (cluster, history)
+}
+
+/// Restores the end of `history` from the archive of `source`, and compares every page.
+async fn assert_restore_matches(source: &TestCluster, history: &PageHistory) {
+    let layout = ClusterLayout { log_replica_count: 1, page_server_count: 1, ..Default::default() };
+    let restored = TestCluster::create(layout, shorten_intervals);
+    let (position, target) = (history.end.to_string(), restored.get_config_path());
+    let arguments = ["restore", "--position", &position, "--target", target.to_str().unwrap()];
+    source.run_command(&arguments).expect_success();
+    restored.start_and_wait().await;
+    history.assert_pages_match(&restored.connect(), history.end).await;
 }
 
 #[tokio::test]
@@ -141,28 +174,6 @@ async fn another_replica_uploads_when_any_one_is_down() {
         wait_until_archived(&client, history.end).await;
         cluster.start_and_wait().await;
     }
-}
-
-#[tokio::test]
-async fn new_log_never_continues_an_old_archive() {
-    let cluster = TestCluster::start_with(ClusterLayout::default(), shorten_intervals).await;
-    let client = cluster.connect();
-    let mut history = PageHistory::new();
-    history.append_records(&client.open_writer().await.unwrap(), 50_000).await;
-    wait_until_archived(&client, history.end).await;
-    cluster.list_nodes().into_iter().for_each(|node| cluster.wipe(node).unwrap());
-    for replica in &cluster.get_config().log_replicas {
-        fs::remove_file(surgepage_log_server::get_mark_path(cluster.get_config(), replica.id))
-            .unwrap();
-    }
-
-    cluster.start_and_wait().await;
-    PageHistory::new().append_records(&client.open_writer().await.unwrap(), 80_000).await;
-    wait_for_replicas(&client, "every replica refuses the archive", |replica| {
-        let error = &replica.archive.as_ref().unwrap().error;
-        error.as_ref().is_some_and(|error| error.contains("that this cluster does not have"))
-    })
-    .await;
 }
 
 #[tokio::test]

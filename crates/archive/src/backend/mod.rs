@@ -1,0 +1,278 @@
+//! Every request to the object store that an `[archive]` table names, with timeouts and retries.
+//!
+//! No call blocks its thread, even if the file system of a directory archive hangs.
+
+mod directory;
+mod s3;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use directory::STAGING_DIRECTORY;
+use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use surgepage_protocol::config::ArchiveConfig;
+use tokio::time::{Instant, sleep};
+
+use crate::ArchiveError;
+use crate::log_segment::LOG_DIRECTORY;
+use crate::owner::OWNER_DIRECTORY;
+use crate::snapshot::MANIFEST_DIRECTORY;
+
+/// Enough parallel requests for 700 MB/s at 60 MB/s for each connection.
+pub const MAX_WRITES_IN_FLIGHT: usize = 12;
+
+/// How many listings, deletions or small reads run at once.
+pub const MAX_SMALL_REQUESTS_IN_FLIGHT: usize = 64;
+
+/// How long the first attempt of an S3 request may receive nothing. Each timeout doubles it.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// An upload shows no progress before its reply, so its first attempt also gets the time for its
+/// bytes at this rate.
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 128 << 10;
+
+/// How long a request is retried after its first failure, unless the caller sets another time.
+const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// A request that only times out fails after this many attempts, whatever the retry timeout.
+const MAX_TIMEOUT_COUNT: u32 = 4;
+
+/// The reads of objects through one opened archive and its clones.
+#[derive(Debug, Default)]
+pub struct ReadCounters {
+    /// How many succeeded.
+    pub request_count: AtomicU64,
+    /// The bytes that they returned.
+    pub byte_count: AtomicU64,
+}
+
+/// An object store whose root is the archive's prefix.
+#[derive(Clone)]
+pub struct Backend {
+    store: Arc<dyn ObjectStore>,
+    /// The root, if it is a directory.
+    directory: Option<PathBuf>,
+    pub retry_timeout: Duration,
+    pub read_counters: Arc<ReadCounters>,
+}
+
+impl Backend {
+    /// Opens the store without a request. With `may_create`, a missing directory is created.
+    pub async fn open(config: ArchiveConfig, may_create: bool) -> Result<Self, ArchiveError> {
+        config.validate().map_err(ArchiveError::Invalid)?;
+        run_blocking(move || {
+            let (scheme, location) = config.url.split_once("://").unwrap_or_default();
+            if let ("s3", Some(endpoint), Some(credentials_file)) =
+                (scheme, &config.endpoint, &config.credentials_file)
+            {
+                let store = s3::open_store(&config, location, endpoint, credentials_file)?;
+                return Ok(Self::new(store, None));
+            }
+            let root = PathBuf::from(location);
+            if may_create {
+                directory::create_root(&root).map_err(ArchiveError::for_file(&root))?;
+            } else if !root.try_exists().map_err(ArchiveError::for_file(&root))? {
+                return Err(ArchiveError::NotCreated { url: config.url });
+            }
+            let store = LocalFileSystem::new_with_prefix(&root)?.with_automatic_cleanup(true);
+            Ok(Self::new(store, Some(root)))
+        })
+        .await
+    }
+
+    fn new(store: impl ObjectStore, directory: Option<PathBuf>) -> Self {
+        let (store, read_counters) = (Arc::new(store), Arc::default());
+        Self { store, directory, retry_timeout: DEFAULT_RETRY_TIMEOUT, read_counters }
+    }
+
+    /// A directory may share its disk with page reads, so it takes one write at a time.
+    pub fn get_max_writes_in_flight(&self) -> usize {
+        if self.directory.is_some() { 1 } else { MAX_WRITES_IN_FLIGHT }
+    }
+
+    /// Fails if a directory archive has disappeared. It would otherwise read as an empty one, from
+    /// which retention would conclude that no snapshot needs the packs.
+    pub async fn check_mounted(&self) -> Result<(), ArchiveError> {
+        let Some(root) = self.directory.clone() else { return Ok(()) };
+        run_blocking(move || {
+            directory::check_identity_file(&root).map_err(ArchiveError::for_file(&root))
+        })
+        .await
+    }
+
+    /// Returns whether the root holds log, snapshots or owners, with or without an identity.
+    pub async fn has_archive_directory(&self) -> Result<bool, ArchiveError> {
+        if self.directory.is_none() {
+            // Some servers create a bucket at its first write, and cannot list it before.
+            let path = Path::from(STAGING_DIRECTORY).join("first-write");
+            self.put(&path, Vec::new(), PutMode::Overwrite).await?;
+            self.delete(&path).await?;
+        }
+        let list = |timeout| wait_for_reply(timeout, self.store.list_with_delimiter(None));
+        let directories = self.retry_request(STALL_TIMEOUT, list).await?.common_prefixes;
+        let names = [LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY];
+        Ok(directories.iter().any(|directory| names.contains(&directory.as_ref())))
+    }
+
+    /// Returns the sorted directories that are directly under `path`.
+    pub async fn list_subdirectories(&self, path: &Path) -> Result<Vec<Path>, ArchiveError> {
+        let list = |timeout| wait_for_reply(timeout, self.store.list_with_delimiter(Some(path)));
+        let mut directories = self.retry_request(STALL_TIMEOUT, list).await?.common_prefixes;
+        directories.sort();
+        self.check_mounted().await.map(|()| directories)
+    }
+
+    /// Returns the sorted objects under `path`, or with `offset`, those that sort after it.
+    pub async fn list_objects(
+        &self,
+        path: &Path,
+        offset: Option<&Path>,
+    ) -> Result<Vec<ObjectMeta>, ArchiveError> {
+        let list = |timeout| match offset {
+            Some(offset) => collect_items(timeout, self.store.list_with_offset(Some(path), offset)),
+            None => collect_items(timeout, self.store.list(Some(path))),
+        };
+        let mut objects = self.retry_request(STALL_TIMEOUT, list).await?;
+        objects.sort_by(|left, right| left.location.cmp(&right.location));
+        self.check_mounted().await.map(|()| objects)
+    }
+
+    /// Returns the object at `path`, or a non-empty `range` of it.
+    pub async fn get(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes, ArchiveError> {
+        let download = |timeout| self.download_object(path, range.clone(), timeout);
+        let bytes = self.retry_request(STALL_TIMEOUT, download).await?;
+        self.read_counters.request_count.fetch_add(1, Relaxed);
+        self.read_counters.byte_count.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(bytes)
+    }
+
+    async fn download_object(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+        timeout: Duration,
+    ) -> Result<Bytes, ArchiveError> {
+        let options = GetOptions::new().with_range(range.clone());
+        match wait_for_reply(timeout, self.store.get_opts(path, options)).await {
+            Ok(reply) if self.directory.is_some() => Ok(reply.bytes().await?),
+            Ok(reply) => Ok(collect_items(timeout, reply.into_stream()).await?.concat().into()),
+            Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {
+                Err(ArchiveError::Missing { object: path.to_string() })
+            }
+            Err(error) => {
+                // The library has no distinct error for a range past the end.
+                if let (Some(range), ArchiveError::Store(_)) = (range, &error)
+                    && let Ok(object) = wait_for_reply(timeout, self.store.head(path)).await
+                    && object.size < range.end
+                {
+                    return Err(ArchiveError::corrupt(path, "it is truncated"));
+                }
+                Err(error)
+            }
+        }
+    }
+
+    /// Writes an object atomically and durably. It returns `false` if `mode` is
+    /// [`PutMode::Create`] and the object exists, which an earlier attempt may have caused.
+    pub async fn put(
+        &self,
+        path: &Path,
+        bytes: Vec<u8>,
+        mode: PutMode,
+    ) -> Result<bool, ArchiveError> {
+        if let Some(root) = self.directory.clone() {
+            let destination = root.join(path.as_ref());
+            return run_blocking(move || {
+                directory::write_file(&root, &destination, &bytes, &mode)
+                    .map_err(ArchiveError::for_file(&destination))
+            })
+            .await;
+        }
+        let transfer_time = Duration::from_secs(bytes.len() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        let payload = PutPayload::from(bytes);
+        let upload = |timeout| {
+            wait_for_reply(timeout, self.store.put_opts(path, payload.clone(), mode.clone().into()))
+        };
+        match self.retry_request(STALL_TIMEOUT + transfer_time, upload).await {
+            Err(ArchiveError::Store(object_store::Error::AlreadyExists { .. }))
+                if mode == PutMode::Create =>
+            {
+                Ok(false)
+            }
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Deletes the object at `path`, if it exists.
+    pub async fn delete(&self, path: &Path) -> Result<(), ArchiveError> {
+        let delete = |timeout| wait_for_reply(timeout, self.store.delete(path));
+        match self.retry_request(STALL_TIMEOUT, delete).await {
+            Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Calls `send_request` with a timeout until it succeeds, fails permanently or runs out of time.
+    async fn retry_request<T, Attempt: Future<Output = Result<T, ArchiveError>>>(
+        &self,
+        first_timeout: Duration,
+        send_request: impl Fn(Duration) -> Attempt,
+    ) -> Result<T, ArchiveError> {
+        if self.directory.is_some() {
+            // A system call cannot be cancelled, so each retry would block another thread.
+            return send_request(Duration::MAX).await;
+        }
+        let (mut timeout_count, mut delay, mut first_failure_time) = (0, MIN_RETRY_DELAY, None);
+        loop {
+            match send_request(first_timeout * (1 << timeout_count)).await {
+                Err(ArchiveError::Timeout(_)) if timeout_count + 1 < MAX_TIMEOUT_COUNT => {
+                    timeout_count += 1
+                }
+                Err(ArchiveError::Store(object_store::Error::Generic { .. }))
+                    if first_failure_time.get_or_insert_with(Instant::now).elapsed()
+                        < self.retry_timeout => {}
+                result => return result,
+            }
+            sleep(delay).await;
+            delay = (delay * 2).min(MAX_RETRY_DELAY);
+        }
+    }
+}
+
+async fn wait_for_reply<T>(
+    timeout: Duration,
+    reply: impl Future<Output = object_store::Result<T>>,
+) -> Result<T, ArchiveError> {
+    Ok(tokio::time::timeout(timeout, reply).await.map_err(|_| ArchiveError::Timeout(timeout))??)
+}
+
+/// Collects `stream`, with `timeout` for each item.
+async fn collect_items<T>(
+    timeout: Duration,
+    mut stream: BoxStream<'static, object_store::Result<T>>,
+) -> Result<Vec<T>, ArchiveError> {
+    let mut items = Vec::new();
+    while let Some(item) = wait_for_reply(timeout, stream.try_next()).await? {
+        items.push(item);
+    }
+    Ok(items)
+}
+
+async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, ArchiveError> + Send + 'static,
+) -> Result<T, ArchiveError> {
+    tokio::task::spawn_blocking(work).await.map_err(object_store::Error::from)?
+}

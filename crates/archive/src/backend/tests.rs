@@ -1,0 +1,69 @@
+use object_store::chunked::ChunkedStore;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+
+use super::*;
+
+const OBJECT_BYTES: usize = 1000;
+
+/// Returns a backend with one object, and its store, which sends each byte separately.
+async fn create_throttled_backend() -> (Backend, Arc<ThrottledStore<ChunkedStore>>, Path) {
+    let store = ChunkedStore::new(Arc::new(InMemory::new()), 1);
+    let store = Arc::new(ThrottledStore::new(store, ThrottleConfig::default()));
+    let (backend, path) = (Backend::new(store.clone(), None), Path::from("object"));
+    backend.put(&path, vec![1; OBJECT_BYTES], PutMode::Create).await.unwrap();
+    (backend, store, path)
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfers_may_take_minutes() {
+    let (backend, store, path) = create_throttled_backend().await;
+    store.config_mut(|config| {
+        config.wait_get_per_byte = Duration::from_secs(1);
+        config.wait_put_per_call = Duration::from_secs(100);
+    });
+    backend.put(&path, vec![2; OBJECT_BYTES], PutMode::Overwrite).await.unwrap();
+    assert_eq!(backend.get(&path, None).await.unwrap(), vec![2; OBJECT_BYTES]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_without_a_reply_is_retried_and_then_fails() {
+    let (backend, store, path) = create_throttled_backend().await;
+    store.config_mut(|config| config.wait_get_per_call = Duration::from_hours(24));
+    assert!(matches!(backend.get(&path, None).await, Err(ArchiveError::Timeout(_))));
+    let end_outage = async {
+        sleep(Duration::from_secs(1)).await;
+        store.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
+    };
+    assert_eq!(tokio::join!(backend.get(&path, None), end_outage).0.unwrap().len(), OBJECT_BYTES);
+}
+
+#[tokio::test]
+async fn s3_request_outlasts_a_series_of_503_replies() -> anyhow::Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let credentials_file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&credentials_file, "access_key_id = 'id'\nsecret_access_key = 'secret'")?;
+    let config = ArchiveConfig {
+        url: "s3://bucket/prefix".to_owned(),
+        endpoint: Some(format!("http://{}", listener.local_addr()?)),
+        credentials_file: Some(credentials_file.path().to_owned()),
+        ..ArchiveConfig::default()
+    };
+    tokio::spawn(async move {
+        for status in ["503 Slow Down"; 8].into_iter().chain(["200 OK"]) {
+            let (mut stream, _) = listener.accept().await?;
+            let mut lines = BufReader::new(&mut stream).lines();
+            while lines.next_line().await?.is_some_and(|line| !line.is_empty()) {}
+            let reply =
+                format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 4\r\n\r\nbody");
+            stream.write_all(reply.as_bytes()).await?;
+        }
+        anyhow::Ok(())
+    });
+    let mut backend = Backend::open(config, false).await?;
+    backend.retry_timeout = Duration::from_mins(1);
+    assert_eq!(backend.get(&"object".into(), None).await?, "body");
+    Ok(())
+}

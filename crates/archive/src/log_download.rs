@@ -1,0 +1,92 @@
+//! Brings a range of the archived log into a [`RecordSpill`].
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use surgepage_protocol::shard::ShardSet;
+
+use crate::record_spill::RecordSpill;
+use crate::{Archive, ArchiveError, Batch, ReconstructOptions, SEGMENT_BYTES, SegmentRange};
+
+const MAX_SEGMENT_READS_IN_FLIGHT: usize = 8;
+
+/// With over one in this many shards, whole segments are cheaper than ranged reads.
+const MIN_SHARD_LOG_SELECTIVITY: usize = 3;
+
+/// Adds the records of `shards` in `range` to `spill`, from the by-shard copy where there is one.
+pub async fn download_log(
+    archive: &Archive,
+    options: &ReconstructOptions,
+    shards: &ShardSet,
+    spill: &mut RecordSpill,
+    mut range: SegmentRange,
+) -> Result<(), ArchiveError> {
+    if shards.0.len() * MIN_SHARD_LOG_SELECTIVITY <= archive.identity.shard_count as usize {
+        for (chunk, chunk_range) in archive.list_chunks().await? {
+            let (start, end) = (chunk_range.start.max(range.start), chunk_range.end.min(range.end));
+            if start >= end {
+                continue;
+            }
+            download_segments(archive, options, spill, SegmentRange { end: start, ..range })
+                .await?;
+            let (shards, lengths) = (spill.filter_shards(shards, end), spill.list_lengths(shards));
+            match archive.download_chunk(chunk, &shards, spill, SegmentRange { start, end }).await {
+                Ok(()) => range.start = end,
+                Err(error)
+                    if error.is_damage() || matches!(error, ArchiveError::Missing { .. }) =>
+                {
+                    spill.truncate_shards(lengths);
+                    range.start = start;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+    download_segments(archive, options, spill, range).await
+}
+
+/// Adds the selected records in `range` to `spill`, from whole segments.
+pub async fn download_segments(
+    archive: &Archive,
+    options: &ReconstructOptions,
+    spill: &mut RecordSpill,
+    range: SegmentRange,
+) -> Result<(), ArchiveError> {
+    spill.set_window(range);
+    let SegmentRange { start: mut cursor, end } = range;
+    let read_count =
+        (spill.max_buffered_bytes / SEGMENT_BYTES as usize).clamp(1, MAX_SEGMENT_READS_IN_FLIGHT);
+    let mut previous_batches = Vec::new();
+    while cursor < end {
+        let mut segments = archive.list_next_segments(cursor).await?;
+        if segments.is_empty() {
+            return Err(archive.explain_missing_log(cursor, end).await);
+        }
+        segments.retain(|segment| segment.range.start < end);
+        let reads = segments.into_iter().map(|segment| archive.read_segment(segment.range));
+        let mut segments = stream::iter(reads).buffered(read_count);
+        while let Some(batches) = segments.try_next().await? {
+            check_overlap(&previous_batches, &batches)?;
+            for batch in &batches {
+                if batch.get_end() > cursor {
+                    options.format.split_batch(batch.start, &batch.bytes, spill).map_err(
+                        |error| ArchiveError::corrupt(format!("at position {cursor}"), error),
+                    )?;
+                    spill.flush_if_full()?;
+                    cursor = batch.get_end();
+                }
+            }
+            previous_batches = batches;
+        }
+    }
+    Ok(())
+}
+
+/// Fails if consecutive segments disagree, which only uploads of two different logs can cause.
+fn check_overlap(previous: &[Batch], next: &[Batch]) -> Result<(), ArchiveError> {
+    let mut pairs = (previous.iter())
+        .skip_while(|batch| batch.get_end() <= next[0].start)
+        .zip(next.iter().skip_while(|batch| batch.get_end() <= previous[0].start));
+    pairs.find(|(left, right)| left != right).map_or(Ok(()), |(batch, _)| {
+        let object = format!("under log/ at position {}", batch.start);
+        Err(ArchiveError::corrupt(object, "another segment holds different records there"))
+    })
+}

@@ -1,0 +1,169 @@
+//! Which log owns the archive.
+//!
+//! A copy of a configuration has the same cluster id, and a copy of the data directories also has
+//! the same log epoch. So the owner is an epoch together with the locations of its replicas. Each
+//! change is the next object under `owners/`, which the store lets only one writer create.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+
+use object_store::PutMode;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::archive::ArchiveStatus;
+use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::lineage::Lineage;
+
+use crate::archive::parse_name_fields;
+use crate::{Archive, ArchiveError};
+
+pub(crate) const OWNER_DIRECTORY: &str = "owners";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Owner {
+    epoch: u64,
+    addresses: BTreeMap<ReplicaId, String>,
+    /// Each replica's [`Claimant::directory`].
+    directories: BTreeMap<ReplicaId, String>,
+}
+
+/// A log replica that claims an archive for its log.
+pub struct Claimant {
+    id: ReplicaId,
+    addresses: BTreeMap<ReplicaId, String>,
+    /// The host name, path and inode of the data directory, which a copy of it does not share.
+    directory: String,
+}
+
+impl Claimant {
+    /// Describes the replica `id` of `config`, whose files are in `data_directory`.
+    pub fn new(
+        config: &ClusterConfig,
+        id: ReplicaId,
+        data_directory: &std::path::Path,
+    ) -> Result<Self, ArchiveError> {
+        let to_error = ArchiveError::for_file(data_directory);
+        let path = data_directory.canonicalize().map_err(&to_error)?;
+        let inode = path.metadata().map_err(&to_error)?.ino();
+        let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let directory = format!("{host_name}:{}:{inode}", path.display());
+        Ok(Self { id, addresses: list_addresses(config), directory })
+    }
+
+    /// Returns `owner` with this replica's epoch and location, if the replica belongs to it.
+    fn update_owner(&self, mut owner: Owner, lineage: &Lineage) -> Result<Owner, ArchiveError> {
+        let owner_addresses = Vec::from_iter(owner.addresses.values().cloned());
+        if !lineage.includes_epoch(owner.epoch) {
+            return Err(ArchiveError::OtherLog { owner_addresses });
+        }
+        if !self.addresses.values().any(|address| owner_addresses.contains(address))
+            && owner.directories.get(&self.id) != Some(&self.directory)
+        {
+            return Err(ArchiveError::OtherReplicas { owner_addresses });
+        }
+        owner.epoch = lineage.get_epoch();
+        owner.addresses.insert(self.id, self.addresses[&self.id].clone());
+        owner.directories.insert(self.id, self.directory.clone());
+        Ok(owner)
+    }
+}
+
+fn list_addresses(config: &ClusterConfig) -> BTreeMap<ReplicaId, String> {
+    config.log_replicas.iter().map(|replica| (replica.id, replica.address.clone())).collect()
+}
+
+impl Archive {
+    /// Fails if the archive has an owner other than the log of `claimant`, which has `lineage`.
+    /// Returns whether there is an owner with the current epoch.
+    pub async fn check_owner(
+        &self,
+        claimant: &Claimant,
+        lineage: &Lineage,
+    ) -> Result<bool, ArchiveError> {
+        let (_, Some(owner)) = self.read_owner().await? else { return Ok(false) };
+        Ok(owner.epoch == claimant.update_owner(owner, lineage)?.epoch)
+    }
+
+    /// Like [`Self::check_owner`], and records the epoch and the location of `claimant`.
+    pub async fn claim_ownership(
+        &self,
+        claimant: &Claimant,
+        lineage: &Lineage,
+    ) -> Result<(), ArchiveError> {
+        let first_owner = Owner { addresses: claimant.addresses.clone(), ..Owner::default() };
+        self.change_owner(|owner| {
+            claimant.update_owner(owner.unwrap_or_else(|| first_owner.clone()), lineage)
+        })
+        .await
+    }
+
+    /// Declares that the owning log has moved to the replicas of `config`, which have `lineage`.
+    pub async fn move_ownership(
+        &self,
+        config: &ClusterConfig,
+        lineage: &Lineage,
+    ) -> Result<(), ArchiveError> {
+        self.change_owner(|owner| {
+            let (owner, addresses) = (owner.unwrap_or_default(), list_addresses(config));
+            if !lineage.includes_epoch(owner.epoch) {
+                let owner_addresses = owner.addresses.into_values().collect();
+                Err(ArchiveError::OtherLog { owner_addresses })
+            } else if owner.addresses == addresses {
+                Ok(owner)
+            } else {
+                Ok(Owner { addresses, directories: BTreeMap::new(), ..owner })
+            }
+        })
+        .await
+    }
+
+    /// Returns how far this archive is known to hold the log of the replica that has `status`.
+    pub fn get_verified_end(&self, status: &ReplicaStatus) -> Result<Position, ArchiveError> {
+        let ArchiveStatus { archive_id, archived, error, .. } =
+            status.archive.clone().unwrap_or_default();
+        let (url, replica) = (&self.config.url, status.id);
+        match (archive_id, error) {
+            (Some(id), _) if id != self.get_id() => Err(ArchiveError::Invalid(format!(
+                "the archive at {url} has the identity {}, but log replica {replica} uses {id}",
+                self.get_id()
+            ))),
+            (None, Some(error)) => Err(ArchiveError::Invalid(format!(
+                "log replica {replica} has not verified the archive: {error}"
+            ))),
+            _ => Ok(archived.max(status.trimmed)),
+        }
+    }
+
+    /// Applies the idempotent `change` to the newest owner atomically.
+    async fn change_owner(
+        &self,
+        change: impl Fn(Option<Owner>) -> Result<Owner, ArchiveError>,
+    ) -> Result<(), ArchiveError> {
+        loop {
+            let (generation, owner) = self.read_owner().await?;
+            let new_owner = change(owner.clone())?;
+            if owner.as_ref() == Some(&new_owner) {
+                return Ok(());
+            }
+            self.write_json(&build_owner_path(generation + 1), &new_owner, PutMode::Create).await?;
+        }
+    }
+
+    /// Returns the newest generation, or 0, and its owner.
+    async fn read_owner(&self) -> Result<(u64, Option<Owner>), ArchiveError> {
+        let objects = self.list_directory(&OWNER_DIRECTORY.into()).await?;
+        match objects.iter().rev().find_map(|object| parse_name_fields(&object.location)) {
+            Some([generation]) => {
+                Ok((generation, self.find_json(&build_owner_path(generation)).await?))
+            }
+            None => Ok((0, None)),
+        }
+    }
+}
+
+fn build_owner_path(generation: u64) -> Path {
+    format!("{OWNER_DIRECTORY}/{generation:016x}").into()
+}

@@ -1,0 +1,117 @@
+//! The owner of an archive, and segments of two logs.
+
+use std::fs;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use surgepage_archive::{Archive, Claimant, LogChecksums, LogUploader};
+use surgepage_format::Position;
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
+use surgepage_protocol::lineage::{Lineage, Origin};
+
+use crate::fixture::{Fixture, assert_error};
+
+/// Returns the replica `id` of a log at `hosts`, whose data directory is named after its host.
+fn build_claimant(fixture: &Fixture, hosts: &[&str], id: u8) -> Claimant {
+    let replicas = hosts.iter().enumerate().map(|(id, host)| {
+        toml::from_str(&format!("id = {id}\naddress = '{host}:1'\ndata_directory = ''")).unwrap()
+    });
+    let config = ClusterConfig { log_replicas: replicas.collect(), ..fixture.config.clone() };
+    let directory = fixture.directory.path().join(hosts[usize::from(id)]);
+    fs::create_dir_all(&directory).unwrap();
+    Claimant::new(&config, ReplicaId(id.into()), &directory).unwrap()
+}
+
+fn build_lineage(epochs: &[u64]) -> Lineage {
+    let mut lineage = Lineage::default();
+    epochs.iter().for_each(|&epoch| lineage.start_term(Position(0), Origin { epoch, term: 1 }));
+    lineage
+}
+
+pub async fn check_concurrent_claims(fixture: &Fixture) {
+    let claimant = build_claimant(fixture, &["a"], 0);
+    let claim =
+        async |epoch| fixture.archive.claim_ownership(&claimant, &build_lineage(&[epoch])).await;
+    let (winners, losers): (Vec<_>, _) =
+        join_all((1..=16).map(&claim)).await.into_iter().partition(Result::is_ok);
+    assert_eq!(winners.len(), 1);
+    losers.into_iter().for_each(|result| assert_error(result, "belongs to another log"));
+}
+
+#[tokio::test]
+async fn one_of_concurrent_logs_becomes_the_owner() -> Result<()> {
+    check_concurrent_claims(&Fixture::create().await?).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn ownership_follows_replaced_replicas_and_a_forced_recovery() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    let claim = async |hosts: [&str; 3], id, epochs: &[u64]| {
+        let claimant = build_claimant(&fixture, &hosts, id);
+        fixture.archive.claim_ownership(&claimant, &build_lineage(epochs)).await
+    };
+    claim(["a", "b", "c"], 2, &[7]).await?;
+    assert_error(claim(["x", "y", "z"], 0, &[7, 8]).await, "the log replicas at a:1, b:1, c:1");
+    claim(["x", "b", "c"], 0, &[7]).await?;
+    claim(["x", "y", "c"], 1, &[7]).await?;
+    claim(["x", "y", "z"], 2, &[7]).await?;
+    claim(["x", "y", "z"], 0, &[7, 8]).await?;
+    assert_error(claim(["x", "y", "z"], 1, &[7]).await, "belongs to another log");
+    Ok(())
+}
+
+#[tokio::test]
+async fn object_of_another_archive_with_the_same_cluster_id_is_refused() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    let twin_directory = fixture.directory.path().join("twin");
+    let archive = Some(ArchiveConfig::for_directory(&twin_directory));
+    let twin =
+        Archive::open_or_create(&ClusterConfig { archive, ..fixture.config.clone() }).await?;
+    for archive in [&twin, &fixture.archive] {
+        archive.put_object("name", "contents".into()).await?;
+    }
+    fs::copy(twin_directory.join("objects/name"), &fixture.list_files("objects")[0])?;
+    assert_error(fixture.archive.get_object("name").await, "name belongs to another archive");
+    Ok(())
+}
+
+#[tokio::test]
+async fn segments_of_two_logs_are_never_combined() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..100, 100).await?;
+    let (start, end) = (fixture.get_position(0), fixture.get_position(100));
+    let upload_other_log = async |length: u64| {
+        let mut uploader = LogUploader::new(fixture.archive.clone(), start);
+        let mut segment = uploader.start_segment();
+        segment.push_batch(&vec![1; length as usize]);
+        uploader.submit_segment(segment).await?;
+        uploader.finish().await
+    };
+    assert_error(upload_other_log(end.bytes_since(start)).await, "exists with other contents");
+    fixture.assert_pages_match(100).await?;
+    upload_other_log(end.bytes_since(start) + 1).await?;
+    assert_error(fixture.read_pages(&fixture.archive, end).await, "holds different records");
+    Ok(())
+}
+
+#[tokio::test]
+async fn header_tells_whether_a_segment_holds_the_same_batches() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..300, 100).await?;
+    let (archive, start) = (&fixture.archive, fixture.get_position(0));
+    let (segments, mut checksums) =
+        (archive.list_segments_after(start).await?, LogChecksums::new(start));
+    for segment in &segments {
+        for batch in archive.read_segment(segment.range).await? {
+            let mut bytes = batch.bytes.to_vec();
+            bytes[0] ^= u8::from(batch.start == fixture.get_position(150));
+            checksums.push_batch(&bytes);
+        }
+    }
+    let expected = (segments.iter())
+        .map(|segment| (*segment, checksums.find_checksum(segment.range).unwrap()));
+    assert_eq!(archive.find_mismatched_segments(expected.collect()).await?, [segments[1].range]);
+    Ok(())
+}

@@ -1,0 +1,260 @@
+//! Compares the archive with this replica's log, so that it trims only what is really archived.
+
+use std::time::Duration;
+
+use surgepage_archive::{
+    Archive, ArchiveError, Claimant, LogChecksums, SegmentBuilder, SegmentRange, StoredSegment,
+};
+use surgepage_format::Position;
+use surgepage_log::Replica;
+use surgepage_log::entry::Entry;
+use surgepage_log::storage::{ReadError, ReadStart};
+use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
+use tokio::time::sleep;
+
+use crate::LogHandle;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A replica that is current for this many polls has all the log that was saved before the first.
+const SETTLED_POLL_COUNT: u32 = 100;
+
+/// Of the segments from before this process saw the log, only this many newest are downloaded. Their
+/// uploaders had compared the older ones with the same log.
+const MAX_DOWNLOAD_COUNT: usize = 8;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum UploadError {
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error("cannot read the log after the archived position {0}: {1}")]
+    Read(Position, ReadError),
+    #[error(
+        "the archive holds log up to position {0} that this cluster does not have; restore the \
+         archive into a new cluster, or configure a new archive url"
+    )]
+    Diverged(Position),
+    #[error(
+        "the archive has lost objects under log/ up to position {0}; put them back, or start a new \
+         archive"
+    )]
+    LostLog(Position),
+}
+
+impl UploadError {
+    /// Returns whether the archive is known to belong to another log.
+    pub fn is_conflict(&self) -> bool {
+        use ArchiveError::{OtherLog, OtherReplicas};
+        matches!(self, Self::Diverged(_) | Self::Archive(OtherLog { .. } | OtherReplicas { .. }))
+    }
+}
+
+/// An archive that this replica's log owns.
+pub(super) struct OwnedArchive<'a> {
+    handle: &'a LogHandle,
+    claimant: Claimant,
+    pub archive: Archive,
+    /// The end of the archived log that is known to equal the replica's.
+    pub archived: Position,
+}
+
+impl<'a> OwnedArchive<'a> {
+    /// Opens the archive, checks that it holds this replica's log, and claims it.
+    pub async fn open(handle: &'a LogHandle) -> Result<Self, UploadError> {
+        let (config, id) = (handle.get_config(), handle.get_id());
+        let own_config = config.log_replicas.iter().find(|replica| replica.id == id);
+        let directory = &own_config.expect("a running replica is configured").data_directory;
+        let claimant = Claimant::new(config, id, directory)?;
+        let archive = open_or_create_archive(handle).await?;
+        let last_end = archive.find_last_segment_end().await?;
+        let status = handle.get_status();
+        handle
+            .0
+            .archive
+            .update_health(handle, |health| health.is_behind = status.log_end < last_end);
+        while get_lineage(handle).get_epoch() == ANY_EPOCH {
+            wait_for_log(handle).await;
+        }
+        archive.check_owner(&claimant, &get_lineage(handle)).await?;
+        wait_until_saved(handle, last_end).await?;
+        let trimmed = handle.get_status().trimmed;
+        if trimmed > last_end && trimmed > archive.find_last_segment_end().await? {
+            return Err(UploadError::LostLog(trimmed));
+        }
+        let archived = trimmed.max(archive.read_log_start().await?);
+        let mut owned = Self { handle, claimant, archive, archived };
+        owned.verify_new_segments().await?;
+        owned.archive.claim_ownership(&owned.claimant, &get_lineage(handle)).await?;
+        Ok(owned)
+    }
+
+    /// Checks that the archive is the same one, is still this log's, and still reaches `archived`.
+    pub async fn check_ownership(&mut self) -> Result<(), UploadError> {
+        let (archive, lineage) = (&self.archive, get_lineage(self.handle));
+        archive.check_identity().await?;
+        let (is_recorded, last_segments) = tokio::try_join!(
+            archive.check_owner(&self.claimant, &lineage),
+            archive.list_next_segments(Position(self.archived.0.saturating_sub(1))),
+        )?;
+        if !is_recorded {
+            archive.claim_ownership(&self.claimant, &lineage).await?;
+        }
+        if last_segments.is_empty() {
+            let log_start = archive.read_log_start().await?;
+            if log_start < self.archived {
+                return Err(UploadError::LostLog(self.archived));
+            }
+            wait_until_saved(self.handle, log_start).await?;
+            self.archived = log_start;
+        }
+        Ok(())
+    }
+
+    /// Advances `archived` over the segments of other uploaders, and repairs damaged ones.
+    pub async fn verify_new_segments(&mut self) -> Result<(), UploadError> {
+        let segments = self.archive.list_segments_after(self.archived).await?;
+        let Some(end) = segments.last().map(|last| last.range.end) else { return Ok(()) };
+        wait_until_saved(self.handle, end).await?;
+        extend_checksums(self.handle, end).await;
+        let checksums = self.handle.0.archive.checksums.lock().await;
+        let (mut known, mut suspects) = (Vec::new(), Vec::new());
+        for (index, &segment) in segments.iter().enumerate() {
+            let StoredSegment { range, object_bytes } = segment;
+            if let Some(checksum) = checksums.find_checksum(range) {
+                known.push((segment, checksum));
+            } else if index + MAX_DOWNLOAD_COUNT >= segments.len()
+                || object_bytes <= range.end.bytes_since(range.start)
+            {
+                suspects.push(range);
+            }
+        }
+        drop(checksums);
+        suspects.extend(self.archive.find_mismatched_segments(known).await?);
+        for range in suspects {
+            self.compare_segment(range).await?;
+            self.handle.0.archive.record_step();
+        }
+        self.archived = end;
+        Ok(())
+    }
+
+    /// Downloads a segment, and compares the part of it that the replica has not trimmed.
+    async fn compare_segment(&self, range: SegmentRange) -> Result<(), UploadError> {
+        let start = range.start.max(self.handle.get_status().trimmed).min(range.end);
+        let mut own_segment = SegmentBuilder::new(start);
+        fill_segment(self.handle, &mut own_segment, range.end).await?;
+        let batches = match self.archive.read_segment(range).await {
+            Err(error) if error.is_damage() && own_segment.get_end() == range.end => {
+                tracing::warn!(%error, "uploading a damaged segment again");
+                return Ok(self.archive.replace_segment(own_segment).await?);
+            }
+            result => result?,
+        };
+        let mut archived_segment = SegmentBuilder::new(start);
+        for batch in batches.iter().filter(|batch| batch.start >= start) {
+            archived_segment.push_batch(&batch.bytes);
+        }
+        let is_equal = own_segment == archived_segment && own_segment.get_end() == range.end;
+        is_equal.then_some(()).ok_or(UploadError::Diverged(range.end))
+    }
+}
+
+/// Only the leader of a log that never had a writer creates the archive. For any other log, a
+/// missing archive may be unmounted, and a second one would let the replicas trim.
+async fn open_or_create_archive(handle: &LogHandle) -> Result<Archive, ArchiveError> {
+    let config = handle.get_config();
+    loop {
+        let (is_leader, is_unused) =
+            handle.inspect_replica(|replica| (replica.is_leader(), replica.is_log_unused()));
+        if is_leader && is_unused {
+            return Archive::open_or_create(config).await;
+        }
+        match Archive::open(config).await {
+            Err(ArchiveError::NotCreated { .. }) if is_unused => wait_for_log(handle).await,
+            result => return result,
+        }
+    }
+}
+
+fn get_lineage(handle: &LogHandle) -> Lineage {
+    handle.inspect_replica(|replica| replica.get_log().get_state().get_lineage().clone())
+}
+
+/// Sleeps once, for a reason that is not the archive.
+async fn wait_for_log(handle: &LogHandle) {
+    sleep(POLL_INTERVAL).await;
+    handle.0.archive.record_step();
+}
+
+/// Waits until the replica has the `archived` position. It fails if the log service has lost it.
+async fn wait_until_saved(handle: &LogHandle, archived: Position) -> Result<(), UploadError> {
+    let mut current_poll_count = 0;
+    while current_poll_count < SETTLED_POLL_COUNT {
+        let status = handle.inspect_replica(Replica::get_status);
+        if !status.is_recovering && status.saved >= archived {
+            return Ok(());
+        }
+        let lacks_log = status.is_current && status.leader.is_some() && status.log_end < archived;
+        current_poll_count = if lacks_log { current_poll_count + 1 } else { 0 };
+        wait_for_log(handle).await;
+    }
+    Err(UploadError::Diverged(archived))
+}
+
+/// Adds the saved batches up to `max_end` to `segment`, until it is full.
+pub(super) async fn fill_segment(
+    handle: &LogHandle,
+    segment: &mut SegmentBuilder,
+    max_end: Position,
+) -> Result<(), UploadError> {
+    while !segment.is_full() && segment.get_end() < max_end {
+        let start = segment.get_end();
+        let entries = handle.read_entries(ReadStart::AfterPosition(start)).await;
+        let entries = entries.map_err(|error| UploadError::Read(start, error))?;
+        for batch in entries.iter().flat_map(Entry::iterate_batches) {
+            if batch.start == segment.get_end() && batch.get_end() <= max_end && !segment.is_full()
+            {
+                segment.push_batch(batch.records);
+            }
+        }
+        if segment.get_end() == start {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Computes the checksums of the saved log while it is still in memory. It never returns.
+pub(super) async fn follow_saved_log(handle: &LogHandle) {
+    let mut saved_position = handle.watch_saved_position();
+    while saved_position.changed().await.is_ok() {
+        let saved = *saved_position.borrow_and_update();
+        extend_checksums(handle, saved).await;
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn extend_checksums(handle: &LogHandle, end: Position) {
+    let mut checksums = handle.0.archive.checksums.lock().await;
+    checksums.discard_before(handle.0.archive.status.borrow().archived);
+    while checksums.get_end() < end {
+        let start = checksums.get_end();
+        let (entries, saved) = handle.inspect_replica(|replica| {
+            let log = replica.get_log();
+            (
+                log.read_committed(ReadStart::AfterPosition(start), 1 << 20),
+                log.get_commit().position,
+            )
+        });
+        for batch in entries.iter().flatten().flat_map(Entry::iterate_batches) {
+            if batch.start == checksums.get_end() {
+                checksums.push_batch(batch.records);
+            }
+        }
+        if checksums.get_end() == start {
+            // The entries have left memory, so their segments are compared by downloads.
+            *checksums = LogChecksums::new(saved);
+            return;
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! A page server's access to the archive, which it trusts only as far as its log's leader does.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use surgepage_archive::Archive;
+use surgepage_format::Position;
+use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::shard::ShardMap;
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use super::TransferError;
+use crate::server::Server;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const STALL_PROBLEM: &str = "archive_stalled";
+
+/// From this many workers on, snapshots are staggered and the log is also archived by shard. In a
+/// smaller cluster, each server's part of that sorting would be a large share of its work.
+const LARGE_CLUSTER_WORKER_COUNT: usize = 64;
+
+pub(super) fn is_large_cluster(map: &ShardMap) -> bool {
+    let worker_counts = map.servers.iter().map(|server| usize::from(server.worker_count));
+    worker_counts.sum::<usize>() >= LARGE_CLUSTER_WORKER_COUNT
+}
+
+/// Opens the archive, unless the log replicas use another one or refuse it.
+pub(super) async fn open_archive(server: &Server) -> Result<Archive, TransferError> {
+    let archive = report_stall(server, Archive::open(&server.config)).await?;
+    find_verified_end(server, &archive).await.map(|_| archive)
+}
+
+/// Returns how far `archive` holds this cluster's log.
+pub(super) async fn find_verified_end(
+    server: &Server,
+    archive: &Archive,
+) -> Result<Position, TransferError> {
+    Ok(archive.get_verified_end(&server.client.call_leader(&GetReplicaStatus {}).await?)?)
+}
+
+pub(super) async fn wait_until_archived(
+    server: &Server,
+    archive: &Archive,
+    position: Position,
+) -> Result<(), TransferError> {
+    while find_verified_end(server, archive).await? < position {
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Runs a reconstruction away from the main thread, which accepts connections.
+pub(super) async fn run_on_new_thread(
+    run: impl AsyncFnOnce() -> Result<(), TransferError> + Send + 'static,
+) -> Result<(), TransferError> {
+    let (sender, result) = oneshot::channel();
+    std::thread::Builder::new().name("archive-load".into()).spawn(move || {
+        let runtime = Builder::new_current_thread().enable_all().build();
+        sender.send(runtime.map(|runtime| runtime.block_on(run())))
+    })?;
+    result.await.expect("the reconstruction does not panic")?
+}
+
+/// Waits for a short `request` to the archive, and shows a problem while it is overdue.
+pub(super) async fn report_stall<T>(server: &Server, request: impl Future<Output = T>) -> T {
+    let mut request = pin!(request);
+    if let Ok(result) = timeout(STALL_TIMEOUT, &mut request).await {
+        return result;
+    }
+    let cause = format!("the archive has not answered for over {STALL_TIMEOUT:?}");
+    server.problems.set_problem(Problem::new(STALL_PROBLEM, Impact::Degraded, cause));
+    let result = request.await;
+    server.problems.clear_problem(STALL_PROBLEM);
+    result
+}
+
+/// Shows the error of `result` as the problem `kind`, or clears that problem.
+pub(super) fn report_result(
+    server: &Server,
+    kind: &'static str,
+    result: &Result<(), TransferError>,
+) {
+    match result {
+        Ok(()) => server.problems.clear_problem(kind),
+        Err(error) => server.problems.set_problem(Problem::new(kind, Impact::Degraded, error)),
+    }
+}

@@ -1,0 +1,120 @@
+//! Unusual and damaged inputs of `import`, `export`, `restore` and `archive`.
+
+use std::fs;
+
+use surgepage_client::{ClusterConfig, Position};
+use surgepage_format::PAGE_SIZE;
+use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+
+use super::{shorten_intervals, start_with_history, wait_until_archived};
+use crate::harness::{BINARY, TIMEOUT, TestCluster};
+use crate::page_history::PageHistory;
+
+#[tokio::test]
+async fn import_refuses_a_damaged_export() {
+    let (source, history) = start_with_history(200_000).await;
+    let directory = source.directory.path().join("export");
+    let directory_text = directory.to_str().unwrap();
+    source.run_command(&["export", "--output", directory_text]).expect_success();
+    let target = TestCluster::create(ClusterLayout::default(), |_| {});
+    let assert_refused = |cause| {
+        target.run_command(&["import", directory_text]).expect_error(2, cause);
+        source.run_command(&["import", directory_text, "--online"]).expect_error(2, cause);
+    };
+    let (path, other_path) = (directory.join("1"), directory.join("2"));
+    let original = fs::read(&path).unwrap();
+    let (mut changed, mut rotated) = (original.clone(), original.clone());
+    changed[original.len() / 2] ^= 1;
+    rotated.rotate_right(PAGE_SIZE);
+    for (contents, cause) in [
+        (&changed[..], "export/1: according to export.json, the file fails its checksum"),
+        (&rotated[..], "fails its checksum"),
+        (&original[..original.len() - PAGE_SIZE], "pages instead of"),
+        (&[], "is missing or empty"),
+    ] {
+        fs::write(&path, contents).unwrap();
+        assert_refused(cause);
+    }
+    fs::remove_file(&path).unwrap();
+    fs::write(&other_path, [1; PAGE_SIZE]).unwrap();
+    assert_refused("is missing or empty");
+    fs::write(&path, &original).unwrap();
+    assert_refused("is not part of the export");
+    assert_eq!(source.connect().get_saved_position().await.unwrap(), history.end);
+
+    // A copy that has lost its holes is intact.
+    fs::remove_file(other_path).unwrap();
+    target.run_command(&["import", directory_text]).expect_success();
+}
+
+#[tokio::test]
+async fn archive_commands_need_no_certificates_and_restore_keeps_tls() {
+    let source = TestCluster::start_with(ClusterLayout::default(), |config| {
+        shorten_intervals(config);
+        config.tls = Some(Default::default());
+    })
+    .await;
+    let (client, mut history) = (source.connect(), PageHistory::new());
+    history.append_records(&client.open_writer().await.unwrap(), 50_000).await;
+    wait_until_archived(&client, history.end).await;
+    source.kill_all();
+    let [certificates, export, restored] = ["certificates", "export", "restored"]
+        .map(|name| source.directory.path().join(name).display().to_string());
+    fs::remove_dir_all(certificates).unwrap();
+
+    let position = history.end.to_string();
+    source.run_command(&["archive", "range"]).expect_success();
+    source.run_command(&["archive", "position", "2999-01-01T00:00:00Z"]).expect_success();
+    source
+        .run_command(&["export", "--output", &export])
+        .expect_error(1, &format!("--position {position}"));
+    source.run_command(&["export", "--output", &export, "--position", &position]).expect_success();
+    source.run_command(&["restore", "--dir", &restored, "--position", &position]).expect_success();
+    let restored = start_restored_cluster(&restored).await;
+    assert!(restored.get_config().tls.is_some());
+    let client = restored.create_client().unwrap().with_timeout(TIMEOUT);
+    history.assert_pages_match(&client, history.end).await;
+}
+
+async fn start_restored_cluster(directory: &str) -> LocalCluster {
+    let mut cluster = LocalCluster::open(BINARY.as_ref(), directory.as_ref()).unwrap();
+    cluster.reserve_ports();
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn positions_above_the_signed_range_are_restored_exported_and_imported() {
+    let start_position = Position((1 << 63) + 12_345);
+    let edit_config = |config: &mut ClusterConfig| {
+        shorten_intervals(config);
+        config.start_position = start_position;
+    };
+    let source = TestCluster::start_with(ClusterLayout::default(), edit_config).await;
+    let mut history = PageHistory::new();
+    history.end = start_position;
+    history.append_records(&source.connect().open_writer().await.unwrap(), 50_000).await;
+    source.stop_all().await.unwrap();
+    source.start_and_wait().await;
+    let [export, restored] =
+        ["export", "restored"].map(|name| source.directory.path().join(name).display().to_string());
+    let position = history.end.to_string();
+    assert!(source.run_command(&["status", "--json"]).expect_success().contains(&position));
+    // The second run reads the position that the first has written.
+    for _ in 0..2 {
+        source
+            .run_command(&["restore", "--dir", &restored, "--position", &position])
+            .expect_success();
+    }
+    let restored = start_restored_cluster(&restored).await;
+    let client = restored.create_client().unwrap().with_timeout(TIMEOUT);
+    history.assert_pages_match(&client, history.end).await;
+
+    let summary = source.run_command(&["export", "--output", &export, "--json"]).expect_json();
+    assert_eq!(summary["position"], history.end.0);
+    let imported = TestCluster::create(ClusterLayout::default(), edit_config);
+    imported.run_command(&["import", &export]).expect_success();
+    imported.start_and_wait().await;
+    history.assert_copy_matches(&imported.connect(), start_position, history.end).await;
+}
