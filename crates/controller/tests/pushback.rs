@@ -185,3 +185,60 @@ fn writers_get_the_rate_at_which_the_most_current_copy_receives() {
 fn copy_that_receives_nothing_does_not_slow_writers_while_another_is_current() {
     assert_eq!(simulate_log_streams([Some(1), Some(2000)]), (1000, Duration::ZERO));
 }
+
+fn create_limiter_without(resource: Resource) -> WriteLimiter<u64> {
+    let (mut limiter, mut report) = (create_limiter(1), create_report(0, 0));
+    report.limits.push(ResourceLimit { resource, position_limit: Position(0), window_bytes: 100 });
+    limiter.handle_report(Duration::ZERO, Position(0), &report);
+    limiter
+}
+
+#[test]
+fn truncation_passes_only_the_limits_that_it_frees() {
+    let (now, writer) = (Duration::ZERO, WriterId(1));
+    for (resource, log_end, is_admitted) in [
+        (Resource::Memory, BOUND - 30, true),
+        (Resource::Memory, BOUND - 29, false),
+        (Resource::DiskSpace, 0, true),
+        (Resource::LogSpace, 0, false),
+        (Resource::PageChain, 0, false),
+    ] {
+        let mut limiter = create_limiter_without(resource);
+        let result = limiter.try_admit_truncation(now, Position(log_end), writer, 30, false);
+        assert_eq!(result.is_some(), is_admitted, "{resource} at {log_end}");
+    }
+}
+
+#[test]
+fn truncation_follows_its_writers_appends_within_a_bounded_reserve() {
+    let (mut limiter, log_end) = (create_limiter_without(Resource::Memory), Position(0));
+    for (writer, append) in [(1, 5), (2, 9), (1, 6)] {
+        limiter.enqueue_append(Duration::ZERO, WriterId(writer), 100_000, append);
+    }
+    let mut admit = |seconds, writer, byte_count, has_page_records| {
+        let now = Duration::from_secs(seconds);
+        limiter.try_admit_truncation(now, log_end, WriterId(writer), byte_count, has_page_records)
+    };
+    assert_eq!(admit(0, 1, 30, false), Some(vec![5, 6]));
+    assert_eq!(admit(0, 3, 30, false), None);
+    assert_eq!(admit(10, 2, 30, false), None);
+    assert_eq!(admit(10, 3, 100_000, true), None);
+    assert_eq!(admit(10, 3, 100_000, false), Some(vec![]));
+}
+
+#[test]
+fn exhausted_resource_is_a_stall_until_it_is_freed() {
+    use Resource::{DiskSpace, LogSpace, Memory, PageChain, ReceiveLag, ReplayCpu};
+    for resource in [Memory, DiskSpace, PageChain, ReplayCpu, LogSpace, ReceiveLag] {
+        let (mut limiter, mut report) = (create_limiter(1), create_report(0, 0));
+        let limit = ResourceLimit { resource, position_limit: Position(0), window_bytes: 100 };
+        report.limits.push(limit);
+        let stall = Some((Some(create_worker_id(0)), resource));
+        let steps = [(0, &report, None), (3, &report, stall), (4, &create_report(0, 0), None)];
+        for (seconds, report, expected) in steps {
+            limiter.handle_report(Duration::from_secs(seconds), Position(0), report);
+            limiter.handle_tick(Duration::from_secs(seconds), Position(0));
+            assert_eq!(limiter.find_stall(), expected, "after {seconds} s");
+        }
+    }
+}

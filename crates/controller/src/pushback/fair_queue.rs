@@ -103,6 +103,18 @@ impl<T> FairQueue<T> {
         self.evicted_items.pop_front().map(|(_, item)| item)
     }
 
+    /// Returns the total size of the items of `writer`.
+    pub fn sum_writer_bytes(&self, writer: WriterId) -> u64 {
+        let queue = self.writers.get(&writer);
+        queue.map_or(0, |queue| queue.memory_bytes - ITEM_OVERHEAD_BYTES * queue.items.len() as u64)
+    }
+
+    /// Removes the items of `writer`, and returns them in order.
+    pub fn take_writer_items(&mut self, writer: WriterId) -> Vec<T> {
+        let items = self.remove_writer(writer).into_iter().flat_map(|queue| queue.items);
+        items.map(|(_, item)| item).collect()
+    }
+
     fn insert_writer(&mut self, writer: WriterId, queue: WriterQueue<T>) {
         if queue.items.is_empty() {
             if self.idle_start_tags.len() == Self::MAX_IDLE_WRITERS {

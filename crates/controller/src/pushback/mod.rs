@@ -9,6 +9,8 @@
 mod fair_queue;
 mod in_sync;
 mod receive_lag;
+mod stall;
+mod truncation;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -22,6 +24,9 @@ use surgepage_protocol::{ServiceError, WorkerId, WriterId};
 
 use self::fair_queue::FairQueue;
 use self::in_sync::InSyncSet;
+use self::stall::Stall;
+pub use self::truncation::TRUNCATION_RESERVE_BYTES;
+use self::truncation::TruncationReserve;
 use crate::filter::SmoothedRatio;
 use crate::token_bucket::TokenBucket;
 
@@ -58,6 +63,8 @@ pub struct WriteLimiter<T> {
     log_space_limit: Option<ResourceLimit>,
     queue: FairQueue<T>,
     bucket: TokenBucket,
+    reserve: TruncationReserve,
+    stall: Stall,
     /// Admitted bytes per second. It sets the gain of the rate law, never the throughput.
     write_rate: SmoothedRatio,
     tick_time: Duration,
@@ -84,6 +91,8 @@ impl<T> WriteLimiter<T> {
             log_space_limit: None,
             queue: FairQueue::default(),
             bucket: TokenBucket::new(BURST_DURATION),
+            reserve: TruncationReserve::new(now),
+            stall: Stall::default(),
             write_rate: SmoothedRatio::default(),
             tick_time: now,
             tick_log_end: unapplied_log.end,
@@ -144,6 +153,8 @@ impl<T> WriteLimiter<T> {
             let age = byte_count / get_throttle_bytes(&limit);
             self.write_rate.add_sample(byte_count, elapsed.as_secs_f64(), age);
         }
+        self.refill_truncation_reserve(log_end);
+        self.update_stall(now, log_end);
         self.status = self.compute_status(log_end).filter(|_| self.has_delayed_append);
         if self.has_delayed_append {
             self.pushback_time += elapsed;
@@ -208,6 +219,7 @@ impl<T> WriteLimiter<T> {
             && self.list_limits().all(|(_, limit)| allows_append(&limit, log_end, byte_count));
         if is_allowed {
             self.bucket.charge_tokens(now, byte_count as f64);
+            self.stall = Stall::default();
         }
         is_allowed
     }

@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use surgepage_controller::pushback::{Admission, WriteLimiter};
+use surgepage_controller::pushback::{Admission, TRUNCATION_RESERVE_BYTES, WriteLimiter};
 use surgepage_format::{
     PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
 };
@@ -126,12 +127,48 @@ impl AppendAdmission {
             }
             Ok(Some(_)) | Err(_) => false,
         };
-        if is_delayed {
+        if is_delayed && !self.admit_truncation(now, &append, proposer) {
             self.delayed_appends.insert((writer, token));
             self.limiter.enqueue_append(now, writer, byte_count, (token, append));
         } else {
             self.decide_append(token, &append, proposer);
         }
+    }
+
+    /// Returns whether `append` is exempt from a limit on the space that it frees. If so, its
+    /// writer's delayed appends have been decided.
+    fn admit_truncation(
+        &mut self,
+        now: Duration,
+        append: &Append,
+        proposer: &mut Proposer,
+    ) -> bool {
+        let (log_end, byte_count) = (proposer.get_log_end(), append.batch.len() as u64);
+        if byte_count > TRUNCATION_RESERVE_BYTES || !self.limiter.has_space_shortage(log_end) {
+            return false;
+        }
+        let (start, mut contents) =
+            (append.expected_start.unwrap_or(log_end), BatchContents::default());
+        let result = self.format.split_batch(start.min(MAX_LOG_END), &append.batch, &mut contents);
+        let (Ok(()), BatchContents { has_truncations: true, has_page_records }) =
+            (result, contents)
+        else {
+            return false;
+        };
+        let Some(earlier_appends) = self.limiter.try_admit_truncation(
+            now,
+            log_end,
+            append.writer,
+            byte_count,
+            has_page_records,
+        ) else {
+            return false;
+        };
+        for (token, earlier_append) in earlier_appends {
+            self.delayed_appends.remove(&(append.writer, token));
+            self.decide_append(token, &earlier_append, proposer);
+        }
+        true
     }
 
     fn decide_append(&mut self, token: RequestToken, append: &Append, proposer: &mut Proposer) {
@@ -160,17 +197,30 @@ impl AppendAdmission {
         if batch.get_end() > MAX_LOG_END {
             return Err(ServiceError::invalid(format!("the log cannot end past {MAX_LOG_END}")));
         }
-        split_and_validate_batch(&*self.format, start, batch.records, &mut DiscardingSink)
-            .map_err(ServiceError::invalid)?;
+        split_and_validate_batch(
+            &*self.format,
+            start,
+            batch.records,
+            &mut BatchContents::default(),
+        )
+        .map_err(ServiceError::invalid)?;
         proposer.propose_batch(&batch);
         Ok(Appended { start, end: batch.get_end() })
     }
 }
 
-struct DiscardingSink;
+#[derive(Default)]
+struct BatchContents {
+    has_page_records: bool,
+    has_truncations: bool,
+}
 
-impl RecordSink for DiscardingSink {
-    fn push_record(&mut self, _page_id: PageId, _position: Position, _payload_parts: &[&[u8]]) {}
+impl RecordSink for BatchContents {
+    fn push_record(&mut self, _page_id: PageId, _position: Position, _payload_parts: &[&[u8]]) {
+        self.has_page_records = true;
+    }
 
-    fn push_truncation(&mut self, _position: Position, _truncation: Truncation) {}
+    fn push_truncation(&mut self, _position: Position, _truncation: Truncation) {
+        self.has_truncations = true;
+    }
 }

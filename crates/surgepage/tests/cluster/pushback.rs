@@ -1,5 +1,7 @@
 //! Pushback and the live controls.
 
+use std::time::Duration;
+
 use bytesize::ByteSize;
 use surgepage_client::native::{COMPUTE_ROUNDS_PER_MICROSECOND, Operation, encode_record};
 use surgepage_client::{Client, PageId};
@@ -7,7 +9,7 @@ use surgepage_local_cluster::ClusterLayout;
 use surgepage_protocol::control::page_server::WorkerStatus;
 use surgepage_protocol::control::progress::Resource;
 
-use crate::harness::{TestCluster, encode_write, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
 
 async fn wait_for_workers(client: &Client, condition: &str, check: impl Fn(&WorkerStatus) -> bool) {
     wait_until(condition, async || {
@@ -94,4 +96,48 @@ async fn overrides_reach_workers_survive_a_leader_change_and_expire() {
     })
     .await;
     assert_eq!(run_override(&["clear", "--json"]).expect_json(), serde_json::json!([]));
+}
+
+#[tokio::test]
+async fn truncation_frees_the_memory_that_stopped_writers() {
+    /// One page in each stripe makes the index large, while the data stays small.
+    const BLOCK_STEP: u32 = 1024;
+    let layout = ClusterLayout {
+        log_replica_count: 1,
+        page_server_count: 1,
+        memory_limit: ByteSize::mib(52),
+        ..ClusterLayout::default()
+    };
+    let cluster = TestCluster::start_with(layout, |config| {
+        (config.history, config.shard_count) = (Duration::from_secs(1), 4);
+    })
+    .await;
+    let client = cluster.connect();
+    let (writer, mut blocks) =
+        (client.open_writer().await.unwrap(), (0..).step_by(BLOCK_STEP as _));
+    let refused_append = 'fill: loop {
+        let pages = blocks.by_ref().take(500).map(|block| PageId::new(1, block));
+        let batch: Vec<u8> = pages.flat_map(|id| encode_write(id, 0, &[7; 600])).collect();
+        let mut pending = writer.submit(batch, None).await.unwrap();
+        let pushback_count = writer.get_pushback_count();
+        while tokio::time::timeout(Duration::from_millis(100), &mut pending).await.is_err() {
+            if writer.get_pushback_count() > pushback_count + 6 {
+                break 'fill pending;
+            }
+        }
+    };
+    eprintln!(
+        "DEBUG {:?} {}",
+        blocks.next().unwrap() / BLOCK_STEP,
+        cluster.run_command(&["status"]).stdout
+    );
+    let mut truncation = Vec::new();
+    encode_record(&mut truncation, PageId::new(1, 1), Operation::Truncate).unwrap();
+    let free_memory = async {
+        client.open_writer().await.unwrap().append(truncation).await.unwrap();
+        refused_append.await.unwrap().end
+    };
+    let end = tokio::time::timeout(TIMEOUT, free_memory).await.unwrap();
+    assert!(client.get_page(PageId::new(1, 0), end).await.unwrap().unwrap().starts_with(&[7; 600]));
+    assert_eq!(client.get_page(PageId::new(1, BLOCK_STEP), end).await.unwrap(), None);
 }
