@@ -68,8 +68,12 @@ async fn serve_connection(connection: Connection, subscriptions: Subscriptions) 
     if let TransportError::Decode(error) = &error {
         session.send_error(0, &ServiceError::invalid(error));
     }
-    if let Some(peer) = session.peer {
-        session.subscriptions.handle.step_replica(|driver| driver.replica.handle_disconnect(peer));
+    if let Some((peer, incarnation)) = session.peer {
+        session.subscriptions.handle.step_replica(|Driver { replica, .. }| {
+            if replica.peer_processes.is_current(peer, incarnation) {
+                replica.handle_disconnect(peer);
+            }
+        });
     }
     error
 }
@@ -78,8 +82,8 @@ struct Session {
     sender: FrameSender,
     subscriptions: Subscriptions,
     subscription: Option<SubscriptionGuard>,
-    /// The replica whose messages arrive on this connection.
-    peer: Option<ReplicaId>,
+    /// The replica whose messages arrive on this connection, with its incarnation.
+    peer: Option<(ReplicaId, u64)>,
     has_logged_epoch: bool,
 }
 
@@ -109,9 +113,9 @@ impl Session {
     }
 
     fn handle_message(&mut self, peer_epoch: u64, message: Message) {
-        let peer = *self.peer.insert(message.sender);
+        let (peer, _) = *self.peer.insert((message.sender, message.incarnation));
         let result = self.subscriptions.handle.step_replica(|Driver { replica, .. }| {
-            replica.accepts_peer_epoch(peer_epoch).then(|| replica.handle_message(message))
+            replica.admit_peer_epoch(peer_epoch, &message).then(|| replica.handle_message(message))
         });
         if result.is_none() && !std::mem::replace(&mut self.has_logged_epoch, true) {
             tracing::error!(

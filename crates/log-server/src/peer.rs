@@ -96,14 +96,31 @@ async fn maintain_link(handle: LogHandle, peer: ReplicaId) {
 
 async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportError> {
     let mut connection = connect_to_peer(handle, peer).await?;
-    handle.step_replica(|driver| driver.peer_senders.insert(peer, connection.sender.clone()));
+    let incarnation = probe_incarnation(&mut connection).await?;
+    handle.step_replica(|driver| {
+        driver.replica.peer_processes.set_incarnation(peer, incarnation);
+        driver.peer_senders.insert(peer, connection.sender.clone())
+    });
     handle.lock_unreachable_nodes().remove(&NodeId::LogReplica(peer));
+    let mut checked_rejection_time = None;
     loop {
         // Nothing arrives between probes, so this read ends only if the peer closes.
         if let Ok(result) = timeout(PROBE_INTERVAL, connection.reader.read_frame()).await {
             result?;
         }
-        let probe = timeout(PROBE_TIMEOUT, connection.call(&GetReplicaStatus {}));
-        probe.await.map_err(std::io::Error::from)??;
+        probe_incarnation(&mut connection).await?;
+        // A second process uses the peer's id. The address may be a name that has moved to it.
+        let time = handle.inspect_replica(|replica| replica.peer_processes.find_rejection_time(peer));
+        if std::mem::replace(&mut checked_rejection_time, time) != time
+            && let Ok(mut new_connection) = connect_to_peer(handle, peer).await
+            && probe_incarnation(&mut new_connection).await? != incarnation
+        {
+            return Err(std::io::Error::other("the address now leads to another process").into());
+        }
     }
+}
+
+async fn probe_incarnation(connection: &mut Connection) -> Result<Option<u64>, TransportError> {
+    let probe = timeout(PROBE_TIMEOUT, connection.call(&GetReplicaStatus {}));
+    Ok(probe.await.map_err(std::io::Error::from)??.incarnation)
 }

@@ -13,19 +13,26 @@ use surgepage_protocol::control::problem::{Impact, Problem};
 /// A restarted peer is rejected only until it has been probed, which takes less than this.
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The incarnation at each peer's address, and the rejected messages of other incarnations.
+/// Why a peer's message is not handled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rejection {
+    OtherProcess,
+    OtherEpoch,
+}
+
+/// The incarnation at each peer's address, and the rejected messages.
 #[derive(Debug, Default)]
 pub struct PeerProcesses {
     incarnations: BTreeMap<ReplicaId, Option<u64>>,
     /// The times of the first and the latest message of each peer's latest run of rejections.
-    rejections: BTreeMap<ReplicaId, RangeInclusive<Duration>>,
+    rejections: BTreeMap<(ReplicaId, Rejection), RangeInclusive<Duration>>,
 }
 
 impl PeerProcesses {
     /// Takes the `incarnation` that answered at the address of `peer`. Version 1 states none.
     pub fn set_incarnation(&mut self, peer: ReplicaId, incarnation: Option<u64>) {
         if self.incarnations.insert(peer, incarnation) != Some(incarnation) {
-            self.rejections.remove(&peer);
+            self.rejections.retain(|(id, _), _| *id != peer);
         }
     }
 
@@ -38,30 +45,47 @@ impl PeerProcesses {
     pub fn admit_message(&mut self, now: Duration, peer: ReplicaId, incarnation: u64) -> bool {
         let is_current = self.is_current(peer, incarnation);
         if !is_current {
-            let times = self.rejections.remove(&peer).filter(|times| is_recent(now, times));
-            self.rejections.insert(peer, times.map_or(now, |times| *times.start())..=now);
+            self.add_rejection(now, peer, Rejection::OtherProcess);
         }
         is_current
     }
 
-    /// Returns when a second process last used the id `peer`.
-    pub fn find_rejection_time(&self, peer: ReplicaId) -> Option<Duration> {
-        self.rejections.get(&peer).map(|times| *times.end())
+    pub(crate) fn add_rejection(&mut self, now: Duration, peer: ReplicaId, rejection: Rejection) {
+        let key = (peer, rejection);
+        let times = self.rejections.remove(&key).filter(|times| is_recent(now, times));
+        self.rejections.insert(key, times.map_or(now, |times| *times.start())..=now);
     }
 
-    /// Returns a problem for each id that a second process keeps using.
+    /// Returns when a second process last used the id `peer`.
+    pub fn find_rejection_time(&self, peer: ReplicaId) -> Option<Duration> {
+        self.rejections.get(&(peer, Rejection::OtherProcess)).map(|times| *times.end())
+    }
+
+    /// Returns a problem for each peer whose messages keep being rejected.
     pub fn list_problems(&self, now: Duration) -> Vec<Problem> {
-        let duplicates = self.rejections.iter().filter(|(_, times)| {
+        let runs = self.rejections.iter().filter(|(_, times)| {
             is_recent(now, times) && *times.end() - *times.start() >= DUPLICATE_TIMEOUT
         });
-        let create_problem = |(peer, _)| {
+        runs.map(|(&(peer, rejection), _)| create_problem(peer, rejection)).collect()
+    }
+}
+
+fn create_problem(peer: ReplicaId, rejection: Rejection) -> Problem {
+    match rejection {
+        Rejection::OtherProcess => {
             let cause = format!(
                 "a process sends messages as log replica {peer}, but that replica's address does \
                  not lead to it; stop it, or run `log replace-replica` if the replica has moved"
             );
             Problem::new("duplicate_log_replica", Impact::Degraded, cause)
-        };
-        duplicates.map(create_problem).collect()
+        }
+        Rejection::OtherEpoch => {
+            let cause = format!(
+                "log replica {peer} holds a log of another epoch; restart the replica whose log is \
+                 obsolete on an empty data directory"
+            );
+            Problem::new("log_epoch_mismatch", Impact::Diverged, cause)
+        }
     }
 }
 

@@ -127,7 +127,6 @@ async fn truncation_frees_the_memory_that_stopped_writers() {
         }
     };
     eprintln!(
-        "DEBUG {:?} {}",
         blocks.next().unwrap() / BLOCK_STEP,
         cluster.run_command(&["status"]).stdout
     );

@@ -7,6 +7,7 @@ use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
 use surgepage_protocol::ServerId;
 use tokio::process::{Child, Command};
 
+use super::{LogCluster, append_batch, generate_batch};
 use crate::harness::{BINARY, TestCluster, wait_until};
 use crate::monitoring::wait_for_problem;
 use crate::page_history::PageHistory;
@@ -59,4 +60,31 @@ async fn replaced_page_server_does_not_hide_the_failure_of_its_replacement() {
     wait_for_problem(&client, "duplicate_page_server").await;
     cluster.kill(NodeId::PageServer(ServerId(1)));
     history.assert_pages_match(&client, history.end).await;
+}
+
+#[tokio::test]
+async fn replaced_log_replica_is_ignored_and_named() {
+    let mut cluster = LogCluster::start().await;
+    let batch = append_batch(&cluster.client.open_writer().await.unwrap(), generate_batch(1)).await;
+    let ([replaced, first, _], port) =
+        (cluster.find_roles().await, PortReservation::acquire().unwrap());
+    cluster.pause(NodeId::LogReplica(replaced));
+    let result = cluster.update_config(|config| {
+        let replica = &mut config.log_replicas[replaced.0 as usize];
+        (replica.address, replica.metrics_address) = (port.get_address(), None);
+        replica.data_directory.set_extension("new");
+    });
+    result.unwrap();
+    cluster.remove_mark(replaced);
+    cluster.run_command(&["log", "replace-replica", "--id", &replaced.to_string()]).expect_success();
+    let mut replacement = spawn_replacement(&cluster, "log-server", replaced.0);
+    cluster.assert_replica_holds(replaced, std::slice::from_ref(&batch)).await;
+
+    cluster.resume(NodeId::LogReplica(replaced));
+    let client = cluster.connect();
+    wait_for_problem(&client, "duplicate_log_replica").await;
+    append_batch(&client.open_writer().await.unwrap(), generate_batch(1)).await;
+    replacement.kill().await.unwrap();
+    cluster.kill_replica(first);
+    cluster.assert_no_leader().await;
 }
