@@ -115,7 +115,7 @@ impl Session {
     fn handle_message(&mut self, peer_epoch: u64, message: Message) {
         let (peer, _) = *self.peer.insert((message.sender, message.incarnation));
         let result = self.subscriptions.handle.step_replica(|Driver { replica, .. }| {
-            replica.admit_peer_epoch(peer_epoch, &message).then(|| replica.handle_message(message))
+            replica.accepts_peer_epoch(peer_epoch).then(|| replica.handle_message(message))
         });
         if result.is_none() && !std::mem::replace(&mut self.has_logged_epoch, true) {
             tracing::error!(

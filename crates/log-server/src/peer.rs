@@ -110,7 +110,8 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
         }
         probe_incarnation(&mut connection).await?;
         // A second process uses the peer's id. The address may be a name that has moved to it.
-        let time = handle.inspect_replica(|replica| replica.peer_processes.find_rejection_time(peer));
+        let time =
+            handle.inspect_replica(|replica| replica.peer_processes.find_rejection_time(peer));
         if std::mem::replace(&mut checked_rejection_time, time) != time
             && let Ok(mut new_connection) = connect_to_peer(handle, peer).await
             && probe_incarnation(&mut new_connection).await? != incarnation

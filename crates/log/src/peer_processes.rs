@@ -15,7 +15,7 @@ const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why a peer's message is not handled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Rejection {
+enum Rejection {
     OtherProcess,
     OtherEpoch,
 }
@@ -50,7 +50,14 @@ impl PeerProcesses {
         is_current
     }
 
-    pub(crate) fn add_rejection(&mut self, now: Duration, peer: ReplicaId, rejection: Rejection) {
+    /// Records a message from a log of another epoch.
+    pub fn reject_other_epoch(&mut self, now: Duration, peer: ReplicaId, incarnation: u64) {
+        if self.admit_message(now, peer, incarnation) {
+            self.add_rejection(now, peer, Rejection::OtherEpoch);
+        }
+    }
+
+    fn add_rejection(&mut self, now: Duration, peer: ReplicaId, rejection: Rejection) {
         let key = (peer, rejection);
         let times = self.rejections.remove(&key).filter(|times| is_recent(now, times));
         self.rejections.insert(key, times.map_or(now, |times| *times.start())..=now);

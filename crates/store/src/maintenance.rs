@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
 use surgepage_format::Position;
+use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::Store;
+use crate::catalog::PageTable;
 use crate::ingest::MAX_UNFINISHED_WRITE_BYTES;
 use crate::io::{IoPriority, IoPurpose, StoreFile, TRANSFER_BYTES};
 use crate::journal::{Address, Entry, decode_entry};
@@ -83,6 +85,21 @@ impl Store {
         self.maintenance.is_warming_up
     }
 
+    /// Returns the fraction of `limit_bytes` that is unavailable to new records.
+    ///
+    /// The index never shrinks, but new pages reuse the stripes that a truncation has emptied. So
+    /// those count only against the backlog, which always has a minimum share.
+    pub fn compute_memory_usage(&self, limit_bytes: u64) -> f64 {
+        const MIN_BACKLOG_DIVISOR: u64 = 16;
+        let (table, pinned_bytes) = (&self.catalog.pages, self.get_pinned_bytes());
+        let reusable_bytes = (self.directory.unused_stripes.len() * PageTable::STRIPE_BYTES) as u64;
+        let backlog_limit_bytes = limit_bytes
+            .saturating_sub(pinned_bytes - table.get_backlog_bytes() as u64)
+            .max(limit_bytes / MIN_BACKLOG_DIVISOR);
+        ((pinned_bytes - reusable_bytes) as f64 / limit_bytes as f64)
+            .max(table.get_used_backlog_bytes() as f64 / backlog_limit_bytes as f64)
+    }
+
     /// Returns the memory that cannot be evicted.
     pub(crate) fn get_pinned_bytes(&self) -> u64 {
         let backlog_bytes = self.catalog.pages.get_backlog_bytes()
@@ -145,6 +162,9 @@ impl Store {
                 table.expire_page(ordinal, horizon, &mut self.images.retired_slots)
             {
                 self.cache.remove_page(ordinal, table, |stamp| stamp.position < position);
+                if !table.has_history(ordinal) && table.is_stripe_empty(ordinal / STRIPE_PAGES) {
+                    self.directory.release_stripe(table, ordinal / STRIPE_PAGES);
+                }
             }
         }
         !ordinals.is_empty()

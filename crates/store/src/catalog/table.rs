@@ -80,6 +80,10 @@ pub(crate) struct PageTable {
 }
 
 impl PageTable {
+    /// The memory of one stripe.
+    pub const STRIPE_BYTES: usize =
+        PageId::ENCODED_BYTES + STRIPE_PAGES as usize * size_of::<Entry>();
+
     pub fn get_stripe_count(&self) -> u32 {
         self.first_pages.len() as u32
     }
@@ -95,6 +99,12 @@ impl PageTable {
     pub fn get_backlog_bytes(&self) -> usize {
         self.active_pages.len() * ACTIVE_PAGE_MEMORY_BYTES
             + self.expiry_queue.len() * VERSION_MEMORY_BYTES
+    }
+
+    /// Returns [`Self::get_backlog_bytes`] without the elements that await reuse.
+    pub fn get_used_backlog_bytes(&self) -> usize {
+        let unused_count = self.active_pages.len() - self.active_count;
+        self.get_backlog_bytes() - unused_count * ACTIVE_PAGE_MEMORY_BYTES
     }
 
     pub fn get_page_id(&self, ordinal: Ordinal) -> PageId {

@@ -115,10 +115,12 @@ async fn truncation_frees_the_memory_that_stopped_writers() {
     let client = cluster.connect();
     let (writer, mut blocks) =
         (client.open_writer().await.unwrap(), (0..).step_by(BLOCK_STEP as _));
-    let refused_append = 'fill: loop {
+    let mut generate_batch = || -> Vec<u8> {
         let pages = blocks.by_ref().take(500).map(|block| PageId::new(1, block));
-        let batch: Vec<u8> = pages.flat_map(|id| encode_write(id, 0, &[7; 600])).collect();
-        let mut pending = writer.submit(batch, None).await.unwrap();
+        pages.flat_map(|id| encode_write(id, 0, &[7; 600])).collect()
+    };
+    let refused_append = 'fill: loop {
+        let mut pending = writer.submit(generate_batch(), None).await.unwrap();
         let pushback_count = writer.get_pushback_count();
         while tokio::time::timeout(Duration::from_millis(100), &mut pending).await.is_err() {
             if writer.get_pushback_count() > pushback_count + 6 {
@@ -126,15 +128,13 @@ async fn truncation_frees_the_memory_that_stopped_writers() {
             }
         }
     };
-    eprintln!(
-        blocks.next().unwrap() / BLOCK_STEP,
-        cluster.run_command(&["status"]).stdout
-    );
     let mut truncation = Vec::new();
     encode_record(&mut truncation, PageId::new(1, 1), Operation::Truncate).unwrap();
     let free_memory = async {
         client.open_writer().await.unwrap().append(truncation).await.unwrap();
-        refused_append.await.unwrap().end
+        let full_end = refused_append.await.unwrap().end;
+        while writer.append(generate_batch()).await.unwrap().end.0 < full_end.0 * 5 / 4 {}
+        client.get_saved_position().await.unwrap()
     };
     let end = tokio::time::timeout(TIMEOUT, free_memory).await.unwrap();
     assert!(client.get_page(PageId::new(1, 0), end).await.unwrap().unwrap().starts_with(&[7; 600]));

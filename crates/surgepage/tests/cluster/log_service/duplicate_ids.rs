@@ -76,7 +76,9 @@ async fn replaced_log_replica_is_ignored_and_named() {
     });
     result.unwrap();
     cluster.remove_mark(replaced);
-    cluster.run_command(&["log", "replace-replica", "--id", &replaced.to_string()]).expect_success();
+    cluster
+        .run_command(&["log", "replace-replica", "--id", &replaced.to_string()])
+        .expect_success();
     let mut replacement = spawn_replacement(&cluster, "log-server", replaced.0);
     cluster.assert_replica_holds(replaced, std::slice::from_ref(&batch)).await;
 
