@@ -255,7 +255,11 @@ impl Archive {
     /// Returns the position before which the log was never archived, or has expired.
     pub async fn read_log_start(&self) -> Result<Position, ArchiveError> {
         let first_archived = self.identity.first_archived.unwrap_or(self.identity.start_position);
-        Ok(self.find_json(&LOG_START_PATH.into()).await?.unwrap_or(first_archived))
+        match self.find_json(&LOG_START_PATH.into()).await {
+            // Expired log then reads as missing, until retention writes the object again.
+            Err(error) if error.is_damage() => Ok(first_archived),
+            result => Ok(result?.unwrap_or(first_archived)),
+        }
     }
 
     /// Returns the directories of segments in log order.

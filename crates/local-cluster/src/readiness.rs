@@ -11,6 +11,12 @@ pub(crate) fn check_readiness(cluster: &ClusterStatus, node: NodeId) -> Result<(
         NodeId::LogReplica(id) => {
             let replica = cluster.log_replicas.iter().find(|replica| replica.id == id);
             let replica = replica.ok_or("it is not in the configuration")?;
+            let mut problems = replica.status.iter().flat_map(|status| &status.problems);
+            if let Some(problem) = problems.find(|problem| {
+                ["archive_unverified", "archive_diverged"].contains(&&*problem.kind)
+            }) {
+                return Err(problem.cause.clone());
+            }
             let leader = cluster.find_leader().map(|leader| leader.id);
             let is_ready = replica.status.as_ref().is_some_and(|status| {
                 !status.is_recovering && leader.is_some() && status.leader == leader

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use surgepage_format::Position;
+use surgepage_log::Replica;
 use surgepage_protocol::control::problem::{Impact, Problem};
 
 /// How long a replica whose log has been used delays its service for the first check.
@@ -15,8 +17,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct ArchiveHealth {
     /// Whether the archive has been this log's at some time in this process.
     pub was_verified: bool,
-    /// Whether the archive held log past this replica's end at its start.
-    pub is_behind: bool,
+    /// The end of the archived log when the archive was opened.
+    pub archive_end: Position,
     /// Why the archive is not this log's. Only a successful check clears it.
     pub conflict: Option<String>,
     pub error: Option<String>,
@@ -34,15 +36,21 @@ impl ArchiveHealth {
 
     /// A log that never had a writer serves only once it owns the archive, since its empty disks
     /// may have replaced a lost log. Any other log outlasts an outage of the archive.
-    pub fn find_problem(&self, now: Duration, is_log_unused: bool) -> Option<Problem> {
+    pub fn find_problem(&self, now: Duration, replica: &Replica) -> Option<Problem> {
         if let Some(conflict) = &self.conflict {
             return Some(Problem::new("archive_diverged", Impact::Diverged, conflict));
         }
-        let is_blocked = !self.was_verified && (is_log_unused || self.is_behind);
+        let is_blocked = !self.was_verified
+            && (replica.is_log_unused() || replica.get_log().get_end().position < self.archive_end);
         match self.find_error(now) {
             Some(error) if is_blocked => {
                 let cause = format!("the log is not served until the archive is checked: {error}");
-                Some(Problem::new("archive_unverified", Impact::WritesStopped, cause))
+                let impact = if replica.is_leader() {
+                    Impact::WritesStopped
+                } else {
+                    Impact::NodeUnavailable
+                };
+                Some(Problem::new("archive_unverified", impact, cause))
             }
             Some(error) => Some(Problem::new("archive_failing", Impact::Degraded, error)),
             None if is_blocked || !self.was_verified && now < FIRST_CHECK_TIMEOUT => {

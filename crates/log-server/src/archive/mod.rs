@@ -67,8 +67,7 @@ impl ArchiveLink {
         let (health, now) = (self.health.borrow(), self.start_time.elapsed());
         self.status.send_modify(|status| status.error = health.find_error(now));
         handle.step_replica(|driver| {
-            let is_log_unused = !health.was_verified && driver.replica.is_log_unused();
-            driver.replica.set_archive_problem(health.find_problem(now, is_log_unused))
+            driver.replica.set_archive_problem(health.find_problem(now, &driver.replica))
         });
     }
 

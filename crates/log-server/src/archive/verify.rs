@@ -53,6 +53,8 @@ impl UploadError {
 pub(super) struct OwnedArchive<'a> {
     handle: &'a LogHandle,
     claimant: Claimant,
+    /// Whether this process has recorded its epoch and location. No upload precedes that.
+    has_claimed: bool,
     pub archive: Archive,
     /// The end of the archived log that is known to equal the replica's.
     pub archived: Position,
@@ -67,12 +69,9 @@ impl<'a> OwnedArchive<'a> {
         let claimant = Claimant::new(config, id, directory)?;
         let archive = open_or_create_archive(handle).await?;
         let last_end = archive.find_last_segment_end().await?;
-        let status = handle.get_status();
-        handle
-            .0
-            .archive
-            .update_health(handle, |health| health.is_behind = status.log_end < last_end);
-        while get_lineage(handle).get_epoch() == ANY_EPOCH {
+        handle.0.archive.update_health(handle, |health| health.archive_end = last_end);
+        // A replica that is catching up may not know the owner's epoch yet.
+        while get_lineage(handle).get_epoch() == ANY_EPOCH || handle.get_status().is_recovering {
             wait_for_log(handle).await;
         }
         archive.check_owner(&claimant, &get_lineage(handle)).await?;
@@ -82,10 +81,21 @@ impl<'a> OwnedArchive<'a> {
             return Err(UploadError::LostLog(trimmed));
         }
         let archived = trimmed.max(archive.read_log_start().await?);
-        let mut owned = Self { handle, claimant, archive, archived };
+        let mut owned = Self { handle, claimant, has_claimed: false, archive, archived };
         owned.verify_new_segments().await?;
-        owned.archive.claim_ownership(&owned.claimant, &get_lineage(handle)).await?;
-        Ok(owned)
+        match owned.claim_ownership().await {
+            Err(error) if error.is_conflict() || handle.inspect_replica(Replica::is_log_unused) => {
+                Err(error)
+            }
+            // A full archive refuses the claim, which must not keep retention from freeing space.
+            _ => Ok(owned),
+        }
+    }
+
+    async fn claim_ownership(&mut self) -> Result<(), UploadError> {
+        self.archive.claim_ownership(&self.claimant, &get_lineage(self.handle)).await?;
+        self.has_claimed = true;
+        Ok(())
     }
 
     /// Checks that the archive is the same one, is still this log's, and still reaches `archived`.
@@ -96,11 +106,11 @@ impl<'a> OwnedArchive<'a> {
             archive.check_owner(&self.claimant, &lineage),
             archive.list_next_segments(Position(self.archived.0.saturating_sub(1))),
         )?;
-        if !is_recorded {
-            archive.claim_ownership(&self.claimant, &lineage).await?;
+        if !is_recorded || !self.has_claimed {
+            self.claim_ownership().await?;
         }
         if last_segments.is_empty() {
-            let log_start = archive.read_log_start().await?;
+            let log_start = self.archive.read_log_start().await?;
             if log_start < self.archived {
                 return Err(UploadError::LostLog(self.archived));
             }

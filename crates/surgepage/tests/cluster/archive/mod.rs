@@ -8,7 +8,7 @@ use std::fs;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use surgepage_archive::Archive;
+use surgepage_archive::{Archive, compute_chunk_bytes};
 use surgepage_client::{Client, ClusterConfig, Position};
 use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_protocol::ServerId;
@@ -244,6 +244,39 @@ async fn lost_archive_is_replaced_online() {
     wait_until("every shard has a snapshot", async || get_oldest()).await;
     history.append_records(&writer, 200_000).await;
     PAGE_SERVERS.iter().for_each(|node| cluster.wipe(*node).unwrap());
+    cluster.start_and_wait().await;
+    history.assert_pages_match(&client, history.end).await;
+}
+
+#[tokio::test]
+async fn large_cluster_is_rebuilt_from_its_shard_log_alone() {
+    let layout = ClusterLayout {
+        log_replica_count: 1,
+        page_server_count: 4,
+        workers_per_server: 16,
+        memory_limit: ByteSize::gib(1),
+    };
+    let cluster = TestCluster::start_with(layout, |config| {
+        shorten_intervals(config);
+        config.archive.as_mut().unwrap().min_snapshot_distance = ByteSize::gb(1);
+    })
+    .await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    let writer = client.open_writer().await.unwrap();
+    for _ in 0..10 {
+        history.append_records(&writer, compute_chunk_bytes(64) / 2).await;
+        wait_until_archived(&client, history.end).await;
+    }
+    let list_objects = |directory| {
+        let entries = fs::read_dir(cluster.directory.path().join("archive").join(directory));
+        entries.into_iter().flatten().map(|entry| entry.unwrap().path())
+    };
+    wait_for_replicas(&client, "five chunks are sorted and before the horizon", |replica| {
+        replica.horizon == history.end && list_objects("shard-log/indexes").count() == 5
+    })
+    .await;
+    fs::write(list_objects("log/000000000").min().unwrap(), []).unwrap();
+    cluster.list_nodes()[1..].iter().for_each(|node| cluster.wipe(*node).unwrap());
     cluster.start_and_wait().await;
     history.assert_pages_match(&client, history.end).await;
 }

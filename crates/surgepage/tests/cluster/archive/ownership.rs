@@ -12,7 +12,7 @@ use super::{
     PAGE_SERVERS, shorten_intervals, start_with_history, wait_for_problem, wait_for_replicas,
     wait_until_archived,
 };
-use crate::harness::{TestCluster, encode_write};
+use crate::harness::{TestCluster, encode_write, wait_until};
 use crate::page_history::PageHistory;
 
 /// Returns a stopped cluster with other addresses and directories, but the same id and archive.
@@ -186,4 +186,21 @@ async fn page_server_refuses_an_archive_that_its_log_does_not_use() {
     PAGE_SERVERS.iter().for_each(|node| production.kill(*node));
     production.start_and_wait().await;
     history.assert_pages_match(&client, history.end).await;
+}
+
+#[tokio::test]
+async fn forced_recovery_keeps_the_archive_and_refuses_the_previous_epoch() {
+    let (cluster, mut history) = start_with_history(50_000).await;
+    let backup = create_twin(&cluster);
+    copy_data_directories(&cluster, &backup);
+    cluster.list_nodes()[..2].iter().for_each(|node| cluster.wipe(*node).unwrap());
+    cluster.start_all().unwrap();
+    let arguments = ["log", "force-recover", "--accept-loss-after", &history.end.to_string()];
+    wait_until("the recovery succeeds", async || {
+        (cluster.run_command(&arguments).exit_code == Some(0)).then_some(())
+    })
+    .await;
+    assert_archive_continues(&cluster, &mut history).await;
+    copy_data_directories(&backup, &cluster);
+    assert_refused(&cluster, "belongs to another log").await;
 }
