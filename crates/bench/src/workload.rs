@@ -38,13 +38,13 @@ pub struct Workload {
 #[allow(missing_docs, reason = "docs/workloads.md defines the keys")]
 pub struct Phase {
     pub name: String,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub duration: Duration,
     /// In bytes a second.
     #[serde(deserialize_with = "deserialize_byte_rate")]
     pub log_rate: f64,
     pub read_rate: f64,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "surgepage_protocol::duration")]
     pub ramp: Duration,
     pub pulse: Option<Pulse>,
     #[serde(default = "get_default_record_bytes")]
@@ -67,9 +67,9 @@ pub struct Phase {
     pub hot_page_write_fraction: f64,
     #[serde(default)]
     pub hot_page_read_fraction: f64,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "surgepage_protocol::duration::optional")]
     pub record_cost: Option<Duration>,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "surgepage_protocol::duration::optional")]
     pub hot_page_record_cost: Option<Duration>,
     #[serde(default)]
     pub scan_fraction: f64,
@@ -84,7 +84,7 @@ pub struct Phase {
 #[serde(deny_unknown_fields)]
 pub struct Pulse {
     /// The length of one cycle.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub period: Duration,
     /// The share of each cycle that has writes.
     pub duty: f64,
@@ -95,7 +95,7 @@ pub struct Pulse {
 #[serde(deny_unknown_fields)]
 pub struct ReadLag {
     /// The age.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub lag: Duration,
     /// Its relative frequency.
     pub weight: f64,

@@ -31,5 +31,5 @@ pub use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, native};
 pub use surgepage_protocol::config::ClusterConfig;
 pub use surgepage_protocol::message::Appended;
 pub use surgepage_protocol::{LeaseId, ServiceError};
-pub use surgepage_transport::Endpoint;
+pub use surgepage_transport::{Endpoint, request_reserved_connections};
 pub use writer::{PendingAppend, Writer};

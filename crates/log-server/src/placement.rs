@@ -209,6 +209,7 @@ impl PlacementDriver {
                 && self.are_replacements_reachable(),
             may_rebalance: !is_paused && self.term_start.elapsed() >= SILENCE_TIMEOUT,
             has_archive: config.archive.is_some(),
+            copy_count: Some(config.copies as usize),
         }
     }
 
@@ -235,7 +236,7 @@ impl PlacementDriver {
             status.unavailable_shard_count += u32::from(live_count == 0);
             status.single_copy_shard_count +=
                 u32::from(live_count == 1 && copies.serving.len() > 1);
-            status.moving_shard_count += u32::from(!copies.leaving.is_empty());
+            status.moving_shard_count += u32::from(copies.is_moving());
         }
         status.seconds_to_redundancy = self.estimate_load_seconds().filter(|_| is_degraded);
         status

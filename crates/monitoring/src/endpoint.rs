@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -17,10 +16,9 @@ use surgepage_client::{Client, ClientError, ClusterConfig};
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::{NodeId, WorkerId};
-use surgepage_transport::HttpsAcceptor;
+use surgepage_transport::{HttpsAcceptor, SocketTasks};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 
 use crate::metrics::NodeSnapshot;
 
@@ -83,17 +81,21 @@ async fn accept_connections(
     client: Client,
     node: NodeId,
 ) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((stream, _)) => {
-                let connection = serve_connection(stream, acceptor.clone(), client.clone(), node);
-                tokio::spawn(async move {
-                    let result = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
-                    tracing::debug!(?result, "a monitoring connection ended");
-                    drop(permit);
-                });
+    let mut connections = SocketTasks::new(MAX_CONNECTIONS);
+    loop {
+        let has_capacity = connections.has_capacity();
+        let result = tokio::select! {
+            result = connections.join_next() => {
+                tracing::debug!(?result, "a monitoring connection ended");
+                continue;
             }
+            result = listener.accept(), if has_capacity => result,
+        };
+        match result {
+            Ok((stream, _)) => connections.spawn_task(stream, |stream| {
+                let connection = serve_connection(stream, acceptor.clone(), client.clone(), node);
+                tokio::time::timeout(CONNECTION_TIMEOUT, connection)
+            }),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a monitoring connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;

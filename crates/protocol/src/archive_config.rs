@@ -22,10 +22,10 @@ pub struct ArchiveConfig {
     /// path starts at the configuration file's directory.
     pub credentials_file: Option<PathBuf>,
     /// How long a position stays restorable.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub retention: Duration,
     /// The longest that saved log waits for its segment to fill before it is uploaded.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub upload_interval: Duration,
     /// The least log between two snapshots of a shard. A larger database waits for its own size.
     #[serde(serialize_with = "serialize_exact_size")]
@@ -51,7 +51,19 @@ impl ArchiveConfig {
     pub fn validate(&self) -> Result<(), String> {
         match self.url.split_once("://") {
             Some(("file", directory)) if directory.starts_with('/') => Ok(()),
-            Some(("s3", _)) if self.endpoint.is_some() && self.credentials_file.is_some() => Ok(()),
+            Some(("s3", path)) if path.is_empty() || path.starts_with('/') => {
+                Err(format!("archive.url is {:?}, which names no bucket", self.url))
+            }
+            Some(("s3", _))
+                if let (Some(endpoint), Some(_)) = (&self.endpoint, &self.credentials_file) =>
+            {
+                match endpoint.split_once("://") {
+                    Some(("http" | "https", host)) if !host.is_empty() => Ok(()),
+                    _ => Err(format!(
+                        "archive.endpoint is {endpoint:?}; expected https://HOST or http://HOST"
+                    )),
+                }
+            }
             Some(("s3", _)) => {
                 Err("an s3:// archive.url needs archive.endpoint and archive.credentials_file"
                     .to_owned())

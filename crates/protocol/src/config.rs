@@ -13,6 +13,7 @@ use surgepage_format::Position;
 use uuid::Uuid;
 
 pub use crate::archive_config::ArchiveConfig;
+use crate::duration::MAX_DURATION;
 use crate::node_config::validate_addresses;
 pub use crate::node_config::{NodeConfig, parse_host};
 pub use crate::text_file::{PUBLIC_MODE, read_text, write_text};
@@ -20,6 +21,9 @@ pub use crate::tls_config::{TlsConfig, format_certificate_name};
 use crate::{ReplicaId, ServerId};
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
+
+/// The size of a CPU affinity mask.
+const MAX_CPU_COUNT: usize = 1024;
 
 /// A configuration file that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -51,13 +55,13 @@ pub struct ClusterConfig {
     #[serde(serialize_with = "serialize_exact_size")]
     pub max_apply_lag: ByteSize,
     /// How long a record may stay pending when there is capacity to apply it.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub max_record_age: Duration,
     /// How long a position stays readable without a lease.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub history: Duration,
     /// The longest that a lease lasts without a renewal.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub max_lease_duration: Duration,
     /// A lease ends when its position is this many log bytes behind the end of the log.
     #[serde(serialize_with = "serialize_exact_size")]
@@ -66,10 +70,10 @@ pub struct ClusterConfig {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_log_size: Option<ByteSize>,
     /// The longest that a read waits for its position.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub position_wait_timeout: Duration,
     /// How long a page server may be silent before its shards are copied to other servers.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub rereplication_timeout: Duration,
     /// The name of the replay policy.
     pub policy: String,
@@ -260,7 +264,18 @@ impl ClusterConfig {
 
     fn validate_ranges(&self) -> Result<(), String> {
         let (millisecond, year) = (Duration::from_millis(1), Duration::from_secs(31_557_600));
-        for (key, value, minimum, maximum) in [
+        let archive_ranges = self.archive.iter().flat_map(|archive| {
+            [
+                ("archive.retention", archive.retention, Duration::from_secs(1), MAX_DURATION),
+                (
+                    "archive.upload_interval",
+                    archive.upload_interval,
+                    millisecond,
+                    Duration::from_hours(24),
+                ),
+            ]
+        });
+        let ranges = [
             ("history", self.history, millisecond, year),
             ("max_record_age", self.max_record_age, millisecond, year),
             ("max_lease_duration", self.max_lease_duration, Duration::ZERO, year),
@@ -271,14 +286,27 @@ impl ClusterConfig {
                 Duration::ZERO,
                 Duration::from_hours(1),
             ),
-        ] {
+        ];
+        for (key, value, minimum, maximum) in ranges.into_iter().chain(archive_ranges) {
             if !(minimum..=maximum).contains(&value) {
                 let [value, minimum, maximum] = [value, minimum, maximum].map(format_duration);
                 return Err(format!("{key} is {value}, outside {minimum} to {maximum}"));
             }
         }
-        if self.max_apply_lag.as_u64() == 0 {
-            return Err("max_apply_lag is 0".to_owned());
+        for (key, size) in
+            [("max_apply_lag", self.max_apply_lag), ("max_lease_lag", self.max_lease_lag)]
+        {
+            if size.as_u64() == 0 {
+                return Err(format!("{key} is 0"));
+            }
+        }
+        for server in &self.page_servers {
+            if let Some(cpu) = server.cpus.iter().find(|cpu| **cpu >= MAX_CPU_COUNT) {
+                return Err(format!(
+                    "cpus of page server {} has {cpu}, which is not below {MAX_CPU_COUNT}",
+                    server.id
+                ));
+            }
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ pub mod access;
 mod archive_config;
 pub mod config;
 pub mod control;
+pub mod duration;
 mod error;
 pub mod frame;
 mod ids;

@@ -1,5 +1,6 @@
 //! The settings that log replicas and page servers have in common.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::Path;
@@ -16,6 +17,8 @@ pub struct NodeConfig<'a> {
     pub address: &'a str,
     /// The `host:port` at which the node listens.
     pub listen_address: &'a str,
+    /// The `host:port` of its monitoring endpoint.
+    pub metrics_address: Option<&'a str>,
     /// Its data directory.
     pub data_directory: &'a Path,
     /// How many workers it runs, which is 0 for a log replica.
@@ -29,6 +32,7 @@ impl ClusterConfig {
             id: NodeId::LogReplica(replica.id),
             address: &replica.address,
             listen_address: replica.listen_address.as_ref().unwrap_or(&replica.address),
+            metrics_address: replica.metrics_address.as_deref(),
             data_directory: &replica.data_directory,
             worker_count: 0,
         });
@@ -36,9 +40,32 @@ impl ClusterConfig {
             id: NodeId::PageServer(server.id),
             address: &server.address,
             listen_address: server.listen_address.as_ref().unwrap_or(&server.address),
+            metrics_address: server.metrics_address.as_deref(),
             data_directory: &server.data_directory,
             worker_count: server.worker_count,
         }))
+    }
+
+    /// Checks that the nodes of one host share no port and no directory. It skips nodes with a
+    /// `listen_address`, which may be in containers of their own.
+    pub fn check_shared_hosts(&self) -> Result<(), String> {
+        let mut owners = BTreeMap::new();
+        for node in self.list_nodes().filter(|node| node.listen_address == node.address) {
+            let host = parse_host(node.address).filter(|host| !is_loopback_host(host));
+            let metrics_address =
+                node.metrics_address.map(|address| ("metrics_address", Path::new(address)));
+            let resources =
+                [("address", Path::new(node.address)), ("data_directory", node.data_directory)];
+            for (key, value) in resources.into_iter().chain(metrics_address) {
+                if let Some((other_key, other_id)) = owners.insert((host, value), (key, node.id)) {
+                    return Err(format!(
+                        "{key} {value:?} of {} is also the {other_key} of {other_id}, on the same host",
+                        node.id
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the settings of the node `id`, or an error that names it.
@@ -54,15 +81,18 @@ pub(crate) fn validate_addresses(config: &ClusterConfig) -> Result<(), String> {
         return Err("allow_plaintext = true conflicts with the [tls] table".to_owned());
     }
     for node in config.list_nodes() {
-        for (key, address) in [("address", node.address), ("listen_address", node.listen_address)] {
+        if node.data_directory.as_os_str().is_empty() {
+            return Err(format!("data_directory of {} is empty", node.id));
+        }
+        let addresses = [("address", node.address), ("listen_address", node.listen_address)];
+        let metrics_address = node.metrics_address.map(|address| ("metrics_address", address));
+        for (key, address) in addresses.into_iter().chain(metrics_address) {
             let describe = |problem| format!("{key} {address:?} of {} {problem}", node.id);
             let host = parse_host(address).ok_or_else(|| describe("is not HOST:PORT"))?;
-            let ip_address = host.trim_matches(['[', ']']).parse::<IpAddr>().ok();
-            if key == "address" && ip_address.is_some_and(|ip| ip.is_unspecified()) {
+            if key == "address" && parse_ip_address(host).is_some_and(|ip| ip.is_unspecified()) {
                 return Err(describe("names no host; a wildcard belongs in listen_address"));
             }
-            let is_loopback = ip_address.map_or(host == "localhost", |ip| ip.is_loopback());
-            if !is_loopback && config.tls.is_none() && !config.allow_plaintext {
+            if !is_loopback_host(host) && config.tls.is_none() && !config.allow_plaintext {
                 return Err(describe(
                     "is not loopback, so it needs a [tls] table or allow_plaintext = true",
                 ));
@@ -70,6 +100,14 @@ pub(crate) fn validate_addresses(config: &ClusterConfig) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+fn parse_ip_address(host: &str) -> Option<IpAddr> {
+    host.trim_matches(['[', ']']).parse().ok()
+}
+
+fn is_loopback_host(host: &str) -> bool {
+    parse_ip_address(host).map_or(host == "localhost", |ip| ip.is_loopback())
 }
 
 /// Returns the host of `HOST:PORT`. An IPv6 host keeps its brackets.

@@ -84,6 +84,7 @@ fn worker_shares_shards_with_every_worker_of_other_servers() {
 fn build_input(failed_ids: &[u32]) -> PlannerInput {
     let failed_servers: BTreeSet<_> = failed_ids.iter().copied().map(ServerId).collect();
     PlannerInput {
+        copy_count: None,
         silent_servers: failed_servers.clone(),
         failed_servers,
         may_drop_copies: true,

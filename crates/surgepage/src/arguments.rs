@@ -9,6 +9,7 @@ use surgepage_controller::replay::parse_policy;
 use surgepage_page_server::check_server_config;
 use surgepage_protocol::NodeId;
 use surgepage_protocol::config::{ClusterConfig, ConfigError};
+use surgepage_protocol::duration::parse_duration;
 
 use crate::exit_status::UsageError;
 use crate::record_format::create_record_format;
@@ -43,6 +44,7 @@ pub struct ClientArguments {
     pub cluster: ClusterArguments,
     /// How long each request is retried
     #[arg(long, value_name = "DURATION", default_value_t = Client::DEFAULT_TIMEOUT.into())]
+    #[arg(value_parser = |text: &str| parse_duration(text).map(humantime::Duration::from))]
     timeout: humantime::Duration,
 }
 

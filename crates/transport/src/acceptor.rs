@@ -8,12 +8,14 @@ use std::sync::Arc;
 use bytes::BufMut;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::Role;
 use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use uuid::Uuid;
 
+use crate::descriptors::check_descriptor;
 use crate::peers::{Authentication, PeerSlot, PeerTable};
 use crate::preamble::{
     HANDSHAKE_TIMEOUT, MAGIC, PREAMBLE_BYTES, PROTOCOL_VERSION, decode_preamble,
@@ -48,7 +50,13 @@ impl Acceptor {
         let mut stream =
             timeout(HANDSHAKE_TIMEOUT, read_preamble).await.map_err(io::Error::from)??;
         let admission = self.authenticate_peer(&mut stream).and_then(|authentication| {
-            let endpoint = self.check_preamble(&preamble).map_err(ServiceError::invalid)?;
+            let (endpoint, mut may_use_reserve) =
+                self.check_preamble(&preamble).map_err(ServiceError::invalid)?;
+            if let Some(Authentication { role, socket, .. }) = &authentication {
+                may_use_reserve = matches!(role, Role::Node | Role::Admin);
+                check_descriptor(socket, may_use_reserve)?;
+            }
+            check_descriptor(stream.get_socket(), may_use_reserve)?;
             Ok((endpoint, self.peers.admit_peer(host, authentication)?))
         });
         match admission {
@@ -91,15 +99,15 @@ impl Acceptor {
         Ok(Some(Authentication { role, chain, socket }))
     }
 
-    fn check_preamble(&self, preamble: &[u8; PREAMBLE_BYTES]) -> Result<Endpoint, String> {
-        let (cluster_id, endpoint) = decode_preamble(preamble)?;
+    fn check_preamble(&self, preamble: &[u8; PREAMBLE_BYTES]) -> Result<(Endpoint, bool), String> {
+        let (cluster_id, endpoint, requests_reserve) = decode_preamble(preamble)?;
         if cluster_id != self.cluster_id {
             return Err(format!("this node does not belong to cluster {cluster_id}"));
         }
         if !self.endpoints.contains(&endpoint) {
             return Err(format!("this node does not host {endpoint}"));
         }
-        Ok(endpoint)
+        Ok((endpoint, requests_reserve))
     }
 }
 

@@ -8,6 +8,7 @@
 mod acceptor;
 mod connection;
 mod connector;
+mod descriptors;
 pub mod fault;
 mod https;
 mod listener;
@@ -23,6 +24,7 @@ mod tls_socket;
 pub use acceptor::IncomingConnection;
 pub use connection::{Connection, TransportError, parse_reply};
 pub use connector::Connector;
+pub use descriptors::{SocketTasks, request_reserved_connections};
 pub use https::HttpsAcceptor;
 pub use listener::Listener;
 pub use preamble::Endpoint;

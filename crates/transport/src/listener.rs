@@ -1,6 +1,5 @@
 //! A node's listening socket. It survives bad peers and a shortage of file descriptors.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,13 +8,13 @@ use std::time::{Duration, Instant};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::{NodeId, WorkerId};
 use tokio::net::{TcpListener, TcpStream, lookup_host};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::AbortHandle;
 
 use crate::acceptor::Acceptor;
 use crate::preamble::HANDSHAKE_TIMEOUT;
 use crate::stream::create_socket;
 use crate::tls::RELOAD_INTERVAL;
-use crate::{Endpoint, IncomingConnection, TransportError};
+use crate::{Endpoint, IncomingConnection, SocketTasks, TransportError};
 
 const BACKLOG: u32 = 4096;
 const MAX_PENDING_HANDSHAKES: usize = 4096;
@@ -26,9 +25,7 @@ const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(50);
 pub struct Listener {
     socket: TcpListener,
     acceptor: Arc<Acceptor>,
-    handshakes: JoinSet<(SocketAddr, Result<IncomingConnection, TransportError>)>,
-    /// The tasks of `handshakes`, oldest first. Some may have ended.
-    pending_handshakes: VecDeque<AbortHandle>,
+    handshakes: SocketTasks<(SocketAddr, Result<IncomingConnection, TransportError>)>,
     /// When a refusal was last logged as a warning.
     warning_time: Option<Instant>,
     trust_task: AbortHandle,
@@ -53,8 +50,7 @@ impl Listener {
         Ok(Self {
             socket,
             acceptor,
-            handshakes: JoinSet::new(),
-            pending_handshakes: VecDeque::new(),
+            handshakes: SocketTasks::new(MAX_PENDING_HANDSHAKES),
             warning_time: None,
             trust_task,
         })
@@ -68,14 +64,15 @@ impl Listener {
     /// Waits for the next admitted connection. It is cancel-safe.
     pub async fn accept(&mut self) -> IncomingConnection {
         loop {
+            let has_capacity = self.handshakes.has_capacity();
             tokio::select! {
                 biased;
-                Some(result) = self.handshakes.join_next() => match result {
-                    Ok((_, Ok(connection))) => return connection,
-                    Ok((peer, Err(error))) => self.log_refusal(peer, &error),
-                    Err(_aborted) => {}
+                result = self.handshakes.join_next() => match result {
+                    Some((_, Ok(connection))) => return connection,
+                    Some((peer, Err(error))) => self.log_refusal(peer, &error),
+                    None => {}
                 },
-                result = self.socket.accept() => match result {
+                result = self.socket.accept(), if has_capacity => match result {
                     Ok((socket, peer)) => self.start_handshake(socket, peer),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
@@ -86,20 +83,10 @@ impl Listener {
         }
     }
 
-    /// At the limit the oldest handshake is dropped, so idle sockets cannot keep a peer out.
     fn start_handshake(&mut self, socket: TcpStream, peer: SocketAddr) {
-        if self.pending_handshakes.len() >= MAX_PENDING_HANDSHAKES {
-            self.pending_handshakes.retain(|task| !task.is_finished());
-        }
-        if self.pending_handshakes.len() >= MAX_PENDING_HANDSHAKES
-            && let Some(task) = self.pending_handshakes.pop_front()
-        {
-            task.abort();
-        }
         let acceptor = self.acceptor.clone();
-        // The box is freed when the task ends, although `pending_handshakes` still has its handle.
-        let handshake = Box::pin(async move { (peer, acceptor.accept(socket).await) });
-        self.pending_handshakes.push_back(self.handshakes.spawn(handshake));
+        self.handshakes
+            .spawn_task(socket, |socket| async move { (peer, acceptor.accept(socket).await) });
     }
 
     fn log_refusal(&mut self, peer: SocketAddr, error: &TransportError) {

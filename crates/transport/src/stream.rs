@@ -33,11 +33,11 @@ pub(crate) enum Stream {
 
 /// Creates a socket for `address`. A listener's connections inherit its congestion control.
 ///
-/// Reno is the one algorithm that every process may select. Where BBR is the system's default, it
-/// paces each reply with a timer (journal/socket-cpu.md).
+/// It prefers Reno, because BBR paces each reply with a timer (journal/socket-cpu.md).
 pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    SockRef::from(&socket).set_tcp_congestion(b"reno")?;
+    // A host that forbids Reno keeps its default, which costs only CPU time.
+    let _ = SockRef::from(&socket).set_tcp_congestion(b"reno");
     Ok(socket)
 }
 
@@ -47,7 +47,7 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 }
 
 impl Stream {
-    fn get_socket(&mut self) -> &mut TcpStream {
+    pub fn get_socket(&mut self) -> &mut TcpStream {
         match self {
             Self::Plain(socket) => socket,
             Self::Tls(stream) => &mut stream.get_mut().0.socket,
@@ -61,7 +61,10 @@ impl Stream {
 
     /// Moves the socket's readiness events to the current runtime.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
-        *self.get_socket() = TcpStream::from_std(self.duplicate_socket()?)?;
+        // The socket keeps its descriptor number, on which its admission was based.
+        let placeholder = TcpStream::from_std(self.duplicate_socket()?)?;
+        let socket = std::mem::replace(self.get_socket(), placeholder);
+        *self.get_socket() = TcpStream::from_std(socket.into_std()?)?;
         Ok(())
     }
 

@@ -24,16 +24,16 @@ struct ScheduleFile {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Fault {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub at: Duration,
     pub action: Action,
     #[serde(default)]
     pub reboot: bool,
     pub target: Target,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "surgepage_protocol::duration")]
     pub duration: Duration,
     /// The latency that `slow-disk` adds to each operation.
-    #[serde(default = "get_default_delay", with = "humantime_serde")]
+    #[serde(default = "get_default_delay", with = "surgepage_protocol::duration")]
     pub delay: Duration,
 }
 

@@ -104,7 +104,7 @@ pub struct AcquireLease {
     /// The oldest position to keep. It must not be below the horizon.
     pub position: Position,
     /// How long the lease lasts.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub duration: Duration,
     /// A value that the holder publishes for [`GetMinimumLeaseTag`], such as its oldest snapshot.
     #[serde(default)]

@@ -12,7 +12,7 @@ pub struct InjectFault {
     /// The fault.
     pub fault: InjectedFault,
     /// How long it lasts.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub duration: Duration,
 }
 define_method!(InjectFault, "inject_fault", Admin, ());

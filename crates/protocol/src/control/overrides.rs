@@ -34,7 +34,7 @@ pub struct TimedOverride {
     /// The setting.
     pub setting: Override,
     /// The remaining time.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub duration: Duration,
 }
 

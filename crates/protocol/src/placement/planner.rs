@@ -1,9 +1,9 @@
 //! Computes the next shard map from the current one and the state of the page servers.
 //!
 //! A shard has at most one move at a time, in three map versions: the new copy loads; it replaces
-//! the old copy in `serving`; the old copy is dropped. `serving` never shrinks, and only a copy
-//! that covers the horizon replaces a live one. The map holds all state, so a new leader continues
-//! a move.
+//! the old copy in `serving`; the old copy is dropped. Only a copy that covers the horizon replaces
+//! a live one. After a change of `copies`, a move has no old or no new copy. The map holds all
+//! state, so a new leader continues a move.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +29,8 @@ pub struct PlannerInput {
     pub may_rebalance: bool,
     /// Whether a shard can be rebuilt when none of its copies answers.
     pub has_archive: bool,
+    /// How many copies each shard should have, or `None` to keep their number.
+    pub copy_count: Option<usize>,
 }
 
 /// Returns the next version of `current`, or `None` if there is nothing to change.
@@ -46,8 +48,11 @@ pub fn plan_next_map(current: &ShardMap, input: &PlannerInput) -> Option<ShardMa
     let mut shards = current.shards.clone();
     shards.iter_mut().for_each(|copies| planner.advance_move(copies));
     planner.loads.exclude_targets(&input.silent_servers);
-    for copies in shards.iter_mut().filter(|copies| copies.leaving.is_empty()) {
-        planner.start_repair(copies);
+    for copies in shards.iter_mut().filter(|copies| !copies.is_moving()) {
+        planner.change_copy_count(copies);
+        if !copies.is_moving() {
+            planner.start_repair(copies);
+        }
     }
     if input.may_rebalance && input.silent_servers == input.failed_servers {
         planner.start_rebalancing(&mut shards);
@@ -61,6 +66,13 @@ pub fn plan_next_map(current: &ShardMap, input: &PlannerInput) -> Option<ShardMa
     })
 }
 
+impl ShardCopies {
+    /// Returns whether a copy is being built or dropped.
+    pub fn is_moving(&self) -> bool {
+        !self.loading.is_empty() || !self.leaving.is_empty()
+    }
+}
+
 struct Planner<'a> {
     input: &'a PlannerInput,
     /// The copy counts after every started move.
@@ -70,6 +82,14 @@ struct Planner<'a> {
 impl Planner<'_> {
     /// Takes the next step of the shard's move, or cancels it.
     fn advance_move(&mut self, copies: &mut ShardCopies) {
+        if let ([], &[target]) = (&copies.leaving[..], &copies.loading[..]) {
+            if !self.loads.contains_server(target.server) {
+                copies.loading.clear();
+            } else if self.input.ready_workers.contains(&target) {
+                copies.serving.append(&mut copies.loading);
+            }
+            return;
+        }
         let (Some(&source), Some(&target)) = (copies.leaving.first(), copies.loading.first())
         else {
             if self.input.may_drop_copies {
@@ -118,6 +138,33 @@ impl Planner<'_> {
                 && !self.loads.has_zone_conflict(target, &other_copies))
     }
 
+    /// Starts to add one copy, or drops one while enough others are ready.
+    fn change_copy_count(&mut self, copies: &mut ShardCopies) {
+        let copy_count = self.input.copy_count.unwrap_or(copies.serving.len());
+        let is_ready = |worker: &WorkerId| self.input.ready_workers.contains(worker);
+        if copies.serving.len() < copy_count
+            && copies.serving.iter().any(is_ready)
+            && let Some(target) = self.loads.choose_worker(&copies.serving)
+        {
+            self.loads.adjust_count(target, 1);
+            copies.loading = vec![target];
+        } else if copies.serving.len() > copy_count
+            && let Some(source) = (copies.serving.iter().copied())
+                .filter(|source| {
+                    list_other_copies(copies, *source)
+                        .iter()
+                        .filter(|other| is_ready(other))
+                        .count()
+                        >= copy_count
+                })
+                .min_by_key(|source| self.loads.get_copy_count(*source).map(Reverse))
+        {
+            self.loads.adjust_count(source, -1);
+            copies.serving.retain(|worker| *worker != source);
+            copies.leaving = vec![source];
+        }
+    }
+
     fn start_repair(&mut self, copies: &mut ShardCopies) {
         let has_failed = |worker: &WorkerId| self.input.failed_servers.contains(&worker.server);
         if !self.input.has_archive && copies.serving.iter().all(has_failed) {
@@ -153,7 +200,7 @@ impl Planner<'_> {
         {
             let copies = &mut shards[shard_index];
             let other_copies = list_other_copies(copies, source);
-            if copies.leaving.is_empty()
+            if !copies.is_moving()
                 && let Some(target) = self.loads.choose_worker(&other_copies)
                 && self.is_imbalanced(source, target)
                 && self.loads.has_zone_conflict(target, &other_copies)

@@ -1,11 +1,12 @@
 //! `surgepage certificates`.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use surgepage_certificates::{CertificateAuthority, CertificateError};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::Role;
+use surgepage_protocol::duration::parse_duration;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::exit_status::UsageError;
@@ -30,8 +31,8 @@ struct CommonArguments {
 #[derive(clap::Args)]
 struct ValidityArguments {
     /// How long a credential is valid
-    #[arg(long, value_name = "DURATION", default_value = "365days")]
-    validity: humantime::Duration,
+    #[arg(long, value_name = "DURATION", default_value = "365days", value_parser = parse_duration)]
+    validity: Duration,
 }
 
 fn format_example(arguments: &str) -> String {
@@ -44,8 +45,8 @@ enum Action {
     #[command(after_help = format_example("list --fail-within 30days"))]
     List {
         /// Exit with status 1 if a credential expires within this time
-        #[arg(long, value_name = "DURATION")]
-        fail_within: Option<humantime::Duration>,
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        fail_within: Option<Duration>,
         #[command(flatten)]
         common: CommonArguments,
     },
@@ -118,9 +119,10 @@ pub fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         for credential in credentials {
             let remaining_time = credential.expiry_time.duration_since(SystemTime::now());
             anyhow::ensure!(
-                remaining_time.is_ok_and(|time| time > *limit),
-                "credential {} expires within {limit}",
-                credential.name
+                remaining_time.is_ok_and(|time| time > limit),
+                "credential {} expires within {}",
+                credential.name,
+                humantime::format_duration(limit)
             );
         }
     }
@@ -136,9 +138,9 @@ fn apply_action(
         Action::List { .. } => {}
         Action::Create(_) => return CertificateAuthority::initialize(config),
         Action::Issue { name, role, validity, .. } => {
-            authority.issue_credential(name, *role, *validity.validity)?
+            authority.issue_credential(name, *role, validity.validity)?
         }
-        Action::Renew { validity, .. } => authority.renew_credentials(*validity.validity)?,
+        Action::Renew { validity, .. } => authority.renew_credentials(validity.validity)?,
         Action::AddAuthority(_) => authority.add_authority()?,
         Action::RemoveOldAuthorities(_) => authority.remove_old_authorities()?,
     }

@@ -1,6 +1,7 @@
 //! `surgepage check-config`.
 
 use crate::arguments::{ClusterArguments, OutputArguments, check_node_settings};
+use crate::exit_status::UsageError;
 
 /// Validate a configuration file without contacting the cluster
 #[derive(clap::Args)]
@@ -15,6 +16,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.cluster.load_config()?;
     check_node_settings(&config)?;
+    config.check_shared_hosts().map_err(UsageError)?;
     arguments.output.print(&config, |config| {
         format!(
             "cluster {} is valid: {} log replicas, {} page servers",

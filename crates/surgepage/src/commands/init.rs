@@ -21,6 +21,7 @@ use crate::table::format_table;
 const FIRST_LOG_PORT: u16 = 7400;
 const FIRST_PAGE_PORT: u16 = 7500;
 const FIRST_METRICS_PORT: u16 = 9400;
+const ALL_HOSTS: &str = "*";
 const UNIT_TEMPLATE: &str = include_str!("node.service.template");
 
 /// Write the configuration, certificates and systemd units of a cluster on real machines
@@ -143,13 +144,14 @@ impl Arguments {
             ..ClusterConfig::default()
         };
         config.copies = config.copies.min(self.page_servers.len() as u32);
-        let mut addresses = AddressAllocator::default();
+        let mut addresses =
+            AddressAllocator::new(self.log_replicas.iter().chain(&self.page_servers));
         let get_directory = |node: NodeId| Path::new(&self.data_directory).join(node.to_label());
         for (id, host) in (0..).map(ReplicaId).zip(&self.log_replicas) {
             config.log_replicas.push(LogReplicaConfig {
                 id,
                 address: addresses.allocate_address(host, FIRST_LOG_PORT),
-                metrics_address: Some(addresses.allocate_metrics_address(host)),
+                metrics_address: Some(addresses.allocate_metrics_address()),
                 data_directory: get_directory(NodeId::LogReplica(id)),
                 ..LogReplicaConfig::default()
             });
@@ -160,7 +162,7 @@ impl Arguments {
             config.page_servers.push(PageServerConfig {
                 id,
                 address: addresses.allocate_address(host, FIRST_PAGE_PORT),
-                metrics_address: Some(addresses.allocate_metrics_address(host)),
+                metrics_address: Some(addresses.allocate_metrics_address()),
                 data_directory: get_directory(NodeId::PageServer(id)),
                 zone: Some(zone.trim().to_owned()),
                 worker_count: self.cores_per_server,
@@ -225,28 +227,42 @@ pub fn strip_port(text: &str) -> &str {
 }
 
 /// Gives the nodes of one host different ports.
-#[derive(Default)]
 struct AddressAllocator {
     used_addresses: BTreeSet<String>,
 }
 
 impl AddressAllocator {
+    /// Reserves the explicit ports of `nodes`, which are `HOST[:PORT][@ZONE]`.
+    fn new<'a>(nodes: impl Iterator<Item = &'a String>) -> Self {
+        let mut used_addresses = BTreeSet::new();
+        for (host, port) in nodes.filter_map(|node| node.split('@').next()?.trim().rsplit_once(':'))
+        {
+            used_addresses
+                .extend([format_address_key(host, port), format_address_key(ALL_HOSTS, port)]);
+        }
+        Self { used_addresses }
+    }
+
     fn allocate_port(&mut self, host: &str, first_port: u16) -> u16 {
         let mut ports = first_port..u16::MAX;
-        ports.find(|port| self.used_addresses.insert(format!("{host}:{port}"))).unwrap_or(0)
+        ports.find(|port| self.used_addresses.insert(format_address_key(host, port))).unwrap_or(0)
     }
 
     /// Completes `HOST` with a port, and keeps `HOST:PORT`.
     fn allocate_address(&mut self, text: &str, first_port: u16) -> String {
         let text = text.trim();
         if text.contains(':') && !text.ends_with(']') {
-            self.used_addresses.insert(text.to_owned());
             return text.to_owned();
         }
         format!("{text}:{}", self.allocate_port(text, first_port))
     }
 
-    fn allocate_metrics_address(&mut self, text: &str) -> String {
-        format!("127.0.0.1:{}", self.allocate_port(strip_port(text), FIRST_METRICS_PORT))
+    /// Different host names may be one machine, so every node gets its own port.
+    fn allocate_metrics_address(&mut self) -> String {
+        format!("127.0.0.1:{}", self.allocate_port(ALL_HOSTS, FIRST_METRICS_PORT))
     }
+}
+
+fn format_address_key(host: &str, port: impl std::fmt::Display) -> String {
+    format!("{}:{port}", if host == "localhost" { "127.0.0.1" } else { host })
 }

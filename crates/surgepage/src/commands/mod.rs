@@ -63,6 +63,10 @@ pub enum Command {
 impl Command {
     /// Runs the subcommand.
     pub fn run(self) -> anyhow::Result<()> {
+        if !matches!(self, Self::Append(_) | Self::GetPage(_) | Self::Postgres(_) | Self::Bench(_))
+        {
+            surgepage_client::request_reserved_connections();
+        }
         match self {
             Self::Demo(arguments) => demo::run(arguments),
             Self::Dev(arguments) => dev::run(arguments),

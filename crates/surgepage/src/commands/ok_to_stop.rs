@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use serde_json::json;
 use surgepage_client::ClusterStatus;
+use surgepage_protocol::duration::parse_duration;
 use surgepage_protocol::{NodeId, WorkerId};
 
 use crate::arguments::{ClientArguments, OutputArguments};
@@ -23,8 +24,8 @@ pub struct Arguments {
     #[arg(required = true)]
     nodes: Vec<NodeId>,
     /// How long to wait for stopping to become safe
-    #[arg(long, value_name = "DURATION", default_value = "0s")]
-    wait: humantime::Duration,
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
+    wait: Duration,
     #[command(flatten)]
     client: ClientArguments,
     #[command(flatten)]
@@ -44,7 +45,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         let results = [check_log_majority(&status, nodes), check_shard_copies(&status, nodes)];
         let reasons: Vec<String> = results.into_iter().filter_map(Result::err).collect();
-        if reasons.is_empty() || start_time.elapsed() >= *arguments.wait {
+        if reasons.is_empty() || start_time.elapsed() >= arguments.wait {
             break reasons;
         }
         tokio::time::sleep(POLL_INTERVAL).await;

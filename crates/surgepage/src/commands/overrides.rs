@@ -25,7 +25,7 @@ pub struct Arguments {
     /// The value of max-apply-lag or max-replay-share
     value: Option<String>,
     /// How long the change lasts; 0s ends it
-    #[arg(long = "for", default_value = "1h", value_parser = humantime::parse_duration)]
+    #[arg(long = "for", default_value = "1h", value_parser = surgepage_protocol::duration::parse_duration)]
     duration: Duration,
     #[command(flatten)]
     output: OutputArguments,

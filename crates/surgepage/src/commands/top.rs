@@ -20,7 +20,7 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClientArguments,
     /// The time between updates
-    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1s", value_parser = surgepage_protocol::duration::parse_duration)]
     interval: Duration,
     /// Exit after this many updates [default: 1, unless the output is a terminal]
     #[arg(long, short = 'n')]

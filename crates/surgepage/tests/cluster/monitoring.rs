@@ -19,7 +19,7 @@ pub async fn wait_for_problem(client: &Client, kind: &str) -> Problem {
 }
 
 /// Returns the whole response, from its status line.
-async fn fetch_path(address: &Option<String>, path: &str) -> String {
+pub async fn fetch_path(address: &Option<String>, path: &str) -> String {
     let mut stream = TcpStream::connect(address.as_ref().unwrap()).await.unwrap();
     stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await.unwrap();
     let mut response = String::new();

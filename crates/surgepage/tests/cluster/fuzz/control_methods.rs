@@ -1,0 +1,125 @@
+//! Every control method.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use serde_json::{Value, json};
+use surgepage_client::PageId;
+use surgepage_local_cluster::ClusterLayout;
+use surgepage_protocol::access::{Role, list_methods};
+use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::shard::ShardMap;
+use tokio::time::{sleep, timeout};
+
+use super::{assert_no_panic, generate_mutations, get_seeds};
+use crate::harness::{TIMEOUT, TestCluster, encode_write};
+use crate::invalid_input::{build_frame, list_endpoints, open_connection};
+use crate::page_history::PageHistory;
+
+/// Returns valid parameters of `method`.
+fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
+    let (server, epoch) = (&map.servers[0], map.epoch);
+    let template = match method {
+        "open_writer" => json!({"is_exclusive": false}),
+        "close_writer" => json!({"writer": 1}),
+        "subscribe" => json!({"start": 0, "shards": [0, 1], "origin": {"epoch": epoch, "term": 1}}),
+        "acquire_lease" => {
+            let build_request =
+                |lease| json!({"lease": lease, "position": 0, "duration": "1s", "tag": 1});
+            return [None, Some(1)].map(build_request).into();
+        }
+        "release_lease" => json!({"lease": 1}),
+        "fetch_entry" => json!({"index": 1}),
+        "set_replica_address" => json!({"replica": 1, "address": server.address}),
+        "offer_shard_map" => json!({"map": map}),
+        "inject_fault" => json!({"fault": {"slow_disk": {"delay_micros": 1}}, "duration": "1s"}),
+        "get_file_size" => {
+            json!({"file": PageId::new(1, 0).file, "position": 1, "epoch": epoch, "shard_map_version": 1})
+        }
+        "list_pages" => json!({"shard": 0, "position": 1, "epoch": epoch, "cursor": 0}),
+        "report_progress" => json!({
+            "worker": map.shards[0].serving[0], "is_serving": true, "received": 1, "checkpointed": 1,
+            "applied": 1, "shard_map_version": 1, "loading_shard_count": 0, "oldest_readable": 0,
+            "limits": [{"resource": "memory", "position_limit": 1 << 30, "window_bytes": 1 << 20}],
+            "saved": 1, "epoch": epoch,
+        }),
+        "change_overrides" => {
+            let settings = [json!({"max_apply_lag": 1 << 30}), json!({"max_replay_share": 0.5})];
+            return settings
+                .map(|setting| json!({"set": {"setting": setting, "duration": "1s"}}))
+                .into();
+        }
+        "change_servers" => {
+            return vec![json!({"add": server}), json!({"drain": 0}), json!({"remove": 0})];
+        }
+        "force_trust" | "unsubscribe" | "watch_load" => json!({}),
+        _ if method.starts_with("get_") => json!({}),
+        _ => panic!("the method {method} has no template"),
+    };
+    vec![template]
+}
+
+/// Sends the mutations of every method that needs one of `roles` to the leader and to a worker.
+async fn send_mutations(cluster: &TestCluster, roles: &[Role], random: &mut Rng) {
+    let client = cluster.connect();
+    let map = client.get_shard_map().await.unwrap();
+    let mut methods: Vec<_> =
+        list_methods().filter(|access| roles.contains(&access.1)).map(|access| access.0).collect();
+    // A forced recovery uses the offered shard map.
+    methods.sort_by_key(|method| (*method == "force_trust", *method));
+    for method in methods {
+        let templates = list_templates(method, &map);
+        let mut mutations: Vec<_> = templates
+            .iter()
+            .flat_map(|template| generate_mutations(template, 100, random))
+            .collect();
+        mutations.dedup();
+        random.shuffle(&mut mutations);
+        let writer = client.with_timeout(Duration::from_secs(1)).open_exclusive_writer().await;
+        for endpoint in list_endpoints(cluster).await {
+            let mut connection = open_connection(cluster.get_config(), endpoint).await;
+            for params in &mutations {
+                let call = json!({"method": method, "params": params}).to_string();
+                connection.sender.send_now(&build_frame(FrameKind::Control, call.as_bytes()));
+                // Some requests wait, and some have many replies.
+                if let Ok(Err(_)) =
+                    timeout(Duration::from_millis(20), connection.reader.read_frame()).await
+                {
+                    assert_no_panic(cluster, &call);
+                    connection = open_connection(cluster.get_config(), endpoint).await;
+                }
+                // The leader computes with most values only when it admits an append.
+                if let Ok(writer) = &writer {
+                    let append = writer.append(encode_write(PageId::new(2, 0), 0, b"data"));
+                    let _ = timeout(Duration::from_millis(2), append).await;
+                }
+            }
+        }
+        assert_no_panic(cluster, method);
+    }
+}
+
+#[tokio::test]
+async fn no_control_request_crashes_a_node() {
+    for seed in get_seeds() {
+        let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+            (config.shard_count, config.enable_test_features) = (4, false);
+        })
+        .await;
+        let (client, mut history) = (cluster.connect(), PageHistory::new());
+        history.append_records(&client.open_writer().await.unwrap(), 100_000).await;
+        let mut random = Rng::with_seed(seed);
+        send_mutations(&cluster, &[Role::Reader, Role::Writer], &mut random).await;
+        cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        let writer = client.open_exclusive_writer().await.unwrap();
+        let end = writer.append(encode_write(PageId::new(2, 0), 0, b"data")).await.unwrap().end;
+        history.assert_copy_matches(&client, end, history.end).await;
+
+        // These roles may stop the service, but not crash a node.
+        send_mutations(&cluster, &[Role::Node, Role::Admin], &mut random).await;
+        cluster.find_leader().await;
+        sleep(Duration::from_millis(500)).await;
+        assert_no_panic(&cluster, format_args!("seed {seed}"));
+        cluster.check_processes().unwrap();
+    }
+}
