@@ -71,21 +71,39 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     /// Runs a `surgepage postgres start` command, and waits until the node accepts connections.
-    pub fn start(mut command: Command, installation: &Installation) -> Result<Self> {
+    pub fn start(command: Command, installation: &Installation) -> Result<Self> {
         let directory = TempDir::with_prefix("surgepage-node-")?;
         let socket_directory = directory.path().join("node");
         installation.account.take_ownership(directory.path())?;
-        command.args(["--listen", "", "--dir"]).arg(&socket_directory).stdout(Stdio::piped());
-        command.stderr(File::create(directory.path().join("log"))?);
-        let agent = spawn_process(command, &directory.path().join("pid"), &[], false)?;
+        let agent = spawn_agent(command, directory.path())?;
         let endpoint =
             Endpoint { installation: installation.clone(), socket_directory, port: 5432 };
         let mut node = Self { endpoint, agent, directory };
-        let output = node.agent.stdout.as_mut().expect("standard output is piped");
+        node.wait_until_ready().map(|()| node)
+    }
+
+    /// Waits until the node has ended, and then runs `command` in the same directory.
+    pub fn restart(&mut self, command: Command) -> Result<()> {
+        self.agent.wait()?;
+        self.wait_for_postmaster_exit();
+        self.agent = spawn_agent(command, self.directory.path())?;
+        self.wait_until_ready()
+    }
+
+    fn wait_until_ready(&mut self) -> Result<()> {
+        let output = self.agent.stdout.as_mut().expect("standard output is piped");
         if BufReader::new(output).read_line(&mut String::new())? == 0 {
-            refuse!("the compute node did not start:\n{}", node.read_log());
+            refuse!("the compute node did not start:\n{}", self.read_log());
         }
-        Ok(node)
+        Ok(())
+    }
+
+    fn wait_for_postmaster_exit(&self) {
+        // Without its agent PostgreSQL exits as in a crash, and removes this file last.
+        let pid_path = self.get_data_directory().join("postmaster.pid");
+        for _ in (0..1000).take_while(|_| pid_path.exists()) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 
     /// Returns PostgreSQL's data directory.
@@ -112,14 +130,16 @@ impl NodeProcess {
     }
 }
 
+fn spawn_agent(mut command: Command, directory: &Path) -> io::Result<Child> {
+    command.args(["--listen", "", "--dir"]).arg(directory.join("node")).stdout(Stdio::piped());
+    command.stderr(File::create(directory.join("log"))?);
+    spawn_process(command, &directory.join("pid"), &[], false)
+}
+
 impl Drop for NodeProcess {
     fn drop(&mut self) {
         let _ = self.agent.kill().and_then(|()| self.agent.wait());
-        // Without its agent PostgreSQL exits as in a crash, and removes this file last.
-        let pid_path = self.get_data_directory().join("postmaster.pid");
-        for _ in (0..1000).take_while(|_| pid_path.exists()) {
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        self.wait_for_postmaster_exit();
         if std::thread::panicking() {
             let log = self.read_log();
             let tail = &log[log.floor_char_boundary(log.len().saturating_sub(4000))..];
