@@ -16,6 +16,7 @@ const REDO_OFFSET: usize = 40;
 const TIMELINE_OFFSET: usize = 48;
 const MIN_RECOVERY_POINT_OFFSET: usize = 136;
 const WAL_LEVEL_OFFSET: usize = 172;
+const WAL_LOG_HINTS_OFFSET: usize = 176;
 const WAL_SEGMENT_BYTES_OFFSET: usize = 228;
 const CHECKSUM_VERSION_OFFSET: usize = 252;
 const CRC_OFFSET: usize = 292;
@@ -112,6 +113,17 @@ impl ControlFile {
         self.write_field(STATE_OFFSET, &STATE_IN_PRODUCTION.to_le_bytes());
         // The minimum recovery point and the backup positions.
         self.bytes[MIN_RECOVERY_POINT_OFFSET..WAL_LEVEL_OFFSET].fill(0);
+        self.encode()
+    }
+
+    /// Returns the file of a server that has shut down with `wal_log_hints` off. PostgreSQL then
+    /// skips recovery, but saves a record of the changed setting before it accepts a connection.
+    pub fn encode_for_clean_start(mut self) -> Vec<u8> {
+        self.write_field(WAL_LOG_HINTS_OFFSET, &[0]);
+        self.encode()
+    }
+
+    fn encode(mut self) -> Vec<u8> {
         let crc = crc_fast::crc32_iscsi(&self.bytes[..CRC_OFFSET]);
         self.write_field(CRC_OFFSET, &crc.to_le_bytes());
         self.bytes

@@ -63,6 +63,10 @@ impl WalShipper {
         self.writer.get_initial_log_end()
     }
 
+    pub fn get_writer_id(&self) -> u64 {
+        self.writer.get_id().0
+    }
+
     /// Returns the end of the last submitted record.
     pub fn get_submitted_position(&self) -> Position {
         self.cutter.get_position()

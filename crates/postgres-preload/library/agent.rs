@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use crate::message::{FAILURE, PAGE_SOCKET_NAME, Request, SOCKET_NAME};
 use crate::retention::{PAGE_BYTES, Page};
-use crate::shared::get_shared_state;
+use crate::shared::{get_catch_up_end, get_shared_state};
 use crate::{postgres, reader_xmin, wal_history};
 
 const SOCKET_NAMES: [&str; 2] = [SOCKET_NAME, PAGE_SOCKET_NAME];
@@ -58,7 +58,11 @@ pub fn flush_wal() -> io::Result<()> {
     }
     let shared = get_shared_state();
     let request = Request::FlushWal {
-        recovery_end: postgres::GetXLogReplayRecPtr(None),
+        recovery_end: match postgres::GetXLogReplayRecPtr(None) {
+            // A start after a clean shutdown has no recovery.
+            0 => get_catch_up_end().unwrap_or_default(),
+            end => end,
+        },
         written_end: shared.written_wal_end.load(SeqCst),
     };
     shared.saved_position.fetch_max(send_request(request, &mut [])?, SeqCst);

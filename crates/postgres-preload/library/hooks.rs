@@ -9,7 +9,7 @@ use std::{io, slice};
 use crate::descriptor::{OpenFile, Segment, get_open_file, is_unlogged, set_open_file};
 use crate::libc::{self, IoVector, SparseFile};
 use crate::retention::PAGE_BYTES;
-use crate::{agent, overlay, postgres, redo, slots, wal_history};
+use crate::{agent, overlay, postgres, redo, slots, unlogged, wal_history};
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
 #[unsafe(no_mangle)]
@@ -19,7 +19,9 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
     // SAFETY: the caller passes a C string.
     let path = unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default();
     let mut descriptor = open_file();
-    if descriptor < 0 && wal_history::fetch_missing_segment(path, flags) {
+    if descriptor < 0
+        && (wal_history::fetch_missing_segment(path, flags) || unlogged::remove_stale_forks(path))
+    {
         descriptor = open_file();
     }
     if descriptor >= 0 {

@@ -8,8 +8,10 @@
 //! one owns a value with a destructor, except in background workers, which exit on an error.
 
 mod agent;
+mod configuration_check;
 mod conflict;
 mod descriptor;
+mod durable_files;
 mod heartbeat;
 mod hooks;
 mod libc;
@@ -18,6 +20,7 @@ mod libc;
 mod message;
 mod overlay;
 mod postgres;
+mod primary_lease;
 mod reader_xmin;
 mod redo;
 mod refusal;
@@ -32,6 +35,7 @@ mod shared;
 mod slot_state;
 mod slots;
 mod sweeper;
+mod unlogged;
 mod wal_history;
 mod wal_sender;
 mod worker;
@@ -62,6 +66,9 @@ extern "C" fn _PG_init() {
     unsafe { std::env::remove_var("LD_PRELOAD") };
     refusal::check_server();
     refusal::install_statement_hook();
+    configuration_check::check_startup_files();
+    std::sync::LazyLock::force(&durable_files::ORIGINAL_KILL);
+    primary_lease::install_lease_hook();
     shared::install_memory_hooks();
     redo::install_redo_hook();
     wal_sender::install_send_hook();

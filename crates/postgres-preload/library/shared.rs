@@ -34,6 +34,10 @@ pub struct SharedState {
     pub is_taking_over: AtomicBool,
     /// Whether that wait is over.
     pub has_reader_xmin: AtomicBool,
+    /// When the last successful confirmation of the primary began, in nanoseconds since boot.
+    pub lease_start_time: AtomicU64,
+    /// When an early renewal of that lease began, or 0.
+    pub lease_renewal_time: AtomicU64,
     /// The largest LSN of any discarded page that hashes to each slot.
     discarded_lsns: [AtomicU64; DISCARDED_LSN_SLOT_COUNT],
 }

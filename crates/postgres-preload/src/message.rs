@@ -26,6 +26,9 @@ pub const DISABLED_RULE_VARIABLE: &str = "SURGEPAGE_TEST_DISABLED_RULE";
 /// loads pause between logging a page and writing it.
 pub const PAUSE_FILE_VARIABLE: &str = "SURGEPAGE_TEST_PAUSE_FILE";
 
+/// The environment variable that makes `postgres -C` check `pg_hba.conf` and certificates too.
+pub const CHECK_FILES_VARIABLE: &str = "SURGEPAGE_CHECK_FILES";
+
 /// The size of every request: its kind and seven fields, each a `u64`.
 pub const REQUEST_BYTES: usize = 64;
 
@@ -59,6 +62,23 @@ pub enum ServerPhase {
     Primary,
 }
 
+/// The file that `ALTER SYSTEM` replaces.
+pub const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
+
+/// How long a primary answers queries after it has begun a successful [`Request::ConfirmPrimary`].
+pub const PRIMARY_LEASE: std::time::Duration = std::time::Duration::from_millis(50);
+
+/// A change of a file that WAL does not cover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileChange {
+    /// A persistent replication slot was created, changed or dropped.
+    Slot,
+    /// `ALTER SYSTEM` has replaced its file.
+    AlterSystem,
+    /// Configuration files may have been edited.
+    Edit,
+}
+
 /// A request to the agent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -88,6 +108,13 @@ pub enum Request {
         /// The oldest position that recovery, a slot or `wal_keep_size` needs.
         retained_start: u64,
     },
+    /// Makes a change durable, if the node is the primary.
+    SaveFiles {
+        /// What has changed.
+        change: FileChange,
+    },
+    /// Fails unless it is certain that no other primary had opened before the request.
+    ConfirmPrimary,
     /// Restores an old segment in `pg_wal`, if the cluster still has it.
     FetchWalSegment {
         /// The start of the segment.
@@ -111,7 +138,9 @@ impl Request {
             Self::Heartbeat { replayed, phase, redo_start, retained_start } => {
                 [3, replayed, phase as u64, redo_start, retained_start, 0, 0, 0]
             }
+            Self::SaveFiles { change } => [4, change as u64, 0, 0, 0, 0, 0, 0],
             Self::FetchWalSegment { start } => [5, start, 0, 0, 0, 0, 0, 0],
+            Self::ConfirmPrimary => [6, 0, 0, 0, 0, 0, 0, 0],
         };
         *fields.map(u64::to_le_bytes).as_flattened().as_array().expect("there are eight fields")
     }
@@ -136,7 +165,12 @@ impl Request {
                 let phase = *[Starting, Standby, TakingOver, Primary].get(phase as usize)?;
                 Some(Self::Heartbeat { replayed, phase, redo_start, retained_start })
             }
+            [4, change, ..] => {
+                let changes = [FileChange::Slot, FileChange::AlterSystem, FileChange::Edit];
+                Some(Self::SaveFiles { change: *changes.get(change as usize)? })
+            }
             [5, start, ..] => Some(Self::FetchWalSegment { start }),
+            [6, ..] => Some(Self::ConfirmPrimary),
             _ => None,
         }
     }
@@ -152,6 +186,8 @@ mod tests {
             PageRange { relation: [7, 8, u32::MAX], fork: 2, first_block: 9, page_count: 1 };
         for request in [
             Request::ReadPages { range, position: 3 },
+            Request::SaveFiles { change: FileChange::AlterSystem },
+            Request::ConfirmPrimary,
             Request::FlushWal { recovery_end: 4, written_end: 5 },
             Request::Heartbeat {
                 replayed: 6,

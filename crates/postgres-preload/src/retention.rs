@@ -68,6 +68,12 @@ pub fn is_page_new(page: &Page) -> bool {
     read_u16(page, 14) == 0
 }
 
+/// Returns whether `page` is that of a sequence.
+pub fn is_sequence_page(page: &Page) -> bool {
+    usize::from(read_u16(page, 16)) == PAGE_BYTES - 8
+        && read_u32(page, PAGE_BYTES - 8) == SEQUENCE_MAGIC
+}
+
 /// Returns a rule that retains `page`, of a main fork or a visibility map. With `None`, the page
 /// servers' version at the page's LSN or later can replace it, now and at any later time.
 pub fn find_retention_rule(page: &Page, server: &impl ServerState) -> Option<Rule> {
@@ -80,7 +86,7 @@ pub fn find_retention_rule(page: &Page, server: &impl ServerState) -> Option<Rul
             (special_bytes, last_word) == (16, GIST_PAGE_ID) && lsn < server.get_next_fake_lsn()
         }
         Rule::UnsavedWal => lsn > server.get_saved_position(),
-        Rule::Sequence => special_bytes == 8 && read_u32(page, PAGE_BYTES - 8) == SEQUENCE_MAGIC,
+        Rule::Sequence => is_sequence_page(page),
         Rule::VacuumCycle => {
             special_bytes == 16
                 && (1..=MAX_BTREE_CYCLE_ID).contains(&last_word)

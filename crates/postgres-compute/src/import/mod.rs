@@ -22,7 +22,7 @@ use self::pages::BackupPages;
 use self::wal::BackupWal;
 use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
-use crate::snapshot::{FileSet, ListedFile, MetadataStore, Snapshot, list_files};
+use crate::snapshot::{FileKind, FileSet, ListedFile, MetadataStore, Snapshot, list_files};
 use crate::xlog_record::contains_backup_end;
 
 const CONCURRENT_WAL_UPLOADS: usize = 6;
@@ -43,7 +43,7 @@ impl Backup {
         let mut control_file = ControlFile::read(directory)?;
         let consistent_position = apply_backup_label(directory, &mut control_file)?;
         manifest::check_file_lengths(directory)?;
-        let files = list_files(directory, true)?;
+        let files = list_files(directory, FileKind::Database, true)?;
         let mut pages = BackupPages::new(directory, &files, &control_file)?;
         let redo_start = control_file.get_redo_start();
         let mut wal = BackupWal::new(directory, &control_file);
@@ -77,7 +77,7 @@ impl Backup {
     /// Writes the backup to the archive of `config`, after [`Self::configure_cluster`]. Repeating
     /// an interrupted call resumes it.
     pub async fn upload(self, config: &ClusterConfig) -> Result<TransferSummary> {
-        let Self { directory, control_file, files, pages, end } = self;
+        let Self { directory, control_file, files, pages, .. } = self;
         let summary = import_pages(config, pages).await?;
         let store = MetadataStore::open(config).await?;
         if let Some((start, prefix)) = wal::read_segment_prefix(&directory, &control_file)? {
@@ -89,8 +89,13 @@ impl Backup {
                 store.store_initial_wal(start, batch)
             })
             .await?;
-        store.store_free_space_maps(FileSet::copy_free_space_maps(&directory, &files)?).await?;
-        store.publish_snapshot(Snapshot::capture(&directory, control_file, &files)?, end).await?;
+        let no_files = FileSet::new();
+        store.publish_free_space_maps(&directory, files.clone(), &no_files).await?;
+        let mut snapshot =
+            Snapshot::capture(&store, &directory, control_file, files, &no_files).await?;
+        let user_files = list_files(&directory, FileKind::User, true)?;
+        snapshot.user_files = store.upload_files(&directory, &user_files, &no_files).await?;
+        store.publish_initial_snapshot(snapshot).await?;
         Ok(summary)
     }
 }

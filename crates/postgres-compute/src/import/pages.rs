@@ -42,7 +42,7 @@ impl BackupPages {
     pub fn new(directory: &Path, files: &[ListedFile], control_file: &ControlFile) -> Result<Self> {
         let forks: BTreeSet<_> =
             files.iter().filter_map(|file| Some(RelationFile::parse_path(&file.path)?.0)).collect();
-        let segments = files.iter().filter_map(|ListedFile { path, length }| {
+        let segments = files.iter().filter_map(|ListedFile { path, length, .. }| {
             let (file, first_block) = RelationFile::parse_path(path)?;
             let page_count = ((*length)? / PAGE_SIZE as u64) as u32;
             let segment = SegmentFile { path: directory.join(path), page_count };
@@ -210,7 +210,7 @@ mod tests {
     use surgepage_postgres_process::{Installation, TemporaryServer};
 
     use super::*;
-    use crate::snapshot::list_files;
+    use crate::snapshot::{FileKind, list_files};
 
     #[test]
     fn grouped_replay_equals_sequential_replay() -> anyhow::Result<()> {
@@ -234,7 +234,7 @@ mod tests {
 
         for batch_bytes in [100_000, usize::MAX] {
             let (files, control_file) =
-                (list_files(directory, true)?, ControlFile::read(directory)?);
+                (list_files(directory, FileKind::Database, true)?, ControlFile::read(directory)?);
             let mut pages = BackupPages::new(directory, &files, &control_file)?;
             let (mut expected, mut wal) =
                 (PageSet::read_directory(directory)?, CapturedWal::open(directory)?);

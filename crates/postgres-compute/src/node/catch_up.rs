@@ -49,9 +49,7 @@ pub async fn download_wal(
 pub async fn restore_free_space_maps(context: Arc<NodeContext>) -> Result<()> {
     let restore_maps = async {
         let maps = context.store.load_free_space_maps().await?;
-        let task =
-            tokio::task::spawn_blocking(move || maps.overwrite_files(&context.data_directory));
-        task.await.map_err(std::io::Error::from)?
+        context.store.overwrite_files(&context.data_directory, &maps).await
     };
     if let Err(error) = restore_maps.await {
         tracing::warn!(%error, "cannot restore the free space maps; VACUUM rebuilds them");

@@ -1,13 +1,15 @@
 //! A node's private directory: a lock file, PostgreSQL's socket, and the data directory.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use surgepage_postgres_process::Account;
 use tokio::net::UnixListener;
 
+use super::configuration_check::CHECK_DIRECTORY_PREFIX;
 use crate::error::{Result, WithPath, refuse};
+use crate::snapshot::{FileKind, classify_path};
 
 pub const DATA_DIRECTORY_NAME: &str = "data";
 
@@ -22,7 +24,7 @@ pub struct NodeDirectory {
 }
 
 impl NodeDirectory {
-    /// Locks `path` and gives it an empty data directory.
+    /// Locks `path` and gives it a data directory with only the previous run's logs and user files.
     pub fn create(path: &Path, account: &Account) -> Result<Self> {
         fs::create_dir_all(path).with_path(path)?;
         let path = path.canonicalize().with_path(path)?;
@@ -41,13 +43,13 @@ impl NodeDirectory {
             Err(TryLockError::Error(error)) => return Err(error).with_path(&lock_path),
         }
         fs::set_permissions(&path, fs::Permissions::from_mode(0o700)).with_path(&path)?;
-        // Processes of an earlier run reach the agent's socket through their working directory, so
-        // replacing that directory keeps them from reaching the new agent.
-        let data_directory = path.join(DATA_DIRECTORY_NAME);
-        if data_directory.exists() {
-            fs::remove_dir_all(&data_directory).with_path(&data_directory)?;
+        for entry in path.read_dir().with_path(&path)?.flatten() {
+            if entry.file_name().to_string_lossy().starts_with(CHECK_DIRECTORY_PREFIX) {
+                fs::remove_dir_all(entry.path()).with_path(&entry.path())?;
+            }
         }
-        DirBuilder::new().mode(0o700).create(&data_directory).with_path(&data_directory)?;
+        let data_directory = path.join(DATA_DIRECTORY_NAME);
+        replace_data_directory(&data_directory).with_path(&data_directory)?;
         Ok(Self { path, data_directory, account: account.clone(), _lock_file: lock_file })
     }
 
@@ -68,4 +70,26 @@ impl NodeDirectory {
     pub fn transfer_ownership(&self) -> Result<()> {
         self.account.take_ownership(&self.path).with_path(&self.path)
     }
+}
+
+/// Processes of an earlier run reach the agent's socket through their working directory, so
+/// replacing that directory keeps them from reaching the new agent. A later call completes an
+/// interrupted one.
+fn replace_data_directory(data_directory: &Path) -> std::io::Result<()> {
+    let previous_directory = data_directory.with_extension("previous");
+    if data_directory.exists() && !previous_directory.exists() {
+        fs::rename(data_directory, &previous_directory)?;
+    }
+    DirBuilder::new().mode(0o700).recursive(true).create(data_directory)?;
+    if !previous_directory.exists() {
+        return Ok(());
+    }
+    for entry in previous_directory.read_dir()? {
+        let entry = entry?;
+        let kind = classify_path(&entry.file_name().to_string_lossy());
+        if [FileKind::User, FileKind::Log].contains(&kind) && !entry.file_type()?.is_socket() {
+            fs::rename(entry.path(), data_directory.join(entry.file_name()))?;
+        }
+    }
+    fs::remove_dir_all(previous_directory)
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres::{Lsn, WalError};
@@ -13,6 +14,7 @@ use tokio::sync::{Mutex, Notify};
 
 use super::NodeContext;
 use super::polling::poll_after_activity;
+use super::primary_lease::wait_for_previous_lease;
 use crate::error::{ComputeError, Result, refuse};
 use crate::shipper::WalShipper;
 use crate::wal_directory::WalDirectory;
@@ -39,16 +41,25 @@ struct LocalWalWriter {
 }
 
 impl WalFlusher {
-    /// Fences the previous writer and returns the end of its WAL, where recovery must end.
-    pub async fn open_writer(&self, context: &NodeContext) -> Result<Position> {
+    /// Fences the previous writer. Returns the end of its WAL, where recovery must end, and the
+    /// new writer's id.
+    pub async fn open_writer(&self, context: &NodeContext) -> Result<(Position, u64)> {
         let shipper = WalShipper::open(&context.client, &context.store, context.identity).await?;
-        let log_end = shipper.get_initial_log_end();
+        let (log_end, writer_id) = (shipper.get_initial_log_end(), shipper.get_writer_id());
         let directory = WalDirectory::open_for_writing(&context.data_directory, context.identity);
         let segment_bytes = context.identity.segment_bytes.into();
         let record_prefix = BytesMut::new();
         *self.writer.lock().await =
             Some(Box::new(LocalWalWriter { shipper, directory, segment_bytes, record_prefix }));
-        Ok(log_end)
+        Ok((log_end, writer_id))
+    }
+
+    /// Returns whether the log had no other writer's WAL when the call began.
+    pub async fn confirm_sole_writer(&self, client: &Client) -> Result<bool> {
+        let log_end = client.get_saved_position().await?;
+        Ok(Some(log_end) <= self.get_saved_position()
+            || (self.writer.lock().await.as_ref())
+                .is_some_and(|writer| log_end <= writer.shipper.get_submitted_position()))
     }
 
     /// Returns the end of this node's saved WAL, or `None` unless it has become the primary.
@@ -74,7 +85,9 @@ impl WalFlusher {
         self.activity.notify_one();
         let saved = writer.save_records(written_end).await?;
         self.activity.notify_one();
-        self.saved_position.store(saved.0, SeqCst);
+        if self.saved_position.swap(saved.0, SeqCst) == 0 {
+            wait_for_previous_lease().await;
+        }
         *writer_slot = Some(writer);
         Ok(saved)
     }

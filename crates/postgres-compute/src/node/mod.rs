@@ -1,19 +1,23 @@
 //! The agent of a compute node: it prepares a disposable data directory, runs PostgreSQL in it, and
 //! connects the preloaded library to the cluster.
 //!
-//! A data directory serves one run. Nothing in it is needed, or valid, after that run.
+//! A data directory serves one run. Only logs and the user's files carry over to the next.
 
 mod catch_up;
+mod configuration_check;
 mod directory;
+mod durable_files;
 mod flusher;
 mod follower;
 mod lease;
 mod page_service;
 mod polling;
 mod postmaster;
+mod primary_lease;
 mod promotion;
 mod publisher;
 mod service;
+mod user_files;
 mod wal_history;
 
 use std::path::PathBuf;
@@ -28,14 +32,17 @@ use surgepage_postgres::{Lsn, WalIdentity};
 use surgepage_postgres_preload::message::{PAGE_SOCKET_NAME, SOCKET_NAME, ServerPhase};
 use surgepage_postgres_process::Installation;
 use surgepage_protocol::config::ClusterConfig;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 
 use self::directory::NodeDirectory;
+use self::durable_files::DurableFiles;
 use self::flusher::WalFlusher;
 use self::lease::ReaderLease;
 use self::postmaster::{Launcher, Postmaster};
+use self::publisher::Publisher;
 use self::service::Heartbeat;
+use self::user_files::UserFiles;
 use crate::error::{Result, refuse};
 use crate::replication::sender::Feedback;
 use crate::snapshot::MetadataStore;
@@ -73,6 +80,8 @@ struct NodeContext {
     identity: WalIdentity,
     data_directory: PathBuf,
     flusher: WalFlusher,
+    durable_files: DurableFiles,
+    publisher: Mutex<Publisher>,
     heartbeat: watch::Sender<Heartbeat>,
     /// The last phase for which `pg_wal` has the retained segments that the node waits for.
     restored_wal_phase: watch::Sender<ServerPhase>,
@@ -102,11 +111,18 @@ impl ComputeNode {
         // PostgreSQL's buffers and local files hold the state of one log.
         client.pin_epoch().await?;
         let data_directory = directory.data_directory.clone();
-        let snapshot = match options.role {
-            Role::FixedPosition(position) => store.load_snapshot(position).await?,
-            _ => store.load_snapshot(Position::MAX).await?,
+        let user_files = UserFiles {
+            cluster_id: config.cluster_id,
+            node_directory: directory.path.clone(),
+            data_directory: data_directory.clone(),
+            account: installation.account.clone(),
         };
-        snapshot.restore(&data_directory)?;
+        // A forced recovery can leave snapshots past the end of the log.
+        let position = match options.role {
+            Role::FixedPosition(position) => position,
+            _ => client.get_saved_position().await?,
+        };
+        let snapshot = durable_files::restore_files(&store, &user_files, position).await?;
         // Bad options are refused before the current primary is fenced.
         let library_listener = directory.bind_socket(SOCKET_NAME)?;
         let page_listener = directory.bind_socket(PAGE_SOCKET_NAME)?;
@@ -123,6 +139,8 @@ impl ComputeNode {
             identity,
             data_directory,
             flusher,
+            durable_files: DurableFiles::new(user_files, launcher.clone())?,
+            publisher: Publisher::new(&snapshot.files).into(),
             heartbeat,
             restored_wal_phase,
         });
@@ -131,6 +149,9 @@ impl ComputeNode {
         tasks.spawn(async move { Err(client.wait_for_epoch_end().await.into()) });
         tasks.spawn(catch_up::restore_free_space_maps(context.clone()));
         let target = find_catch_up_target(&context, options.role).await?;
+        if let Some(files) = snapshot.shutdown.filter(|_| options.role == Role::Primary) {
+            files.restore(&context.store, &context.data_directory, target).await?;
+        }
         let feedback = watch::Sender::new(Feedback { flushed: target, replayed: target, xmin: 0 });
         if options.role != Role::Primary {
             let lease = ReaderLease::acquire(&context.client, target).await?;
@@ -159,6 +180,7 @@ impl ComputeNode {
             postmaster_id: postmaster.id,
         };
         tasks.spawn(promoter.serve_requests(promotion_listener));
+        tasks.spawn(durable_files::save_edits(context.clone()));
         tasks.spawn(publisher::publish_checkpoints(context.clone()));
         tasks.spawn(flusher::poll_during_flushes(context.clone()));
         tasks.spawn(flusher::detect_other_writer(context.clone()));
@@ -222,7 +244,7 @@ impl ComputeNode {
 /// Returns how far the node replays before it opens. A primary fences the previous one here.
 async fn find_catch_up_target(context: &NodeContext, role: Role) -> Result<Position> {
     if role == Role::Primary {
-        return context.flusher.open_writer(context).await;
+        return durable_files::take_over(context).await;
     }
     let log_end = context.client.get_saved_position().await?;
     match role {

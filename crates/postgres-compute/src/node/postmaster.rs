@@ -14,7 +14,8 @@ use nix::unistd::Pid;
 use surgepage_format::Position;
 use surgepage_postgres_preload::LIBRARY;
 use surgepage_postgres_preload::message::{
-    CATCH_UP_END_VARIABLE, DISABLED_RULE_VARIABLE, LIBRARY_PATH, PAUSE_FILE_VARIABLE,
+    CATCH_UP_END_VARIABLE, CHECK_FILES_VARIABLE, DISABLED_RULE_VARIABLE, LIBRARY_PATH,
+    PAUSE_FILE_VARIABLE,
 };
 use surgepage_postgres_preload::settings::{DRY_RUN_VARIABLE, RESTRICTED_SETTINGS, Restriction};
 use surgepage_postgres_process::{Installation, run_command};
@@ -24,7 +25,7 @@ use super::directory::NodeDirectory;
 use super::{NodeOptions, Role};
 use crate::error::{ComputeError, Result, refuse};
 
-const CONFIG_FILE_NAME: &str = "surgepage.conf";
+pub const CONFIG_FILE_NAME: &str = "surgepage.conf";
 
 /// Page servers never tear a page, and a checkpoint writes almost nothing.
 const DEFAULT_SETTINGS: &str = "\
@@ -46,6 +47,7 @@ include_if_exists 'postgresql.conf'
 const DEFAULT_AUTHENTICATION: &str = "local all all peer\nhost all all all scram-sha-256\n";
 
 /// The validated command line of a node's PostgreSQL.
+#[derive(Clone)]
 pub struct Launcher {
     installation: Installation,
     data_directory: PathBuf,
@@ -80,11 +82,7 @@ impl Launcher {
             settings: list_settings(directory, options)?,
             allows_test_features,
         };
-        let other_libraries = launcher.query_setting("shared_preload_libraries")?;
-        let separator = if other_libraries.is_empty() { "" } else { "," };
-        launcher
-            .settings
-            .push(format!("shared_preload_libraries={LIBRARY_PATH}{separator}{other_libraries}"));
+        launcher.add_library_setting()?;
         run_command(
             launcher
                 .create_command(Position(0))
@@ -92,6 +90,28 @@ impl Launcher {
                 .args(["-clogging_collector=off", "-clog_destination=stderr"]),
         )?;
         Ok(launcher)
+    }
+
+    /// Fails if the node could not start with the configuration files in `directory`. Unlike a dry
+    /// run, it needs neither the port nor shared memory, so it works beside the running server.
+    pub fn check_configuration(mut self, directory: &Path) -> Result<()> {
+        self.data_directory = directory.to_owned();
+        self.settings.retain(|setting| !setting.contains(LIBRARY_PATH));
+        self.add_library_setting()?;
+        // Computing this setting loads the libraries.
+        let arguments = ["-C", "shared_memory_size"];
+        run_command(
+            self.create_command(Position(0)).env(CHECK_FILES_VARIABLE, "1").args(arguments),
+        )?;
+        Ok(())
+    }
+
+    fn add_library_setting(&mut self) -> Result<()> {
+        let other_libraries = self.query_setting("shared_preload_libraries")?;
+        let separator = if other_libraries.is_empty() { "" } else { "," };
+        self.settings
+            .push(format!("shared_preload_libraries={LIBRARY_PATH}{separator}{other_libraries}"));
+        Ok(())
     }
 
     /// Raises each of the settings in `minimums` that is configured lower.

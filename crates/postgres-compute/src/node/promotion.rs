@@ -16,7 +16,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 
 use super::directory::DATA_DIRECTORY_NAME;
-use super::{NodeContext, Role, wal_history};
+use super::{NodeContext, Role, durable_files, wal_history};
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, WithPath, refuse};
 use crate::replication::sender::Feedback;
@@ -68,7 +68,9 @@ impl Promoter {
             Role::Primary => refuse!("the node is already the primary"),
             Role::FixedPosition(_) => refuse!("a node at a fixed LSN cannot be promoted"),
         }
-        let log_end = self.context.flusher.open_writer(&self.context).await?;
+        let log_end = durable_files::take_over(&self.context).await?;
+        // The postmaster reloads the configuration before it handles the promotion.
+        kill(self.postmaster_id, Signal::SIGHUP).map_err(io::Error::from)?;
         self.feedback
             .wait_for(|feedback| feedback.flushed >= log_end)
             .await

@@ -4,23 +4,36 @@
 //! holds no trace of WAL that a crash or a fence could still discard.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
+use surgepage_format::Position;
 use surgepage_postgres::Lsn;
 
-use super::NodeContext;
+use super::{NodeContext, durable_files};
 use crate::control_file::ControlFile;
 use crate::error::Result;
-use crate::snapshot::{FileSet, ListedFile, Snapshot, list_files};
+use crate::snapshot::{
+    ChunkReferences, FileKind, FileSet, ShutdownFiles, Snapshot, list_node_files,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Copying the free space maps takes at most one part in this many of the time.
 const FREE_SPACE_PAUSE_FACTOR: u32 = 100;
 
+/// What the next snapshot can reuse.
+#[derive(Default)]
+pub struct Publisher {
+    previous_files: FileSet,
+    /// Whether `previous_files` are those of the snapshot from which the node started.
+    has_inherited_files: bool,
+    free_space_maps: FileSet,
+    chunk_references: ChunkReferences,
+}
+
 pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
+    let mut publisher = context.publisher.lock().await;
     let mut published_version = None;
     let mut next_free_space_time = Instant::now();
     loop {
@@ -30,74 +43,142 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
         let checkpoint = control_file.get_checkpoint();
         let is_primary =
             context.flusher.get_saved_position().is_some() && control_file.is_in_production();
-        let version =
-            is_primary.then(|| (checkpoint, find_config_change_time(&context.data_directory)));
+        let version = Some((checkpoint, context.durable_files.get_configuration_version()));
         if !is_primary || version == published_version {
             continue;
         }
-        let mut result = publish_running_snapshot(&context, control_file).await;
+        if let Err(error) = publisher.publish_running_snapshot(&context, control_file).await {
+            tracing::warn!(%error, "cannot publish a metadata snapshot; new nodes replay more WAL");
+            tokio::time::sleep(RETRY_DELAY).await;
+            continue;
+        }
         // At the first checkpoint, the previous maps may still be on their way in.
-        if result.is_ok() && published_version.is_some() && next_free_space_time <= Instant::now() {
+        if published_version.is_some() && next_free_space_time <= Instant::now() {
             let start_time = Instant::now();
-            result = publish_free_space_maps(&context).await;
+            publisher.publish_free_space_maps(&context).await;
             next_free_space_time = start_time + start_time.elapsed() * FREE_SPACE_PAUSE_FACTOR;
         }
-        match result {
-            Ok(()) => {
-                tracing::info!(checkpoint = %Lsn(checkpoint), "published a metadata snapshot");
-                published_version = version;
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot publish a metadata snapshot; new nodes replay more WAL");
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
+        if let Err(error) = publisher.delete_unneeded_objects(&context).await {
+            tracing::warn!(%error, "cannot delete old metadata snapshots");
         }
+        tracing::info!(checkpoint = %Lsn(checkpoint), "published a metadata snapshot");
+        published_version = version;
     }
 }
 
-fn find_config_change_time(data_directory: &Path) -> Option<SystemTime> {
-    let names = ["postgresql.conf", "postgresql.auto.conf", "pg_hba.conf", "pg_ident.conf"];
-    names.iter().filter_map(|name| data_directory.join(name).metadata().ok()?.modified().ok()).max()
-}
-
-/// Publishes the last snapshot of a primary that has shut down cleanly.
+/// Publishes the last snapshot of a primary that has shut down cleanly. It holds the only copy of
+/// unlogged tables, so an archive outage is waited out.
 pub async fn publish_shutdown_checkpoint(context: &NodeContext) -> Result<()> {
     let Some(saved) = context.flusher.get_saved_position() else { return Ok(()) };
     let control_file = ControlFile::read(&context.data_directory)?;
-    if control_file.is_shut_down() {
-        let snapshot =
-            copy_files(context, |path, files| Snapshot::capture(path, control_file, files)).await?;
-        context.store.publish_snapshot(snapshot, saved).await?;
-        publish_free_space_maps(context).await?;
+    if !control_file.is_shut_down() {
+        return Ok(());
     }
+    let mut publisher = context.publisher.lock().await;
+    loop {
+        match publisher.publish_shutdown_snapshot(context, control_file.clone(), saved).await {
+            Err(crate::ComputeError::Archive(error)) => tracing::warn!(
+                %error,
+                "cannot archive the shutdown; retrying. Another signal ends the node as a crash would"
+            ),
+            result => break result?,
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    publisher.publish_free_space_maps(context).await;
     Ok(())
 }
 
-async fn publish_running_snapshot(context: &NodeContext, control_file: ControlFile) -> Result<()> {
-    let snapshot =
-        copy_files(context, |path, files| Snapshot::capture(path, control_file, files)).await?;
-    // The flush that precedes the second heartbeat from now starts after the copy.
-    let mut heartbeats = context.heartbeat.subscribe();
-    let expected_count = heartbeats.borrow().count + 2;
-    heartbeats
-        .wait_for(|heartbeat| heartbeat.count >= expected_count)
-        .await
-        .map_err(io::Error::other)?;
-    let saved = context.flusher.get_saved_position().expect("the node is the primary");
-    context.store.publish_snapshot(snapshot, saved).await
+impl Publisher {
+    /// Takes the `restored_files` of the snapshot from which the node started.
+    pub fn new(restored_files: &FileSet) -> Self {
+        Self {
+            previous_files: select_reusable_files(restored_files),
+            has_inherited_files: true,
+            ..Self::default()
+        }
+    }
+
+    async fn publish_running_snapshot(
+        &mut self,
+        context: &NodeContext,
+        control_file: ControlFile,
+    ) -> Result<()> {
+        let snapshot = self.capture_snapshot(context, control_file).await?;
+        // The flush that precedes the second heartbeat from now starts after the copy.
+        let mut heartbeats = context.heartbeat.subscribe();
+        let expected_count = heartbeats.borrow().count + 2;
+        heartbeats
+            .wait_for(|heartbeat| heartbeat.count >= expected_count)
+            .await
+            .map_err(io::Error::other)?;
+        let saved = context.flusher.get_saved_position().expect("the node is the primary");
+        context.store.publish_snapshot(snapshot, saved).await
+    }
+
+    async fn publish_shutdown_snapshot(
+        &mut self,
+        context: &NodeContext,
+        control_file: ControlFile,
+        saved: Position,
+    ) -> Result<()> {
+        let NodeContext { store, data_directory, .. } = context;
+        let mut snapshot = self.capture_snapshot(context, control_file.clone()).await?;
+        snapshot.shutdown =
+            Some(ShutdownFiles::capture(store, data_directory, control_file, saved).await?);
+        store.publish_snapshot(snapshot, saved).await
+    }
+
+    async fn capture_snapshot(
+        &mut self,
+        context: &NodeContext,
+        control_file: ControlFile,
+    ) -> Result<Snapshot> {
+        let NodeContext { store, data_directory, .. } = context;
+        if self.has_inherited_files {
+            // The previous primary may still be deleting the chunks of older snapshots.
+            let newest_files = store.load_snapshot(Position::MAX).await?.files;
+            self.previous_files.retain(|path, contents| {
+                newest_files
+                    .get(path)
+                    .is_some_and(|file| file.get_pieces() == contents.get_pieces())
+            });
+            self.has_inherited_files = false;
+        }
+        store.retain_complete_files(&mut self.previous_files).await?;
+        let files = list_node_files(data_directory, FileKind::Database).await?;
+        let mut snapshot =
+            Snapshot::capture(store, data_directory, control_file, files, &self.previous_files)
+                .await?;
+        self.previous_files = select_reusable_files(&snapshot.files);
+        durable_files::save_all_files(context, &mut snapshot).await?;
+        Ok(snapshot)
+    }
+
+    async fn publish_free_space_maps(&mut self, context: &NodeContext) {
+        let NodeContext { store, data_directory, .. } = context;
+        let mut previous_maps = std::mem::take(&mut self.free_space_maps);
+        let publish_maps = async {
+            store.retain_complete_files(&mut previous_maps).await?;
+            let files = list_node_files(data_directory, FileKind::Database).await?;
+            store.publish_free_space_maps(data_directory, files, &previous_maps).await
+        };
+        match publish_maps.await {
+            Ok(maps) => self.free_space_maps = maps,
+            Err(error) => tracing::warn!(%error, "cannot archive the free space maps"),
+        }
+    }
+
+    async fn delete_unneeded_objects(&mut self, context: &NodeContext) -> Result<()> {
+        let protected = durable_files::list_protected_chunks(context).await?;
+        context
+            .store
+            .delete_unneeded_objects(&mut self.chunk_references, protected, context.identity)
+            .await
+    }
 }
 
-async fn publish_free_space_maps(context: &NodeContext) -> Result<()> {
-    let maps = copy_files(context, FileSet::copy_free_space_maps).await?;
-    context.store.store_free_space_maps(maps).await
-}
-
-/// Lists the data directory and runs `copy` on it, on a blocking thread.
-async fn copy_files<T: Send + 'static>(
-    context: &NodeContext,
-    copy: impl FnOnce(&Path, &[ListedFile]) -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let path = context.data_directory.clone();
-    let task = tokio::task::spawn_blocking(move || copy(&path, &list_files(&path, false)?));
-    task.await.map_err(io::Error::from)?
+fn select_reusable_files(files: &FileSet) -> FileSet {
+    let files = files.iter().filter(|(_, contents)| !contents.get_pieces().is_empty());
+    files.map(|(path, contents)| (path.clone(), contents.clone())).collect()
 }

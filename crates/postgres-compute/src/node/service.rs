@@ -9,7 +9,8 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 
-use super::{NodeContext, wal_history, watch_reader_xmin};
+use super::primary_lease::PrimaryLease;
+use super::{NodeContext, durable_files, wal_history, watch_reader_xmin};
 use crate::error::Result;
 
 /// The library's last report.
@@ -55,12 +56,14 @@ impl LibraryConnection {
 
 struct Service {
     context: Arc<NodeContext>,
+    primary_lease: PrimaryLease,
     reader_xmin: OnceCell<watch::Receiver<u64>>,
 }
 
 /// Serves `listener` until a WAL flush fails.
 pub async fn serve_library(listener: UnixListener, context: Arc<NodeContext>) -> Result<()> {
-    let service = Arc::new(Service { context, reader_xmin: OnceCell::new() });
+    let (primary_lease, reader_xmin) = Default::default();
+    let service = Arc::new(Service { context, primary_lease, reader_xmin });
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
@@ -94,6 +97,10 @@ impl Service {
                 Request::FetchWalSegment { start } => {
                     wal_history::fetch_segment(&self.context, Position(start)).await
                 }
+                Request::SaveFiles { change } => {
+                    durable_files::handle_request(&self.context, change).await
+                }
+                Request::ConfirmPrimary => self.primary_lease.handle_request(&self.context).await,
                 Request::ReadPages { .. } => FAILURE,
             };
             connection.send_reply(value).await;

@@ -1,187 +1,144 @@
-//! A copy of a data directory in which relation files are only lengths.
+//! Describes archived files. A file is a list of pieces, each inline or in a chunk object.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::{Component, Path, PathBuf};
+use std::collections::BTreeMap;
+use std::fs::Metadata;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use surgepage_postgres::{Fork, RelationFile};
-use walkdir::WalkDir;
 
-use crate::control_file::{CONTROL_FILE_PATH, has_valid_trailing_crc};
-use crate::error::{Result, WithPath, refuse};
+/// The length of every piece of a file but the last.
+pub const PIECE_BYTES: u64 = 1 << 20;
+/// How many pieces are transferred at a time, which bounds the memory of a transfer.
+pub const CONCURRENT_PIECE_COUNT: usize = 16;
 
-/// Directories whose contents a new server does not need, as in a base backup.
-const EMPTIED_DIRECTORIES: [&str; 10] = [
-    "log",
-    "pg_dynshmem",
-    "pg_notify",
-    "pg_replslot",
-    "pg_serial",
-    "pg_snapshots",
-    "pg_stat",
-    "pg_stat_tmp",
-    "pg_subtrans",
-    "pg_wal",
-];
-
-/// Files that belong to one run of one server, or to a backup.
-const EXCLUDED_NAMES: [&str; 15] = [
-    "backup_label",
-    "backup_manifest",
-    "core",
-    "pg_internal.init",
-    "pgsql_tmp",
-    "postmaster.opts",
-    "postmaster.pid",
-    "promote",
-    "recovery.signal",
-    "standby.signal",
-    "surgepage",
-    "surgepage.conf",
-    "surgepage.pid",
-    "tablespace_map",
-    "tablespace_map.old",
-];
-
-/// A file or directory that outlives a run of the server.
-pub struct ListedFile {
-    /// The path relative to the data directory.
-    pub path: String,
-    /// The file's length, or `None` for a directory.
-    pub length: Option<u64>,
+/// Identifies an immutable chunk object. No id is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChunkId {
+    /// A random number for each process.
+    pub uploader: u64,
+    pub sequence: u64,
 }
 
-/// Lists a data directory, parents first. Files that vanish meanwhile are left out.
-pub fn list_files(data_directory: &Path, follows_links: bool) -> Result<Vec<ListedFile>> {
-    let get_relative_path =
-        |path: &Path| path.strip_prefix(data_directory).unwrap_or(path).display().to_string();
-    let entries = WalkDir::new(data_directory).min_depth(1).follow_links(follows_links).into_iter();
-    let mut files = Vec::new();
-    for entry in entries.filter_entry(|entry| !is_excluded(&get_relative_path(entry.path()))) {
-        match entry.and_then(|entry| Ok((entry.metadata()?, entry))).map_err(io::Error::from) {
-            Ok((metadata, entry)) if metadata.is_dir() || metadata.is_file() => {
-                let length = metadata.is_file().then_some(metadata.len());
-                files.push(ListedFile { path: get_relative_path(entry.path()), length });
-            }
-            // In a backup, which does not change, this is a link to a missing tablespace.
-            Err(error) if follows_links || error.kind() != io::ErrorKind::NotFound => {
-                return Err(error).with_path(data_directory);
-            }
-            _ => {}
-        }
+/// Where the zstd-compressed bytes of a piece are.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum PieceLocation {
+    Inline(Bytes),
+    Chunk(ChunkId),
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The result of [`compute_checksum`] for the uncompressed bytes.
+    pub checksum: u64,
+    pub location: PieceLocation,
+}
+
+/// A file's length and modification time, which show that it is unchanged without reading it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct FileVersion {
+    pub length: u64,
+    pub unix_time: Duration,
+}
+
+impl FileVersion {
+    pub fn from_metadata(metadata: &Metadata) -> Self {
+        let unix_time = Duration::new(metadata.mtime().max(0) as u64, metadata.mtime_nsec() as u32);
+        Self { length: metadata.len(), unix_time }
     }
-    Ok(files)
 }
 
-fn is_excluded(path: &str) -> bool {
-    let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
-    let is_temporary_relation =
-        name.starts_with('t') && (parent.starts_with("base/") || parent.starts_with("pg_tblspc/"));
-    is_temporary_relation
-        || (EMPTIED_DIRECTORIES.contains(&parent) && !name.ends_with(".history"))
-        || EXCLUDED_NAMES.contains(&name)
-}
-
-#[derive(Serialize, Deserialize)]
-enum Contents {
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Contents {
     Directory,
-    Hole { length: u64 },
-    Bytes(bytes::Bytes),
+    /// A relation file, whose pages are on the page servers.
+    Hole {
+        length: u64,
+    },
+    Link {
+        target: std::ffi::OsString,
+    },
+    File {
+        mode: u32,
+        /// Absent if the file was so new that another write could have had the same time.
+        version: Option<FileVersion>,
+        pieces: Vec<Piece>,
+    },
 }
 
-/// Paths relative to a data directory and their contents, parents first.
-#[derive(Default, Serialize, Deserialize)]
-pub struct FileSet(Vec<(String, Contents)>);
-
-impl FileSet {
-    /// Copies `files`, except for the control file and the pages of all forks but init forks.
-    pub fn copy_metadata(data_directory: &Path, files: &[ListedFile]) -> Result<Self> {
-        let mut entries = Vec::new();
-        for ListedFile { path, length } in
-            files.iter().filter(|file| file.path != CONTROL_FILE_PATH)
-        {
-            let contents = match (*length, get_fork(path)) {
-                (None, _) => Contents::Directory,
-                (Some(length), Some(fork)) if fork != Fork::Init => Contents::Hole { length },
-                _ => match read_if_present(&data_directory.join(path))? {
-                    // A later checkpoint is writing this file, so recovery finds it in the WAL.
-                    Some(bytes)
-                        if path.starts_with("pg_twophase/") && !has_valid_trailing_crc(&bytes) =>
-                    {
-                        continue;
-                    }
-                    Some(bytes) => Contents::Bytes(bytes.into()),
-                    None => continue,
-                },
-            };
-            entries.push((path.clone(), contents));
-        }
-        Ok(Self(entries))
+impl Contents {
+    /// Returns a private file with inline pieces.
+    pub fn from_bytes(bytes: &[u8]) -> std::io::Result<Self> {
+        let create_piece = |piece| {
+            let location = PieceLocation::Inline(compress_bytes(piece)?);
+            Ok(Piece { checksum: compute_checksum(piece), location })
+        };
+        let pieces = bytes.chunks(PIECE_BYTES as usize).map(create_piece);
+        Ok(Self::File {
+            mode: 0o600,
+            version: None,
+            pieces: pieces.collect::<std::io::Result<_>>()?,
+        })
     }
 
-    /// Copies the free space maps among `files`.
-    pub fn copy_free_space_maps(data_directory: &Path, files: &[ListedFile]) -> Result<Self> {
-        let mut set = Self::default();
-        for file in files.iter().filter(|file| get_fork(&file.path) == Some(Fork::FreeSpaceMap)) {
-            if let Some(bytes) = read_if_present(&data_directory.join(&file.path))? {
-                set.add_file(&file.path, bytes);
+    pub fn get_pieces(&self) -> &[Piece] {
+        if let Self::File { pieces, .. } = self { pieces } else { &[] }
+    }
+
+    pub fn list_chunks(&self) -> impl Iterator<Item = ChunkId> {
+        self.get_pieces().iter().filter_map(|piece| match piece.location {
+            PieceLocation::Chunk(id) => Some(id),
+            PieceLocation::Inline(_) => None,
+        })
+    }
+
+    /// Returns whether `metadata` proves that a local file has these contents.
+    pub fn matches_metadata(&self, metadata: &Metadata) -> bool {
+        matches!(self, Self::File { mode, version, .. }
+            if *version == Some(FileVersion::from_metadata(metadata)) && *mode == get_mode(metadata))
+    }
+
+    /// Returns a checksum of the type, the permissions and the bytes.
+    pub fn compute_digest(&self) -> u64 {
+        match self {
+            Self::Directory => 0,
+            Self::Hole { length } => !length,
+            Self::Link { target } => compute_checksum(target.as_bytes()),
+            Self::File { mode, pieces, .. } => {
+                compute_file_digest(*mode, pieces.iter().map(|piece| piece.checksum))
             }
         }
-        Ok(set)
-    }
-
-    pub fn add_file(&mut self, path: &str, bytes: Vec<u8>) {
-        self.0.push((path.to_owned(), Contents::Bytes(bytes.into())));
-    }
-
-    /// Creates the files in the empty `data_directory`.
-    pub fn create_files(&self, data_directory: &Path) -> Result<()> {
-        for (path, contents) in &self.0 {
-            let path = join_relative_path(data_directory, path)?;
-            let create_file =
-                || File::options().write(true).create_new(true).mode(0o600).open(&path);
-            let result = match contents {
-                Contents::Directory => DirBuilder::new().mode(0o700).create(&path),
-                Contents::Hole { length } => create_file().and_then(|file| file.set_len(*length)),
-                Contents::Bytes(bytes) => create_file().and_then(|mut file| file.write_all(bytes)),
-            };
-            result.with_path(&path)?;
-        }
-        Ok(())
-    }
-
-    /// Overwrites those of the files that exist, up to their current lengths.
-    pub fn overwrite_files(&self, data_directory: &Path) -> Result<()> {
-        for (path, contents) in &self.0 {
-            let path = join_relative_path(data_directory, path)?;
-            if let Contents::Bytes(bytes) = contents
-                && let Ok(mut file) =
-                    File::options().write(true).custom_flags(nix::libc::O_NOFOLLOW).open(&path)
-            {
-                let length = bytes.len().min(file.metadata().with_path(&path)?.len() as usize);
-                file.write_all(&bytes[..length]).with_path(&path)?;
-            }
-        }
-        Ok(())
     }
 }
 
-fn get_fork(path: &str) -> Option<Fork> {
-    RelationFile::parse_path(path).map(|(file, _)| file.fork)
+/// Paths relative to a data directory, and their contents. Parents sort first.
+pub type FileSet = BTreeMap<String, Contents>;
+
+/// Returns the result of [`Contents::compute_digest`] for each of `files`.
+pub fn compute_digests(files: &FileSet) -> BTreeMap<String, u64> {
+    files.iter().map(|(path, contents)| (path.clone(), contents.compute_digest())).collect()
 }
 
-fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some).with_path(path),
-    }
+pub fn list_chunks(files: &FileSet) -> impl Iterator<Item = ChunkId> {
+    files.values().flat_map(Contents::list_chunks)
 }
 
-fn join_relative_path(data_directory: &Path, path: &str) -> Result<PathBuf> {
-    if !Path::new(path).components().all(|component| matches!(component, Component::Normal(_))) {
-        refuse!("the metadata snapshot names {path:?}, which is outside the data directory");
-    }
-    Ok(data_directory.join(path))
+pub fn compute_file_digest(mode: u32, piece_checksums: impl Iterator<Item = u64>) -> u64 {
+    let fields = piece_checksums.chain([mode.into()]);
+    compute_checksum(&fields.flat_map(u64::to_le_bytes).collect::<Vec<_>>())
+}
+
+pub fn compute_checksum(bytes: &[u8]) -> u64 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes)
+}
+
+pub fn compress_bytes(bytes: &[u8]) -> std::io::Result<Bytes> {
+    const COMPRESSION_LEVEL: i32 = 1;
+    Ok(zstd::bulk::compress(bytes, COMPRESSION_LEVEL)?.into_boxed_slice().into())
+}
+
+pub fn get_mode(metadata: &Metadata) -> u32 {
+    metadata.mode() & 0o777
 }

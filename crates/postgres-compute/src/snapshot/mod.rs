@@ -2,22 +2,38 @@
 //!
 //! A snapshot is copied after a checkpoint, while the server runs, as a base backup is. Crash
 //! recovery from that checkpoint makes it consistent once it has replayed all WAL that was inserted
-//! during the copy.
+//! during the copy. Files that WAL does not cover are in the [`DurableState`].
 
+mod download;
+mod durable_state;
 mod file_set;
+mod listing;
+mod objects;
+mod retention;
+mod shutdown;
 mod store;
+mod upload;
+mod version_1;
 
+use std::fs;
 use std::path::Path;
 
-pub use file_set::{FileSet, ListedFile, list_files};
+pub use durable_state::{DurableState, PrimaryId, StateVersion};
+use file_set::{CONCURRENT_PIECE_COUNT, PieceLocation, compress_bytes};
+pub use file_set::{Contents, FileSet, FileVersion, PIECE_BYTES, compute_digests, list_chunks};
+use futures_util::{StreamExt, TryStreamExt, stream};
+pub use listing::{FileKind, ListedFile, classify_path, list_files, list_node_files};
+pub use retention::{ChunkReferences, ProtectedChunks};
 use serde::{Deserialize, Serialize};
+pub use shutdown::ShutdownFiles;
 pub use store::MetadataStore;
 use surgepage_format::Position;
-use surgepage_postgres::WalIdentity;
 use surgepage_postgres::wal::WAL_PAGE_BYTES;
+use surgepage_postgres::{Fork, RelationFile, WalIdentity};
+pub use upload::compute_local_digest;
 
-use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
-use crate::error::Result;
+use crate::control_file::{CONTROL_FILE_PATH, ControlFile, has_valid_trailing_crc};
+use crate::error::{Result, WithPath};
 use crate::wal_directory::WalDirectory;
 
 #[derive(Serialize, Deserialize)]
@@ -27,35 +43,128 @@ pub struct Snapshot {
     pub redo_start: Position,
     /// The WAL before `redo_start` that recovery validates: the start of its segment and its page.
     wal_headers: Vec<(Position, Vec<u8>)>,
-    files: FileSet,
+    /// The database's files. All forks but init forks are only lengths.
+    pub files: FileSet,
+    /// The user's files at the time. They apply to a cluster that has no durable state yet.
+    pub user_files: FileSet,
+    /// The durable state at the time. If the archive has only an older one, it is damaged.
+    pub state_version: Option<StateVersion>,
+    pub shutdown: Option<ShutdownFiles>,
 }
 
 impl Snapshot {
-    /// Copies `files`, which must have been listed after `control_file` was read.
-    pub fn capture(
+    /// Archives the database's `files`, which must have been listed after `control_file` was read.
+    pub async fn capture(
+        store: &MetadataStore,
         data_directory: &Path,
         control_file: ControlFile,
-        files: &[ListedFile],
+        files: Vec<ListedFile>,
+        previous_files: &FileSet,
     ) -> Result<Self> {
         let (identity, redo_start) = (control_file.get_identity(), control_file.get_redo_start());
-        let mut wal_directory = WalDirectory::open_for_reading(data_directory, identity);
-        let mut wal_headers = Vec::new();
-        for alignment in [identity.segment_bytes.into(), WAL_PAGE_BYTES] {
-            let offset = redo_start.0 % alignment;
-            let start = Position(redo_start.0 - offset);
-            let mut bytes = vec![0; offset.min(WAL_PAGE_BYTES) as usize];
-            wal_directory.read_at(start, &mut bytes)?;
-            wal_headers.push((start, bytes));
-        }
-        let mut files = FileSet::copy_metadata(data_directory, files)?;
-        files.add_file(CONTROL_FILE_PATH, control_file.encode_as_crashed());
-        Ok(Self { identity, redo_start, wal_headers, files })
+        let path = data_directory.to_owned();
+        let (wal_headers, (mut files, copied_files)) = run_blocking(move || {
+            Ok((read_wal_headers(&path, identity, redo_start)?, separate_holes(&path, files)?))
+        })
+        .await?;
+        files.extend(store.upload_files(data_directory, &copied_files, previous_files).await?);
+        let control_file = Contents::from_bytes(&control_file.encode_as_crashed())?;
+        files.insert(CONTROL_FILE_PATH.to_owned(), control_file);
+        let (user_files, state_version, shutdown) = Default::default();
+        Ok(Self { identity, redo_start, wal_headers, files, user_files, state_version, shutdown })
     }
 
-    /// Fills the empty `data_directory`, except for the WAL from `redo_start` on.
-    pub fn restore(&self, data_directory: &Path) -> Result<()> {
-        self.files.create_files(data_directory)?;
+    /// Copies the chunks from `source` to `target`, and drops what belongs to the source's primary.
+    pub async fn copy_to_cluster(
+        &mut self,
+        source: &MetadataStore,
+        target: &MetadataStore,
+    ) -> Result<()> {
+        (self.state_version, self.shutdown) = (None, None);
+        let mut copies = Vec::new();
+        for contents in self.files.values_mut().chain(self.user_files.values_mut()) {
+            let Contents::File { pieces, .. } = contents else { continue };
+            for piece in pieces {
+                copies.extend(matches!(piece.location, PieceLocation::Chunk(_)).then_some(async {
+                    let compressed = compress_bytes(&source.load_piece(piece).await?)?;
+                    piece.location = PieceLocation::Chunk(target.store_chunk(compressed).await?);
+                    Ok(())
+                }));
+            }
+        }
+        stream::iter(copies).buffer_unordered(CONCURRENT_PIECE_COUNT).try_collect().await
+    }
+
+    /// Adds the database's files to `data_directory`, except for the WAL from `redo_start` on.
+    /// A failed download adds nothing.
+    async fn restore(&self, store: &MetadataStore, data_directory: &Path) -> Result<()> {
+        let staging = create_staging_directory(data_directory)?;
+        store.download_files(staging.path(), &self.files).await?;
+        for name in self.files.keys().filter(|path| !path.contains('/')) {
+            let path = data_directory.join(name);
+            fs::rename(staging.path().join(name), &path).with_path(&path)?;
+        }
         let mut wal_directory = WalDirectory::open_for_writing(data_directory, self.identity);
         self.wal_headers.iter().try_for_each(|(start, bytes)| wal_directory.write_at(*start, bytes))
     }
+}
+
+/// Creates a temporary directory among the transient files of `data_directory`.
+pub fn create_staging_directory(data_directory: &Path) -> Result<tempfile::TempDir> {
+    let parent = data_directory.join("surgepage");
+    fs::create_dir_all(&parent).and_then(|()| tempfile::tempdir_in(&parent)).with_path(&parent)
+}
+
+/// Runs `action` on a blocking thread, since the runtime's own thread serves commits.
+pub async fn run_blocking<T: Send + 'static>(
+    action: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(action).await.map_err(std::io::Error::from)?
+}
+
+fn read_wal_headers(
+    data_directory: &Path,
+    identity: WalIdentity,
+    redo_start: Position,
+) -> Result<Vec<(Position, Vec<u8>)>> {
+    let mut wal_directory = WalDirectory::open_for_reading(data_directory, identity);
+    let read_header = |alignment: u64| {
+        let offset = redo_start.0 % alignment;
+        let start = Position(redo_start.0 - offset);
+        let mut bytes = vec![0; offset.min(WAL_PAGE_BYTES) as usize];
+        wal_directory.read_at(start, &mut bytes).map(|()| (start, bytes))
+    };
+    [identity.segment_bytes.into(), WAL_PAGE_BYTES].into_iter().map(read_header).collect()
+}
+
+/// Splits `files` into the relation files of which only lengths are kept, and the files to copy.
+fn separate_holes(
+    data_directory: &Path,
+    files: Vec<ListedFile>,
+) -> Result<(FileSet, Vec<ListedFile>)> {
+    let (mut holes, mut copied_files) = (FileSet::new(), Vec::new());
+    for file in files.into_iter().filter(|file| file.path != CONTROL_FILE_PATH) {
+        match (file.length, get_fork(&file.path)) {
+            (Some(length), Some(fork)) if fork != Fork::Init => {
+                holes.insert(file.path, Contents::Hole { length });
+            }
+            (Some(_), _) if file.path.starts_with("pg_twophase/") => {
+                let path = data_directory.join(&file.path);
+                let bytes = match fs::read(&path) {
+                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+                    result => result.with_path(&path)?,
+                };
+                // Otherwise a later checkpoint is writing the file, so recovery finds it in the WAL.
+                if has_valid_trailing_crc(&bytes) {
+                    copied_files.push(ListedFile { length: Some(bytes.len() as u64), ..file });
+                }
+            }
+            _ => copied_files.push(file),
+        }
+    }
+    Ok((holes, copied_files))
+}
+
+fn get_fork(path: &str) -> Option<Fork> {
+    RelationFile::parse_path(path).map(|(file, _)| file.fork)
 }

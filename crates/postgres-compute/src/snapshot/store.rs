@@ -3,47 +3,42 @@
 //! | Object | Content |
 //! |---|---|
 //! | `snapshots/CONSISTENT-REDO-TIME` | A [`Snapshot`] that is usable from `CONSISTENT` on. |
+//! | `state/GENERATION-WRITER-SEQUENCE` | The current [`super::DurableState`]. |
+//! | `primaries/GENERATION-WRITER` | Empty. It fences earlier primaries. |
 //! | `free-space` | Recent free space maps. |
+//! | `chunks/UPLOADER-SEQUENCE` | A piece of a file that the objects above refer to. |
 //! | `initial-wal/START` | WAL that the first snapshot needs from before the start of the log. |
 //!
-//! An object is a format version byte and then postcard compressed with zstd. The archive adds a
-//! checksum. The cluster id keeps a restored cluster from using snapshots of its source's future.
+//! The cluster id keeps a restored cluster from using snapshots of its source's future.
 
-use std::io;
-use std::time::{Duration, SystemTime};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use surgepage_archive::{Archive, ArchiveError, Batch};
 use surgepage_format::Position;
-use surgepage_postgres::Lsn;
+use surgepage_postgres::{Fork, Lsn};
 use surgepage_protocol::config::ClusterConfig;
 
-use super::{FileSet, Snapshot};
+use super::file_set::ChunkId;
+use super::objects::{format_name, is_damage};
+use super::{FileSet, ListedFile, Snapshot, get_fork};
 use crate::error::{Result, refuse};
 
-const FORMAT_VERSION: u8 = 1;
-const COMPRESSION_LEVEL: i32 = 1;
-/// How many of the newest snapshots are kept. Of older ones, the first of each hour is kept.
-const RECENT_SNAPSHOT_COUNT: usize = 16;
+const FREE_SPACE_NAME: &str = "free-space";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct SnapshotName {
-    consistent: Position,
-    redo_start: Position,
-    unix_seconds: u64,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SnapshotName {
+    pub consistent: Position,
+    pub redo_start: Position,
+    pub unix_seconds: u64,
 }
 
 impl SnapshotName {
-    fn parse(name: &str) -> Option<Self> {
-        let mut fields = name.rsplit('/').next()?.split('-');
-        let mut parse_field = || u64::from_str_radix(fields.next()?, 16).ok();
-        let (consistent, redo_start) = (Position(parse_field()?), Position(parse_field()?));
-        Some(Self { consistent, redo_start, unix_seconds: parse_field()? })
-    }
-
-    fn to_object_name(self) -> String {
+    pub fn to_object_name(self) -> String {
         format!(
             "snapshots/{:016x}-{:016x}-{:x}",
             self.consistent.0, self.redo_start.0, self.unix_seconds
@@ -56,8 +51,9 @@ pub struct MetadataStore {
     pub archive: Archive,
     /// The cluster's `start_position`.
     pub log_start: Position,
-    prefix: String,
-    retention: Duration,
+    pub(super) prefix: String,
+    pub(super) uploader: u64,
+    pub(super) next_chunk_sequence: Arc<AtomicU64>,
 }
 
 impl MetadataStore {
@@ -70,75 +66,122 @@ impl MetadataStore {
             );
         }
         let archive = Archive::open(config).await?;
-        let retention = config.archive.as_ref().map_or(Duration::MAX, |archive| archive.retention);
         Ok(Self {
             archive,
             log_start: config.start_position,
             prefix: format!("postgres/{}", config.cluster_id),
-            retention,
+            uploader: uuid::Uuid::new_v4().as_u64_pair().1,
+            next_chunk_sequence: Arc::default(),
         })
     }
 
-    /// Returns the newest snapshot from which recovery can stop at `position`.
+    /// Returns the newest readable snapshot from which recovery can stop at `position`.
     pub async fn load_snapshot(&self, position: Position) -> Result<Snapshot> {
+        self.find_snapshot(position, None).await
+    }
+
+    /// Like [`Self::load_snapshot`], and writes the snapshot's database files to `data_directory`.
+    pub async fn restore_snapshot(
+        &self,
+        position: Position,
+        data_directory: &Path,
+    ) -> Result<Snapshot> {
+        self.find_snapshot(position, Some(data_directory)).await
+    }
+
+    async fn find_snapshot(
+        &self,
+        position: Position,
+        data_directory: Option<&Path>,
+    ) -> Result<Snapshot> {
         let names = self.list_snapshots().await?;
-        for name in names.iter().rev().filter(|name| name.consistent <= position) {
-            // The primary may have deleted it since.
-            if let Some(snapshot) = self.load_object(&name.to_object_name()).await? {
-                return Ok(snapshot);
+        let usable_count = names.partition_point(|name| name.consistent <= position);
+        let mut first_damage = None;
+        for name in names[..usable_count].iter().rev() {
+            let mut result = self.load_manifest::<Snapshot>(&name.to_object_name()).await;
+            if let (Ok(Some(snapshot)), Some(path)) = (&result, data_directory) {
+                result = snapshot.restore(self, path).await.and(result);
+            }
+            match result {
+                Ok(Some(snapshot)) => return Ok(snapshot),
+                // The primary has deleted it since.
+                Ok(None) => {}
+                Err(error) if is_damage(&error) => {
+                    tracing::warn!(%error, "trying an older metadata snapshot");
+                    first_damage.get_or_insert(error);
+                }
+                Err(error) => return Err(error),
             }
         }
-        match names.first() {
-            Some(name) => {
+        match (first_damage, names.first()) {
+            (Some(error), _) => Err(error),
+            (None, Some(name)) => {
                 refuse!("LSN {} is too old: the oldest is {}", Lsn(position), Lsn(name.consistent))
             }
-            None => {
-                refuse!("the cluster has no PostgreSQL database: run `surgepage postgres import`")
-            }
+            (None, None) => refuse!(
+                "the cluster has no PostgreSQL database, because the archive has no object in \
+                 {}/snapshots: run `surgepage postgres import`",
+                self.prefix
+            ),
         }
     }
 
-    /// Stores `snapshot`, for which the WAL up to `consistent` is saved, and deletes unneeded ones.
+    /// Returns the first position at which recovery from any snapshot can stop.
+    pub async fn find_oldest_position(&self) -> Result<Option<Position>> {
+        Ok(self.list_snapshots().await?.first().map(|name| name.consistent))
+    }
+
+    /// Stores `snapshot`, for which the WAL up to `consistent` is saved.
     pub async fn publish_snapshot(&self, snapshot: Snapshot, consistent: Position) -> Result<()> {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let name = SnapshotName { consistent, redo_start: snapshot.redo_start, unix_seconds };
-        self.store_object(&name.to_object_name(), snapshot).await?;
-        let retention_start = unix_seconds.saturating_sub(self.retention.as_secs());
-        let mut names = self.list_snapshots().await?;
-        for unneeded_name in remove_unneeded_names(&mut names, retention_start) {
-            self.archive.delete_object(&self.add_prefix(&unneeded_name.to_object_name())).await?;
-        }
-        let oldest_redo_start =
-            names.iter().map(|name| name.redo_start).fold(name.redo_start, Ord::min);
-        Ok(self.archive.set_log_pin("postgres", oldest_redo_start).await?)
+        self.store_manifest(&name.to_object_name(), snapshot).await
     }
 
-    pub async fn store_free_space_maps(&self, maps: FileSet) -> Result<()> {
-        self.store_object("free-space", maps).await
+    /// Stores the snapshot of an import or a restore, which is consistent at the start of the log.
+    pub async fn publish_initial_snapshot(&self, snapshot: Snapshot) -> Result<()> {
+        let identity = snapshot.identity;
+        self.publish_snapshot(snapshot, self.log_start).await?;
+        self.pin_log(&self.list_snapshots().await?, identity).await
+    }
+
+    /// Archives the free space maps among `files`, and returns them.
+    pub async fn publish_free_space_maps(
+        &self,
+        data_directory: &Path,
+        mut files: Vec<ListedFile>,
+        previous_maps: &FileSet,
+    ) -> Result<FileSet> {
+        files.retain(|file| get_fork(&file.path) == Some(Fork::FreeSpaceMap));
+        let maps = self.upload_files(data_directory, &files, previous_maps).await?;
+        self.store_manifest(FREE_SPACE_NAME, maps.clone()).await.map(|()| maps)
     }
 
     pub async fn load_free_space_maps(&self) -> Result<FileSet> {
-        Ok(self.load_object("free-space").await?.unwrap_or_default())
+        Ok(self.load_manifest(FREE_SPACE_NAME).await?.unwrap_or_default())
     }
 
     pub async fn store_initial_wal(&self, start: Position, wal: Bytes) -> Result<()> {
-        self.store_object(&format!("initial-wal/{:016x}", start.0), wal).await
+        self.store_manifest(&format_name("initial-wal", &[start.0]), wal).await
     }
 
     /// Returns the object from [`Self::store_initial_wal`] that starts last at or before `position`.
     pub async fn load_initial_wal(&self, position: Position) -> Result<Batch> {
-        if let Some(bytes) = self.load_object(&format!("initial-wal/{:016x}", position.0)).await? {
+        if let Some(bytes) = self.load_manifest(&format_name("initial-wal", &[position.0])).await? {
             return Ok(Batch { start: position, bytes });
         }
-        let names = self.archive.list_objects(&self.add_prefix("initial-wal")).await?;
-        let starts =
-            names.iter().filter_map(|name| u64::from_str_radix(name.rsplit('/').next()?, 16).ok());
-        if let Some(start) = starts.filter(|&start| start < position.0).max()
-            && let Some(bytes) = self.load_object(&format!("initial-wal/{start:016x}")).await?
+        let names = self.list_names("initial-wal").await?;
+        if let Some([start]) = names.into_iter().rfind(|&[start]| start < position.0)
+            && let Some(bytes) = self.load_manifest(&format_name("initial-wal", &[start])).await?
         {
             return Ok(Batch { start: Position(start), bytes });
         }
         Err(ArchiveError::Expired { requested: position }.into())
+    }
+
+    /// Returns the id of the next chunk that this process uploads.
+    pub fn get_next_chunk(&self) -> ChunkId {
+        ChunkId { uploader: self.uploader, sequence: self.next_chunk_sequence.load(Relaxed) }
     }
 
     /// Deletes the objects of other clusters that a restore has copied.
@@ -151,74 +194,12 @@ impl MetadataStore {
         Ok(())
     }
 
-    async fn list_snapshots(&self) -> Result<Vec<SnapshotName>> {
-        let names = self.archive.list_objects(&self.add_prefix("snapshots")).await?;
-        Ok(names.iter().filter_map(|name| SnapshotName::parse(name)).collect())
-    }
-
-    async fn store_object(&self, name: &str, value: impl Serialize + Send + 'static) -> Result<()> {
-        let encode_value = move || {
-            let mut bytes = vec![FORMAT_VERSION];
-            let encoded = postcard::to_stdvec(&value).map_err(io::Error::other)?;
-            zstd::stream::copy_encode(&encoded[..], &mut bytes, COMPRESSION_LEVEL).map(|()| bytes)
+    pub(super) async fn list_snapshots(&self) -> Result<Vec<SnapshotName>> {
+        let create_name = |[consistent, redo_start, unix_seconds]: [u64; 3]| SnapshotName {
+            consistent: Position(consistent),
+            redo_start: Position(redo_start),
+            unix_seconds,
         };
-        let bytes = tokio::task::spawn_blocking(encode_value).await.map_err(io::Error::from)??;
-        Ok(self.archive.put_object(&self.add_prefix(name), bytes.into()).await?)
-    }
-
-    async fn load_object<T: DeserializeOwned + Send + 'static>(
-        &self,
-        name: &str,
-    ) -> Result<Option<T>> {
-        let name = self.add_prefix(name);
-        let Some(bytes) = self.archive.get_object(&name).await? else { return Ok(None) };
-        let version = bytes.first().copied().unwrap_or_default();
-        if version != FORMAT_VERSION {
-            refuse!("the object {name} has format version {version}; expected {FORMAT_VERSION}");
-        }
-        let decode_value =
-            move || postcard::from_bytes(&zstd::decode_all(&bytes[1..])?).map_err(io::Error::other);
-        let value = tokio::task::spawn_blocking(decode_value).await.map_err(io::Error::from)?;
-        value.map(Some).or_else(|error| refuse!("the object {name} is invalid: {error}"))
-    }
-
-    fn add_prefix(&self, name: &str) -> String {
-        format!("{}/{name}", self.prefix)
-    }
-}
-
-/// Removes and returns those of the sorted `names` that no start or restore needs. The last
-/// snapshot from before `retention_start` stays, because later positions recover from it.
-fn remove_unneeded_names(names: &mut Vec<SnapshotName>, retention_start: u64) -> Vec<SnapshotName> {
-    let old_count = names.len().saturating_sub(RECENT_SNAPSHOT_COUNT);
-    let expired_count = names.iter().take_while(|name| name.unix_seconds < retention_start).count();
-    let mut unneeded: Vec<_> =
-        names.drain(..expired_count.saturating_sub(1).min(old_count)).collect();
-    let mut previous_hour = None;
-    unneeded.extend(names.extract_if(..old_count - unneeded.len(), |name| {
-        previous_hour.replace(name.unix_seconds / 3600) == Some(name.unix_seconds / 3600)
-    }));
-    unneeded
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn retention_keeps_recent_and_hourly_snapshots_and_one_expired() {
-        let create_name = |minute: u64| SnapshotName {
-            consistent: Position(minute),
-            redo_start: Position(minute),
-            unix_seconds: minute * 60,
-        };
-        let mut names: Vec<_> = (0..200).map(create_name).collect();
-        assert_eq!(remove_unneeded_names(&mut names, 70 * 60).len(), 181);
-        let expected: Vec<_> =
-            [69, 120, 180].into_iter().chain(184..200).map(create_name).collect();
-        assert_eq!(names, expected);
-
-        remove_unneeded_names(&mut names, u64::MAX);
-        assert_eq!(names, expected[3..]);
+        Ok(self.list_names("snapshots").await?.into_iter().map(create_name).collect())
     }
 }

@@ -5,6 +5,7 @@ mod harness;
 mod import;
 mod large_record;
 mod log_proxy;
+mod metadata;
 mod primary;
 mod promises;
 mod read_node;

@@ -46,7 +46,7 @@ fn new_primary_recovers_everything_after_a_crash_and_after_a_shutdown() -> Resul
     primary.endpoint.run_sql(&(build_state_script("b") + "vacuum full pg_class"))?;
     drop(primary);
 
-    for _ in 0..2 {
+    for unlogged_count in [0, 50000] {
         let mut primary = database.start_node(&OPTIONS)?;
         assert_eq!(primary.endpoint.run_sql("select gid from pg_prepared_xacts")?, "transfer");
         for suffix in ["a", "b"] {
@@ -54,13 +54,15 @@ fn new_primary_recovers_everything_after_a_crash_and_after_a_shutdown() -> Resul
                 "select count(*) from rows_{suffix};
                  set enable_seqscan = off;
                  select count(*) from rows_{suffix} where tags @> '{{7}}';
+                 select count(*) from unlogged_{suffix};
+                 delete from unlogged_{suffix};
                  insert into unlogged_{suffix} select generate_series(1, 50000);
                  alter index unlogged_{suffix}_pkey set tablespace space_{suffix};
                  select count(*) from unlogged_{suffix} where id > 0;
                  \\connect database_{suffix}
                  select count(*) from pg_am"
             ))?;
-            assert_eq!(counts, "3000\n2\n50000\n7");
+            assert_eq!(counts, format!("3000\n2\n{unlogged_count}\n50000\n7"));
         }
         primary.send_signal(Signal::SIGTERM);
         assert!(primary.wait_for_exit()?.success());

@@ -1,0 +1,287 @@
+//! Makes the files that WAL does not cover durable: configuration, other user files and slots.
+//!
+//! The library requests a save wherever PostgreSQL acknowledges a change of one. A background task
+//! saves all other changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use surgepage_format::Position;
+use surgepage_postgres_preload::message::{AUTO_CONFIGURATION_PATH, FAILURE, FileChange};
+use surgepage_postgres_preload::slot_state::SlotState;
+use tokio::sync::{Mutex, watch};
+
+use super::NodeContext;
+use super::configuration_check::{ConfigurationChecker, is_configuration_file};
+use super::postmaster::Launcher;
+use super::user_files::UserFiles;
+use crate::error::{Result, WithPath, refuse};
+use crate::snapshot::{
+    Contents, DurableState, FileKind, FileSet, FileVersion, MetadataStore, PIECE_BYTES, PrimaryId,
+    ProtectedChunks, Snapshot, StateVersion, compute_digests, list_chunks, list_node_files,
+};
+
+/// How often configuration files are checked for edits.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often all other small files are.
+const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+/// How long PostgreSQL waits for the archive before its statement fails.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct DurableFiles {
+    user_files: UserFiles,
+    checker: ConfigurationChecker,
+    /// Present once the node has taken over.
+    published: Mutex<Option<PublishedState>>,
+    /// Separate from `published`, which is locked during a save.
+    primary: watch::Sender<Option<PrimaryId>>,
+    /// Counts the saved changes of configuration files.
+    configuration_version: AtomicU64,
+}
+
+struct PublishedState {
+    state: DurableState,
+    version: StateVersion,
+    /// Above that of `version` after a failure, when the archive may hold a later state.
+    attempted_sequence: u64,
+    /// The local user files from which `state` resulted, including invalid edits.
+    checked_digests: BTreeMap<String, u64>,
+}
+
+impl DurableFiles {
+    pub fn new(user_files: UserFiles, launcher: Launcher) -> Result<Self> {
+        let UserFiles { account, data_directory, .. } = user_files.clone();
+        let checker = ConfigurationChecker::new(launcher, account, data_directory)?;
+        let (published, primary, configuration_version) = Default::default();
+        Ok(Self { user_files, checker, published, primary, configuration_version })
+    }
+
+    pub fn get_configuration_version(&self) -> u64 {
+        self.configuration_version.load(Relaxed)
+    }
+}
+
+/// Fills the data directory from the last snapshot before `position` and from the durable state.
+pub async fn restore_files(
+    store: &MetadataStore,
+    user_files: &UserFiles,
+    position: Position,
+) -> Result<Snapshot> {
+    let snapshot = store.restore_snapshot(position, &user_files.data_directory).await?;
+    user_files.merge_cluster_files(store, &load_state(store, &snapshot).await?.user_files).await?;
+    Ok(snapshot)
+}
+
+/// Returns the cluster's current files. Until its first primary, those are in `snapshot`.
+pub async fn load_state(store: &MetadataStore, snapshot: &Snapshot) -> Result<DurableState> {
+    let state = store.load_state(snapshot.state_version).await?;
+    let user_files = snapshot.user_files.clone();
+    Ok(state.unwrap_or(DurableState { user_files, ..DurableState::default() }))
+}
+
+/// Fences the previous primary in the log and in the archive, and writes its last files to the data
+/// directory. Returns the end of its WAL.
+pub async fn take_over(context: &NodeContext) -> Result<Position> {
+    let NodeContext { store, data_directory, durable_files, .. } = context;
+    let mut published = durable_files.published.lock().await;
+    // An unreadable state is refused before the fence.
+    load_state(store, &store.load_snapshot(Position::MAX).await?).await?;
+    let predecessor = store.find_last_primary().await?;
+    let (log_end, writer) = context.flusher.open_writer(context).await?;
+    let primary = store.register_primary(predecessor, writer).await?;
+    durable_files.primary.send_replace(Some(primary));
+    store.delete_orphaned_snapshots(primary, log_end).await?;
+    let mut state = load_state(store, &store.load_snapshot(log_end).await?).await?;
+    if state.saved_position > log_end && !state.replication_files.is_empty() {
+        tracing::error!("dropping the replication slots: a forced recovery has lost their WAL");
+        state.replication_files.clear();
+    }
+    state.saved_position = log_end;
+    // From here on, no unacknowledged change of the previous primary can take effect.
+    let version = StateVersion { primary, sequence: 0 };
+    store.store_state(version, state.clone()).await?;
+    durable_files.user_files.merge_cluster_files(store, &state.user_files).await?;
+    store.download_files(data_directory, &state.replication_files).await?;
+    for name in state.replication_files.keys() {
+        let path = data_directory.join(name);
+        durable_files.user_files.account.take_ownership(&path).with_path(&path)?;
+    }
+    let checked_digests = compute_digests(&state.user_files);
+    *published = Some(PublishedState { state, version, attempted_sequence: 0, checked_digests });
+    drop(published);
+    save_files(context, FileChange::Edit, None).await.map(|()| log_end)
+}
+
+/// Fails unless the node is the last primary that has registered in the archive.
+pub async fn check_registration(context: &NodeContext) -> Result<()> {
+    let Some(primary) = *context.durable_files.primary.borrow() else {
+        refuse!("the node is not the primary");
+    };
+    context.store.check_primary(primary).await
+}
+
+/// Answers the library's request to make `change` durable.
+pub async fn handle_request(context: &NodeContext, change: FileChange) -> u64 {
+    let result = tokio::time::timeout(REQUEST_TIMEOUT, save_files(context, change, None)).await;
+    let Err(error) = result.unwrap_or_else(|error| Err(std::io::Error::from(error).into())) else {
+        return 0;
+    };
+    tracing::error!(?change, %error, "cannot save a changed file in the archive");
+    FAILURE
+}
+
+/// Saves the changes that PostgreSQL does not report, such as an editor's.
+pub async fn save_edits(context: Arc<NodeContext>) -> Result<()> {
+    let (mut saved_versions, mut save_time) = (Vec::new(), Instant::now());
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        if context.flusher.get_saved_position().is_none() {
+            continue;
+        }
+        let files = list_node_files(&context.data_directory, FileKind::User).await;
+        let versions: Vec<_> = (files.into_iter().flatten())
+            .filter(|file| is_configuration_file(&file.path))
+            .map(|file| (FileVersion::from_metadata(&file.metadata), file.path))
+            .collect();
+        if versions != saved_versions || save_time.elapsed() >= SAVE_INTERVAL {
+            if let Err(error) = save_files(&context, FileChange::Edit, None).await {
+                tracing::warn!(%error, "cannot save edited files in the archive");
+            }
+            (saved_versions, save_time) = (versions, Instant::now());
+        }
+    }
+}
+
+/// Saves every file, and adds the user's files to `snapshot`. Only this call uploads large ones, so
+/// that they delay no statement.
+pub async fn save_all_files(context: &NodeContext, snapshot: &mut Snapshot) -> Result<()> {
+    let NodeContext { store, data_directory, .. } = context;
+    let (_, mut previous_files) = get_published_files(context).await?;
+    store.retain_complete_files(&mut previous_files).await?;
+    let mut files = list_node_files(data_directory, FileKind::User).await?;
+    files.retain(|file| file.length > Some(PIECE_BYTES));
+    let large_files = store.upload_files(data_directory, &files, &previous_files).await?;
+    save_files(context, FileChange::Edit, Some(&large_files)).await?;
+    let (version, user_files) = get_published_files(context).await?;
+    (snapshot.state_version, snapshot.user_files) = (Some(version), user_files);
+    Ok(())
+}
+
+/// Returns the chunks that the durable state refers to, or may soon.
+pub async fn list_protected_chunks(context: &NodeContext) -> Result<ProtectedChunks> {
+    let published = context.durable_files.published.lock().await;
+    let Some(PublishedState { state, version, .. }) = &*published else {
+        refuse!("the node is not the primary");
+    };
+    let archived_state = context.store.load_state(Some(*version)).await?;
+    let chunks = (archived_state.iter().chain([state]))
+        .flat_map(|state| [&state.user_files, &state.replication_files])
+        .flat_map(list_chunks)
+        .collect();
+    let next_chunk = context.store.get_next_chunk();
+    Ok(ProtectedChunks { primary: version.primary, chunks, next_chunk })
+}
+
+async fn get_published_files(context: &NodeContext) -> Result<(StateVersion, FileSet)> {
+    match &*context.durable_files.published.lock().await {
+        Some(published) => Ok((published.version, published.state.user_files.clone())),
+        None => refuse!("the node is not the primary"),
+    }
+}
+
+/// With `large_files`, the state is written even if it is unchanged, which repairs a damaged one.
+async fn save_files(
+    context: &NodeContext,
+    change: FileChange,
+    large_files: Option<&FileSet>,
+) -> Result<()> {
+    let NodeContext { store, durable_files, .. } = context;
+    let mut published = durable_files.published.lock().await;
+    // A read node's changes stay in its directory.
+    let Some(published) = &mut *published else { return Ok(()) };
+    let mut state = published.state.clone();
+    let mut checked_digests = published.checked_digests.clone();
+    if change != FileChange::Slot {
+        let edited = upload_user_files(context, &state.user_files, large_files).await?;
+        checked_digests = compute_digests(&edited);
+        if let Some(contents) = edited.get(AUTO_CONFIGURATION_PATH)
+            && change == FileChange::AlterSystem
+        {
+            state.user_files.insert(AUTO_CONFIGURATION_PATH.to_owned(), contents.clone());
+        }
+        if checked_digests != published.checked_digests || large_files.is_some() {
+            let checker = &durable_files.checker;
+            state.user_files =
+                checker.exclude_invalid_edits(store, state.user_files, edited).await?;
+        }
+    }
+    // Until the end of recovery, a promotion is still recreating the slots.
+    if context.flusher.get_saved_position().is_some() {
+        state.replication_files =
+            upload_replication_files(context, &state.replication_files).await?;
+    }
+    let [digests, published_digests] = [&state, &published.state]
+        .map(|state| [&state.user_files, &state.replication_files].map(compute_digests));
+    if digests != published_digests
+        || published.attempted_sequence != published.version.sequence
+        || large_files.is_some()
+        || change == FileChange::AlterSystem
+    {
+        state.saved_position = context.flusher.get_saved_position().unwrap_or(state.saved_position);
+        published.attempted_sequence += 1;
+        let version = StateVersion { sequence: published.attempted_sequence, ..published.version };
+        store.store_state(version, state.clone()).await?;
+        durable_files.user_files.write_baseline(&state.user_files).await?;
+        (published.state, published.version) = (state, version);
+        let [new, old] = [digests, published_digests].map(|[user_digests, _]| {
+            user_digests.into_iter().filter(|(path, _)| is_configuration_file(path))
+        });
+        durable_files.configuration_version.fetch_add(new.ne(old).into(), Relaxed);
+    }
+    published.checked_digests = checked_digests;
+    Ok(())
+}
+
+async fn upload_user_files(
+    context: &NodeContext,
+    published_files: &FileSet,
+    large_files: Option<&FileSet>,
+) -> Result<FileSet> {
+    let NodeContext { store, data_directory, .. } = context;
+    let (small, large): (Vec<_>, Vec<_>) = list_node_files(data_directory, FileKind::User)
+        .await?
+        .into_iter()
+        .partition(|file| file.length <= Some(PIECE_BYTES) || is_configuration_file(&file.path));
+    let mut files = store.upload_files(data_directory, &small, published_files).await?;
+    for file in large {
+        let contents = large_files.unwrap_or(published_files).get(&file.path);
+        files.extend(contents.map(|contents| (file.path, contents.clone())));
+    }
+    Ok(files)
+}
+
+/// Slots are read first, because a slot needs decoding snapshots that were written before it.
+async fn upload_replication_files(context: &NodeContext, previous: &FileSet) -> Result<FileSet> {
+    let NodeContext { store, data_directory, .. } = context;
+    let mut files = FileSet::new();
+    for kind in [FileKind::Slot, FileKind::DecodingSnapshot] {
+        let listed_files = list_node_files(data_directory, kind).await?;
+        files.extend(store.upload_files(data_directory, &listed_files, previous).await?);
+    }
+    for (path, contents) in files.clone() {
+        if path.ends_with("/state")
+            && !SlotState::decode(&store.read_file(&contents).await?)
+                .is_some_and(|state| state.is_persistent())
+            && contents != Contents::Directory
+        {
+            files.remove(&path);
+        }
+    }
+    // PostgreSQL does not start with a slot's empty directory.
+    let is_complete =
+        |path: &str| path.matches('/').count() > 1 || files.contains_key(&format!("{path}/state"));
+    Ok(files.clone().into_iter().filter(|(path, _)| is_complete(path)).collect())
+}

@@ -1,0 +1,120 @@
+//! Writes archived files to a directory, a bounded number of pieces at a time.
+
+use std::fs::{DirBuilder, File, Permissions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt, symlink};
+use std::path::{Component, Path, PathBuf};
+use std::time::SystemTime;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::file_set::{CONCURRENT_PIECE_COUNT, Contents, FileSet, PIECE_BYTES};
+use super::{MetadataStore, run_blocking};
+use crate::error::{Result, WithPath, refuse};
+
+impl MetadataStore {
+    /// Creates or replaces `files` in `directory`.
+    pub async fn download_files(&self, directory: &Path, files: &FileSet) -> Result<()> {
+        visit_files(directory, files, create_file).await?;
+        self.download_pieces(directory, files, |path, offset, bytes| {
+            build_open_options().open(path)?.write_all_at(bytes, offset)
+        })
+        .await?;
+        visit_files(directory, files, finish_file).await
+    }
+
+    /// Overwrites those of `files` that exist in `directory`, up to their current lengths.
+    pub async fn overwrite_files(&self, directory: &Path, files: &FileSet) -> Result<()> {
+        self.download_pieces(directory, files, |path, offset, bytes| {
+            let Ok(file) = build_open_options().open(path) else { return Ok(()) };
+            let length = bytes.len().min(file.metadata()?.len().saturating_sub(offset) as usize);
+            file.write_all_at(&bytes[..length], offset)
+        })
+        .await
+    }
+
+    /// Returns the bytes of a small file.
+    pub async fn read_file(&self, contents: &Contents) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        for piece in contents.get_pieces() {
+            bytes.extend(self.load_piece(piece).await?);
+        }
+        Ok(bytes)
+    }
+
+    async fn download_pieces(
+        &self,
+        directory: &Path,
+        files: &FileSet,
+        write_piece: fn(&Path, u64, &[u8]) -> io::Result<()>,
+    ) -> Result<()> {
+        let mut pieces = Vec::new();
+        for (path, contents) in files {
+            for (index, piece) in (0..).zip(contents.get_pieces()) {
+                pieces.push((join_relative_path(directory, path)?, index, piece.clone()));
+            }
+        }
+        stream::iter(pieces)
+            .map(|(path, index, piece)| async move {
+                let bytes = self.load_piece(&piece).await?;
+                run_blocking(move || {
+                    write_piece(&path, index * PIECE_BYTES, &bytes).with_path(&path)
+                })
+                .await
+            })
+            .buffer_unordered(CONCURRENT_PIECE_COUNT)
+            .try_collect()
+            .await
+    }
+}
+
+async fn visit_files(
+    directory: &Path,
+    files: &FileSet,
+    visit_file: fn(&Path, &Contents) -> io::Result<()>,
+) -> Result<()> {
+    let (directory, files) = (directory.to_owned(), files.clone());
+    run_blocking(move || {
+        files.iter().try_for_each(|(path, contents)| {
+            let path = join_relative_path(&directory, path)?;
+            visit_file(&path, contents).with_path(&path)
+        })
+    })
+    .await
+}
+
+fn create_file(path: &Path, contents: &Contents) -> io::Result<()> {
+    let open_empty_file = || build_open_options().create(true).truncate(true).open(path);
+    match contents {
+        Contents::Directory => DirBuilder::new().mode(0o700).recursive(true).create(path),
+        Contents::Hole { length } => open_empty_file()?.set_len(*length),
+        Contents::File { .. } => open_empty_file().map(drop),
+        Contents::Link { .. } => Ok(()),
+    }
+}
+
+/// Links are created last, so that no other file of the set is written through one.
+fn finish_file(path: &Path, contents: &Contents) -> io::Result<()> {
+    match contents {
+        Contents::Link { target } => symlink(target, path),
+        Contents::File { mode, version, .. } => {
+            let file = build_open_options().open(path)?;
+            if let Some(version) = version {
+                file.set_modified(SystemTime::UNIX_EPOCH + version.unix_time)?;
+            }
+            file.set_permissions(Permissions::from_mode(mode & 0o777))
+        }
+        Contents::Directory | Contents::Hole { .. } => Ok(()),
+    }
+}
+
+fn build_open_options() -> std::fs::OpenOptions {
+    File::options().write(true).mode(0o600).custom_flags(nix::libc::O_NOFOLLOW).clone()
+}
+
+fn join_relative_path(directory: &Path, path: &str) -> Result<PathBuf> {
+    if !Path::new(path).components().all(|component| matches!(component, Component::Normal(_))) {
+        refuse!("the metadata snapshot names {path:?}, which is outside the data directory");
+    }
+    Ok(directory.join(path))
+}

@@ -1,0 +1,95 @@
+//! What only a clean shutdown preserves: unlogged relations, the exact values of sequences, and
+//! cumulative statistics.
+//!
+//! The files are valid while the log ends at the shutdown checkpoint. A primary that restores them
+//! saves a WAL record before it accepts a connection, so they are restored at most once.
+
+use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+use surgepage_postgres::{Fork, RelationFile};
+use surgepage_postgres_preload::retention::{PAGE_BYTES, is_sequence_page};
+
+use super::file_set::{Contents, FileSet};
+use super::listing::{FileKind, ListedFile, list_files};
+use super::objects::is_damage;
+use super::upload::read_piece;
+use super::{MetadataStore, get_fork, run_blocking};
+use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
+use crate::error::{Result, WithPath, refuse};
+
+#[derive(Serialize, Deserialize)]
+pub struct ShutdownFiles {
+    /// The end of the shutdown checkpoint's record.
+    log_end: Position,
+    files: FileSet,
+}
+
+impl ShutdownFiles {
+    /// Archives the files of a server that has shut down at `log_end`.
+    pub async fn capture(
+        store: &MetadataStore,
+        data_directory: &Path,
+        control_file: ControlFile,
+        log_end: Position,
+    ) -> Result<Self> {
+        let path = data_directory.to_owned();
+        let files = run_blocking(move || list_shutdown_files(&path)).await?;
+        let mut files = store.upload_files(data_directory, &files, &FileSet::new()).await?;
+        let control_file = Contents::from_bytes(&control_file.encode_for_clean_start())?;
+        files.insert(CONTROL_FILE_PATH.to_owned(), control_file);
+        Ok(Self { log_end, files })
+    }
+
+    /// Writes the files if nothing has followed the shutdown in the fenced log up to `log_end`.
+    pub async fn restore(
+        &self,
+        store: &MetadataStore,
+        data_directory: &Path,
+        log_end: Position,
+    ) -> Result<()> {
+        if log_end != self.log_end {
+            return Ok(());
+        }
+        match store.download_files(data_directory, &self.files).await {
+            Err(error) if is_damage(&error) => refuse!(
+                "cannot restore the unlogged tables: {error}. To continue with empty ones, start \
+                 a read node and promote it"
+            ),
+            result => result,
+        }
+    }
+}
+
+fn list_shutdown_files(data_directory: &Path) -> Result<Vec<ListedFile>> {
+    let find_relation = |file: &ListedFile| {
+        let (file, _) = RelationFile::parse_path(&file.path)?;
+        Some((file.tablespace, file.database, file.relation))
+    };
+    let (init_forks, other_files): (Vec<_>, Vec<_>) =
+        list_files(data_directory, FileKind::Database, false)?
+            .into_iter()
+            .partition(|file| get_fork(&file.path) == Some(Fork::Init));
+    let unlogged_relations: HashSet<_> = init_forks.iter().filter_map(find_relation).collect();
+    let mut files = list_files(data_directory, FileKind::Statistics, false)?;
+    for file in other_files {
+        if let Some(relation) = find_relation(&file)
+            && (unlogged_relations.contains(&relation) || is_local_sequence(data_directory, &file)?)
+        {
+            files.push(file);
+        }
+    }
+    Ok(files)
+}
+
+/// The WAL of a sequence runs ahead of the page that the primary retains.
+fn is_local_sequence(data_directory: &Path, file: &ListedFile) -> Result<bool> {
+    if file.length != Some(PAGE_BYTES as u64) || file.metadata.blocks() == 0 {
+        return Ok(false);
+    }
+    let path = data_directory.join(&file.path);
+    Ok(read_piece(&path, 0, false).with_path(&path)?.as_array().is_some_and(is_sequence_page))
+}

@@ -1,0 +1,105 @@
+//! Makes PostgreSQL wait for the agent wherever it acknowledges a change of a file without WAL.
+//!
+//! PostgreSQL commits such a change with `rename`, whose failure is an ordinary error. The `fsync`
+//! after it is in a critical section.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::os::fd::AsRawFd;
+use std::sync::LazyLock;
+use std::{fs, io};
+
+use crate::agent::send_request;
+use crate::message::{AUTO_CONFIGURATION_PATH, FileChange, Request};
+use crate::slot_state::SlotState;
+use crate::{libc, postgres};
+
+unsafe extern "C" {
+    static IsUnderPostmaster: bool;
+    fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+    fn renameat(
+        source_directory: c_int,
+        source: *const c_char,
+        target_directory: c_int,
+        target: *const c_char,
+    ) -> c_int;
+}
+
+type KillFunction = extern "C" fn(c_int, c_int) -> c_int;
+
+/// `_PG_init` resolves it, because signal handlers call `kill`.
+pub static ORIGINAL_KILL: LazyLock<KillFunction> = LazyLock::new(|| {
+    const RTLD_NEXT: *mut c_void = usize::MAX as _;
+    // SAFETY: libc defines the function with this signature.
+    unsafe { std::mem::transmute::<*mut c_void, KillFunction>(dlsym(RTLD_NEXT, c"kill".as_ptr())) }
+});
+
+/// `pg_reload_conf()` returns true only once the edited files are durable.
+#[unsafe(no_mangle)]
+extern "C" fn kill(process_id: c_int, signal: c_int) -> c_int {
+    const SIGHUP: c_int = 1;
+    let result = ORIGINAL_KILL(process_id, signal);
+    // SAFETY: both variables are constant after the process has started.
+    let is_reload =
+        signal == SIGHUP && unsafe { IsUnderPostmaster && process_id == postgres::PostmasterPid };
+    if is_reload && result == 0 && save_change(FileChange::Edit).is_err() {
+        return report_failure();
+    }
+    result
+}
+
+/// # Safety
+/// Both paths must be C strings.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn rename(source: *const c_char, target: *const c_char) -> c_int {
+    const AT_FDCWD: c_int = -100;
+    // SAFETY: guaranteed by the caller.
+    let rename_path = |source, target| unsafe { renameat(AT_FDCWD, source, AT_FDCWD, target) };
+    // SAFETY: guaranteed by the caller.
+    let [source_path, target_path] =
+        [source, target].map(|path| unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default());
+    let Some(change) = classify_rename(source_path, target_path) else {
+        return rename_path(source, target);
+    };
+    // The file stays in the node's directory, where a truncated one would pass for an edit.
+    if change == FileChange::AlterSystem && sync_local_file(source_path).is_err() {
+        return report_failure();
+    }
+    let previous_contents = fs::read(target_path);
+    let result = rename_path(source, target);
+    if result != 0 || save_change(change).is_ok() {
+        return result;
+    }
+    // PostgreSQL assumes that a failed call has changed nothing.
+    match previous_contents {
+        Ok(contents) => _ = fs::write(source_path, contents).map(|()| rename_path(source, target)),
+        Err(_) => _ = rename_path(target, source),
+    }
+    report_failure()
+}
+
+fn classify_rename(source: &str, target: &str) -> Option<FileChange> {
+    if target == AUTO_CONFIGURATION_PATH {
+        return Some(FileChange::AlterSystem);
+    }
+    let is_directory = !source.strip_prefix("pg_replslot/")?.contains('/');
+    let state = fs::read(format!("{source}{}", if is_directory { "/state" } else { "" }));
+    (SlotState::decode(&state.ok()?)?.is_persistent() && !postgres::RecoveryInProgress())
+        .then_some(FileChange::Slot)
+}
+
+fn sync_local_file(path: &str) -> io::Result<()> {
+    let file = fs::File::open(path)?;
+    // SAFETY: the call takes no pointer.
+    let result = unsafe { libc::fsync(file.as_raw_fd()) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+fn save_change(change: FileChange) -> io::Result<()> {
+    send_request(Request::SaveFiles { change }, &mut []).map(drop)
+}
+
+fn report_failure() -> c_int {
+    // SAFETY: the pointer is this thread's `errno`.
+    unsafe { *libc::__errno_location() = libc::EIO };
+    -1
+}

@@ -1,0 +1,143 @@
+//! Configuration and other user files through kills, restarts and promotions.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use anyhow::Result;
+use nix::sys::signal::Signal;
+
+use super::{append_line, promote_node, publish_snapshot, shut_down_node};
+use crate::harness::{Session, TestDatabase, assert_error_contains};
+use crate::log_proxy::{Partition, ProxiedNode};
+
+#[test]
+fn acknowledged_changes_survive_an_immediate_kill() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    for megabytes in 11..15 {
+        let is_promoted = megabytes % 2 == 0;
+        let read_node = is_promoted.then(|| database.start_node(&["--read-node"])).transpose()?;
+        let mut session = Session::connect(&primary.endpoint)?;
+        let name = if megabytes < 13 {
+            session.run_sql(&format!("alter system set work_mem = '{megabytes}MB'"))?;
+            "work_mem"
+        } else {
+            append_line(&primary, "included", &format!("temp_buffers = {megabytes}MB"))?;
+            append_line(&primary, "postgresql.conf", "include 'included'")?;
+            session.check_rows("select pg_reload_conf()", "t")?;
+            "temp_buffers"
+        };
+        drop(primary);
+        primary = match read_node {
+            Some(node) => promote_node(&database, &node).map(|()| node)?,
+            None => database.start_node(&[])?,
+        };
+        assert_eq!(primary.endpoint.run_sql(&format!("show {name}"))?, format!("{megabytes}MB"));
+    }
+    Ok(())
+}
+
+#[test]
+fn replaced_primary_cannot_change_the_configuration() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let old_primary = ProxiedNode::start(&database, &[])?;
+    let mut session = Session::connect(&old_primary.endpoint)?;
+    let (statement, path) = ("alter system set work_mem = '7MB'", "postgresql.auto.conf");
+    session.run_sql("set statement_timeout = '5s'")?;
+    old_primary.set_partition(Partition::Both);
+    drop(database.start_node(&[])?);
+    assert!(session.run_sql(statement).is_err());
+    assert!(!fs::read_to_string(old_primary.get_data_directory().join(path))?.contains("7MB"));
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("show work_mem")?, "4MB");
+    Ok(())
+}
+
+#[test]
+fn promotion_applies_the_primarys_files_and_keeps_the_nodes_own_edits() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    let read_node = database.start_node(&["--read-node"])?;
+    append_line(&read_node, "pg_hba.conf", "# conflicting edit")?;
+    append_line(&read_node, "postgresql.conf", "work_mem = 9MB")?;
+    let rules = "local all contractor reject\nlocal all all trust\n";
+    fs::write(primary.get_data_directory().join("pg_hba.conf"), rules)?;
+    primary.endpoint.run_sql("create role contractor login; select pg_reload_conf()")?;
+    publish_snapshot(&primary)?;
+    promote_node(&database, &read_node)?;
+    assert_error_contains(read_node.endpoint.run_sql("\\connect - contractor"), "rejects");
+    append_line(&read_node, "postgresql.conf", "temp_buffers = 10MB")?;
+    publish_snapshot(&read_node)?;
+
+    // The first primary's directory is out of date by now.
+    primary.restart(database.create_command("start"))?;
+    assert_error_contains(primary.endpoint.run_sql("\\connect - contractor"), "rejects");
+    assert_eq!(primary.endpoint.run_sql("show work_mem; show temp_buffers")?, "9MB\n10MB");
+    let backup =
+        read_node.endpoint.socket_directory.join("replaced").read_dir()?.next().unwrap()?;
+    assert!(fs::read_to_string(backup.path().join("pg_hba.conf"))?.contains("conflicting edit"));
+    Ok(())
+}
+
+#[test]
+fn typo_stays_in_its_directory_and_the_correction_reaches_later_nodes() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    for (index, (name, typo, correction)) in (1..).zip([
+        ("postgresql.conf", "work_mem = 64 MB", "work_mem = 64MB"),
+        ("postgresql.conf", "shared_preload_libraries = 'absent'", ""),
+        ("pg_hba.conf", "local all all trusted", ""),
+    ]) {
+        append_line(&primary, name, typo)?;
+        primary.endpoint.run_sql(&format!("alter system set geqo_effort = {index}"))?;
+        shut_down_node(&mut primary)?;
+        let other_node = database.start_node(&["--read-node"])?;
+        assert_eq!(other_node.endpoint.run_sql("show geqo_effort")?, index.to_string());
+        assert!(primary.restart(database.create_command("start")).is_err(), "{typo}");
+        let path = primary.get_data_directory().join(name);
+        fs::write(&path, fs::read_to_string(&path)?.replace(typo, correction))?;
+        primary.restart(database.create_command("start"))?;
+    }
+
+    // As on a stock server, ALTER SYSTEM accepts this value, and an edit removes it.
+    primary.endpoint.run_sql("alter system set shared_preload_libraries = 'absent'")?;
+    primary.send_signal(Signal::SIGKILL);
+    assert_error_contains(primary.restart(database.create_command("start")), "absent");
+    fs::write(primary.get_data_directory().join("postgresql.auto.conf"), "")?;
+    primary.restart(database.create_command("start"))?;
+    drop(primary);
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("show work_mem")?, "64MB");
+    Ok(())
+}
+
+#[test]
+fn logs_stay_on_their_machine_and_other_files_reach_every_node() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&["-clogging_collector=on", "-clog_filename=first"])?;
+    primary.endpoint.run_sql(
+        "do $$ begin raise log 'audit record'; end $$;
+         select lo_from_bytea(7, repeat('row', 1000000)::bytea); select lo_export(7, 'export')",
+    )?;
+    let data_directory = primary.get_data_directory();
+    fs::create_dir(data_directory.join("scripts"))?;
+    append_line(&primary, "scripts/promote", "exit")?;
+    fs::set_permissions(data_directory.join("scripts/promote"), fs::Permissions::from_mode(0o750))?;
+    symlink("scripts/promote", data_directory.join("link"))?;
+    shut_down_node(&mut primary)?;
+    primary.restart(database.create_command("start"))?;
+    assert!(fs::read_to_string(data_directory.join("log/first"))?.contains("audit record"));
+
+    // Deleting the data directory is no edit of its files.
+    shut_down_node(&mut primary)?;
+    fs::remove_dir_all(&data_directory)?;
+    primary.restart(database.create_command("start"))?;
+    for node in [primary, database.start_node(&["--read-node"])?] {
+        let [export, link] = ["export", "link"].map(|name| node.get_data_directory().join(name));
+        assert!(fs::read_to_string(export)? == "row".repeat(1_000_000));
+        assert_eq!(fs::read_to_string(&link)?, "exit\n");
+        assert_eq!(
+            (link.is_symlink(), link.metadata()?.permissions().mode() & 0o777),
+            (true, 0o750)
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,109 @@
+//! Damaged, missing, older and foreign objects end in repair, or in a refusal that names them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+
+use super::{list_objects, publish_snapshot, shut_down_node};
+use crate::harness::{TestDatabase, assert_error_contains};
+
+const FOREIGN_OBJECT: &[u8] =
+    include_bytes!("../../../../postgres-compute/src/snapshot/version_1.snapshot");
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    FlippedBit,
+    Missing,
+    /// The object has the valid contents of an earlier one.
+    Older,
+    Foreign,
+}
+
+const DAMAGES: [Damage; 4] = [Damage::FlippedBit, Damage::Missing, Damage::Older, Damage::Foreign];
+
+fn damage_object(path: &Path, damage: Damage, older_contents: &[u8]) -> Result<()> {
+    let mut bytes = fs::read(path)?;
+    *bytes.last_mut().context("the object is empty")? ^= 1;
+    Ok(match damage {
+        Damage::FlippedBit => fs::write(path, bytes),
+        Damage::Missing => fs::remove_file(path),
+        Damage::Older => fs::write(path, older_contents),
+        Damage::Foreign => fs::write(path, FOREIGN_OBJECT),
+    }?)
+}
+
+fn list_newest_copies(database: &TestDatabase, directory: &str) -> Result<[PathBuf; 2]> {
+    Ok(list_objects(database, directory)?.last_chunk().context("no object exists")?.clone())
+}
+
+fn get_file_name(path: &Path) -> &str {
+    path.file_name().unwrap().to_str().unwrap()
+}
+
+#[test]
+fn one_bad_copy_of_every_object_loses_nothing() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let older_contents = fs::read(&list_objects(&database, "snapshots")?[0])?;
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create unlogged table t as select generate_series(1, 50000)")?;
+    for (index, damage) in (1..).zip(DAMAGES) {
+        primary.endpoint.run_sql(&format!("alter system set geqo_effort = {index}"))?;
+        shut_down_node(&mut primary)?;
+        for directory in ["snapshots", "state", "chunks", "primaries", "initial-wal"] {
+            let paths = list_objects(&database, directory)?;
+            for path in paths.iter().filter(|path| path.extension().is_none()) {
+                damage_object(path, damage, &older_contents)?;
+            }
+        }
+        primary = database.start_node(&[])?;
+        let rows = primary.endpoint.run_sql("show geqo_effort; select count(*) from t")?;
+        assert_eq!(rows, format!("{index}\n50000"), "{damage:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn older_snapshot_replaces_one_without_a_good_copy() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let older_contents = fs::read(&list_objects(&database, "snapshots")?[0])?;
+    let mut primary = database.start_node(&[])?;
+    publish_snapshot(&primary)?;
+    for (index, damage) in DAMAGES.into_iter().enumerate() {
+        primary.endpoint.run_sql(&format!("create table t{index} as select 7"))?;
+        publish_snapshot(&primary)?;
+        drop(primary);
+        for path in list_newest_copies(&database, "snapshots")? {
+            damage_object(&path, damage, &older_contents)?;
+        }
+        primary = database.start_node(&[])?;
+        assert_eq!(primary.endpoint.run_sql(&format!("table t{index}"))?, "7", "{damage:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn irreplaceable_object_without_a_good_copy_is_named_in_a_refusal() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create unlogged table t as select generate_series(1, 50000)")?;
+    shut_down_node(&mut primary)?;
+    let [older_state, older_chunk] = ["state", "chunks"]
+        .map(|directory| fs::read(&list_objects(&database, directory).unwrap()[0]).unwrap());
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("delete from t where ctid < '(100,0)'")?;
+    let row_count = primary.endpoint.run_sql("select count(*) from t")?;
+    publish_snapshot(&primary)?;
+    shut_down_node(&mut primary)?;
+    for (directory, older_contents) in [("state", older_state), ("chunks", older_chunk)] {
+        for damage in DAMAGES {
+            let paths = list_newest_copies(&database, directory)?;
+            let contents = fs::read(&paths[0])?;
+            paths.iter().try_for_each(|path| damage_object(path, damage, &older_contents))?;
+            assert_error_contains(database.start_node(&[]), get_file_name(&paths[0]));
+            paths.iter().try_for_each(|path| fs::write(path, &contents))?;
+        }
+    }
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("select count(*) from t")?, row_count);
+    Ok(())
+}
