@@ -138,17 +138,22 @@ impl PlacementDriver {
         }
     }
 
-    /// Checks the addresses of the servers that report.
+    fn is_reporting(&self, server: ServerId) -> bool {
+        let report = self.reports.get(&WorkerId { server, index: 0 });
+        report.is_some_and(|(age, _)| *age < SILENCE_TIMEOUT)
+    }
+
     fn probe_addresses(&mut self, handle: &LogHandle) {
-        let ids: BTreeSet<_> =
-            self.list_recent_reports().map(|report| report.worker.server).collect();
-        let servers: Vec<_> = ids.into_iter().filter_map(|id| self.map.find_server(id)).collect();
+        let mut servers: Vec<_> = self.map.servers.iter().collect();
+        // Probes of a lost zone must not delay those that its repair waits for.
+        servers.sort_by_cached_key(|server| !self.is_reporting(server.id));
         self.prober.probe_servers(&handle.0.connector, &servers);
         publish_unreachable_servers(handle, &self.prober);
     }
 
+    /// Lists the servers that report, but do not answer at their address.
     fn list_unreachable_servers(&self) -> impl Iterator<Item = ServerId> {
-        self.prober.list_unreachable_servers().map(|(id, _)| id)
+        self.prober.list_unreachable_servers().map(|(id, _)| id).filter(|id| self.is_reporting(*id))
     }
 
     /// Returns whether each shard with a replaced copy has another that is known to be reachable.

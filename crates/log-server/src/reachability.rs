@@ -79,9 +79,8 @@ impl AddressProber {
     pub fn list_unreachable_servers(&self) -> impl Iterator<Item = (ServerId, String)> {
         self.states.iter().filter_map(|(id, state)| {
             let error = state.result.as_ref()?.as_ref().err()?;
-            (state.failure_count >= MAX_FAILURE_COUNT).then(|| {
-                (*id, format!("page server {id} runs, but is not at {}: {error}", state.address))
-            })
+            (state.failure_count >= MAX_FAILURE_COUNT)
+                .then(|| (*id, format!("page server {id} is not at {}: {error}", state.address)))
         })
     }
 }

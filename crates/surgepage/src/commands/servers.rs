@@ -125,6 +125,7 @@ async fn check_address(
 }
 
 /// Fails if a server that could take shards runs at another address than the one in `map`.
+/// Otherwise it prints the problems that may delay the drain.
 async fn check_drain_targets(client: &Client, map: &ShardMap) -> anyhow::Result<()> {
     let status = client.get_cluster_status().await;
     let placement = status.find_leader().and_then(|leader| leader.placement.as_ref());
@@ -136,6 +137,7 @@ async fn check_drain_targets(client: &Client, map: &ShardMap) -> anyhow::Result<
              {address}; correct its address, run `surgepage servers add {id}`, and drain again"
         );
     }
+    status.problems.iter().for_each(|problem| eprintln!("{problem}"));
     Ok(())
 }
 
