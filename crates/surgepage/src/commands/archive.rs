@@ -3,6 +3,7 @@
 use anyhow::Context;
 use surgepage_archive::{Archive, RestorableRange};
 use surgepage_client::Client;
+use surgepage_postgres_compute::RestoredDatabase;
 use surgepage_protocol::control::log::{GetLineage, GetReplicaStatus, ReplicaStatus};
 
 use crate::arguments::{ClientArguments, OutputArguments};
@@ -56,7 +57,11 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     let config = &common.client.cluster.load_config()?;
     match action {
         Action::Range(_) => {
-            let range = Archive::open(config).await?.find_restorable_range().await?;
+            let mut range = Archive::open(config).await?.find_restorable_range().await?;
+            if let Some(oldest) = range.oldest {
+                let oldest = RestoredDatabase::find_oldest_position(config, oldest).await?;
+                range.oldest = oldest.filter(|oldest| *oldest <= range.newest);
+            }
             common.output.print(&range, format_range)
         }
         Action::Position { time, .. } => {

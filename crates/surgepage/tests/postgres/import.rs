@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::Result;
 use surgepage_local_cluster::LocalCluster;
@@ -126,5 +127,41 @@ fn backup_of_a_standby_on_a_later_timeline_serves_a_primary_and_a_read_node() ->
     primary.endpoint.run_sql("insert into t values (4)")?;
     read_node.endpoint.wait_for_replay(&primary.endpoint)?;
     assert_eq!(read_node.endpoint.run_sql("select sum(n) from t")?, "7");
+    Ok(())
+}
+
+#[test]
+fn restore_accepts_both_ends_of_the_archive_range() -> Result<()> {
+    let shorten_retention = |config: &mut ClusterConfig| {
+        let archive = config.archive.as_mut().unwrap();
+        (archive.retention, archive.upload_interval) =
+            (Duration::from_secs(1), Duration::from_millis(100));
+    };
+    let Some(database) = TestDatabase::create(shorten_retention)? else { return Ok(()) };
+    let run_on_cluster = |arguments: &[&str]| {
+        let config_path = database.cluster.get_config_path();
+        run_command(Command::new(BINARY).args(arguments).arg("--cluster").arg(config_path))
+    };
+    let get_range = || -> Result<serde_json::Value> {
+        Ok(serde_json::from_str(&run_on_cluster(&["archive", "range", "--json"])?)?)
+    };
+    let import_position = get_range()?["oldest"].as_u64();
+    let primary = database.start_node(&[])?;
+    wait_until("the first metadata snapshot has expired", || {
+        primary.endpoint.run_sql("select pg_logical_emit_message(true, '', ''); checkpoint")?;
+        Ok(get_range().is_ok_and(|range| range["oldest"].as_u64() > import_position))
+    })?;
+    drop(primary);
+    let range = get_range()?;
+    for position in [&range["oldest"], &range["newest"]].map(ToString::to_string) {
+        let directory = tempfile::tempdir()?;
+        run_on_cluster(&[
+            "restore",
+            "--position",
+            &position,
+            "--dir",
+            directory.path().to_str().unwrap(),
+        ])?;
+    }
     Ok(())
 }
