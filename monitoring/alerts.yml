@@ -15,6 +15,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is still recovering. Its /readyz gives the reason."
+      - alert: SurgepageWritesStoppedOrDiverged
+        expr: surgepage_cluster_failure == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Writes have stopped or logs have diverged. /readyz of {{ $labels.instance }} gives the cause."
       - alert: SurgepageNoLogLeader
         expr: count by (job) (up{job=~"surgepage(-.+)?"}) unless max by (job) (surgepage_log_leader) == 1
         for: 15s

@@ -117,7 +117,9 @@ impl Client {
 
     fn acquire_lease(&self, py: Python<'_>, position: u64, duration: f64) -> PyResult<u64> {
         let duration = convert_seconds("duration", duration)?;
-        Ok(self.run_call(py, |client| client.acquire_lease(Position(position), duration))?.0)
+        // This runtime releases the lease of an interrupted call without waiting for another call.
+        let (client, runtime) = self.for_writers.get()?;
+        Ok(runtime.wait_for(py, client.acquire_lease(Position(position), duration))?.0)
     }
 
     fn renew_lease(

@@ -11,10 +11,10 @@ use surgepage_format::Position;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::discovery::GetLogView;
-use surgepage_protocol::control::log::{AcquireLease, GetSavedPosition, ReleaseLease};
+use surgepage_protocol::control::log::GetSavedPosition;
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{LeaseId, ReplicaId, ServiceError, WorkerId};
+use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -156,30 +156,6 @@ impl Client {
         let router = &self.shared.router;
         self.call_with_discovery(|| retry_until_timeout(self.timeout, || router.fetch_shard_map()))
             .await
-    }
-
-    /// Keeps `position` and every later position readable for `duration`.
-    pub async fn acquire_lease(
-        &self,
-        position: Position,
-        duration: Duration,
-    ) -> Result<LeaseId, ClientError> {
-        self.call_leader(&AcquireLease { lease: None, position, duration, tag: None }).await
-    }
-
-    /// Moves `lease` to `position` and makes it last for `duration` from now.
-    pub async fn renew_lease(
-        &self,
-        lease: LeaseId,
-        position: Position,
-        duration: Duration,
-    ) -> Result<LeaseId, ClientError> {
-        self.call_leader(&AcquireLease { lease: Some(lease), position, duration, tag: None }).await
-    }
-
-    /// Ends `lease`.
-    pub async fn release_lease(&self, lease: LeaseId) -> Result<(), ClientError> {
-        self.call_leader(&ReleaseLease { lease }).await
     }
 
     /// Sends `request` to the log leader. It follows leader changes and repeats the request after

@@ -8,11 +8,13 @@
 //! ```
 
 mod channel;
+mod cleanup;
 mod client;
 mod discovery;
 mod error;
 mod hedging;
 mod latency;
+mod lease;
 mod log_service;
 mod read;
 mod retry_budget;
@@ -25,7 +27,7 @@ pub use bytes::Bytes;
 pub use client::Client;
 pub use error::ClientError;
 pub use read::ReadOptions;
-pub use status::{ClusterStatus, NodeStatus};
+pub use status::{ClusterProblem, ClusterStatus, NodeStatus};
 pub use subscription::{SavedBatch, SavedRange, Subscription};
 pub use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, native};
 pub use surgepage_protocol::config::ClusterConfig;

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::page_server::{GetServerStatus, ServerStatus};
@@ -89,7 +91,13 @@ impl ClusterStatus {
         });
         let mut problems = Vec::new();
         if self.find_leader().is_none() {
-            let cause = "the log has no reachable leader";
+            let statuses = self.log_replicas.iter().filter_map(|replica| replica.status.as_ref());
+            let cause = format!(
+                "the log has no reachable leader: {} of {} replicas answer, {} with a proven disk",
+                statuses.clone().count(),
+                self.log_replicas.len(),
+                statuses.filter(|status| !status.is_recovering).count()
+            );
             let problem = Problem::new("no_leader", Impact::WritesStopped, cause);
             problems.push(ClusterProblem { node: None, problem });
         }
@@ -109,16 +117,37 @@ impl Client {
         if !self.has_polled() {
             client.discover_replicas().await;
         }
-        let channels = &self.shared.log_service.replicas;
-        let replicas = self.shared.config.log_replicas.iter().zip(channels);
-        let replica_calls = replicas.map(|(replica, channel)| async move {
-            let reply = client.call_replica(replica.id, &GetReplicaStatus {}).await;
-            NodeStatus::new(replica.id, &channel.target.get_address(), reply)
-        });
         let (log_replicas, (shard_map, page_servers)) =
-            tokio::join!(join_all(replica_calls), client.query_page_servers());
+            tokio::join!(join_all(client.query_log_replicas()), client.query_page_servers());
         let status = ClusterStatus { log_replicas, page_servers, problems: Vec::new(), shard_map };
         ClusterStatus { problems: status.collect_problems(), ..status }
+    }
+
+    /// Returns why the cluster cannot take writes or has diverged. It asks only the log replicas,
+    /// and does not wait for a silent follower.
+    pub async fn list_cluster_failures(&self) -> Vec<ClusterProblem> {
+        let client = &self.with_timeout(self.timeout.min(STATUS_TIMEOUT));
+        let (log_replicas, page_servers, problems, shard_map) = Default::default();
+        let mut status = ClusterStatus { log_replicas, page_servers, problems, shard_map };
+        let mut calls: FuturesUnordered<_> = client.query_log_replicas().collect();
+        while status.find_leader().is_none()
+            && let Some(replica) = calls.next().await
+        {
+            status.log_replicas.push(replica);
+        }
+        let problems = status.collect_problems().into_iter();
+        problems.filter(|entry| entry.problem.is_cluster_failure()).collect()
+    }
+
+    fn query_log_replicas(
+        &self,
+    ) -> impl Iterator<Item = impl Future<Output = NodeStatus<ReplicaId, ReplicaStatus>>> {
+        let replicas =
+            self.shared.config.log_replicas.iter().zip(&self.shared.log_service.replicas);
+        replicas.map(move |(replica, channel)| async move {
+            let reply = self.call_replica(replica.id, &GetReplicaStatus {}).await;
+            NodeStatus::new(replica.id, &channel.target.get_address(), reply)
+        })
     }
 
     async fn query_page_servers(

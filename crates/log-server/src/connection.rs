@@ -4,6 +4,9 @@ use surgepage_log::storage::ReadError;
 use surgepage_log::{Message, Replica, Request};
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::discovery::GetLogView;
+use surgepage_protocol::control::holders::{
+    CancelOpenWriter, ListLeases, ListWriters, RenewWriter, RevokeLease, RevokeWriter,
+};
 use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetLineage, GetMinimumLeaseTag,
     GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion, OfferShardMap, OpenWriter,
@@ -115,7 +118,7 @@ impl Session {
     fn handle_message(&mut self, peer_epoch: u64, message: Message) {
         let (peer, _) = *self.peer.insert((message.sender, message.incarnation));
         let result = self.subscriptions.handle.step_replica(|Driver { replica, .. }| {
-            replica.accepts_peer_epoch(peer_epoch).then(|| replica.handle_message(message))
+            replica.admit_peer_epoch(peer_epoch, &message).then(|| replica.handle_message(message))
         });
         if result.is_none() && !std::mem::replace(&mut self.has_logged_epoch, true) {
             tracing::error!(
@@ -250,6 +253,12 @@ fn parse_leader_request(call: &ControlCall) -> Result<Option<Request>, ServiceEr
         GetSavedPosition::METHOD => Request::GetSavedPosition,
         OpenWriter::METHOD => Request::OpenWriter(call.parse_params()?),
         CloseWriter::METHOD => Request::CloseWriter(call.parse_params()?),
+        CancelOpenWriter::METHOD => Request::CancelOpenWriter(call.parse_params()?),
+        RenewWriter::METHOD => Request::RenewWriter(call.parse_params()?),
+        RevokeWriter::METHOD => Request::RevokeWriter(call.parse_params()?),
+        RevokeLease::METHOD => Request::RevokeLease(call.parse_params()?),
+        ListWriters::METHOD => Request::ListWriters,
+        ListLeases::METHOD => Request::ListLeases,
         AcquireLease::METHOD => Request::AcquireLease(call.parse_params()?),
         ChangeOverrides::METHOD => Request::ChangeOverrides(call.parse_params()?),
         ReleaseLease::METHOD => Request::ReleaseLease(call.parse_params()?),

@@ -5,10 +5,14 @@
 //! a snapshot holds them as an extra member of the shard map's JSON. A version-1 replica may drop
 //! them or pass on older ones, so every use must be safe with missing or outdated values.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+use surgepage_protocol::control::holders::Holder;
 use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::{LeaseId, WriterId};
 
 use crate::state::EncodedShardMap;
 
@@ -17,6 +21,8 @@ use crate::state::EncodedShardMap;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Annotation {
     Applied(Position),
+    Writer(WriterId, Holder),
+    Lease(LeaseId, String),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,12 +30,18 @@ pub(crate) enum Annotation {
 pub(crate) struct Annotations {
     /// Some copy of every shard has applied the log up to here.
     pub applied: Position,
+    /// The holders of open sessions.
+    pub writers: BTreeMap<WriterId, Holder>,
+    /// The descriptions of the holders of leases.
+    pub leases: BTreeMap<LeaseId, String>,
 }
 
 impl Annotations {
     pub fn apply_annotation(&mut self, annotation: Annotation) {
         match annotation {
             Annotation::Applied(position) => self.applied = position,
+            Annotation::Writer(writer, holder) => _ = self.writers.insert(writer, holder),
+            Annotation::Lease(lease, description) => _ = self.leases.insert(lease, description),
         }
     }
 }

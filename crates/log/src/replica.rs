@@ -122,6 +122,15 @@ impl Replica {
             || lineage.get_epoch_start().is_none_or(|first| term >= first.term + TERMS_PER_EPOCH)
     }
 
+    /// Returns [`Self::accepts_peer_epoch`], and records a refused sender as a problem.
+    pub fn admit_peer_epoch(&mut self, peer_epoch: u64, message: &Message) -> bool {
+        let (now, is_accepted) = (self.consensus.get_time(), self.accepts_peer_epoch(peer_epoch));
+        if !is_accepted {
+            self.peer_processes.reject_other_epoch(now, message.sender, message.incarnation);
+        }
+        is_accepted
+    }
+
     /// Takes a message from another replica, whose epoch has passed [`Self::accepts_peer_epoch`].
     pub fn handle_message(&mut self, message: Message) {
         let now = self.consensus.get_time();
@@ -355,7 +364,7 @@ impl Replica {
         let mut problems = self.peer_processes.list_problems(self.consensus.get_time());
         problems.extend(self.archive_problem.clone());
         if let Some(service) = &self.service {
-            problems.extend(service.list_problems());
+            problems.extend(service.list_problems(self.consensus.get_time()));
         }
         problems
     }

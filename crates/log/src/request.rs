@@ -1,6 +1,9 @@
 //! The requests that only the leader answers, and their replies.
 
 use serde::Serialize;
+use surgepage_protocol::control::holders::{
+    CancelOpenWriter, LeaseEntry, RenewWriter, RevokeLease, RevokeWriter, WithHolder, WriterEntry,
+};
 use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, OpenWriter, OpenedWriter, ReleaseLease, SavedPosition,
 };
@@ -19,10 +22,16 @@ pub struct RequestToken(pub u64);
 #[allow(missing_docs, reason = "the protocol documents each request")]
 pub enum Request {
     Append(Append),
-    OpenWriter(OpenWriter),
+    OpenWriter(WithHolder<OpenWriter>),
+    CancelOpenWriter(CancelOpenWriter),
+    RenewWriter(RenewWriter),
+    RevokeWriter(RevokeWriter),
+    ListWriters,
     CloseWriter(CloseWriter),
     GetSavedPosition,
-    AcquireLease(AcquireLease),
+    AcquireLease(WithHolder<AcquireLease>),
+    RevokeLease(RevokeLease),
+    ListLeases,
     ReleaseLease(ReleaseLease),
     ChangeOverrides(ChangeOverrides),
     GetMinimumLeaseTag,
@@ -39,7 +48,9 @@ pub enum Response {
     Appended(Appended),
     OpenedWriter(OpenedWriter),
     SavedPosition(SavedPosition),
+    Writers(Vec<WriterEntry>),
     Lease(LeaseId),
+    Leases(Vec<LeaseEntry>),
     LeaseTag(Option<u64>),
     Progress(ProgressReply),
     Done,

@@ -4,6 +4,7 @@
 //! the log, so applying one cannot fail. A snapshot of the state starts each segment, which keeps
 //! the deduplication table across trimming.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+use surgepage_protocol::control::holders::{WriterEntry, WriterMode};
 use surgepage_protocol::control::overrides::{ActiveOverrides, TimedOverride};
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT};
@@ -145,6 +147,34 @@ impl LogState {
         self.sessions.contains_key(&self.exclusive_writer).then_some(self.exclusive_writer)
     }
 
+    /// Iterates over the open sessions, each with its last sequence number.
+    pub(crate) fn iterate_sequences(&self) -> impl Iterator<Item = (WriterId, u64)> {
+        self.sessions.iter().map(|(writer, session)| (*writer, session.last_sequence))
+    }
+
+    pub(crate) fn list_writers(
+        &self,
+        get_idle_time: impl Fn(WriterId) -> Duration,
+    ) -> Vec<WriterEntry> {
+        let create_entry = |(&id, session): (&WriterId, &Session)| WriterEntry {
+            id,
+            mode: match id.cmp(&self.exclusive_writer) {
+                Ordering::Less => WriterMode::Fenced,
+                Ordering::Equal => WriterMode::Exclusive,
+                Ordering::Greater => WriterMode::Shared,
+            },
+            append_count: session.last_sequence,
+            last_position: session.recent_results.back().map(|appended| appended.end),
+            idle_seconds: get_idle_time(id).as_secs_f64(),
+            holder: self
+                .get_annotations()
+                .writers
+                .get(&id)
+                .map(|holder| holder.description.clone()),
+        };
+        self.sessions.iter().map(create_entry).collect()
+    }
+
     /// Returns the original result of a duplicate, or `None` if `sequence` is the next one.
     pub(crate) fn check_sequence(
         &self,
@@ -214,12 +244,15 @@ impl LogState {
             ControlCommand::OpenWriter { writer, is_exclusive } => {
                 self.open_session(writer, is_exclusive)
             }
-            ControlCommand::CloseWriter(writer) => drop(self.sessions.remove(&writer)),
+            ControlCommand::CloseWriter(writer) => self.close_session(writer),
             ControlCommand::SetLease(id, lease) => {
                 self.last_lease = self.last_lease.max(id);
                 self.leases.insert(id, lease);
             }
-            ControlCommand::ReleaseLease(lease) => _ = self.leases.remove(&lease),
+            ControlCommand::ReleaseLease(lease) => {
+                self.leases.remove(&lease);
+                self.json.annotations.leases.remove(&lease);
+            }
             ControlCommand::AdvanceHorizon(position) => self.horizon = self.horizon.max(position),
             ControlCommand::SetOverrides(overrides) => self.overrides = overrides,
             ControlCommand::StartTerm(start, origin) => {
@@ -227,6 +260,9 @@ impl LogState {
                     // Their acknowledged appends may be lost.
                     self.sessions.clear();
                 }
+                let Annotations { writers, leases, .. } = &mut self.json.annotations;
+                writers.retain(|writer, _| self.sessions.contains_key(writer));
+                leases.retain(|lease, _| self.leases.contains_key(lease));
                 self.lineage.start_term(start, origin)
             }
             ControlCommand::SetShardMap(map) => self.json.shard_map = map,
@@ -236,12 +272,17 @@ impl LogState {
         }
     }
 
+    fn close_session(&mut self, writer: WriterId) {
+        self.sessions.remove(&writer);
+        self.json.annotations.writers.remove(&writer);
+    }
+
     fn open_session(&mut self, writer: WriterId, is_exclusive: bool) {
         if self.sessions.len() >= MAX_SESSIONS
             && let Some((&oldest_writer, _)) =
                 self.sessions.iter().min_by_key(|(_, session)| session.last_use)
         {
-            self.sessions.remove(&oldest_writer);
+            self.close_session(oldest_writer);
         }
         self.session_use_count += 1;
         let session = Session { last_use: self.session_use_count, ..Session::default() };

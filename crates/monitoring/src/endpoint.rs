@@ -1,8 +1,9 @@
-//! A node's HTTP endpoint: `/metrics`, `/healthz` and `/readyz`.
+//! A node's HTTP endpoint: `/metrics`, `/healthz`, `/readyz` and `/readyz/node`.
 //!
 //! Each request asks the node for its status through the node's own port, so a node that cannot
 //! answer clients fails its health check. Off loopback, the endpoint uses the cluster's mutual TLS.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
@@ -12,9 +13,10 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use surgepage_client::{Client, ClientError, ClusterConfig};
+use surgepage_client::{Client, ClientError, ClusterConfig, ClusterProblem};
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::page_server::GetServerStatus;
+use surgepage_protocol::control::problem::Problem;
 use surgepage_protocol::{NodeId, WorkerId};
 use surgepage_transport::{HttpsAcceptor, SocketTasks};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -130,8 +132,8 @@ async fn serve_http(
 }
 
 async fn handle_request(path: &str, client: &Client, node: NodeId) -> Response<String> {
-    if !["/metrics", "/healthz", "/readyz"].contains(&path) {
-        let text = "the paths are /metrics, /healthz and /readyz\n".to_owned();
+    if !["/metrics", "/healthz", "/readyz", "/readyz/node"].contains(&path) {
+        let text = "the paths are /metrics, /healthz, /readyz and /readyz/node\n".to_owned();
         return build_response(StatusCode::NOT_FOUND, TEXT_CONTENT_TYPE, text);
     }
     let result = match (path, fetch_snapshot(client, node).await) {
@@ -139,7 +141,8 @@ async fn handle_request(path: &str, client: &Client, node: NodeId) -> Response<S
         ("/metrics", Ok(snapshot)) => {
             return build_response(StatusCode::OK, METRICS_CONTENT_TYPE, snapshot.encode_metrics());
         }
-        ("/readyz", Ok(snapshot)) => snapshot.check_readiness(),
+        ("/readyz", Ok(snapshot)) => check_cluster_readiness(client, &snapshot, node).await,
+        ("/readyz/node", Ok(snapshot)) => snapshot.check_readiness(),
         (_, Ok(_)) => Ok(()),
     };
     let (status, text) = match result {
@@ -147,6 +150,22 @@ async fn handle_request(path: &str, client: &Client, node: NodeId) -> Response<S
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason),
     };
     build_response(status, TEXT_CONTENT_TYPE, text + "\n")
+}
+
+/// Fails with one line for each reason why the node is not ready, the cluster cannot take writes or
+/// logs have diverged.
+async fn check_cluster_readiness(
+    client: &Client,
+    snapshot: &NodeSnapshot,
+    node: NodeId,
+) -> Result<(), String> {
+    let own_failures = snapshot.list_problems().into_iter().filter(Problem::is_cluster_failure);
+    let reasons: BTreeSet<String> = (client.list_cluster_failures().await.into_iter())
+        .chain(own_failures.map(|problem| ClusterProblem { node: Some(node.to_string()), problem }))
+        .map(|failure| failure.to_string())
+        .chain(snapshot.check_readiness().err())
+        .collect();
+    if reasons.is_empty() { Ok(()) } else { Err(Vec::from_iter(reasons).join("\n")) }
 }
 
 fn build_response(

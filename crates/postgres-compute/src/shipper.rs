@@ -46,7 +46,7 @@ impl WalShipper {
         store: &MetadataStore,
         identity: WalIdentity,
     ) -> Result<Self> {
-        let writer = client.open_exclusive_writer().await?;
+        let writer = client.open_persistent_exclusive_writer().await?;
         let mut saved = writer.get_initial_log_end();
         if saved > store.log_start && saved.0.is_multiple_of(WAL_PAGE_BYTES) {
             let mut log = LogReader::new(Some(client), store, Position(saved.0 - 1));

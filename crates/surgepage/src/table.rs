@@ -16,3 +16,13 @@ pub fn format_table(headings: &[&str], rows: impl IntoIterator<Item = Vec<String
     };
     lines.iter().map(format_line).collect::<Vec<_>>().join("\n")
 }
+
+/// Formats a cell that may have no value.
+pub fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or("-".to_owned(), |value| value.to_string())
+}
+
+/// Formats a duration in whole seconds.
+pub fn format_seconds(seconds: f64) -> String {
+    humantime::format_duration(std::time::Duration::from_secs(seconds as u64)).to_string()
+}

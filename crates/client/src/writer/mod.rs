@@ -1,5 +1,6 @@
 //! The handle through which an application appends to the log.
 
+mod open;
 mod session;
 mod window;
 
@@ -10,7 +11,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use surgepage_format::Position;
-use surgepage_protocol::control::log::{OpenWriter, OpenedWriter};
+use surgepage_protocol::control::log::OpenedWriter;
 use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT, check_batch_size};
 use surgepage_protocol::{ServiceError, WriterId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -81,30 +82,15 @@ struct Outcome {
     refusal_count: u64,
 }
 
-impl Client {
-    /// Opens a writer that shares the log with other writers.
-    pub async fn open_writer(&self) -> Result<Writer, ClientError> {
-        Writer::open(self, OpenWriter { is_exclusive: false }).await
-    }
-
-    /// Opens the only writer. Every earlier writer's appends fail with [`ServiceError::Fenced`].
-    pub async fn open_exclusive_writer(&self) -> Result<Writer, ClientError> {
-        Writer::open(self, OpenWriter { is_exclusive: true }).await
-    }
-}
-
 impl Writer {
-    async fn open(client: &Client, request: OpenWriter) -> Result<Self, ClientError> {
-        client.shared.log_service.knowledge.epoch.check_pin()?;
-        let opened = client.call_leader(&request).await?;
-        client.shared.log_service.observe_epoch(opened.epoch)?;
+    fn start(client: &Client, opened: OpenedWriter, is_exclusive: bool) -> Self {
         let (submissions, receiver) = mpsc::unbounded_channel();
         let state = Arc::new(SharedState::default());
         let session = Session::new(client.clone(), opened.writer, receiver, state.clone());
         let window_slots = Arc::new(Semaphore::new(MAX_APPENDS_IN_FLIGHT));
         let (close_guard, closed) = oneshot::channel();
-        let task = tokio::spawn(session.run(closed));
-        Ok(Self { opened, submissions, window_slots, state, task, close_guard })
+        let task = tokio::spawn(session.run(closed, is_exclusive));
+        Self { opened, submissions, window_slots, state, task, close_guard }
     }
 
     /// Returns the session's id.

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::{Fuse, FusedFuture, FutureExt};
+use surgepage_protocol::control::holders::RenewWriter;
 use surgepage_protocol::control::log::CloseWriter;
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::message::Appended;
@@ -26,6 +27,19 @@ const MAX_PUSHBACK_DELAY: Duration = Duration::from_secs(1);
 /// replacement that gets no answer either, so that a large batch passes a slow link.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(200);
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Shows the leader that the holder of `writer` is alive. It never returns.
+async fn send_renewals(client: Client, writer: WriterId) {
+    let client = client.with_timeout(MIN_SILENCE_TIMEOUT);
+    loop {
+        sleep(RENEWAL_INTERVAL).await;
+        if let Err(error) = client.call_leader(&RenewWriter { writer }).await {
+            tracing::debug!(%writer, %error, "cannot renew the session");
+        }
+    }
+}
 
 pub(super) struct Session {
     client: Client,
@@ -58,17 +72,24 @@ impl Session {
     }
 
     /// Saves batches until the handle is gone, which `closed` signals, and then ends the session.
-    pub async fn run(mut self, closed: oneshot::Receiver<()>) -> Result<(), ClientError> {
-        let timeout = self.client.timeout;
+    pub async fn run(
+        mut self,
+        closed: oneshot::Receiver<()>,
+        is_exclusive: bool,
+    ) -> Result<(), ClientError> {
+        let (timeout, request) = (self.client.timeout, CloseWriter { writer: self.writer });
+        let cleanup = self.client.call_on_drop(request);
         tokio::select! {
             biased;
+            () = send_renewals(self.client.clone(), self.writer), if is_exclusive => {}
             () = self.save_all_batches() => {}
             () = closed.then(|_| sleep(timeout)) => return Err(ClientError::Timeout { timeout }),
         }
-        match self.client.call_leader(&CloseWriter { writer: self.writer }).await {
-            Err(ClientError::Service(ServiceError::Fenced { .. })) => Ok(()),
-            result => result,
+        match self.client.call_leader(&request).await {
+            Ok(()) | Err(ClientError::Service(ServiceError::Fenced { .. })) => cleanup.disarm(),
+            Err(error) => return Err(error),
         }
+        Ok(())
     }
 
     async fn save_all_batches(&mut self) {

@@ -28,7 +28,7 @@ const APPEND_OVERHEAD_BYTES: usize = 4096;
 const BACKLOG_RETRY_MICROS: u64 = 20_000;
 
 /// Positions stay below this, so that no arithmetic on them overflows.
-const MAX_LOG_END: Position = Position(u64::MAX - (1 << 32));
+pub(super) const MAX_LOG_END: Position = Position(u64::MAX - (1 << 32));
 
 pub(super) struct AppendAdmission {
     format: Arc<dyn RecordFormat>,

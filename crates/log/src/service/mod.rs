@@ -3,10 +3,12 @@
 mod admission;
 mod group_commit;
 mod overrides;
+mod problems;
 mod proposer;
 mod rejected_reports;
 mod reports;
 mod retention;
+mod sessions;
 #[cfg(test)]
 mod tests;
 
@@ -15,8 +17,10 @@ use std::time::Duration;
 
 use surgepage_controller::pushback::WriteLimiter;
 use surgepage_format::RecordFormat;
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::config::ClusterConfig;
-use surgepage_protocol::control::log::{OpenedWriter, SavedPosition};
+use surgepage_protocol::control::holders::WithHolder;
+use surgepage_protocol::control::log::{OpenWriter, OpenedWriter, SavedPosition};
 use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::{
@@ -24,7 +28,6 @@ use surgepage_protocol::control::progress::{
 };
 use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{ServiceError, WriterId};
 
 use self::admission::AppendAdmission;
 use self::overrides::OverrideTimer;
@@ -33,6 +36,7 @@ use self::rejected_reports::RejectedReports;
 use self::reports::WorkerReports;
 use self::retention::LeaseDeadlines;
 pub(crate) use self::retention::SavedHistory;
+use self::sessions::SessionTracker;
 use crate::annotations::Annotation;
 use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::ControlCommand;
@@ -53,7 +57,10 @@ pub(crate) struct LeaderService {
     config: Arc<ClusterConfig>,
     proposer: Proposer,
     admission: AppendAdmission,
+    sessions: SessionTracker,
     lease_deadlines: LeaseDeadlines,
+    /// The commit index, and when it last advanced or no entry awaited it.
+    commit_progress: (u64, Duration),
     override_timer: OverrideTimer,
     pub reports: WorkerReports,
     /// The version of the shard map that `reports` and the limiter follow.
@@ -61,8 +68,8 @@ pub(crate) struct LeaderService {
     next_retention_time: Duration,
     /// The workers that have more log than this leader. Appending would reuse their positions.
     diverged_workers: RejectedReports,
-    /// The workers of processes that have a member's id, but not its address.
-    superseded_workers: RejectedReports,
+    /// The workers of superseded processes, and those whose records are from a lost log.
+    ignored_workers: RejectedReports,
 }
 
 /// Proposes a new leader's first commands. Returns the log's epoch.
@@ -111,13 +118,15 @@ impl LeaderService {
             config,
             proposer,
             admission: AppendAdmission::new(format, limits.window_bytes, limiter),
+            sessions: SessionTracker::default(),
             lease_deadlines: LeaseDeadlines::default(),
+            commit_progress: (0, now),
             override_timer: OverrideTimer::new(now),
             reports: WorkerReports::new(now, map),
             shard_map_version: 0,
             next_retention_time: now,
             diverged_workers: RejectedReports::default(),
-            superseded_workers: RejectedReports::default(),
+            ignored_workers: RejectedReports::default(),
         }
     }
 
@@ -127,12 +136,6 @@ impl LeaderService {
 
     pub fn list_overrides(&self, now: Duration) -> Vec<TimedOverride> {
         self.override_timer.list_overrides(now, &self.proposer)
-    }
-
-    /// Returns the problems of the cluster that this leader sees.
-    pub fn list_problems(&self) -> Vec<Problem> {
-        let workers = [&self.diverged_workers, &self.superseded_workers];
-        workers.into_iter().flat_map(RejectedReports::iterate_problems).cloned().collect()
     }
 
     pub fn get_next_poll_time(&self, consensus: &Consensus) -> Option<Duration> {
@@ -156,6 +159,9 @@ impl LeaderService {
                 if let Some(problem) = self.diverged_workers.iterate_problems().next() {
                     return Some(Err(ServiceError::unavailable(&problem.cause)));
                 }
+                if self.proposer.state.find_open_exclusive_writer() == Some(append.writer) {
+                    self.sessions.record_activity(append.writer);
+                }
                 self.admission.enqueue_append(token, append, &mut self.proposer);
                 return None;
             }
@@ -164,9 +170,34 @@ impl LeaderService {
                 position: self.proposer.get_log_end(),
                 epoch: self.epoch,
             })),
-            Request::OpenWriter(request) => self.open_writer(request.is_exclusive),
+            Request::OpenWriter(request) => self.open_writer(request),
+            Request::CancelOpenWriter(request) => {
+                self.sessions.cancel_open_writer(request.request_key, &mut self.proposer);
+                Ok(Response::Done)
+            }
+            Request::RenewWriter(request) => {
+                self.sessions.record_activity(request.writer);
+                return Some(Ok(Response::Done));
+            }
             Request::CloseWriter(request) => {
-                self.propose_command(ControlCommand::CloseWriter(request.writer))
+                self.sessions.close_writer(request.writer, &mut self.proposer);
+                Ok(Response::Done)
+            }
+            Request::RevokeWriter(request) => (self.sessions)
+                .revoke_writer(request.writer, &mut self.proposer)
+                .map(|()| Response::Done),
+            // A list is large, so it does not wait in memory for a commit.
+            Request::ListWriters => {
+                return Some(Ok(Response::Writers(
+                    self.sessions.list_writers(&self.proposer.state),
+                )));
+            }
+            Request::RevokeLease(request) => (self.lease_deadlines)
+                .revoke_lease(request.lease, &mut self.proposer)
+                .map(|()| Response::Done),
+            Request::ListLeases => {
+                let leases = self.lease_deadlines.list_leases(consensus.get_time(), &self.proposer);
+                return Some(Ok(Response::Leases(leases)));
             }
             Request::AcquireLease(request) => (self.lease_deadlines)
                 .acquire_lease(request, &self.config, &mut self.proposer)
@@ -197,10 +228,12 @@ impl LeaderService {
         let limiter = &mut self.admission.limiter;
         limiter.set_log_space_limit((!consensus.has_quorum_with_space()).then_some(space_limit));
         limiter.handle_tick(now, log_end);
+        self.track_commit_progress(consensus);
         if now >= self.next_retention_time && self.is_active(consensus) {
             self.next_retention_time = now + RETENTION_INTERVAL;
             self.replicate_applied_position();
-            for workers in [&mut self.diverged_workers, &mut self.superseded_workers] {
+            self.sessions.handle_tick(now, &self.proposer.state);
+            for workers in [&mut self.diverged_workers, &mut self.ignored_workers] {
                 workers.remove_absent_workers(now, self.proposer.state.get_shard_map());
             }
             self.override_timer.refresh_overrides(now, &mut self.proposer);
@@ -263,19 +296,10 @@ impl LeaderService {
         Ok(Response::Done)
     }
 
-    fn open_writer(&mut self, is_exclusive: bool) -> Reply {
-        let state = &self.proposer.state;
-        if let Some(writer) = state.find_open_exclusive_writer().filter(|_| !is_exclusive) {
-            let reason = format!("exclusive session {writer} is open");
-            return Err(ServiceError::Fenced { reason });
-        }
-        let writer = WriterId((state.last_writer.0 + 1).max(state.compute_first_id(self.term)));
-        self.proposer.propose_control(ControlCommand::OpenWriter { writer, is_exclusive });
-        Ok(Response::OpenedWriter(OpenedWriter {
-            writer,
-            log_end: self.proposer.get_log_end(),
-            epoch: self.epoch,
-        }))
+    fn open_writer(&mut self, request: WithHolder<OpenWriter>) -> Reply {
+        let writer = self.sessions.open_writer(request, self.term, &mut self.proposer)?;
+        let log_end = self.proposer.get_log_end();
+        Ok(Response::OpenedWriter(OpenedWriter { writer, log_end, epoch: self.epoch }))
     }
 
     fn replace_shard_map(&mut self, map: ShardMap) -> Reply {
@@ -315,7 +339,7 @@ impl LeaderService {
                 server.address, server.id
             );
             let problem = Problem::new("duplicate_page_server", Impact::Degraded, cause);
-            self.superseded_workers.add_report(now, worker, problem);
+            self.ignored_workers.add_report(now, worker, problem);
             return Ok(Response::Progress(self.admission.limiter.build_reply(saved)));
         }
         if report.received > log_end {
@@ -329,6 +353,14 @@ impl LeaderService {
             return Err(ServiceError::unavailable(cause));
         }
         self.diverged_workers.remove_worker(worker);
+        if report.is_diverged {
+            let cause = format!(
+                "{worker} holds records that are not part of this log; restart that server on an \
+                 empty data directory"
+            );
+            let problem = Problem::new("store_diverged", Impact::Diverged, cause);
+            self.ignored_workers.add_report(now, worker, problem);
+        }
         report.saved = report.saved.min(log_end);
         if ![ANY_EPOCH, self.epoch].contains(&report.epoch) {
             // Its positions and its map may be those of a lost log.

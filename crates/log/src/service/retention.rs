@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::holders::{LeaseEntry, WithHolder};
 use surgepage_protocol::control::log::AcquireLease;
 use surgepage_protocol::{LeaseId, ServiceError};
 
 use super::proposer::Proposer;
 use super::reports::WorkerReports;
+use crate::annotations::Annotation;
 use crate::entry::ControlCommand;
 use crate::state::Lease;
 
@@ -61,10 +63,12 @@ pub(super) struct LeaseDeadlines {
 impl LeaseDeadlines {
     pub fn acquire_lease(
         &mut self,
-        AcquireLease { lease, position, duration, tag }: AcquireLease,
+        WithHolder { request, holder }: WithHolder<AcquireLease>,
         config: &ClusterConfig,
         proposer: &mut Proposer,
     ) -> Result<LeaseId, ServiceError> {
+        holder.validate()?;
+        let AcquireLease { lease, position, duration, tag } = request;
         let state = &proposer.state;
         if duration > config.max_lease_duration {
             return Err(ServiceError::invalid(format!(
@@ -98,7 +102,40 @@ impl LeaseDeadlines {
         self.deadlines.remove(&lease);
         proposer
             .propose_control(ControlCommand::SetLease(lease, Lease { position, duration, tag }));
+        let known_description = proposer.state.get_annotations().leases.get(&lease);
+        if !holder.description.is_empty() && known_description != Some(&holder.description) {
+            let annotation = Annotation::Lease(lease, holder.description);
+            proposer.propose_control(ControlCommand::Annotate(annotation));
+        }
         Ok(lease)
+    }
+
+    pub fn revoke_lease(
+        &mut self,
+        lease: LeaseId,
+        proposer: &mut Proposer,
+    ) -> Result<(), ServiceError> {
+        if !proposer.state.leases.contains_key(&lease) {
+            return Err(ServiceError::invalid(format!("lease {lease} is not held")));
+        }
+        self.end_reasons.push_front((lease, "an operator released it".to_owned()));
+        proposer.propose_control(ControlCommand::ReleaseLease(lease));
+        Ok(())
+    }
+
+    pub fn list_leases(&self, now: Duration, proposer: &Proposer) -> Vec<LeaseEntry> {
+        let create_entry = |(&id, &Lease { position, duration, tag })| {
+            let remaining_time = self.deadlines.get(&id).map(|time| time.saturating_sub(now));
+            LeaseEntry {
+                id,
+                position,
+                lag_bytes: proposer.get_log_end().bytes_since(position),
+                remaining_seconds: remaining_time.unwrap_or(duration).as_secs_f64(),
+                tag,
+                holder: proposer.state.get_annotations().leases.get(&id).cloned(),
+            }
+        };
+        proposer.state.leases.iter().map(create_entry).collect()
     }
 
     /// Ends the leases that are past their duration or `max_lease_lag`, or that a worker has no room

@@ -45,10 +45,10 @@ impl NodeSnapshot {
         }
     }
 
-    /// Returns why the node is not ready for requests, if it is not.
+    /// Returns why the node itself is not ready for requests, if it is not.
     pub fn check_readiness(&self) -> Result<(), String> {
         let failures: Vec<String> = (self.list_problems().iter())
-            .filter(|problem| problem.impact > Impact::Degraded)
+            .filter(|problem| problem.impact == Impact::NodeUnavailable)
             .map(ToString::to_string)
             .collect();
         if !failures.is_empty() {
@@ -76,10 +76,14 @@ impl Collector for NodeSnapshot {
         let version_label = vec![("version", env!("CARGO_PKG_VERSION").to_owned())];
         writer.write_family("surgepage_build_info", "The release.", [(version_label, 1.0)])?;
         let is_ready = self.check_readiness().is_ok();
-        writer.write_value("surgepage_ready", "Whether /readyz succeeds.", is_ready.into())?;
-        let kinds: BTreeSet<String> =
-            self.list_problems().into_iter().map(|problem| problem.kind).collect();
-        let samples = kinds.into_iter().map(|kind| (vec![("kind", kind)], 1.0));
+        writer.write_value("surgepage_ready", "Whether /readyz/node succeeds.", is_ready.into())?;
+        let label_sets: BTreeSet<Labels> = (self.list_problems().into_iter())
+            .map(|problem| vec![("kind", problem.kind), ("impact", problem.impact.to_string())])
+            .collect();
+        let samples = label_sets.into_iter().map(|labels| (labels, 1.0));
+        let has_failure = self.list_problems().iter().any(Problem::is_cluster_failure);
+        let help = "Whether the node reports that writes have stopped or that logs have diverged.";
+        writer.write_value("surgepage_cluster_failure", help, has_failure.into())?;
         writer.write_family("surgepage_problem", "A problem that the node reports.", samples)?;
         match self {
             Self::LogReplica(status) => {

@@ -9,6 +9,7 @@ use surgepage_protocol::control::page_server::WorkerStatus;
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
 use surgepage_protocol::lineage::ANY_EPOCH;
 
+use super::readiness::Readiness;
 use super::{Worker, WorkerCell};
 use crate::cluster::INCARNATION;
 
@@ -64,6 +65,7 @@ impl Worker {
             oldest_readable: self.get_oldest_readable(),
             saved: self.log.saved,
             epoch: self.log.lineage.get_epoch(),
+            is_diverged: self.readiness == Readiness::Diverged,
             superseded_address: self.server.find_superseded_address(),
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use surgepage_client::{Client, ClientError, LeaseId, ServiceError};
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
+use surgepage_protocol::control::holders::WithHolder;
 use surgepage_protocol::control::log::{AcquireLease, GetMinimumLeaseTag};
 use tokio::sync::watch;
 
@@ -78,6 +79,7 @@ impl ReaderLease {
     async fn send_renewal(&mut self, client: &Client, tag: Option<u64>) -> Result<(), ClientError> {
         let request =
             AcquireLease { lease: self.id, position: self.position, duration: LEASE_DURATION, tag };
+        let request = WithHolder { request, holder: Client::describe_holder() };
         self.id = Some(client.call_leader(&request).await?);
         Ok(())
     }

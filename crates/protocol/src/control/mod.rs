@@ -4,6 +4,7 @@
 
 pub mod archive;
 pub mod discovery;
+pub mod holders;
 pub mod log;
 pub mod node;
 pub mod overrides;

@@ -39,6 +39,9 @@ pub struct ReportProgress {
     /// The epoch of the log to which its positions refer.
     #[serde(default)]
     pub epoch: u64,
+    /// Whether the worker holds records that are not part of the current log.
+    #[serde(default)]
+    pub is_diverged: bool,
     /// The sender's own address, if the shard map sends clients to another process.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub superseded_address: Option<String>,

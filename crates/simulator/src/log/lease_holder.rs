@@ -44,12 +44,9 @@ impl LeaseHolder {
         }
         let position = log.get_commit().position;
         let request = if world.draw_bool(0.05) {
-            Request::AcquireLease(AcquireLease {
-                lease: None,
-                position,
-                duration: LEASE_DURATION,
-                tag: None,
-            })
+            Request::AcquireLease(
+                AcquireLease { lease: None, position, duration: LEASE_DURATION, tag: None }.into(),
+            )
         } else {
             Request::GetSavedPosition
         };

@@ -71,7 +71,7 @@ impl SimulatedWriter {
         let Some(OpenedWriter { writer, .. }) = self.session.filter(|_| !self.is_exclusive) else {
             let request = match self.session {
                 Some(session) => Request::CloseWriter(CloseWriter { writer: session.writer }),
-                None => Request::OpenWriter(OpenWriter { is_exclusive: self.is_exclusive }),
+                None => Request::OpenWriter(OpenWriter { is_exclusive: self.is_exclusive }.into()),
             };
             return self.send_request(0, request, world);
         };

@@ -15,6 +15,7 @@ mod import;
 mod init;
 mod init_bench;
 mod inspect;
+mod leases;
 mod log;
 mod log_server;
 mod ok_to_stop;
@@ -27,6 +28,7 @@ mod restore;
 mod servers;
 mod status;
 mod top;
+mod writers;
 
 /// A subcommand with its arguments, in the order of `--help`.
 #[derive(clap::Subcommand)]
@@ -38,6 +40,8 @@ pub enum Command {
     GetPage(get_page::Arguments),
     Status(status::Arguments),
     Top(top::Arguments),
+    Leases(leases::Arguments),
+    Writers(writers::Arguments),
     Init(init::Arguments),
     CheckConfig(check_config::Arguments),
     Certificates(certificates::Arguments),
@@ -74,6 +78,8 @@ impl Command {
             Self::GetPage(arguments) => get_page::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Top(arguments) => top::run(arguments),
+            Self::Leases(arguments) => leases::run(arguments),
+            Self::Writers(arguments) => writers::run(arguments),
             Self::Init(arguments) => init::run(arguments),
             Self::CheckConfig(arguments) => check_config::run(arguments),
             Self::Certificates(arguments) => certificates::run(arguments),

@@ -58,7 +58,10 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
     assert_eq!(roles.len(), list_methods().count(), "a method name appears twice");
     let list_names =
         |role| roles.keys().copied().filter(|name| roles[name] == role).collect::<Vec<_>>();
-    assert_eq!(list_names(Role::Writer), ["close_writer", "open_writer"]);
+    assert_eq!(
+        list_names(Role::Writer),
+        ["cancel_open_writer", "close_writer", "open_writer", "renew_writer"]
+    );
     assert_eq!(
         list_names(Role::Reader),
         [
@@ -71,7 +74,9 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
             "get_server_status",
             "get_shard_map",
             "get_shard_map_version",
+            "list_leases",
             "list_pages",
+            "list_writers",
             "release_lease",
             "subscribe",
             "unsubscribe",

@@ -6,6 +6,7 @@ use std::process::Command;
 use surgepage_protocol::{NodeId, ReplicaId};
 
 use super::commands::force_recovery;
+use super::problems::assert_cluster_fails;
 use super::{LogCluster, append_batch, generate_batch};
 use crate::harness::TIMEOUT;
 
@@ -66,6 +67,7 @@ async fn disk_that_returns_after_a_forced_recovery_is_part_of_no_quorum() {
 
     reattach_disk(&cluster, returning);
     assert_replica_stays_isolated(&cluster, returning).await;
+    assert_cluster_fails(&cluster, "log_epoch_mismatch").await;
     cluster.kill_replica(lost);
     cluster.assert_no_leader().await;
 }

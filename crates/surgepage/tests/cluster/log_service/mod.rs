@@ -5,7 +5,9 @@ mod disks;
 mod duplicate_ids;
 mod epochs;
 mod failover;
+mod holders;
 mod lag_bound;
+mod problems;
 mod requests;
 
 use std::ops::{Deref, DerefMut};

@@ -1,0 +1,176 @@
+//! Opens and closes writer sessions, and tracks whether their holders are alive.
+//!
+//! Only an exclusive session blocks other clients. It ends for silence only when a shared writer
+//! asks to open, so a pause costs its holder nothing while no other client needs the log.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use surgepage_protocol::control::holders::{Holder, WithHolder, WriterEntry};
+use surgepage_protocol::control::log::OpenWriter;
+use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::{ServiceError, WriterId};
+
+use super::proposer::Proposer;
+use crate::annotations::Annotation;
+use crate::entry::ControlCommand;
+use crate::{LogState, MAX_SESSIONS};
+
+/// A holder without an append or a renewal for this long is presumed dead.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a refused shared writer counts as waiting.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct SessionTracker {
+    /// Advances by one [`SAMPLE_INTERVAL`] at most, so a pause of the leader is nobody's silence.
+    clock: Duration,
+    next_sample_time: Duration,
+    /// Each session's last sequence number, and the `clock` at its latest activity.
+    activity: BTreeMap<WriterId, (u64, Duration)>,
+    /// The `clock` at the latest refusal of a shared writer.
+    refusal_time: Option<Duration>,
+    /// The keys of recently cancelled or closed sessions, whose late requests open nothing.
+    ended_keys: VecDeque<u64>,
+}
+
+impl SessionTracker {
+    pub fn handle_tick(&mut self, now: Duration, state: &LogState) {
+        if now < self.next_sample_time {
+            return;
+        }
+        (self.clock, self.next_sample_time) = (self.clock + SAMPLE_INTERVAL, now + SAMPLE_INTERVAL);
+        let samples = state.iterate_sequences().map(|(writer, sequence)| {
+            let unchanged_sample = self.activity.get(&writer).filter(|sample| sample.0 == sequence);
+            (writer, unchanged_sample.copied().unwrap_or((sequence, self.clock)))
+        });
+        self.activity = samples.collect();
+    }
+
+    /// Takes a sign of life that may not advance the session's sequence number.
+    pub fn record_activity(&mut self, writer: WriterId) {
+        self.activity.entry(writer).and_modify(|(_, time)| *time = self.clock);
+    }
+
+    pub fn open_writer(
+        &mut self,
+        WithHolder { request: OpenWriter { is_exclusive }, holder }: WithHolder<OpenWriter>,
+        term: u64,
+        proposer: &mut Proposer,
+    ) -> Result<WriterId, ServiceError> {
+        holder.validate()?;
+        if let Some(key) = holder.request_key {
+            if self.ended_keys.contains(&key) {
+                let reason = format!("the session of request_key {key} was cancelled or closed");
+                return Err(ServiceError::Fenced { reason });
+            }
+            if let Some(writer) = find_writer_by_key(&proposer.state, key) {
+                return Ok(writer);
+            }
+        }
+        if !is_exclusive {
+            self.close_expired_exclusive_writer(proposer)?;
+        }
+        let state = &proposer.state;
+        let writer = WriterId((state.last_writer.0 + 1).max(state.compute_first_id(term)));
+        proposer.propose_control(ControlCommand::OpenWriter { writer, is_exclusive });
+        if holder != Holder::default() {
+            proposer.propose_control(ControlCommand::Annotate(Annotation::Writer(writer, holder)));
+        }
+        Ok(writer)
+    }
+
+    pub fn close_writer(&mut self, writer: WriterId, proposer: &mut Proposer) {
+        let holder = proposer.state.get_annotations().writers.get(&writer);
+        holder.and_then(|holder| holder.request_key).inspect(|key| self.end_key(*key));
+        proposer.propose_control(ControlCommand::CloseWriter(writer));
+    }
+
+    pub fn revoke_writer(
+        &mut self,
+        writer: WriterId,
+        proposer: &mut Proposer,
+    ) -> Result<(), ServiceError> {
+        if proposer.state.iterate_sequences().all(|(id, _)| id != writer) {
+            return Err(ServiceError::invalid(format!("writer {writer} is not open")));
+        }
+        self.close_writer(writer, proposer);
+        Ok(())
+    }
+
+    pub fn cancel_open_writer(&mut self, request_key: u64, proposer: &mut Proposer) {
+        match find_writer_by_key(&proposer.state, request_key) {
+            Some(writer) => self.close_writer(writer, proposer),
+            None => self.end_key(request_key),
+        }
+    }
+
+    pub fn list_writers(&self, state: &LogState) -> Vec<WriterEntry> {
+        state.list_writers(|writer| self.get_idle_time(writer))
+    }
+
+    /// Returns the problem of an exclusive session whose holder is silent.
+    pub fn find_problem(&self, state: &LogState) -> Option<Problem> {
+        let writer = state.find_open_exclusive_writer()?;
+        let idle_time = Some(self.get_idle_time(writer)).filter(|time| *time >= SILENCE_TIMEOUT)?;
+        let is_blocking = match find_idle_timeout(state, writer) {
+            Some(timeout) => idle_time < timeout,
+            // The holder may send no renewals, or only exclusive writers may use this log.
+            None => (self.refusal_time)
+                .is_some_and(|time| self.clock - time <= idle_time.min(REFUSAL_MEMORY)),
+        };
+        let cause = format!(
+            "exclusive writer {writer} has been silent for {} s; if its process has ended, run \
+             `writers close {writer}`",
+            idle_time.as_secs()
+        );
+        let impact = if is_blocking { Impact::WritesStopped } else { Impact::Degraded };
+        Some(Problem::new("exclusive_writer_silent", impact, cause))
+    }
+
+    /// Fails while an exclusive session excludes shared ones.
+    fn close_expired_exclusive_writer(
+        &mut self,
+        proposer: &mut Proposer,
+    ) -> Result<(), ServiceError> {
+        let Some(writer) = proposer.state.find_open_exclusive_writer() else { return Ok(()) };
+        let idle_time = self.get_idle_time(writer);
+        match find_idle_timeout(&proposer.state, writer) {
+            Some(timeout) if idle_time >= timeout => {
+                self.close_writer(writer, proposer);
+                Ok(())
+            }
+            Some(timeout) if idle_time >= SILENCE_TIMEOUT => {
+                Err(ServiceError::unavailable(format!(
+                    "exclusive session {writer} is silent, and expires in {:?}",
+                    timeout - idle_time
+                )))
+            }
+            _ => {
+                self.refusal_time = Some(self.clock);
+                Err(ServiceError::Fenced { reason: format!("exclusive session {writer} is open") })
+            }
+        }
+    }
+
+    fn get_idle_time(&self, writer: WriterId) -> Duration {
+        self.activity.get(&writer).map_or(Duration::ZERO, |(_, time)| self.clock - *time)
+    }
+
+    fn end_key(&mut self, request_key: u64) {
+        self.ended_keys.push_front(request_key);
+        self.ended_keys.truncate(MAX_SESSIONS);
+    }
+}
+
+fn find_writer_by_key(state: &LogState, request_key: u64) -> Option<WriterId> {
+    let mut holders = state.get_annotations().writers.iter();
+    holders.find(|(_, holder)| holder.request_key == Some(request_key)).map(|(writer, _)| *writer)
+}
+
+fn find_idle_timeout(state: &LogState, writer: WriterId) -> Option<Duration> {
+    state.get_annotations().writers.get(&writer)?.idle_timeout_micros.map(Duration::from_micros)
+}
