@@ -3,19 +3,19 @@
 use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Read};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use bytes::{BufMut, Bytes};
 use surgepage_disk::{AlignedBuffer, DataDirectory, DiskFile, Identity, Operation};
-use surgepage_log::storage::{BLOCK_BYTES, FORMAT_VERSION, LogDisk, LogFile};
+use surgepage_format::compute_checksum;
+use surgepage_log::storage::{BLOCK_BYTES, FORMAT_VERSION, LogDisk, LogFile, RECORD_BYTES};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::get_disk_delay;
 
 use crate::LogServerError;
-use crate::fixed_settings::check_fixed_settings;
 
 const SEGMENT_SUFFIX: &str = ".segment";
 
@@ -32,8 +32,10 @@ pub fn get_mark_path(config: &ClusterConfig, id: ReplicaId) -> PathBuf {
 
 /// A log replica's locked data directory.
 pub(crate) struct FileDisk {
-    directory: DataDirectory,
+    pub directory: DataDirectory,
     mark_file: Option<File>,
+    /// Follows the mark. A copy of `cluster.toml` with other directories has the same mark path.
+    directory_checksum: [u8; 4],
     max_log_bytes: u64,
     /// The file of the latest write, which stays open.
     written_file: Mutex<Option<(LogFile, DiskFile)>>,
@@ -43,13 +45,20 @@ impl FileDisk {
     pub fn open(config: &ClusterConfig, id: ReplicaId) -> Result<Self, LogServerError> {
         let (path, identity) = describe_directory(config, id)?;
         let directory = DataDirectory::open(path, &identity)?;
-        check_fixed_settings(&directory, config)?;
         let mark_path = get_mark_path(config, id);
         let mark_file = open_mark_file(&mark_path).map_err(|error| {
             io::Error::new(error.kind(), format!("{}: {error}", mark_path.display()))
         })?;
         let max_log_bytes = config.max_log_size.map_or(u64::MAX, |size| size.as_u64());
-        Ok(Self { directory, mark_file: Some(mark_file), max_log_bytes, written_file: None.into() })
+        let directory_checksum =
+            compute_checksum(path.canonicalize()?.as_os_str().as_encoded_bytes()).to_le_bytes();
+        Ok(Self {
+            directory,
+            mark_file: Some(mark_file),
+            directory_checksum,
+            max_log_bytes,
+            written_file: None.into(),
+        })
     }
 
     /// Opens the directory of a stopped replica for reading, without its high-water mark.
@@ -58,7 +67,13 @@ impl FileDisk {
         // With an identity file, the second open only checks it.
         DataDirectory::open_existing(path)?.read_identity()?;
         let directory = DataDirectory::open(path, &identity)?;
-        Ok(Self { directory, mark_file: None, max_log_bytes: 0, written_file: None.into() })
+        Ok(Self {
+            directory,
+            mark_file: None,
+            directory_checksum: [0; 4],
+            max_log_bytes: 0,
+            written_file: None.into(),
+        })
     }
 
     /// Returns how many bytes all segment files together may have.
@@ -68,10 +83,7 @@ impl FileDisk {
     }
 
     fn get_path(&self, file: LogFile) -> PathBuf {
-        self.directory.get_path().join(match file {
-            LogFile::Vote => "vote".to_owned(),
-            LogFile::Segment(number) => format!("{number:08}{SEGMENT_SUFFIX}"),
-        })
+        self.directory.get_path().join(file.to_string())
     }
 
     fn open_for_writing(&self, file: LogFile) -> io::Result<DiskFile> {
@@ -145,9 +157,17 @@ impl LogDisk for FileDisk {
         Ok(numbers)
     }
 
+    fn get_file_length(&self, file: LogFile) -> io::Result<usize> {
+        match fs::metadata(self.get_path(file)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            metadata => Ok(metadata?.len() as usize),
+        }
+    }
+
     fn allocate_file(&self, file: LogFile, byte_count: usize) -> io::Result<()> {
         if file != LogFile::Vote
             && self.max_log_bytes != u64::MAX
+            && !fs::exists(self.get_path(file))?
             && ((self.list_segment_files()?.len() + 1) * byte_count) as u64 > self.max_log_bytes
         {
             return Err(io::ErrorKind::QuotaExceeded.into());
@@ -168,7 +188,7 @@ impl LogDisk for FileDisk {
         let skipped_bytes = offset % BLOCK_BYTES;
         let mut buffer = AlignedBuffer::new(skipped_bytes + byte_count);
         match DiskFile::open_read_only(&self.get_path(file)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound && file == LogFile::Vote => {}
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             handle => handle?.run_operation(
                 Operation::Read,
                 (offset - skipped_bytes) as u64,
@@ -204,10 +224,16 @@ impl LogDisk for FileDisk {
         if let Some(file) = &self.mark_file {
             file.take(BLOCK_BYTES as u64).read_to_end(&mut mark)?;
         }
+        // The first release wrote no checksum.
+        let checksum = mark.get(RECORD_BYTES..).unwrap_or_default();
+        if !checksum.is_empty() && checksum != self.directory_checksum {
+            mark.clear();
+        }
         Ok(mark)
     }
 
     fn write_mark(&self, mark: &[u8]) -> io::Result<()> {
-        self.mark_file.as_ref().ok_or(io::ErrorKind::ReadOnlyFilesystem)?.write_all_at(mark, 0)
+        let file = self.mark_file.as_ref().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
+        write_parts(file, 0, [mark, &self.directory_checksum].into_iter())
     }
 }

@@ -13,6 +13,7 @@ use surgepage_log::{EntryRead, Replica, Reply, Request};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::archive::PlacementStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::control::problem::ProblemSet;
 use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
 use surgepage_transport::Connector;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
@@ -53,6 +54,7 @@ pub(crate) struct LogNode {
     pub maintenance_lock: Mutex<()>,
     read_permits: Semaphore,
     pub gauges: Gauges,
+    pub disk_problems: ProblemSet,
     pub archive: ArchiveLink,
     pub placement_status: watch::Sender<Option<PlacementStatus>>,
 }
@@ -99,6 +101,7 @@ impl LogHandle {
             maintenance_lock: Mutex::new(()),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             gauges: Gauges::default(),
+            disk_problems: ProblemSet::default(),
             archive: ArchiveLink::new(),
             placement_status: watch::Sender::default(),
         })))
@@ -124,6 +127,7 @@ impl LogHandle {
         let LogNode { storage, gauges, .. } = &*self.0;
         let disk_used_bytes = storage.get_used_bytes();
         let mut status = self.inspect_replica(Replica::get_status);
+        status.problems.extend(self.0.disk_problems.list_problems());
         status.problems.extend(self.find_address_problem());
         ReplicaStatus {
             trimmed: storage.get_log_start().position,

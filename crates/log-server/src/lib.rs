@@ -16,16 +16,18 @@ mod peer;
 mod placement;
 mod reachability;
 mod repair;
+mod startup;
 mod subscription;
 mod writer;
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use surgepage_disk::DirectoryError;
-use surgepage_format::RecordFormat;
-use surgepage_log::storage::{LogStorage, StorageError};
+use surgepage_format::{Position, RecordFormat};
+use surgepage_log::storage::StorageError;
 use surgepage_log::{Limits, Replica};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::{NodeId, ReplicaId};
@@ -55,6 +57,8 @@ pub enum LogServerError {
     Directory(#[from] DirectoryError),
     #[error("the log was created with {stored}, which cannot change to {configured}")]
     ChangedSetting { stored: String, configured: String },
+    #[error("data directory {path}: {reason}")]
+    Damaged { path: PathBuf, reason: String },
     #[error("cannot open the log: {0}")]
     Recovery(#[from] StorageError),
     #[error("a log write or sync failed; check the disk and restart this replica: {0}")]
@@ -69,6 +73,16 @@ pub fn run(
     id: ReplicaId,
     format: Arc<dyn RecordFormat>,
 ) -> Result<(), LogServerError> {
+    run_accepting_loss(config, id, format, None)
+}
+
+/// Like [`run`], but a log that is missing exactly up to `accepted_start` counts as trimmed.
+pub fn run_accepting_loss(
+    config: ClusterConfig,
+    id: ReplicaId,
+    format: Arc<dyn RecordFormat>,
+    accepted_start: Option<Position>,
+) -> Result<(), LogServerError> {
     let worker_count: usize =
         config.page_servers.iter().map(|server| usize::from(server.worker_count)).sum();
     let thread_count = (BASE_NETWORK_THREADS + worker_count / WORKERS_PER_EXTRA_THREAD)
@@ -78,7 +92,7 @@ pub fn run(
         .thread_name("log-network")
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve_replica(Arc::new(config), id, format));
+    let result = runtime.block_on(serve_replica(Arc::new(config), id, format, accepted_start));
     runtime.shutdown_background();
     result
 }
@@ -87,6 +101,7 @@ async fn serve_replica(
     config: Arc<ClusterConfig>,
     id: ReplicaId,
     format: Arc<dyn RecordFormat>,
+    accepted_start: Option<Position>,
 ) -> Result<(), LogServerError> {
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
@@ -94,9 +109,9 @@ async fn serve_replica(
 
     let limits = Limits::default();
     let (writer_seed, replica_seed) = Uuid::new_v4().as_u64_pair();
-    let (storage, recovered) =
-        LogStorage::open(disk.clone(), config.start_position, limits.segment_bytes)?;
-    let segment_writer = storage.start_writer(&recovered, writer_seed)?;
+    let (storage, recovered, segment_writer) =
+        startup::open_log(&config, &disk, accepted_start, writer_seed).await?;
+    let damage = recovered.damage;
     let listener = Listener::bind(&config, NodeId::LogReplica(id)).await?;
     let (log_end, disk_trust) = (recovered.get_end().position.0, recovered.vote.trust);
     tracing::info!(%id, log_end, ?disk_trust, "log replica started");
@@ -106,6 +121,7 @@ async fn serve_replica(
     let handle = LogHandle::new(config, format, disk, storage, replica, write_sender)?;
     archive::require_archive_check(&handle);
     let writer_failure = writer::spawn_writer(handle.clone(), segment_writer, write_receiver)?;
+    damage.into_iter().for_each(|damage| startup::report_damage(&handle, damage));
     peer::spawn_peer_links(&handle);
     tokio::spawn(driver::run_timers(handle.clone()));
     tokio::spawn(epoch_gate::run_epoch_gate(handle.clone()));

@@ -25,6 +25,10 @@ pub(crate) async fn run_maintenance(handle: &LogHandle) -> io::Error {
         let result = handle.run_blocking(move |node| {
             let _guard = node.maintenance_lock.lock();
             if is_capacity_due {
+                if let Some(file) = node.storage.find_lost_segment()? {
+                    let path = node.disk.directory.get_path().join(file.to_string());
+                    return Err(io::Error::other(format!("{} was deleted or cut", path.display())));
+                }
                 let capacity_bytes = node.disk.compute_capacity(Limits::default().segment_bytes)?;
                 node.gauges.capacity_bytes.store(capacity_bytes, Relaxed);
             }

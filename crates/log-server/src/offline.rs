@@ -22,8 +22,10 @@ impl OfflineLog {
     /// Locks the data directory of the replica `id`, and changes nothing in it.
     pub fn open(config: &ClusterConfig, id: ReplicaId) -> Result<Self, LogServerError> {
         let disk = Arc::new(FileDisk::open_offline(config, id)?);
-        let (storage, recovered) =
-            LogStorage::open(disk, config.start_position, Limits::default().segment_bytes)?;
+        let (storage, recovered) = LogStorage::open(disk, config, Limits::default().segment_bytes)?;
+        if let Some(damage) = recovered.damage {
+            tracing::warn!("{damage}");
+        }
         Ok(Self { storage, end: recovered.get_end() })
     }
 

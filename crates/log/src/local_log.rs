@@ -31,6 +31,8 @@ pub struct LocalLog {
     durable_index: u64,
     /// The space left in the current segment, or `None` if the next entry needs a new segment.
     segment_free_bytes: Option<usize>,
+    /// What the current segment started with, without its entries.
+    segment_start: Option<SegmentStart>,
     unsubmitted_writes: Vec<StorageWrite>,
     pending_writes: VecDeque<PendingWrite>,
     unsynced_bytes: usize,
@@ -50,6 +52,7 @@ impl LocalLog {
             state: recovered.state,
             // Appending behind a torn write could make the rest of that write valid again.
             segment_free_bytes: None,
+            segment_start: recovered.segment_start,
             unsubmitted_writes: Vec::new(),
             pending_writes: VecDeque::new(),
             unsynced_bytes: 0,
@@ -156,6 +159,11 @@ impl LocalLog {
         let previous = self.get_end();
         assert_eq!((entry.end.index, entry.start), (previous.index + 1, previous.position));
         let byte_count = entry.get_byte_count();
+        if self.segment_free_bytes.is_none()
+            && let Some(start) = self.build_replacement_segment()
+        {
+            self.submit_segment_start(start);
+        }
         if self.segment_free_bytes.is_none_or(|free_bytes| free_bytes < byte_count) {
             self.start_segment(false);
         }
@@ -193,8 +201,28 @@ impl LocalLog {
 
     fn start_segment(&mut self, is_base: bool) {
         let snapshot = crate::encode_postcard(&self.state).into();
-        let start =
-            SegmentStart { previous: self.get_end(), commit: self.commit, is_base, snapshot };
+        let (previous, commit, retained_entries) = (self.get_end(), self.commit, None);
+        self.submit_segment_start(SegmentStart {
+            previous,
+            commit,
+            is_base,
+            snapshot,
+            retained_entries,
+        });
+    }
+
+    /// Returns a copy of the current segment without its torn or truncated tail.
+    fn build_replacement_segment(&self) -> Option<SegmentStart> {
+        let start = self.segment_start.clone()?;
+        let previous = std::cmp::min_by_key(self.get_end(), start.previous, |point| point.index);
+        let entries =
+            self.read_cached(ReadStart::AfterIndex(previous.index), u64::MAX, usize::MAX)?;
+        Some(SegmentStart { previous, retained_entries: Some(entries), ..start })
+    }
+
+    fn submit_segment_start(&mut self, start: SegmentStart) {
+        let snapshot = start.snapshot.clone();
+        self.segment_start = Some(SegmentStart { snapshot, retained_entries: None, ..start });
         self.segment_free_bytes =
             Some(self.limits.segment_bytes.saturating_sub(start.get_byte_count()));
         self.submit_write(StorageWrite::StartSegment(start), 0);

@@ -11,6 +11,7 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::WriterId;
+use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::lineage::Origin;
 
@@ -30,9 +31,15 @@ struct MemoryDisk(Mutex<BTreeMap<Option<LogFile>, Vec<u8>>>);
 impl LogDisk for MemoryDisk {
     fn list_segment_files(&self) -> io::Result<Vec<u32>> {
         let files = self.0.lock().unwrap();
-        Ok((0..)
-            .take_while(|number| files.contains_key(&Some(LogFile::Segment(*number))))
-            .collect())
+        let numbers = files.keys().filter_map(|file| match file {
+            Some(LogFile::Segment(number)) => Some(*number),
+            _ => None,
+        });
+        Ok(numbers.collect())
+    }
+
+    fn get_file_length(&self, file: LogFile) -> io::Result<usize> {
+        Ok(self.0.lock().unwrap().get(&Some(file)).map_or(0, Vec::len))
     }
 
     fn allocate_file(&self, file: LogFile, byte_count: usize) -> io::Result<()> {
@@ -80,7 +87,7 @@ fn build_entry(term: u64, previous: LogPoint, records: &[u8]) -> Entry {
 }
 
 fn open_storage(disk: &Arc<MemoryDisk>) -> Result<(Arc<LogStorage>, RecoveredLog), StorageError> {
-    LogStorage::open(disk.clone(), Position(0), LIMITS.segment_bytes)
+    LogStorage::open(disk.clone(), &ClusterConfig::default(), LIMITS.segment_bytes)
 }
 
 /// Restarts, drops the entries after `kept_count`, and appends one entry for each of `batches`.
@@ -158,6 +165,24 @@ proptest! {
     }
 
     #[test]
+    fn deleted_or_cut_file_is_reported_without_the_mark_unless_nothing_is_lost(
+        batches in vec(vec(any::<u8>(), 1000..1500), 1..12),
+        file in any::<Index>(),
+        length in any::<Option<Index>>(),
+    ) {
+        let disk = Arc::<MemoryDisk>::default();
+        let entries = run_term(&disk, 1, 0, &batches);
+        let mut files = disk.0.lock().unwrap();
+        files.remove(&None);
+        let file = *files.keys().nth(file.index(files.len())).unwrap();
+        let contents = files.remove(&file).unwrap();
+        files.extend(length.map(|length| (file, contents[..length.index(contents.len())].to_vec())));
+        drop(files);
+        let (_, recovered) = open_storage(&disk).unwrap();
+        prop_assert!(recovered.damage.is_some() || (recovered.entries, recovered.vote.term) == (entries, 1));
+    }
+
+    #[test]
     fn damaged_files_give_a_prefix_and_lose_the_proof_if_it_is_shorter(
         batches in generate_batches(),
         flips in vec((any::<Index>(), any::<Index>(), 0..8), 1..12),
@@ -175,6 +200,16 @@ proptest! {
             prop_assert_eq!((recovered.entries.len(), recovered.vote.term), (entries.len(), 1));
         }
     }
+}
+
+#[test]
+fn restarts_and_truncations_use_up_no_space() {
+    let disk = Arc::<MemoryDisk>::default();
+    for term in 1..=20 {
+        run_term(&disk, term, term as usize / 2, &[vec![1]]);
+    }
+    assert_eq!(open_storage(&disk).unwrap().1.entries.len(), 11);
+    assert_eq!(disk.list_segment_files().unwrap().len(), 2);
 }
 
 #[test]

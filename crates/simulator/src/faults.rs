@@ -23,11 +23,12 @@ enum Fault {
     Heal,
     Wipe,
     Rollback,
+    FileLoss,
     BitRot,
 }
 
 /// Each fault with its counter's name and its weight.
-const FAULTS: [(Fault, &str, usize); 13] = [
+const FAULTS: [(Fault, &str, usize); 14] = [
     (Fault::Crash, "fault: crash", 4),
     (Fault::PowerLoss, "fault: power loss", 2),
     (Fault::ClusterPowerLoss, "fault: power loss of all replicas", 1),
@@ -40,6 +41,7 @@ const FAULTS: [(Fault, &str, usize); 13] = [
     (Fault::Heal, "heal", 8),
     (Fault::Wipe, "fault: wipe", 2),
     (Fault::Rollback, "fault: rollback", 4),
+    (Fault::FileLoss, "fault: file loss", 3),
     (Fault::BitRot, "fault: bit rot", 6),
 ];
 
@@ -90,8 +92,12 @@ impl FaultInjector {
         let index = leader.filter(|_| world.draw_bool(0.3)).unwrap_or_else(|| world.draw_replica());
         let (fault, name, _) = FAULTS[self.choices[world.random.usize(..self.choices.len())]];
         let is_tolerated = match fault {
-            Fault::Wipe | Fault::Rollback | Fault::BitRot if replicas.len() == 1 => false,
-            Fault::Wipe | Fault::Rollback => {
+            Fault::Wipe | Fault::Rollback | Fault::FileLoss | Fault::BitRot
+                if replicas.len() == 1 =>
+            {
+                false
+            }
+            Fault::Wipe | Fault::Rollback | Fault::FileLoss => {
                 self.rotting_replica.is_none() && *self.stale_replica.get_or_insert(index) == index
             }
             Fault::BitRot => self.rotting_replica.is_some(),
@@ -138,18 +144,24 @@ impl FaultInjector {
                 world.network.blocked_links.insert((address, receiver));
             }
             Fault::Heal => heal_faults(replicas, world),
-            Fault::Wipe | Fault::Rollback => {
+            Fault::Wipe | Fault::Rollback | Fault::FileLoss => {
                 let backups: Vec<_> =
                     self.backups.iter().filter(|(owner, _)| *owner == index).collect();
                 let backup =
                     world.random.choice(backups).filter(|_| matches!(fault, Fault::Rollback));
-                machine.disk.lock_state().files =
-                    backup.map(|(_, files)| files.clone()).unwrap_or_default();
+                let mut disk = machine.disk.lock_state();
+                disk.was_damaged = true;
+                match fault {
+                    Fault::FileLoss => disk.lose_file(&mut world.random),
+                    _ => disk.files = backup.map(|(_, files)| files.clone()).unwrap_or_default(),
+                }
+                drop(disk);
                 let restart = if world.random.bool() { Fault::Crash } else { Fault::PowerLoss };
                 self.apply_fault(restart, index, replicas, world);
             }
             Fault::BitRot => {
                 let mut disk = replicas[self.rotting_replica.unwrap_or(index)].disk.lock_state();
+                disk.was_damaged = true;
                 (0..4).for_each(|_| disk.flip_bit(&mut world.random));
             }
         }

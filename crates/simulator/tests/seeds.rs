@@ -8,6 +8,8 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
     for name in [
         "catch-up from disk",
         "exit on a disk error",
+        "damaged log discarded",
+        "fault: file loss",
         "fault: rollback",
         "fault: wipe",
         "fenced append",

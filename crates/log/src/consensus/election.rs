@@ -103,7 +103,9 @@ impl Consensus {
     fn cast_vote(&mut self, term: u64, candidate: ReplicaId, candidate_end: LogPoint) {
         // The voters of a new cluster's first leader have lost nothing, although their disks are empty.
         let trust = match self.vote.trust {
-            DiskTrust::Stale if candidate_end.position == self.start_position => {
+            DiskTrust::Stale
+                if !self.was_damaged && candidate_end.position == self.start_position =>
+            {
                 DiskTrust::Unproven
             }
             trust => trust,
@@ -149,6 +151,12 @@ impl Consensus {
             || !self.has_quorum(voters.clone())
             || (self.is_log_empty() && !proves_log_is_empty(voters, self.peer_ids.len() + 1))
         {
+            return;
+        }
+        // Only a damaged disk is still stale after its vote, and a majority may have saved records.
+        let stale_count =
+            election.voters.values().filter(|trust| **trust == DiskTrust::Stale).count();
+        if !election.is_pre_vote && stale_count > self.peer_ids.len() / 2 {
             return;
         }
         if election.is_pre_vote { self.start_election(false) } else { self.become_leader() }

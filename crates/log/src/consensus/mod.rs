@@ -60,6 +60,8 @@ pub(crate) struct Consensus {
     peer_incarnations: BTreeMap<ReplicaId, u64>,
     random_state: u64,
     vote: VoteRecord,
+    /// Whether the disk had lost files when this process started.
+    was_damaged: bool,
     role: Role,
     pub log: LocalLog,
     /// Nobody needs the log up to here from the replicas any more.
@@ -96,6 +98,7 @@ impl Consensus {
             peer_incarnations: BTreeMap::new(),
             random_state: seed,
             vote: recovered.vote,
+            was_damaged: recovered.damage.is_some(),
             role: Role::Leaderless,
             log: LocalLog::new(limits, recovered),
             trim_position: config.start_position,

@@ -25,7 +25,14 @@ fn start_leader() -> (Replica, Append) {
         ..ClusterConfig::default()
     };
     let (vote, commit, entries) = Default::default();
-    let recovered = RecoveredLog { vote, state: LogState::new(Position(0)), commit, entries };
+    let recovered = RecoveredLog {
+        vote,
+        state: LogState::new(Position(0)),
+        commit,
+        entries,
+        damage: None,
+        segment_start: None,
+    };
     let format = Arc::new(NativeFormat::default());
     let mut replica =
         Replica::new(config.into(), ReplicaId(0), format, Limits::default(), recovered, 1);

@@ -15,17 +15,17 @@ pub(super) struct EntryLocation {
 
 pub(super) struct Segment {
     pub file: LogFile,
-    pub header: SegmentHeader,
-    pub predecessor: Option<(LogFile, SegmentHeader)>,
+    pub record: SegmentRecord,
     /// A sparse index in offset order, which readers build. It starts with the first entry.
     pub locations: Vec<EntryLocation>,
 }
 
 impl Segment {
-    pub fn new(file: LogFile, SegmentRecord { header, predecessor }: SegmentRecord) -> Self {
+    pub fn new(file: LogFile, record: SegmentRecord) -> Self {
+        let header = record.header;
         let first =
             EntryLocation { previous: header.previous, offset: header.get_entries_offset() };
-        Self { file, header, predecessor, locations: vec![first] }
+        Self { file, record, locations: vec![first] }
     }
 }
 
@@ -54,7 +54,7 @@ pub(super) struct Catalog {
 
 impl Catalog {
     pub fn get_log_start(&self) -> LogPoint {
-        let starts = self.segments.iter().rev().map(|segment| segment.header.previous);
+        let starts = self.segments.iter().rev().map(|segment| segment.record.header.previous);
         starts
             .min_by_key(|start| start.index)
             .filter(|start| start.index > self.origin.index)
@@ -62,23 +62,35 @@ impl Catalog {
     }
 
     pub fn get_newest_header(&self) -> Option<SegmentHeader> {
-        self.segments.back().map(|segment| segment.header)
+        self.segments.back().map(|segment| segment.record.header)
     }
 
+    /// Adds the newest segment, which replaces any with the same sequence number.
     pub fn push_segment(&mut self, segment: Segment) {
-        if segment.header.is_base {
-            self.retire_segments(self.segments.len());
+        let SegmentHeader { is_base, sequence, .. } = segment.record.header;
+        if is_base {
+            self.retire_segments_before(sequence);
         }
+        let replaced =
+            self.segments.pop_back_if(|newest| newest.record.header.sequence == sequence);
+        self.retired_files.extend(replaced.map(|segment| segment.file));
         self.segments.push_back(segment);
     }
 
-    pub fn retire_segments(&mut self, segment_count: usize) {
+    pub fn retire_segments_before(&mut self, sequence: u64) {
+        let segment_count = self.segments.partition_point(|s| s.record.header.sequence < sequence);
         self.retired_files.extend(self.segments.drain(..segment_count).map(|segment| segment.file));
     }
 
     pub fn find_segment(&mut self, sequence: u64) -> Option<&mut Segment> {
-        let index = sequence.checked_sub(self.segments.front()?.header.sequence)?;
+        let index = sequence.checked_sub(self.segments.front()?.record.header.sequence)?;
         self.segments.get_mut(index as usize)
+    }
+
+    /// Returns the segment of `cursor`, unless it has been trimmed or replaced.
+    pub fn find_cursor_segment(&mut self, cursor: &ReadCursor) -> Option<&mut Segment> {
+        let segment = self.find_segment(cursor.sequence)?;
+        (segment.record.header.get_checksum_mask() == cursor.checksum_mask).then_some(segment)
     }
 
     /// Returns the last known location at or before `start`, or `None` if `start` is trimmed.
@@ -87,7 +99,9 @@ impl Catalog {
             return None;
         }
         let mut last_index = u64::MAX;
-        for Segment { file, header, locations, .. } in self.segments.iter().rev() {
+        for Segment { file, record: SegmentRecord { header, .. }, locations } in
+            self.segments.iter().rev()
+        {
             if header.previous.index < last_index && !start.is_before(header.previous) {
                 let count = locations.partition_point(|next| !start.is_before(next.previous));
                 let location =

@@ -1,6 +1,6 @@
 //! The blocking file operations that the log needs, so that a simulator can supply them.
 
-use std::io;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,10 +17,23 @@ pub enum LogFile {
     Segment(u32),
 }
 
+impl fmt::Display for LogFile {
+    /// Writes the file's name.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Vote => formatter.write_str("vote"),
+            Self::Segment(number) => write!(formatter, "{number:08}.segment"),
+        }
+    }
+}
+
 /// A replica's data directory and its high-water mark.
 pub trait LogDisk: Send + Sync {
     /// Returns the numbers of the segment files.
     fn list_segment_files(&self) -> io::Result<Vec<u32>>;
+
+    /// Returns the length of `file`, which is 0 if it is missing.
+    fn get_file_length(&self, file: LogFile) -> io::Result<usize>;
 
     /// Durably creates `file` with `byte_count` reserved bytes, keeping any existing contents.
     fn allocate_file(&self, file: LogFile, byte_count: usize) -> io::Result<()>;
@@ -29,7 +42,7 @@ pub trait LogDisk: Send + Sync {
     fn remove_file(&self, file: LogFile) -> io::Result<()>;
 
     /// Reads `byte_count` bytes at any offset. Bytes past the end of the file, or of a missing
-    /// vote file, are zero.
+    /// file, are zero.
     fn read_bytes(&self, file: LogFile, offset: usize, byte_count: usize) -> io::Result<Bytes>;
 
     /// Writes `parts`, followed by zeros up to a block boundary, at the block boundary `offset`.

@@ -3,6 +3,8 @@
 //! Each is a metadata record: a `u32` CRC-32C of the rest, an 8-byte magic, a `u32` version and the
 //! postcard fields, padded with zeros to 512 bytes. A file begins with two copies of its record,
 //! one block each. A segment continues with a state snapshot and then consecutive entries.
+//!
+//! A field may be added at the end of a record: it decodes from the padding as 0 or `None`.
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::de::DeserializeOwned;
@@ -11,8 +13,8 @@ use surgepage_format::compute_checksum;
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
 
-use super::{BLOCK_BYTES, LogDisk, LogFile, StorageError};
-use crate::entry::LogPoint;
+use super::{BLOCK_BYTES, LogDamage, LogDisk, LogFile, StorageError};
+use crate::entry::{Entry, LogPoint};
 
 /// The version of every stored format of the log.
 pub const FORMAT_VERSION: u32 = 1;
@@ -20,7 +22,8 @@ pub const FORMAT_VERSION: u32 = 1;
 /// The size of the two copies of a file's metadata record.
 pub(super) const FILE_HEADER_BYTES: usize = 2 * BLOCK_BYTES;
 
-const RECORD_BYTES: usize = 512;
+/// The size of a metadata record.
+pub const RECORD_BYTES: usize = 512;
 
 pub(super) trait MetadataRecord: Serialize + DeserializeOwned {
     const MAGIC: &[u8; 8];
@@ -65,7 +68,7 @@ pub(super) trait MetadataRecord: Serialize + DeserializeOwned {
     }
 }
 
-/// The contents of the vote file.
+/// A replica's durable Raft state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteRecord {
     /// The newest term that the replica has seen.
@@ -76,7 +79,18 @@ pub struct VoteRecord {
     pub trust: DiskTrust,
 }
 
-impl MetadataRecord for VoteRecord {
+/// The contents of the vote file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct VoteFile {
+    pub vote: VoteRecord,
+    pub cluster_id: Option<u128>,
+    /// The file and [`SegmentRecord::get_version`] of the newest durable segment.
+    pub newest_segment: Option<(LogFile, (u64, u64))>,
+    /// Why the disk is stale, unless it is a new one.
+    pub damage: Option<LogDamage>,
+}
+
+impl MetadataRecord for VoteFile {
     const MAGIC: &[u8; 8] = b"SPLGVOTE";
 }
 
@@ -100,11 +114,14 @@ pub struct SegmentStart {
     pub(crate) commit: LogPoint,
     pub(crate) is_base: bool,
     pub(crate) snapshot: Bytes,
+    /// If the segment replaces the newest one, the entries that it takes over.
+    pub(crate) retained_entries: Option<Vec<Entry>>,
 }
 
 impl SegmentStart {
     pub(crate) fn get_byte_count(&self) -> usize {
-        FILE_HEADER_BYTES + self.snapshot.len()
+        let entries = self.retained_entries.iter().flatten();
+        FILE_HEADER_BYTES + self.snapshot.len() + entries.map(Entry::get_byte_count).sum::<usize>()
     }
 }
 
@@ -129,8 +146,35 @@ pub(super) struct SegmentHeader {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SegmentRecord {
     pub header: SegmentHeader,
-    /// The previous segment's file and header, in case both of its own copies are damaged.
+    /// The previous segment's file and header, until it is trimmed.
     pub predecessor: Option<(LogFile, SegmentHeader)>,
+    /// `None` if the first release wrote the record. It kept `predecessor` after a trim.
+    pub cluster_id: Option<u128>,
+    /// How many earlier segments had this sequence number.
+    pub generation: u64,
+    /// The salt of the last of those.
+    pub replaced_salt: Option<u64>,
+    /// Whether both copies are damaged, so that only `header` is known, from the next segment.
+    #[serde(skip)]
+    pub is_reconstructed: bool,
+}
+
+impl SegmentRecord {
+    pub fn new(header: SegmentHeader, cluster_id: u128) -> Self {
+        Self {
+            header,
+            predecessor: None,
+            cluster_id: Some(cluster_id),
+            generation: 0,
+            replaced_salt: None,
+            is_reconstructed: false,
+        }
+    }
+
+    /// Returns a value that orders the segments by creation.
+    pub fn get_version(&self) -> (u64, u64) {
+        (self.header.sequence, self.generation)
+    }
 }
 
 impl MetadataRecord for SegmentRecord {

@@ -13,28 +13,47 @@ use crate::entry::{Entry, LogPoint};
 const RESERVED_FILE_COUNT: usize = 2;
 
 /// Trimmed files beyond this many are removed instead of recycled.
-const MAX_SPARE_FILE_COUNT: usize = 32;
+pub(super) const MAX_SPARE_FILE_COUNT: usize = 32;
 
 impl LogStorage {
     /// Recycles the segments that end at or before `position` and that recovery does not need.
     pub fn trim_segments(&self, position: Position) -> io::Result<()> {
-        let mut catalog = self.lock_catalog();
+        let catalog = self.lock_catalog();
         let recovery_index = catalog.get_newest_header().map_or(0, |header| header.commit.index);
-        let segment_ends = catalog.segments.iter().skip(1).map(|segment| segment.header.previous);
-        let segment_count = segment_ends
-            .take_while(|end| end.position <= position && end.index <= recovery_index)
-            .count();
-        catalog.retire_segments(segment_count);
+        let headers = catalog.segments.iter().skip(1).map(|segment| segment.record.header);
+        let first_header = headers
+            .take_while(|next| {
+                next.previous.position <= position && next.previous.index <= recovery_index
+            })
+            .last();
         drop(catalog);
+        first_header.map_or(Ok(()), |header| self.save_log_start(header.sequence))?;
         self.recycle_retired_files()
+    }
+
+    /// Durably makes the segment `sequence` the first, and retires the earlier ones.
+    pub(super) fn save_log_start(&self, sequence: u64) -> io::Result<()> {
+        let _guard = self.predecessor_lock.lock();
+        let segment = self.lock_catalog().find_segment(sequence).map(|s| (s.file, s.record));
+        let Some((file, record)) = segment else { return Ok(()) };
+        let record =
+            SegmentRecord { predecessor: None, cluster_id: Some(self.cluster_id), ..record };
+        self.write_durably(file, 0, &[&record.encode_file_header()])?;
+        let mut catalog = self.lock_catalog();
+        if let Some(segment) = catalog.find_segment(sequence) {
+            segment.record = record;
+        }
+        catalog.retire_segments_before(sequence);
+        Ok(())
     }
 
     pub(super) fn recycle_retired_files(&self) -> io::Result<()> {
         let mut catalog = self.lock_catalog();
         while let Some(file) = catalog.retired_files.pop_front() {
-            let is_recycled = catalog.spare_files.len() < MAX_SPARE_FILE_COUNT;
+            let is_needed = catalog.spare_files.len() < MAX_SPARE_FILE_COUNT;
             drop(catalog);
             self.write_durably(file, 0, &[&[0; FILE_HEADER_BYTES]])?;
+            let is_recycled = is_needed && self.extend_short_file(file)?;
             if !is_recycled {
                 self.disk.remove_file(file)?;
             }
@@ -61,7 +80,7 @@ impl LogStorage {
                 format!("entry {:?} does not follow {:?}", entry.end, cursor.location.previous);
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
-        if self.lock_catalog().find_segment(cursor.sequence).is_some() {
+        if self.lock_catalog().find_cursor_segment(&cursor).is_some() {
             let (start, end) =
                 (cursor.location.offset, cursor.location.offset + entry.get_byte_count());
             let block_start = start - start % BLOCK_BYTES;
@@ -85,12 +104,10 @@ impl LogStorage {
     /// it is damaged. Returns whether it was, or `None` if there is no such segment.
     pub fn repair_header(&self, age: usize) -> io::Result<Option<bool>> {
         let catalog = self.lock_catalog();
-        let Some(&Segment { file, header, predecessor, .. }) =
-            catalog.segments.iter().nth_back(age)
-        else {
+        let Some(&Segment { file, record, .. }) = catalog.segments.iter().nth_back(age) else {
             return Ok(None);
         };
-        let expected_bytes = SegmentRecord { header, predecessor }.encode_file_header();
+        let expected_bytes = record.encode_file_header();
         drop(catalog);
         let is_damaged = self.disk.read_bytes(file, 0, FILE_HEADER_BYTES)? != expected_bytes;
         if is_damaged {
@@ -111,14 +128,23 @@ impl LogStorage {
             catalog.next_file_number += 1;
             LogFile::Segment(catalog.next_file_number - 1)
         };
+        if self.extend_short_file(file)? {
+            return Ok(Some(file));
+        }
+        // The file may not exist, and one that stays is a spare after the next start.
+        let _ = self.disk.remove_file(file);
+        Ok(None)
+    }
+
+    /// Gives `file` the size of a segment. Returns whether the disk had room for that.
+    pub(super) fn extend_short_file(&self, file: LogFile) -> io::Result<bool> {
+        if !self.is_file_short(file)? {
+            return Ok(true);
+        }
         match self.disk.allocate_file(file, self.segment_bytes) {
-            Ok(()) => Ok(Some(file)),
+            Ok(()) => Ok(true),
             Err(error) => match error.kind() {
-                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                    // The file may not exist, and one that stays is a spare after the next start.
-                    let _ = self.disk.remove_file(file);
-                    Ok(None)
-                }
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Ok(false),
                 _ => Err(error),
             },
         }

@@ -1,13 +1,15 @@
 //! The log on disk: a chain of preallocated, recycled segment files behind [`LogDisk`].
 //!
 //! Segments are append-only. A restart and a truncation both start a new segment, which supersedes
-//! any later entries of the earlier ones, so no old entry can reappear. A segment is synced before
-//! the next one is written, and a file is reused only after its header is durably erased.
+//! any later entries of the earlier ones, so no old entry can reappear. It takes over the remaining
+//! entries of the newest segment and frees that file, so neither uses up space. A segment is synced
+//! before the next one is written, and a file is reused only after its header is durably erased.
 //!
 //! The [`SegmentWriter`], any readers and one caller of the maintenance methods may run on
-//! different threads. No lock is held during I/O.
+//! different threads. The catalog is not locked during I/O.
 
 mod catalog;
+mod damage;
 mod disk;
 mod format;
 mod maintenance;
@@ -19,8 +21,9 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use self::catalog::Catalog;
+pub use self::damage::LogDamage;
 pub use self::disk::{BLOCK_BYTES, LogDisk, LogFile};
-pub use self::format::{FORMAT_VERSION, SegmentStart, VoteRecord};
+pub use self::format::{FORMAT_VERSION, RECORD_BYTES, SegmentStart, VoteRecord};
 pub use self::reader::{DamagedEntry, ReadError, ReadStart};
 pub use self::recovery::RecoveredLog;
 pub use self::writer::{SegmentWriter, StorageWrite};
@@ -35,13 +38,19 @@ pub enum StorageError {
     /// A newer release wrote the files.
     #[error("the log has format version {0}, but this release reads version {FORMAT_VERSION}")]
     UnknownVersion(u32),
+    /// A file was written with another `cluster_id`.
+    #[error("the file {0} belongs to another cluster; delete it")]
+    OtherCluster(LogFile),
 }
 
 /// The segments of one replica.
 pub struct LogStorage {
     disk: Arc<dyn LogDisk>,
     segment_bytes: usize,
+    cluster_id: u128,
     catalog: Mutex<Catalog>,
+    /// Held while a segment's predecessor is removed from its header, or copied to its replacement.
+    predecessor_lock: Mutex<()>,
 }
 
 impl LogStorage {

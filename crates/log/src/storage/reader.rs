@@ -54,7 +54,7 @@ pub enum ReadError {
         log_start: LogPoint,
     },
     /// The entry fails its checksum.
-    #[error("log entry {} at offset {} of {:?} is damaged", .0.get_index(), .0.0.location.offset, .0.0.file)]
+    #[error("log entry {} at offset {} of {} is damaged", .0.get_index(), .0.0.location.offset, .0.0.file)]
     Damaged(DamagedEntry),
     /// The disk failed.
     #[error(transparent)]
@@ -88,9 +88,13 @@ impl LogStorage {
             let result = self.scan_range(&mut cursor, last_index, &mut entries);
             entries.retain(|entry| start.is_before(entry.end));
             if let (Err(error), true) = (result, entries.is_empty()) {
-                // The file may have been trimmed and recycled during the read.
-                self.find_cursor(start)?;
-                cursor.location = self.skip_damage(&cursor, start)?.ok_or(error)?;
+                // The file may have been trimmed or replaced, and recycled, during the read.
+                let current_cursor = self.find_cursor(start)?;
+                if current_cursor.checksum_mask == cursor.checksum_mask {
+                    cursor.location = self.skip_damage(&cursor, start)?.ok_or(error)?;
+                } else {
+                    cursor = current_cursor;
+                }
             }
         }
         Ok(entries)
@@ -123,7 +127,7 @@ impl LogStorage {
             cursor.location = EntryLocation { previous: entry.end, offset };
             entries.push(entry);
         }
-        if let Some(segment) = self.lock_catalog().find_segment(cursor.sequence)
+        if let Some(segment) = self.lock_catalog().find_cursor_segment(cursor)
             && segment.locations.last().is_some_and(|last| last.offset < cursor.location.offset)
         {
             segment.locations.push(cursor.location);

@@ -5,17 +5,18 @@
 
 use std::sync::{Arc, Mutex};
 
-use surgepage_format::{Position, compute_checksum};
+use surgepage_format::compute_checksum;
+use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::catalog::{Catalog, Segment};
 use super::format::{
-    FILE_HEADER_BYTES, HighWaterMark, MetadataRecord, SegmentHeader, SegmentRecord,
+    FILE_HEADER_BYTES, HighWaterMark, MetadataRecord, SegmentHeader, SegmentRecord, VoteFile,
 };
 use super::{
-    LogDisk, LogFile, LogStorage, ReadError, ReadStart, SegmentWriter, StorageError, StorageWrite,
-    VoteRecord,
+    LogDamage, LogDisk, LogFile, LogStorage, ReadError, ReadStart, SegmentStart, SegmentWriter,
+    StorageError, StorageWrite, VoteRecord,
 };
 use crate::entry::{Entry, LogPoint};
 use crate::state::LogState;
@@ -25,6 +26,10 @@ use crate::state::LogState;
 pub struct RecoveredLog {
     /// The term, the vote and whether the disk is known to be current.
     pub vote: VoteRecord,
+    /// What is known to be lost. [`LogStorage::start_writer`] makes a missing start look like a
+    /// trim, so call [`LogStorage::discard_log`] first, unless an operator accepts the loss.
+    pub damage: Option<LogDamage>,
+    pub(crate) segment_start: Option<SegmentStart>,
     pub(crate) state: LogState,
     pub(crate) commit: LogPoint,
     /// The entries after `commit`.
@@ -32,6 +37,24 @@ pub struct RecoveredLog {
 }
 
 impl RecoveredLog {
+    fn new(origin: LogPoint) -> Self {
+        Self {
+            vote: VoteRecord::default(),
+            damage: None,
+            segment_start: None,
+            state: LogState::new(origin.position),
+            commit: origin,
+            entries: Vec::new(),
+        }
+    }
+
+    /// Returns the epoch of the whole log, uncommitted entries included.
+    pub fn compute_epoch(&self) -> u64 {
+        let mut state = self.state.clone();
+        self.entries.iter().for_each(|entry| state.apply_entry(entry));
+        state.get_lineage().get_epoch()
+    }
+
     /// Returns the end of the log, committed or not.
     pub fn get_end(&self) -> LogPoint {
         self.entries.last().map_or(self.commit, |entry| entry.end)
@@ -53,19 +76,19 @@ impl LogStorage {
     /// Reads the log on `disk` without changing anything.
     pub fn open(
         disk: Arc<dyn LogDisk>,
-        start_position: Position,
+        config: &ClusterConfig,
         segment_bytes: usize,
     ) -> Result<(Arc<Self>, RecoveredLog), StorageError> {
-        let origin = LogPoint { position: start_position, ..LogPoint::default() };
-        let (catalog, state) = read_catalog(&*disk, origin)?;
-        let newest_header = catalog.get_newest_header();
-        let storage = Self { disk, segment_bytes, catalog: Mutex::new(catalog) };
-        let mut recovered = RecoveredLog {
-            vote: VoteRecord::read_file_header(&*storage.disk, LogFile::Vote)?.unwrap_or_default(),
-            state: state.unwrap_or_else(|| LogState::new(start_position)),
-            commit: newest_header.map_or(origin, |header| header.commit),
-            entries: Vec::new(),
-        };
+        let origin = LogPoint { position: config.start_position, ..LogPoint::default() };
+        let (cluster_id, mut recovered) = (config.cluster_id.as_u128(), RecoveredLog::new(origin));
+        let vote_file = VoteFile::read_file_header(&*disk, LogFile::Vote)?;
+        if vote_file.and_then(|file| file.cluster_id).is_some_and(|id| id != cluster_id) {
+            return Err(StorageError::OtherCluster(LogFile::Vote));
+        }
+        recovered.vote = vote_file.unwrap_or_default().vote;
+        let catalog = read_catalog(&*disk, cluster_id, &mut recovered)?.into();
+        let storage =
+            Self { disk, segment_bytes, cluster_id, catalog, predecessor_lock: Mutex::new(()) };
         loop {
             match storage.read_entries(ReadStart::AfterIndex(recovered.get_end().index), u64::MAX) {
                 Ok(entries) if !entries.is_empty() => recovered.entries.extend(entries),
@@ -74,8 +97,90 @@ impl LogStorage {
             }
         }
         let mark = HighWaterMark::decode_record(&storage.disk.read_mark()?)?;
-        recovered.vote.trust = classify_disk(&recovered, newest_header, mark);
+        let end_damage = storage.find_missing_end(&recovered, vote_file, mark)?;
+        recovered.vote.trust = match (mark, recovered.vote.trust) {
+            _ if PlantedBug::TrustStaleDisk.is_active() => DiskTrust::Proven,
+            _ if end_damage.is_some() => DiskTrust::Stale,
+            (Some(mark), _) => mark.vote.trust,
+            (None, DiskTrust::Stale) => DiskTrust::Stale,
+            (None, _) => DiskTrust::Unproven,
+        };
+        let is_empty = vote_file.is_none() && recovered.segment_start.is_none();
+        let earlier_damage = vote_file.and_then(|file| file.damage);
+        recovered.damage =
+            storage.find_missing_start()?.or(earlier_damage).or(end_damage.filter(|_| !is_empty));
         Ok((Arc::new(storage), recovered))
+    }
+
+    /// Compares `recovered` with what the newest segment, the vote file and the mark say of its end.
+    fn find_missing_end(
+        &self,
+        recovered: &RecoveredLog,
+        vote_file: Option<VoteFile>,
+        mark: Option<HighWaterMark>,
+    ) -> Result<Option<LogDamage>, StorageError> {
+        let (vote, end) = (recovered.vote, recovered.get_end());
+        let catalog = self.lock_catalog();
+        let newest = catalog.segments.back().map(|segment| segment.record);
+        let last_file =
+            (catalog.find_cursor(ReadStart::AfterIndex(end.index)).map(|cursor| cursor.file))
+                .or(catalog.segments.back().map(|segment| segment.file))
+                .unwrap_or(LogFile::Segment(0));
+        drop(catalog);
+        let build_damage = |file| Some(LogDamage::MissingEnd { file, intact_end: end.position });
+        if let Some((file, version)) = vote_file.and_then(|file| file.newest_segment)
+            && newest.is_none_or(|record| record.get_version() < version)
+        {
+            return Ok(build_damage(file));
+        }
+        let has_entries = match (newest, mark) {
+            // An entry of a segment that was completely synced is damaged.
+            (Some(record), _) if end.index < record.header.previous.index => false,
+            // The process may have ended after it started a segment, and before it updated the mark.
+            (Some(SegmentRecord { header, replaced_salt, .. }), Some(mark)) => {
+                replaced_salt.unwrap_or(header.previous_salt) == mark.segment_salt
+                    || header.salt == mark.segment_salt && end.index >= mark.last_index
+            }
+            (Some(_), None) => !self.is_file_short(last_file)?,
+            (None, Some(mark)) => mark.segment_salt == 0,
+            // Only an entry proves a disk, and the first release did not name the newest segment.
+            (None, None) => {
+                vote.trust != DiskTrust::Proven
+                    || vote_file.is_some_and(|file| file.cluster_id.is_some())
+            }
+        };
+        if !has_entries {
+            return Ok(build_damage(last_file));
+        }
+        let has_vote = vote_file.is_some()
+            && mark.is_none_or(|HighWaterMark { vote: marked, .. }| {
+                vote.term > marked.term
+                    || vote.term == marked.term
+                        && marked
+                            .voted_for
+                            .is_none_or(|candidate| vote.voted_for == Some(candidate))
+            });
+        Ok((!has_vote).then_some(LogDamage::MissingVote))
+    }
+
+    /// Returns whether the vote file is intact.
+    pub fn has_vote_file(&self) -> Result<bool, StorageError> {
+        Ok(VoteFile::read_file_header(&*self.disk, LogFile::Vote)?.is_some())
+    }
+
+    /// Erases the log, which leaves the replica like one whose disk is lost.
+    pub fn discard_log(&self, recovered: &mut RecoveredLog) -> Result<(), StorageError> {
+        self.erase_segments()?;
+        let vote = VoteRecord { trust: DiskTrust::Stale, ..recovered.vote };
+        let origin = self.lock_catalog().origin;
+        let damage = recovered.damage.map(|damage| match damage {
+            LogDamage::MissingStart { file, .. } => {
+                LogDamage::MissingEnd { file, intact_end: origin.position }
+            }
+            damage => damage,
+        });
+        *recovered = RecoveredLog { vote, damage, ..RecoveredLog::new(origin) };
+        Ok(())
     }
 
     /// Makes `recovered` durable and returns the writer that continues it. `seed` must be random.
@@ -86,93 +191,96 @@ impl LogStorage {
     ) -> Result<SegmentWriter, StorageError> {
         let catalog = self.lock_catalog();
         let segment_salt = catalog.get_newest_header().map_or(0, |header| header.salt);
-        let mut unsynced_files = catalog.spare_files.clone();
-        unsynced_files.extend(catalog.segments.back().map(|segment| segment.file));
+        let first_sequence = catalog.segments.front().map(|first| first.record.header.sequence);
+        let newest_file = catalog.segments.back().map(|segment| segment.file);
+        let spare_files = catalog.spare_files.clone();
         drop(catalog);
-        // The previous process may have ended between a write and its sync.
-        unsynced_files.into_iter().try_for_each(|file| self.disk.sync_file(file))?;
+        for file in spare_files.into_iter().chain(newest_file) {
+            // The previous process may have ended between a write and its sync.
+            self.disk.sync_file(file)?;
+            if Some(file) != newest_file && !self.extend_short_file(file)? {
+                self.disk.remove_file(file)?;
+                self.lock_catalog().spare_files.retain(|spare_file| *spare_file != file);
+            }
+        }
+        first_sequence.map_or(Ok(()), |sequence| self.save_log_start(sequence))?;
         self.recycle_retired_files()?;
         self.disk.allocate_file(LogFile::Vote, FILE_HEADER_BYTES)?;
         let (vote, last_index) = (recovered.vote, recovered.get_end().index);
         let mark = HighWaterMark { vote, segment_salt, last_index };
-        let mut writer = SegmentWriter::new(self.clone(), mark, seed);
+        let damage =
+            recovered.damage.filter(|damage| !matches!(damage, LogDamage::MissingStart { .. }));
+        let mut writer = SegmentWriter::new(self.clone(), mark, damage, seed);
         writer.perform_writes(&[StorageWrite::Vote(vote)])?;
+        // Until the vote file says that the disk is stale, a short file is the only evidence.
+        newest_file.map(|file| self.extend_short_file(file)).transpose()?;
         Ok(writer)
     }
 }
 
-/// Finds the newest segment with an intact snapshot, and the chain of segments that leads to it.
+/// Finds the newest segment with an intact snapshot, which it loads into the empty log `recovered`,
+/// and the chain of segments that leads to it.
 fn read_catalog(
     disk: &dyn LogDisk,
-    origin: LogPoint,
-) -> Result<(Catalog, Option<LogState>), StorageError> {
-    let mut catalog = Catalog { origin, ..Catalog::default() };
+    cluster_id: u128,
+    recovered: &mut RecoveredLog,
+) -> Result<Catalog, StorageError> {
+    let mut catalog = Catalog { origin: recovered.commit, ..Catalog::default() };
     let mut segments = Vec::new();
     for number in disk.list_segment_files()? {
         let file = LogFile::Segment(number);
         catalog.next_file_number = catalog.next_file_number.max(number.saturating_add(1));
         match SegmentRecord::read_file_header(disk, file)? {
+            Some(record) if record.cluster_id.is_some_and(|id| id != cluster_id) => {
+                return Err(StorageError::OtherCluster(file));
+            }
             Some(record) => segments.push(Segment::new(file, record)),
             None => catalog.spare_files.push(file),
         }
     }
-    segments.sort_by_key(|segment| (segment.header.sequence, segment.file));
-    let mut state = None;
+    segments.sort_by_key(|segment| (segment.record.get_version(), segment.file));
     while let Some(segment) = segments.pop() {
-        let is_in_chain = match catalog.segments.front() {
-            Some(next) => !next.header.is_base && next.header.previous_salt == segment.header.salt,
-            None => {
-                state = read_snapshot(disk, &segment)?;
-                state.is_some()
+        let is_in_chain = match catalog.segments.front().map(|next| next.record) {
+            Some(SegmentRecord { header, predecessor, is_reconstructed, .. }) => {
+                !header.is_base
+                    && (predecessor.is_some() || is_reconstructed)
+                    && header.previous_salt == segment.record.header.salt
             }
+            None => load_snapshot(disk, &segment, recovered)?,
         };
         if !is_in_chain {
             catalog.retired_files.push_front(segment.file);
             continue;
         }
         // A header that is neither valid nor erased is damaged, so its segment is not trimmed.
-        if let Some((file, header)) = segment.predecessor
+        if let Some((file, header)) = segment.record.predecessor
             && catalog.spare_files.contains(&file)
             && disk.read_bytes(file, 0, FILE_HEADER_BYTES)?.iter().any(|byte| *byte != 0)
         {
             catalog.spare_files.retain(|spare_file| *spare_file != file);
-            segments.push(Segment::new(file, SegmentRecord { header, predecessor: None }));
+            let record = SegmentRecord::new(header, cluster_id);
+            segments.push(Segment::new(file, SegmentRecord { is_reconstructed: true, ..record }));
         }
         catalog.segments.push_front(segment);
     }
-    Ok((catalog, state))
+    Ok(catalog)
 }
 
-fn read_snapshot(disk: &dyn LogDisk, segment: &Segment) -> Result<Option<LogState>, StorageError> {
-    let header = &segment.header;
-    let bytes = disk.read_bytes(segment.file, FILE_HEADER_BYTES, header.snapshot_bytes as usize)?;
-    let is_intact = compute_checksum(&bytes) == header.snapshot_checksum;
-    Ok(is_intact.then(|| postcard::from_bytes(&bytes).ok()).flatten())
-}
-
-fn classify_disk(
-    recovered: &RecoveredLog,
-    newest_header: Option<SegmentHeader>,
-    mark: Option<HighWaterMark>,
-) -> DiskTrust {
-    if PlantedBug::TrustStaleDisk.is_active() {
-        return DiskTrust::Proven;
-    }
-    let (vote, last_index) = (recovered.vote, recovered.get_end().index);
-    if newest_header.is_some_and(|header| last_index < header.previous.index) {
-        // An entry of a segment that was completely synced is damaged.
-        return DiskTrust::Stale;
-    }
-    let Some(mark) = mark else {
-        return if vote.trust == DiskTrust::Stale { DiskTrust::Stale } else { DiskTrust::Unproven };
+/// Returns whether the snapshot of `segment` is intact.
+fn load_snapshot(
+    disk: &dyn LogDisk,
+    segment: &Segment,
+    recovered: &mut RecoveredLog,
+) -> Result<bool, StorageError> {
+    let header @ SegmentHeader { previous, commit, is_base, .. } = segment.record.header;
+    let snapshot =
+        disk.read_bytes(segment.file, FILE_HEADER_BYTES, header.snapshot_bytes as usize)?;
+    let is_intact = compute_checksum(&snapshot) == header.snapshot_checksum;
+    let Some(Ok(state)) = is_intact.then(|| postcard::from_bytes(&snapshot)) else {
+        return Ok(false);
     };
-    let has_vote = vote.term > mark.vote.term
-        || vote.term == mark.vote.term
-            && mark.vote.voted_for.is_none_or(|candidate| vote.voted_for == Some(candidate));
-    // The process may have ended after it started a segment, and before it updated the mark.
-    let has_entries = newest_header.map_or(mark.segment_salt == 0, |header| {
-        header.previous_salt == mark.segment_salt
-            || header.salt == mark.segment_salt && last_index >= mark.last_index
-    });
-    if has_vote && has_entries { mark.vote.trust } else { DiskTrust::Stale }
+    (recovered.state, recovered.commit) = (state, commit);
+    recovered.segment_start =
+        Some(SegmentStart { previous, commit, is_base, snapshot, retained_entries: None });
+    Ok(true)
 }

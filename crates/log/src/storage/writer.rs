@@ -4,11 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use surgepage_format::{compute_checksum, mix_bits};
+use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::catalog::Segment;
-use super::format::{HighWaterMark, MetadataRecord, SegmentHeader, SegmentRecord};
-use super::{BLOCK_BYTES, LogFile, LogStorage, SegmentStart, VoteRecord};
+use super::format::{
+    FILE_HEADER_BYTES, HighWaterMark, MetadataRecord, SegmentHeader, SegmentRecord, VoteFile,
+};
+use super::{BLOCK_BYTES, LogDamage, LogFile, LogStorage, SegmentStart, VoteRecord};
 use crate::entry::Entry;
 
 /// The size at which a group of entries is written without waiting for the rest.
@@ -33,6 +36,7 @@ pub enum StorageWrite {
 pub struct SegmentWriter {
     storage: Arc<LogStorage>,
     mark: HighWaterMark,
+    damage: Option<LogDamage>,
     random_state: u64,
     file: Option<LogFile>,
     /// The offset of the segment's last, partial block.
@@ -44,10 +48,16 @@ pub struct SegmentWriter {
 }
 
 impl SegmentWriter {
-    pub(super) fn new(storage: Arc<LogStorage>, mark: HighWaterMark, seed: u64) -> Self {
+    pub(super) fn new(
+        storage: Arc<LogStorage>,
+        mark: HighWaterMark,
+        damage: Option<LogDamage>,
+        seed: u64,
+    ) -> Self {
         Self {
             storage,
             mark,
+            damage,
             random_state: seed,
             file: None,
             tail_offset: 0,
@@ -76,15 +86,22 @@ impl SegmentWriter {
 
     fn write_vote(&mut self, vote: VoteRecord) -> io::Result<()> {
         self.mark.vote = vote;
-        self.storage.write_durably(LogFile::Vote, 0, &[&vote.encode_file_header()])
+        self.damage.take_if(|_| vote.trust != DiskTrust::Stale);
+        let newest_segment = (self.storage.lock_catalog().segments.back())
+            .map(|newest| (newest.file, newest.record.get_version()));
+        let contents = VoteFile {
+            vote,
+            cluster_id: Some(self.storage.cluster_id),
+            newest_segment,
+            damage: self.damage,
+        };
+        self.storage.write_durably(LogFile::Vote, 0, &[&contents.encode_file_header()])
     }
 
-    fn start_segment(&mut self, file: LogFile, start: &SegmentStart) -> io::Result<()> {
-        let predecessor =
-            self.storage.lock_catalog().segments.back().map(|newest| (newest.file, newest.header));
+    fn build_segment_record(&mut self, start: &SegmentStart) -> SegmentRecord {
         self.random_state = mix_bits(self.random_state.wrapping_add(1));
         let header = SegmentHeader {
-            sequence: predecessor.map_or(1, |(_, header)| header.sequence + 1),
+            sequence: 1,
             salt: self.random_state | 1,
             previous_salt: self.mark.segment_salt,
             is_base: start.is_base,
@@ -93,13 +110,45 @@ impl SegmentWriter {
             snapshot_bytes: start.snapshot.len() as u32,
             snapshot_checksum: compute_checksum(&start.snapshot),
         };
-        let record = SegmentRecord { header, predecessor };
+        let mut record = SegmentRecord::new(header, self.storage.cluster_id);
+        match self.storage.lock_catalog().segments.back() {
+            Some(Segment { record: replaced, .. }) if start.retained_entries.is_some() => {
+                record.header.sequence = replaced.header.sequence;
+                record.header.previous_salt = replaced.header.previous_salt;
+                record.predecessor = replaced.predecessor;
+                record.generation = replaced.generation + 1;
+                record.replaced_salt = Some(replaced.header.salt);
+            }
+            Some(Segment { file, record: newest, .. }) => {
+                record.header.sequence = newest.header.sequence + 1;
+                record.predecessor = Some((*file, newest.header));
+            }
+            None => {}
+        }
+        record
+    }
+
+    fn start_segment(&mut self, file: LogFile, start: &SegmentStart) -> io::Result<()> {
+        let storage = self.storage.clone();
+        let _guard = start.retained_entries.is_some().then(|| storage.predecessor_lock.lock());
+        let record = self.build_segment_record(start);
         (self.file, self.tail_offset, self.zeroed_end) = (Some(file), 0, 0);
         self.tail_bytes.clear();
-        self.append_durably([&record.encode_file_header()[..], &start.snapshot])?;
-        (self.mark.segment_salt, self.mark.last_index) = (header.salt, start.previous.index);
-        self.storage.lock_catalog().push_segment(Segment::new(file, record));
-        Ok(())
+        (self.mark.segment_salt, self.mark.last_index) = (record.header.salt, start.previous.index);
+        if let Some(entries @ [.., last_entry]) = start.retained_entries.as_deref() {
+            let mask = record.header.get_checksum_mask();
+            let entries: Vec<_> =
+                entries.iter().map(|entry| entry.get_masked_parts(mask)).collect();
+            let parts = entries.iter().flat_map(|(checksum, content)| [&checksum[..], content]);
+            (self.tail_offset, self.mark.last_index) = (FILE_HEADER_BYTES, last_entry.end.index);
+            // The header supersedes the only other copy of these entries, so it is written last.
+            self.append_durably([&start.snapshot[..]].into_iter().chain(parts))?;
+            storage.write_durably(file, 0, &[&record.encode_file_header()])?;
+        } else {
+            self.append_durably([&record.encode_file_header()[..], &start.snapshot])?;
+        }
+        storage.lock_catalog().push_segment(Segment::new(file, record));
+        self.write_vote(self.mark.vote)
     }
 
     fn write_entries(&mut self, writes: &[StorageWrite]) -> io::Result<usize> {

@@ -23,6 +23,8 @@ pub struct DiskState {
     pub files: Files,
     pub mark: Vec<u8>,
     pub is_full: bool,
+    /// Whether the disk has ever lost synced data.
+    pub was_damaged: bool,
     /// How many more modifying operations succeed before one fails.
     pub operations_until_failure: Option<u32>,
 }
@@ -60,6 +62,16 @@ impl DiskState {
         }
     }
 
+    /// Deletes or cuts one file.
+    pub fn lose_file(&mut self, random: &mut fastrand::Rng) {
+        let Some((&name, file)) = random.choice(&mut self.files) else { return };
+        file.unsynced_writes.clear();
+        file.contents.truncate(random.usize(1..=file.contents.len()));
+        if random.bool() {
+            self.files.remove(&name);
+        }
+    }
+
     pub fn flip_bit(&mut self, random: &mut fastrand::Rng) {
         if let Some(file) = random.choice(self.files.values_mut()) {
             let offset = random.usize(..file.contents.len());
@@ -76,6 +88,10 @@ impl LogDisk for SimulatedDisk {
             LogFile::Vote => None,
         });
         Ok(numbers.collect())
+    }
+
+    fn get_file_length(&self, file: LogFile) -> io::Result<usize> {
+        Ok(self.lock_state().files.get(&file).map_or(0, |file| file.contents.len()))
     }
 
     fn allocate_file(&self, file: LogFile, byte_count: usize) -> io::Result<()> {

@@ -11,7 +11,8 @@ use surgepage_format::native::NativeFormat;
 use surgepage_log::entry::Entry;
 use surgepage_log::fanout::{Fanout, FrameTarget, Subscriber};
 use surgepage_log::storage::{
-    DamagedEntry, LogStorage, ReadError, ReadStart, SegmentWriter, StorageError, StorageWrite,
+    DamagedEntry, LogDamage, LogStorage, ReadError, ReadStart, SegmentWriter, StorageError,
+    StorageWrite,
 };
 use surgepage_log::{Limits, Message, Output, Replica, RequestToken, TICK_INTERVAL};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
@@ -163,8 +164,15 @@ impl ReplicaMachine {
 
     fn start_process(&mut self, world: &mut World) -> Result<(), StorageError> {
         let (config, id) = (world.config.clone(), ReplicaId(self.index as u32));
-        let (storage, recovered) =
-            LogStorage::open(self.disk.clone(), config.start_position, LIMITS.segment_bytes)?;
+        let (storage, mut recovered) =
+            LogStorage::open(self.disk.clone(), &config, LIMITS.segment_bytes)?;
+        if let Some(damage) = recovered.damage {
+            assert!(self.disk.lock_state().was_damaged, "intact replica {id} reports: {damage}");
+        }
+        if let Some(LogDamage::MissingStart { .. }) = recovered.damage {
+            world.count_occurrence("damaged log discarded");
+            storage.discard_log(&mut recovered)?;
+        }
         let (vote, log_end) = (recovered.vote, recovered.get_end());
         world.write_trace(format_args!("replica {id} starts with {vote:?} at {log_end:?}"));
         let writer = storage.start_writer(&recovered, world.random.u64(..))?;

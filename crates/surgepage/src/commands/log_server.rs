@@ -1,5 +1,6 @@
 //! `surgepage log-server`.
 
+use surgepage_format::Position;
 use surgepage_protocol::{NodeId, ReplicaId};
 
 use crate::arguments::NodeArguments;
@@ -11,6 +12,9 @@ use crate::record_format::create_record_format;
 pub struct Arguments {
     #[command(flatten)]
     node: NodeArguments,
+    /// Start although the log before this position is missing. The refusal names the position
+    #[arg(long, value_name = "POSITION")]
+    accept_loss_before: Option<Position>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -18,5 +22,5 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.node.load_config(NodeId::LogReplica(id))?;
     let format = create_record_format(&config)?;
     surgepage_monitoring::spawn_endpoint(&config, NodeId::LogReplica(id))?;
-    Ok(surgepage_log_server::run(config, id, format)?)
+    Ok(surgepage_log_server::run_accepting_loss(config, id, format, arguments.accept_loss_before)?)
 }

@@ -1,32 +1,85 @@
-//! The files of a log replica. After a repair, the other replicas are rebuilt from the damaged one.
+//! The files of a log replica.
 
-use std::path::{Path, PathBuf};
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::PathBuf;
 
 use surgepage_client::SavedBatch;
-use surgepage_local_cluster::LocalClusterError;
+use surgepage_local_cluster::{LocalClusterError, NodeId};
+use surgepage_log_server::get_mark_path;
 use surgepage_protocol::ReplicaId;
 
+use super::backup::ClusterBackup;
 use super::{Damage, Outcome, Row, Scenario, check_damage_table};
-use crate::harness::{TIMEOUT, TestCluster};
-use crate::log_service::{LogCluster, append_batch, generate_batch};
+use crate::harness::{BINARY, TIMEOUT, TestCluster, wait_until};
+use crate::log_service::{LogCluster, append_megabytes};
 
 const DAMAGED_REPLICA: ReplicaId = ReplicaId(0);
+
+const ALL_SEGMENTS: Row = Row::new("all segments", |path| {
+    path.extension().is_some_and(|extension| extension == "segment")
+});
+
+const OLDEST_SEGMENT: Row =
+    Row { name: "oldest segment", select_files: select_segment::<1>, ..ALL_SEGMENTS };
 
 struct LogReplicaScenario {
     cluster: LogCluster,
     batches: Vec<SavedBatch>,
 }
 
-fn is_segment(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == "segment")
+/// Selects the segment whose sequence number is nearest to `SEQUENCE`. A spare file has 0.
+fn select_segment<const SEQUENCE: u8>(paths: Vec<PathBuf>) -> Vec<PathBuf> {
+    let compute_distance = |path: &PathBuf| {
+        let mut header = [0; 17];
+        File::open(path)
+            .unwrap()
+            .read_exact(&mut header)
+            .map_or(u8::MAX, |()| header[16].abs_diff(SEQUENCE))
+    };
+    paths.into_iter().min_by_key(compute_distance).into_iter().collect()
+}
+
+impl LogReplicaScenario {
+    async fn start(replica_count: u32, megabyte_count: usize) -> Self {
+        let mut scenario =
+            Self { cluster: LogCluster::create(replica_count, |_| {}), batches: Vec::new() };
+        scenario.append_log(megabyte_count).await;
+        scenario
+    }
+
+    async fn append_log(&mut self, megabyte_count: usize) {
+        self.cluster.start_all_replicas().await;
+        let writer = self.cluster.connect().open_writer().await.unwrap();
+        self.batches.extend(append_megabytes(&writer, megabyte_count).await);
+        for id in self.cluster.list_replicas() {
+            self.cluster.assert_replica_holds(id, &self.batches[self.batches.len() - 1..]).await;
+        }
+    }
+
+    /// Deletes the files of `row` on every replica.
+    fn delete_everywhere(&self, row: &Row) {
+        for id in self.cluster.list_replicas() {
+            let paths = row.find_files(&self.cluster.get_data_directory(id));
+            paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+        }
+    }
+
+    /// Returns the last line of the first replica that exits.
+    async fn wait_for_exit(&self) -> String {
+        let error =
+            wait_until("a replica exits", async || self.cluster.check_processes().err()).await;
+        error.to_string().lines().last().unwrap().to_owned()
+    }
 }
 
 impl Scenario for LogReplicaScenario {
     const ROWS: &[Row] = &[
-        Row {
-            select_files: |mut paths| paths.split_off(paths.len() - 1),
-            ..Row::new("spare segment", is_segment)
-        },
+        OLDEST_SEGMENT,
+        Row { name: "middle segment", select_files: select_segment::<2>, ..ALL_SEGMENTS },
+        Row { name: "newest segment", select_files: select_segment::<3>, ..ALL_SEGMENTS },
+        Row { name: "spare segment", select_files: select_segment::<0>, ..ALL_SEGMENTS },
+        ALL_SEGMENTS,
         Row::new("vote", |path| path.ends_with("vote")),
         Row {
             causes: &["cluster_id"],
@@ -48,10 +101,7 @@ impl Scenario for LogReplicaScenario {
     }
 
     async fn write_data(&mut self) {
-        self.cluster.start_all_replicas().await;
-        let writer = self.cluster.connect().open_writer().await.unwrap();
-        self.batches.push(append_batch(&writer, generate_batch(4)).await);
-        self.cluster.assert_replica_holds(DAMAGED_REPLICA, &self.batches).await;
+        self.append_log(36).await;
     }
 
     async fn observe_outcome(&self, _: &Row, _: Damage) -> Outcome {
@@ -71,4 +121,90 @@ impl Scenario for LogReplicaScenario {
 #[tokio::test]
 async fn damaged_log_replica_file_is_repaired_or_refused() {
     check_damage_table::<LogReplicaScenario>().await;
+}
+
+#[tokio::test]
+async fn damaged_high_water_mark_is_repaired() {
+    let (mut scenario, other_scenario) =
+        tokio::join!(LogReplicaScenario::start(3, 1), LogReplicaScenario::start(1, 1));
+    let [path, other_path] = [&scenario, &other_scenario]
+        .map(|s| get_mark_path(s.cluster.get_config(), DAMAGED_REPLICA));
+    let older_path = scenario.cluster.directory.path().join("older.mark");
+    fs::copy(&path, &older_path).unwrap();
+    for damage in Damage::ALL {
+        scenario.append_log(1).await;
+        scenario.cluster.kill_all();
+        damage.apply_to_file(&path, &older_path, &other_path);
+        scenario.cluster.start_all_replicas().await;
+        scenario.cluster.assert_replica_holds(DAMAGED_REPLICA, &scenario.batches).await;
+    }
+}
+
+#[tokio::test]
+async fn replicas_rebuilt_after_the_loss_of_an_oldest_segment_hold_the_whole_log() {
+    let scenario = LogReplicaScenario::start(3, 72).await;
+    let cluster = &scenario.cluster;
+    cluster.stop(NodeId::LogReplica(DAMAGED_REPLICA)).await.unwrap();
+    fs::remove_file(&OLDEST_SEGMENT.find_files(&scenario.get_directory())[0]).unwrap();
+    cluster.start_all_replicas().await;
+    for id in [1, 2, 1].map(ReplicaId) {
+        cluster.wipe_replica(id);
+        cluster.start_all_replicas().await;
+    }
+    for id in cluster.list_replicas() {
+        cluster.assert_replica_holds(id, &scenario.batches).await;
+    }
+}
+
+#[tokio::test]
+async fn segment_that_no_replica_has_is_refused_until_the_loss_is_accepted() {
+    let scenario = LogReplicaScenario::start(1, 36).await;
+    let cluster = &scenario.cluster;
+    scenario.delete_everywhere(&OLDEST_SEGMENT);
+    let message = scenario.wait_for_exit().await;
+    assert!(message.contains(".segment was deleted"), "{message}");
+
+    cluster.start_replica(DAMAGED_REPLICA);
+    let message = scenario.wait_for_exit().await;
+    assert!(message.contains(".segment is missing"), "{message}");
+    let option = message.split(' ').skip_while(|word| *word != "--accept-loss-before").take(2);
+    let _process = tokio::process::Command::new(BINARY)
+        .args(["log-server", "--id", "0", "--log-filter", "off", "--cluster"])
+        .arg(cluster.get_config_path())
+        .args(option)
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    cluster.assert_replica_holds(DAMAGED_REPLICA, &scenario.batches[34..]).await;
+}
+
+#[tokio::test]
+async fn files_lost_on_every_replica_across_a_reboot_start_no_shorter_log() {
+    let scenario = LogReplicaScenario::start(3, 36).await;
+    let (cluster, backup) = (&scenario.cluster, ClusterBackup::create(&scenario.cluster));
+    let all_but_toml = Row::new("vote and segments", |path| {
+        path.extension().is_none_or(|extension| extension != "toml")
+    });
+    let newest_segment = Row { select_files: select_segment::<2>, ..ALL_SEGMENTS };
+    for (row, expected_text) in [
+        (ALL_SEGMENTS, ".segment is missing"),
+        (newest_segment, ".segment is missing"),
+        (all_but_toml, "vote is missing"),
+    ] {
+        backup.restore(cluster);
+        scenario.delete_everywhere(&row);
+        for _ in 0..2 {
+            cluster.kill_all();
+            for id in cluster.list_replicas() {
+                cluster.remove_mark(id);
+                cluster.start_replica(id);
+                let problems = cluster.wait_for_status(id, "answers", |_| true).await.problems;
+                assert!(
+                    problems.iter().any(|problem| problem.cause.contains(expected_text)),
+                    "{problems:?}"
+                );
+            }
+        }
+        cluster.assert_no_leader().await;
+    }
 }

@@ -1,0 +1,108 @@
+//! Opens a replica's data directory. A log that has lost its start is copied again from the other
+//! replicas if they work without this one. Otherwise the replica refuses to start, and keeps it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use surgepage_client::Client;
+use surgepage_format::Position;
+use surgepage_log::storage::{LogDamage, LogStorage, RecoveredLog, SegmentWriter};
+use surgepage_log::{Limits, Replica, TICK_INTERVAL};
+use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::log::GetSavedPosition;
+use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::lineage::ANY_EPOCH;
+
+use crate::disk::FileDisk;
+use crate::fixed_settings::{SETTINGS_FILE, check_fixed_settings, save_fixed_settings};
+use crate::{LogHandle, LogServerError};
+
+/// How long a replica with lost files waits for the other replicas to have a leader.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
+
+const DAMAGE_PROBLEM: &str = "log_file_damaged";
+
+/// Recovers the log on `disk`. See [`crate::run_accepting_loss`] for `accepted_start`.
+pub(crate) async fn open_log(
+    config: &ClusterConfig,
+    disk: &Arc<FileDisk>,
+    accepted_start: Option<Position>,
+    writer_seed: u64,
+) -> Result<(Arc<LogStorage>, RecoveredLog, SegmentWriter), LogServerError> {
+    let build_refusal =
+        |reason| LogServerError::Damaged { path: disk.directory.get_path().to_owned(), reason };
+    let has_settings = check_fixed_settings(&disk.directory, config)?;
+    let (storage, mut recovered) =
+        LogStorage::open(disk.clone(), config, Limits::default().segment_bytes)
+            .map_err(|error| build_refusal(error.to_string()))?;
+    // A new directory gets its vote file, then its settings, and only then a term or an entry.
+    let is_used = recovered.vote.term > 0 || recovered.get_end().index > 0;
+    if is_used && !has_settings {
+        return Err(build_refusal(format!(
+            "{SETTINGS_FILE} is missing; put it back, or start on an empty directory"
+        )));
+    }
+    if has_settings && !storage.has_vote_file()? {
+        recovered.damage.get_or_insert(LogDamage::MissingVote);
+    }
+    if let Some(damage) = recovered.damage {
+        tracing::error!(%damage, "the data directory is damaged");
+    }
+    if let Some(damage @ LogDamage::MissingStart { intact_start, .. }) = recovered.damage {
+        // Recovery needs the end of the segment before the newest.
+        let intact_start =
+            (intact_start.index <= recovered.get_end().index).then_some(intact_start.position);
+        if intact_start.is_some() && intact_start == accepted_start {
+            tracing::warn!("an operator accepts the loss of the start of this replica's log");
+        } else if can_copy_log(config, disk, recovered.compute_epoch()).await? {
+            tracing::warn!("discarding the damaged log, to copy it from the leader");
+            storage.discard_log(&mut recovered)?;
+        } else {
+            let alternative = match intact_start {
+                Some(start) => {
+                    format!("add --accept-loss-before {start} to continue without that part")
+                }
+                None => "use `surgepage restore` or an empty directory".to_owned(),
+            };
+            return Err(build_refusal(format!(
+                "{damage}, and no leader of this log answers; put the file back, or start the \
+                 other replicas and then this one. If no replica is intact, {alternative}"
+            )));
+        }
+    }
+    let segment_writer = storage.start_writer(&recovered, writer_seed)?;
+    if !has_settings {
+        save_fixed_settings(&disk.directory, config)?;
+    }
+    Ok((storage, recovered, segment_writer))
+}
+
+/// Returns whether the other replicas have a leader of the log `epoch`.
+async fn can_copy_log(
+    config: &ClusterConfig,
+    disk: &FileDisk,
+    epoch: u64,
+) -> Result<bool, LogServerError> {
+    if config.log_replicas.len() == 1 {
+        return Ok(false);
+    }
+    let client = Client::with_state_directory(config, disk.directory.get_path())?;
+    let reply = client.with_timeout(LEADER_TIMEOUT).call_leader(&GetSavedPosition {}).await;
+    Ok(reply.is_ok_and(|saved| [ANY_EPOCH, saved.epoch].contains(&epoch)))
+}
+
+/// Shows `damage` in the status until the replica has recovered.
+pub(crate) fn report_damage(handle: &LogHandle, damage: LogDamage) {
+    let handle = handle.clone();
+    handle.0.disk_problems.set_problem(Problem::new(
+        DAMAGE_PROBLEM,
+        Impact::NodeUnavailable,
+        damage,
+    ));
+    tokio::spawn(async move {
+        while handle.inspect_replica(Replica::check_proven).is_err() {
+            tokio::time::sleep(TICK_INTERVAL).await;
+        }
+        handle.0.disk_problems.clear_problem(DAMAGE_PROBLEM);
+    });
+}

@@ -1,0 +1,107 @@
+//! Telling missing files from a trimmed or new log.
+//!
+//! Every segment names its predecessor until that is trimmed, and the vote file names the newest
+//! segment. So a file that survives shows the loss of its neighbor.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+
+use super::format::FILE_HEADER_BYTES;
+use super::maintenance::MAX_SPARE_FILE_COUNT;
+use super::{LogFile, LogStorage, ReadError, ReadStart};
+use crate::entry::LogPoint;
+
+/// A part of a data directory that is known to be lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum LogDamage {
+    #[error("{file} is missing or damaged, so the log before position {} is incomplete", intact_start.position)]
+    MissingStart { file: LogFile, intact_start: LogPoint },
+    #[error(
+        "{file} is missing, damaged or outdated, so the log after position {intact_end} is lost"
+    )]
+    MissingEnd { file: LogFile, intact_end: Position },
+    #[error("the file {} is missing, damaged or outdated", LogFile::Vote)]
+    MissingVote,
+}
+
+impl LogStorage {
+    /// Finds the newest gap before the newest segment, and retires the segments before it.
+    pub(super) fn find_missing_start(&self) -> io::Result<Option<LogDamage>> {
+        let segments: Vec<_> =
+            self.lock_catalog().segments.iter().map(|s| (s.file, s.record)).collect();
+        let Some(&(first_file, first)) = segments.first() else { return Ok(None) };
+        let build_damage =
+            |file| LogDamage::MissingStart { file, intact_start: self.get_log_start() };
+        let mut last_index = u64::MAX;
+        for (&(file, record), (_, next)) in segments.iter().zip(&segments[1..]).rev() {
+            last_index = last_index.min(next.header.previous.index);
+            if self.is_file_short(file)?
+                && !self.can_read(record.header.previous.index, last_index)?
+            {
+                self.lock_catalog().retire_segments_before(next.header.sequence);
+                return Ok(Some(build_damage(file)));
+            }
+        }
+        if first.header.is_base || self.get_log_start().index == 0 {
+            return Ok(None);
+        }
+        Ok(match first.predecessor {
+            Some((file, _)) if first.cluster_id.is_none() && self.appears_trimmed(file)? => None,
+            Some((file, _)) => Some(build_damage(file)),
+            None => first.is_reconstructed.then(|| build_damage(first_file)),
+        })
+    }
+
+    /// The first release left no record of a trim. It recycled the file, or removed it if it had
+    /// [`MAX_SPARE_FILE_COUNT`] others.
+    fn appears_trimmed(&self, file: LogFile) -> io::Result<bool> {
+        let numbers = self.disk.list_segment_files()?;
+        if !numbers.iter().any(|number| LogFile::Segment(*number) == file) {
+            return Ok(numbers.len() > MAX_SPARE_FILE_COUNT);
+        }
+        Ok(!self.is_file_short(file)?)
+    }
+
+    pub(super) fn is_file_short(&self, file: LogFile) -> io::Result<bool> {
+        Ok(self.disk.get_file_length(file)? < self.segment_bytes)
+    }
+
+    /// Returns whether the entries after `index` are intact, up to `last_index`.
+    fn can_read(&self, mut index: u64, last_index: u64) -> io::Result<bool> {
+        while index < last_index {
+            match self.read_entries(ReadStart::AfterIndex(index), last_index) {
+                Ok(entries) if !entries.is_empty() => index += entries.len() as u64,
+                Err(ReadError::Io(error)) => return Err(error),
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns a segment that was deleted while in use, or the newest if it was cut. It is a
+    /// maintenance method.
+    pub fn find_lost_segment(&self) -> io::Result<Option<LogFile>> {
+        let files: Vec<_> = self.lock_catalog().segments.iter().map(|s| s.file).collect();
+        let numbers = self.disk.list_segment_files()?;
+        let existing_files: BTreeSet<_> = numbers.into_iter().map(LogFile::Segment).collect();
+        match files.last() {
+            Some(&newest) if self.is_file_short(newest)? => Ok(Some(newest)),
+            _ => Ok(files.into_iter().find(|file| !existing_files.contains(file))),
+        }
+    }
+
+    /// Erases every segment. The newest is first, so that a crash leaves an older disk.
+    pub(super) fn erase_segments(&self) -> io::Result<()> {
+        let mut catalog = self.lock_catalog();
+        catalog.retire_segments_before(u64::MAX);
+        let files = std::mem::take(&mut catalog.retired_files);
+        catalog.spare_files.extend(&files);
+        drop(catalog);
+        let erase_header = |file| self.write_durably(file, 0, &[&[0; FILE_HEADER_BYTES]]);
+        files.into_iter().rev().try_for_each(erase_header)
+    }
+}
