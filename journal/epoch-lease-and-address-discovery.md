@@ -46,6 +46,9 @@ prove nothing about those addresses, so the leader makes a handshake with each o
 
 - A test replaced all three replicas within 170 ms, between two polls, and nodes lost the log.
   `replace-replica` now returns only after 1.5 poll intervals.
+- The lease first applied to compute nodes too, and a primary that was cut off from the log could
+  no longer read. All its positions belong to the epoch in which it started, so it needs no lease.
+  A worker instead refuses an earlier epoch at a position that a later one wrote.
 - Failing every silent connection would also fail the calls to a paused node. A connection is now
   replaced only if a new one to the same address gets an answer.
 - The leader first probed only the servers that report. A server at the wrong address has its reports

@@ -2,6 +2,7 @@
 //!
 //! A position does not say which epoch it belongs to, and may come from another process. So a read
 //! needs an epoch that the log replicas confirmed at most [`EPOCH_LEASE`] before the read began.
+//! A pinned client needs none, because all its positions belong to its epoch.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -87,6 +88,9 @@ impl EpochLease {
     /// Returns whether a read that began at `start_time` may use [`Self::get_epoch`].
     #[inline]
     pub fn is_valid_at(&self, start_time: Instant) -> bool {
+        if let Some(&pinned_epoch) = self.pinned_epoch.get() {
+            return pinned_epoch == self.epoch.load(Acquire);
+        }
         ((start_time - self.base_time).as_micros() as u64) < self.expiry_micros.load(Acquire)
     }
 
@@ -97,7 +101,7 @@ impl EpochLease {
             *evidence_time = request_time;
             self.epoch.store(epoch, Release);
             let expiry_micros = (request_time + EPOCH_LEASE - self.base_time).as_micros() as u64;
-            self.expiry_micros.store(self.check_pin().map_or(0, |()| expiry_micros), Release);
+            self.expiry_micros.store(expiry_micros, Release);
         }
     }
 

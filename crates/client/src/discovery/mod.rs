@@ -295,6 +295,7 @@ impl Client {
     /// Ties this client and its siblings to the log's current epoch. Once a forced recovery or a
     /// start from empty disks has begun another, their reads and new writers fail with
     /// [`ClientError::EpochEnded`]. Use it in a process that keeps state derived from the log.
+    /// Its reads do not depend on any log replica.
     pub async fn pin_epoch(&self) -> Result<(), ClientError> {
         self.wait_for_routes(self.timeout).await?;
         self.confirm_epoch(Instant::now(), self.timeout).await?;

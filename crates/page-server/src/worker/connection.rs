@@ -165,7 +165,7 @@ impl Worker {
             self.last_client_activity = now;
         }
         self.check_readiness(now)?;
-        self.check_epoch(message.epoch)?;
+        self.check_epoch(message.epoch, message.position)?;
         let request = PageRequest::new(frame.request_id, &message, kind, now);
         let received = self.store.get_positions().received;
         if message.position <= received {

@@ -112,7 +112,7 @@ async fn wait_for_position(cell: &WorkerCell, position: Position) -> Result<(), 
 async fn get_file_size(cell: &WorkerCell, request: GetFileSize) -> Result<u64, ServiceError> {
     wait_for_position(cell, request.position).await?;
     cell.read_state(|worker| {
-        worker.check_epoch(request.epoch)?;
+        worker.check_epoch(request.epoch, request.position)?;
         let (assignment, shards) = (&worker.assignment, &worker.assignment.shards);
         if shards.map_version != request.shard_map_version {
             return Err(ServiceError::WrongServer { shard_map_version: shards.map_version });
@@ -129,7 +129,7 @@ async fn get_file_size(cell: &WorkerCell, request: GetFileSize) -> Result<u64, S
 async fn list_pages(cell: &WorkerCell, request: ListPages) -> Result<PageList, ServiceError> {
     wait_for_position(cell, request.position).await?;
     cell.read_state(|worker| {
-        worker.check_epoch(request.epoch)?;
+        worker.check_epoch(request.epoch, request.position)?;
         (worker.store.check_readable(request.shard, request.position)).map_err(|error| {
             convert_read_error(error, request.position, worker.reads.get_horizon())
         })?;

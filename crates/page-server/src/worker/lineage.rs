@@ -5,6 +5,7 @@
 
 use std::io;
 
+use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_store::Store;
@@ -85,12 +86,17 @@ impl Worker {
         lineage.find_origin(received).or(lineage.get_epoch_start())
     }
 
-    /// Refuses a client of a log that the worker has not compared its records with.
+    /// Refuses a client of a log that the worker has not compared its records with, or that differs
+    /// from the worker's log at `position`.
     #[inline]
-    pub(super) fn check_epoch(&self, epoch: u64) -> Result<(), ServiceError> {
-        if self.log.lineage.includes_epoch(epoch) {
+    pub(super) fn check_epoch(&self, epoch: u64, position: Position) -> Result<(), ServiceError> {
+        let reason = if !self.log.lineage.includes_epoch(epoch) {
+            format!("{} has not joined log epoch {epoch}", self.id)
+        } else if self.log.lineage.has_epoch_ended_before(epoch, position) {
+            format!("log epoch {epoch} ended before position {position}")
+        } else {
             return Ok(());
-        }
-        Err(ServiceError::unavailable(format!("{} has not joined log epoch {epoch}", self.id)))
+        };
+        Err(ServiceError::Unavailable { reason })
     }
 }
