@@ -4,10 +4,12 @@
 
 mod custom_format;
 mod disk_faults;
+mod exhaustion;
 mod lineage;
 mod log_sources;
 mod rebuilds;
 mod requests;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::fs;

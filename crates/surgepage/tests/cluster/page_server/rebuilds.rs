@@ -157,3 +157,17 @@ async fn crash_during_the_copy_of_history_restarts_it() {
         None
     );
 }
+
+#[tokio::test]
+async fn status_names_the_missing_file_of_a_store_that_cannot_be_rebuilt_yet() {
+    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    scenario.append_records(2 * MAX_APPLY_LAG_BYTES).await;
+    scenario.cluster.stop_all().await.unwrap();
+    fs::remove_file(scenario.get_data_directory().join("worker-0/images")).unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    let problem = crate::monitoring::wait_for_problem(&scenario.client, "store_corrupt").await;
+    assert!(problem.cause.contains("images"), "{problem}");
+    scenario.cluster.start_and_wait().await;
+    scenario.wait_for_status("the store is rebuilt", |status| status.problems.is_empty()).await;
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+}

@@ -1,0 +1,183 @@
+//! A page server runs out of memory or disk space under load, and recovers without a restart.
+
+use std::cell::Cell;
+use std::process::Command;
+
+use surgepage_client::native::{Operation, encode_record};
+use surgepage_protocol::control::progress::Resource;
+
+use super::*;
+use crate::harness::create_directory;
+use crate::monitoring::fetch_path;
+
+const DISK_VARIABLE: &str = "SURGEPAGE_TEST_DISK";
+const DISK_BYTES: u64 = 192 << 20;
+const MIN_HISTORY: Duration = Duration::from_millis(200);
+
+/// Returns a small file system. Outside a mount namespace, it runs the calling test in one instead.
+fn mount_small_disk() -> Option<PathBuf> {
+    if let Some(path) = std::env::var_os(DISK_VARIABLE) {
+        let mut command = Command::new("mount");
+        command.args(["-t", "tmpfs", "-o", &format!("size={DISK_BYTES}"), "tmpfs"]).arg(&path);
+        assert!(command.status().unwrap().success(), "{command:?} failed");
+        return Some(path.into());
+    }
+    let directory = create_directory();
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap());
+    command.args(["--exact", std::thread::current().name().unwrap()]);
+    let output = command.env(DISK_VARIABLE, directory.path()).output().unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success() && text.contains(" 1 passed"), "{text}");
+    None
+}
+
+async fn start_only_copy(edit_config: impl FnOnce(&mut ClusterConfig)) -> Scenario {
+    let layout = ClusterLayout { log_replica_count: 1, page_server_count: 1, ..Default::default() };
+    Scenario::connect(TestCluster::start_with(layout, edit_config).await).await
+}
+
+async fn start_on_disk(disk: &Path, history: Duration) -> Scenario {
+    start_only_copy(|config| {
+        config.page_servers[0].data_directory = disk.join("data");
+        config.history = history;
+    })
+    .await
+}
+
+async fn start_with_min_memory(history: Duration) -> Scenario {
+    start_only_copy(|config| {
+        config.page_servers[0].memory_limit = ByteSize::mib(52);
+        config.history = history;
+    })
+    .await
+}
+
+/// Returns a batch whose history takes 1 MiB of disk space.
+fn encode_images() -> Vec<u8> {
+    let mut batch = Vec::new();
+    encode_record(&mut batch, PageId::new(2, 0), Operation::Image(&[1; PAGE_SIZE])).unwrap();
+    batch.repeat(128)
+}
+
+/// Returns a batch whose history takes memory for 1,000 page versions, and no page image.
+fn encode_versions() -> Vec<u8> {
+    let records = (0..1000).flat_map(|block| encode_write(PageId::new(2, block), 0, &[1]));
+    let mut batch = records.collect();
+    encode_record(&mut batch, PageId::new(2, 0), Operation::Truncate).unwrap();
+    batch
+}
+
+impl Scenario {
+    /// Repeats `batch` until writes stop for `resource`, and then shortens `history`. That restarts
+    /// only the log replica.
+    async fn exhaust_and_free(&mut self, resource: Resource, batch: &[u8]) {
+        let (Self { cluster, writer, history, client, .. }, is_freed) = (self, Cell::new(false));
+        let write_batches = async {
+            while !is_freed.get() {
+                history.end = writer.append(batch.to_vec()).await.unwrap().end;
+            }
+        };
+        let free_resource = async {
+            let address = &cluster.get_config().log_replicas[0].metrics_address;
+            wait_until("status and /readyz name the resource", async || {
+                let problems = client.get_cluster_status().await.problems;
+                let mut failures =
+                    problems.iter().filter(|entry| entry.problem.is_cluster_failure());
+                failures.find(|entry| entry.problem.cause.contains(&resource.to_string()))?;
+                let response = fetch_path(address, "/readyz").await;
+                (response.contains(" 503 ") && response.contains(&resource.to_string()))
+                    .then_some(())
+            })
+            .await;
+            cluster.update_config(|config| config.history = MIN_HISTORY).unwrap();
+            cluster.kill(cluster.find_leader().await);
+            cluster.start_all().unwrap();
+            is_freed.set(true);
+        };
+        let both = async { tokio::join!(write_batches, free_resource) };
+        timeout(2 * TIMEOUT, both).await.expect("writes did not resume");
+    }
+
+    async fn append_batch(&mut self, batch: &[u8]) {
+        let append = timeout(TIMEOUT, self.writer.append(batch.to_vec()));
+        self.history.end = append.await.expect("writes have stopped").unwrap().end;
+    }
+
+    /// Appends `byte_count` bytes, and checks every page and the cluster's health.
+    async fn assert_full_service(&mut self, byte_count: u64) {
+        timeout(2 * TIMEOUT, self.append_records(byte_count)).await.expect("writes have stopped");
+        self.history.assert_pages_match(&self.client, self.history.end).await;
+        wait_until("status succeeds", async || {
+            (self.cluster.run_command(&["status"]).exit_code == Some(0)).then_some(())
+        })
+        .await;
+    }
+
+    async fn assert_lease_ends_for(&mut self, resource: Resource, batch: &[u8]) {
+        let lease = self.client.acquire_lease(Position(0), LONG_HISTORY).await.unwrap();
+        let error = wait_until("the lease ends", async || {
+            self.append_batch(batch).await;
+            let pushback = self.client.call_leader(&GetReplicaStatus {}).await.unwrap().pushback;
+            let result = self.client.renew_lease(lease, Position(0), LONG_HISTORY).await;
+            let is_throttled = pushback.is_some_and(|status| status.get_resource() == resource);
+            assert!(!(is_throttled && result.is_ok()), "the lease has caused pushback");
+            result.err()
+        })
+        .await;
+        let ClientError::Service(ServiceError::LeaseEnded { reason, .. }) = error else {
+            panic!("unexpected error: {error}");
+        };
+        assert!(reason.contains(&resource.to_string()), "{reason}");
+    }
+}
+
+#[tokio::test]
+async fn lease_that_fills_the_disk_ends() {
+    let Some(disk) = mount_small_disk() else { return };
+    let mut scenario = start_on_disk(&disk, MIN_HISTORY).await;
+    scenario.assert_lease_ends_for(Resource::DiskSpace, &encode_images()).await;
+    scenario.assert_full_service(DISK_BYTES).await;
+}
+
+#[tokio::test]
+async fn history_that_fills_the_disk_stops_writes_only_until_it_expires() {
+    let Some(disk) = mount_small_disk() else { return };
+    let mut scenario = start_on_disk(&disk, LONG_HISTORY).await;
+    scenario.exhaust_and_free(Resource::DiskSpace, &encode_images()).await;
+    scenario.assert_full_service(DISK_BYTES).await;
+}
+
+#[tokio::test]
+async fn disk_that_another_process_filled_is_freed_by_releasing_a_lease() {
+    let Some(disk) = mount_small_disk() else { return };
+    let mut scenario = start_on_disk(&disk, MIN_HISTORY).await;
+    let lease = scenario.client.acquire_lease(Position(0), LONG_HISTORY).await.unwrap();
+    for _ in 0..100 {
+        scenario.append_batch(&encode_images()).await;
+    }
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+    fs::write(disk.join("filler"), vec![1; DISK_BYTES as usize]).unwrap_err();
+    scenario.client.release_lease(lease).await.unwrap();
+    // The lease held images, but these records need the space in the journal.
+    scenario.assert_full_service(DISK_BYTES).await;
+}
+
+#[tokio::test]
+async fn lease_that_fills_memory_ends() {
+    let mut scenario = start_with_min_memory(MIN_HISTORY).await;
+    let batch = encode_versions();
+    scenario.assert_lease_ends_for(Resource::Memory, &batch).await;
+    let target = Position(3 * scenario.history.end.0);
+    while scenario.history.end < target {
+        scenario.append_batch(&batch).await;
+    }
+    scenario.assert_full_service(8 << 20).await;
+}
+
+#[tokio::test]
+async fn history_that_fills_memory_stops_writes_only_until_it_expires() {
+    let mut scenario = start_with_min_memory(LONG_HISTORY).await;
+    scenario.exhaust_and_free(Resource::Memory, &encode_versions()).await;
+    scenario.assert_full_service(8 << 20).await;
+}
