@@ -14,6 +14,11 @@ thread, because the store may reuse a range at any time.
 Not built: cancelling refused writes, which needs a rollback of the catalog; and shortening `history`, which would turn
 slow writes into failed reads.
 
-**Leases.** A byte cap cannot predict memory or disk use, which depend on the versions for each record. The leader
-instead reads the limits that workers already report, so 0.1.0 workers are covered too. It ends leases at 30% free memory,
-where throttling starts at 25%. A worker that is catching up counts only at zero, since its backlog passes.
+**Leases.** A byte cap cannot predict memory or disk use, which depend on the versions for each record. A worker
+instead reports a scarce resource at 30% free memory, where throttling starts at 25%, and the leader ends the oldest leases.
+
+**Wrong guess.** The first version derived the shortage from the reported memory limit. That limit also covers pending
+records, so a backlog ended a lease while pinned memory was at 32%.
+
+**Measured** once each, on a busy machine, with 20 MB/s offered, `history = "5s"` and a lease: on a 256 MiB tmpfs, and on a
+400 MiB ext4 image with two workers, the disk filled again and again for 44 s, and writes resumed each time.

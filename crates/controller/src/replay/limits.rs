@@ -17,6 +17,22 @@ const THROTTLED_OVERDUE_SECONDS: Range<f64> = 0.1..0.8;
 /// The last fraction of the disk, over which the disk's limit falls from a whole window to zero.
 const DISK_RESERVE_FRACTION: f64 = 0.05;
 
+/// The usages at which leases end. Writers are throttled from 0.75, or the disk's last 1.25%.
+const SCARCE_MEMORY_USAGE: f64 = 0.7;
+const SCARCE_DISK_USAGE: f64 = 1.0 - DISK_RESERVE_FRACTION / 2.0;
+
+impl WorkerSample {
+    /// Returns a resource that retained history occupies, if it is about to throttle writers.
+    /// Pending records do not count, because replay frees their memory whatever the horizon is.
+    pub fn find_scarce_resource(&self, is_serving: bool) -> Option<Resource> {
+        // A worker that catches up has a transient backlog, which counts once it stops ingest.
+        if self.memory_usage >= if is_serving { SCARCE_MEMORY_USAGE } else { 1.0 } {
+            return Some(Resource::Memory);
+        }
+        (self.disk_usage >= SCARCE_DISK_USAGE).then_some(Resource::DiskSpace)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct LimitEstimator {
     ingest_rate: SmoothedRatio,
@@ -53,5 +69,20 @@ impl LimitEstimator {
             compute_usage_limit(resource, usage, sample.received, ingest_rate)
         });
         std::iter::once(lag_limit).chain(other_limits).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transient_backlog_is_no_reason_to_end_a_lease() {
+        let burst =
+            WorkerSample { memory_usage: 0.3, record_memory_usage: 1.0, ..Default::default() };
+        assert_eq!(burst.find_scarce_resource(true), None);
+        let retention = WorkerSample { memory_usage: 0.72, ..Default::default() };
+        assert_eq!(retention.find_scarce_resource(true), Some(Resource::Memory));
+        assert_eq!(retention.find_scarce_resource(false), None);
     }
 }

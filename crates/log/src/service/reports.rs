@@ -15,11 +15,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// An older report does not prove a shortage.
 const MAX_SHORTAGE_REPORT_AGE: Duration = Duration::from_secs(2);
 
-/// The resources that history occupies, and the free fraction below which each is scarce. Writers
-/// are throttled below a quarter.
-const SCARCE_FREE_FRACTIONS: [(Resource, f64); 2] =
-    [(Resource::Memory, 0.3), (Resource::DiskSpace, 0.5)];
-
 pub(crate) struct WorkerReports {
     start_time: Duration,
     /// The workers that serve a shard.
@@ -54,15 +49,7 @@ impl WorkerReports {
     pub fn find_shortage(&self, now: Duration) -> Option<(WorkerId, Resource)> {
         let mut reports =
             self.latest.values().filter(|(time, _)| now - *time < MAX_SHORTAGE_REPORT_AGE);
-        reports.find_map(|(_, report)| {
-            SCARCE_FREE_FRACTIONS.into_iter().find_map(|(resource, scarce_fraction)| {
-                let limit = report.limits.iter().find(|limit| limit.resource == resource)?;
-                // A worker that catches up has a passing backlog, which counts once it stops it.
-                let scarce_fraction = if report.is_serving { scarce_fraction } else { 0.0 };
-                (limit.get_free_fraction(report.received) <= scarce_fraction)
-                    .then_some((report.worker, resource))
-            })
-        })
+        reports.find_map(|(_, report)| Some((report.worker, report.scarce_resource?)))
     }
 
     /// Returns the position up to which no worker needs the replicas' log.

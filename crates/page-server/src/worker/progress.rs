@@ -60,6 +60,7 @@ impl Worker {
             checkpointed: positions.checkpointed,
             applied: positions.applied,
             limits: self.compute_limits(),
+            scarce_resource: self.replay.get_sample().find_scarce_resource(self.is_serving()),
             shard_map_version: self.assignment.shards.map_version,
             loading_shard_count: self.assignment.loading_count,
             oldest_readable: self.get_oldest_readable(),

@@ -41,6 +41,10 @@ impl ReplayDriver {
         self.controller.get_plan()
     }
 
+    pub fn get_sample(&self) -> &WorkerSample {
+        &self.sample
+    }
+
     pub fn get_statistics(&self) -> ReplayStatistics {
         ReplayStatistics {
             saved: self.sample.saved,

@@ -24,6 +24,9 @@ pub struct ReportProgress {
     pub applied: Position,
     /// How far its resources let the log grow, with at most one entry for each resource.
     pub limits: Vec<ResourceLimit>,
+    /// A resource for which the oldest leases must end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scarce_resource: Option<Resource>,
     /// The version of the shard map that the worker follows.
     #[serde(default)]
     pub shard_map_version: u64,
