@@ -45,9 +45,9 @@ async fn start_on_disk(disk: &Path, history: Duration) -> Scenario {
     .await
 }
 
-async fn start_with_min_memory(history: Duration) -> Scenario {
+async fn start_with_memory(memory_limit: ByteSize, history: Duration) -> Scenario {
     start_only_copy(|config| {
-        config.page_servers[0].memory_limit = ByteSize::mib(52);
+        config.page_servers[0].memory_limit = memory_limit;
         config.history = history;
     })
     .await
@@ -165,8 +165,8 @@ async fn disk_that_another_process_filled_is_freed_by_releasing_a_lease() {
 
 #[tokio::test]
 async fn lease_that_fills_memory_ends() {
-    let mut scenario = start_with_min_memory(MIN_HISTORY).await;
-    let batch = encode_versions();
+    let mut scenario = start_with_memory(ByteSize::mib(128), MIN_HISTORY).await;
+    let batch = encode_versions().repeat(3);
     scenario.assert_lease_ends_for(Resource::Memory, &batch).await;
     let target = Position(3 * scenario.history.end.0);
     while scenario.history.end < target {
@@ -177,7 +177,7 @@ async fn lease_that_fills_memory_ends() {
 
 #[tokio::test]
 async fn history_that_fills_memory_stops_writes_only_until_it_expires() {
-    let mut scenario = start_with_min_memory(LONG_HISTORY).await;
+    let mut scenario = start_with_memory(ByteSize::mib(52), LONG_HISTORY).await;
     scenario.exhaust_and_free(Resource::Memory, &encode_versions()).await;
     scenario.assert_full_service(8 << 20).await;
 }
