@@ -3,18 +3,22 @@
 //! A statement reads a relation only if the node was the primary less than [`PRIMARY_LEASE`] before
 //! the statement began. A new primary waits that long before it accepts a connection.
 
+use std::cell::Cell;
 use std::ffi::c_int;
+use std::io::{self, Read, Write};
+use std::mem::ManuallyDrop;
+use std::os::unix::net::UnixStream;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::agent::send_request;
-use crate::message::{PRIMARY_LEASE, Request};
+use crate::message::{FAILURE, PRIMARY_LEASE, Request, SOCKET_NAME};
 use crate::postgres::{self, Opaque};
 use crate::shared::get_shared_state;
 
 const LEASE_NANOSECONDS: u64 = PRIMARY_LEASE.as_nanos() as u64;
-/// The age at which one statement renews the lease, so that the others need not wait.
-const RENEWAL_NANOSECONDS: u64 = LEASE_NANOSECONDS * 3 / 4;
+/// The age at which one statement requests a renewal without waiting for it.
+const RENEWAL_NANOSECONDS: u64 = LEASE_NANOSECONDS / 2;
 
 type PermissionHook = unsafe extern "C" fn(Opaque, Opaque, bool) -> bool;
 
@@ -25,6 +29,12 @@ unsafe extern "C" {
 }
 
 static PREVIOUS_HOOK: OnceLock<Option<PermissionHook>> = OnceLock::new();
+
+thread_local! {
+    /// This process's unanswered renewal, and when it began.
+    static RENEWAL: ManuallyDrop<Cell<Option<(UnixStream, u64)>>> =
+        const { ManuallyDrop::new(Cell::new(None)) };
+}
 
 /// PostgreSQL calls this hook for every query and every `COPY`.
 pub fn install_lease_hook() {
@@ -50,17 +60,39 @@ fn confirm_lease() -> bool {
     let mut time = [0; 2];
     clock_gettime(CLOCK_BOOTTIME, &mut time);
     let (shared, now) = (get_shared_state(), time[0] * 1_000_000_000 + time[1]);
+    collect_renewal();
     let lease_start = shared.lease_start_time.load(SeqCst);
     let age = now.saturating_sub(lease_start);
-    if age < RENEWAL_NANOSECONDS
-        || (age < LEASE_NANOSECONDS && shared.lease_renewal_time.swap(now, SeqCst) > lease_start)
-    {
-        return true;
+    if age >= LEASE_NANOSECONDS {
+        let result = send_request(Request::ConfirmPrimary, &mut []);
+        return result.map(|_| record_confirmation(now)).is_ok();
     }
-    let is_confirmed = send_request(Request::ConfirmPrimary, &mut []).is_ok();
-    if is_confirmed {
-        shared.lease_start_time.fetch_max(now, SeqCst);
-        shared.lease_renewal_time.store(0, SeqCst);
+    if age >= RENEWAL_NANOSECONDS && shared.lease_renewal_time.swap(now, SeqCst) <= lease_start {
+        RENEWAL.with(|renewal| renewal.set(send_renewal().ok().map(|socket| (socket, now))));
     }
-    is_confirmed
+    true
+}
+
+fn send_renewal() -> io::Result<UnixStream> {
+    let mut socket = UnixStream::connect(SOCKET_NAME)?;
+    socket.write_all(&Request::ConfirmPrimary.encode())?;
+    socket.set_nonblocking(true).map(|()| socket)
+}
+
+fn collect_renewal() {
+    let Some((mut socket, start_time)) = RENEWAL.with(|renewal| renewal.take()) else { return };
+    let mut reply = [0; 8];
+    match socket.read(&mut reply) {
+        Ok(8) if u64::from_le_bytes(reply) != FAILURE => record_confirmation(start_time),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            RENEWAL.with(|renewal| renewal.set(Some((socket, start_time))))
+        }
+        _ => {}
+    }
+}
+
+fn record_confirmation(start_time: u64) {
+    let shared = get_shared_state();
+    shared.lease_start_time.fetch_max(start_time, SeqCst);
+    shared.lease_renewal_time.store(0, SeqCst);
 }

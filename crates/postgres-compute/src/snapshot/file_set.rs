@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 /// The length of every piece of a file but the last.
 pub const PIECE_BYTES: u64 = 1 << 20;
 /// How many pieces are transferred at a time, which bounds the memory of a transfer.
-pub const CONCURRENT_PIECE_COUNT: usize = 16;
+pub const CONCURRENT_PIECE_COUNT: usize = 32;
 
 /// Identifies an immutable chunk object. No id is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -87,6 +87,14 @@ impl Contents {
         if let Self::File { pieces, .. } = self { pieces } else { &[] }
     }
 
+    /// Returns the text of a file that is small enough to be inline.
+    pub fn read_inline_text(&self) -> Option<String> {
+        let [Piece { location: PieceLocation::Inline(compressed), .. }] = self.get_pieces() else {
+            return None;
+        };
+        String::from_utf8(decompress_piece(compressed).ok()?).ok()
+    }
+
     pub fn list_chunks(&self) -> impl Iterator<Item = ChunkId> {
         self.get_pieces().iter().filter_map(|piece| match piece.location {
             PieceLocation::Chunk(id) => Some(id),
@@ -137,6 +145,11 @@ pub fn compute_checksum(bytes: &[u8]) -> u64 {
 pub fn compress_bytes(bytes: &[u8]) -> std::io::Result<Bytes> {
     const COMPRESSION_LEVEL: i32 = 1;
     Ok(zstd::bulk::compress(bytes, COMPRESSION_LEVEL)?.into_boxed_slice().into())
+}
+
+pub fn decompress_piece(compressed: &[u8]) -> std::io::Result<Vec<u8>> {
+    let length = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten();
+    zstd::bulk::decompress(compressed, length.unwrap_or_default().min(PIECE_BYTES) as usize)
 }
 
 pub fn get_mode(metadata: &Metadata) -> u32 {

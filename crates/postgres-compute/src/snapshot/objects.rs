@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use surgepage_archive::ArchiveError;
 
 use super::file_set::{
-    ChunkId, PIECE_BYTES, Piece, PieceLocation, compress_bytes, compute_checksum,
+    ChunkId, Piece, PieceLocation, compress_bytes, compute_checksum, decompress_piece,
 };
 use super::{MetadataStore, run_blocking};
 use crate::error::{ComputeError, Result, refuse};
@@ -54,7 +54,7 @@ impl MetadataStore {
     pub(super) async fn load_piece(&self, piece: &Piece) -> Result<Vec<u8>> {
         let checksum = piece.checksum;
         let decode_piece = move |compressed: &[u8]| {
-            let bytes = zstd::bulk::decompress(compressed, PIECE_BYTES as usize)?;
+            let bytes = decompress_piece(compressed)?;
             if compute_checksum(&bytes) != checksum {
                 return Err(io::Error::other("it has the contents of another chunk"));
             }

@@ -5,8 +5,9 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use super::{append_line, promote_node, publish_snapshot, shut_down_node};
+use super::{append_line, list_objects, promote_node, publish_snapshot, shut_down_node};
 use crate::harness::{Session, TestDatabase, assert_error_contains};
 use crate::log_proxy::{Partition, ProxiedNode};
 
@@ -53,6 +54,20 @@ fn replaced_primary_cannot_change_the_configuration() -> Result<()> {
 }
 
 #[test]
+fn replaced_primary_answers_no_query_from_its_old_state() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let old_primary = ProxiedNode::start(&database, &[])?;
+    let mut session = Session::connect(&old_primary.endpoint)?;
+    session.check_rows("create table t as select 1 n; table t", "1")?;
+    old_primary.set_partition(Partition::Both);
+    database.start_node(&[])?.endpoint.run_sql("update t set n = 2")?;
+    session.run_sql("set statement_timeout = '300ms'")?;
+    assert_error_contains(session.run_sql("table t"), "statement timeout");
+    assert_error_contains(session.run_sql("copy t to '/dev/null'"), "statement timeout");
+    Ok(())
+}
+
+#[test]
 fn promotion_applies_the_primarys_files_and_keeps_the_nodes_own_edits() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let mut primary = database.start_node(&[])?;
@@ -72,9 +87,53 @@ fn promotion_applies_the_primarys_files_and_keeps_the_nodes_own_edits() -> Resul
     primary.restart(database.create_command("start"))?;
     assert_error_contains(primary.endpoint.run_sql("\\connect - contractor"), "rejects");
     assert_eq!(primary.endpoint.run_sql("show work_mem; show temp_buffers")?, "9MB\n10MB");
+    shut_down_node(&mut primary)?;
+    fs::remove_file(primary.get_data_directory().join("pg_hba.conf"))?;
+    primary.restart(database.create_command("start"))?;
+    assert_error_contains(primary.endpoint.run_sql("\\connect - contractor"), "rejects");
     let backup =
         read_node.endpoint.socket_directory.join("replaced").read_dir()?.next().unwrap()?;
     assert!(fs::read_to_string(backup.path().join("pg_hba.conf"))?.contains("conflicting edit"));
+    Ok(())
+}
+
+#[test]
+fn promotion_merges_the_alter_system_changes_of_both_nodes() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("alter system set geqo = off")?;
+    let read_node = database.start_node(&["--read-node"])?;
+    read_node.endpoint.run_sql(
+        "alter system reset geqo; alter system set geqo_effort = 1; alter system set jit = off",
+    )?;
+    primary.endpoint.run_sql("alter system set geqo_effort = 2; alter system set geqo_seed = 1")?;
+    promote_node(&database, &read_node)?;
+    let script = "show geqo; show geqo_effort; show jit; show geqo_seed";
+    for node in [database.start_node(&["--read-node"])?, read_node] {
+        assert_eq!(node.endpoint.run_sql(script)?, "on\n2\noff\n1");
+    }
+    Ok(())
+}
+
+#[test]
+fn alter_system_fails_and_changes_nothing_while_the_archive_is_unreachable() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    publish_snapshot(&primary)?;
+    let state_directory = list_objects(&database, "state")?[0].parent().unwrap().to_owned();
+    let moved_directory = state_directory.with_extension("moved");
+    fs::write(&moved_directory, "")?;
+    let exchange_paths =
+        || renameat_with(CWD, &state_directory, CWD, &moved_directory, RenameFlags::EXCHANGE);
+    exchange_paths()?;
+    assert_error_contains(
+        primary.endpoint.run_sql("alter system set geqo = off"),
+        "could not rename",
+    );
+    exchange_paths()?;
+    primary.endpoint.run_sql("alter system set jit = off")?;
+    drop(primary);
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("show geqo; show jit")?, "on\noff");
     Ok(())
 }
 

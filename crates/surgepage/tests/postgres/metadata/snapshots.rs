@@ -1,11 +1,17 @@
 //! A snapshot from the middle of an index build, and the size of snapshots.
 
+use std::process::Command;
 use std::{fs, thread};
 
 use anyhow::Result;
+use surgepage_local_cluster::LocalCluster;
+use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_postgres_process::run_command;
 
 use super::{list_objects, promote_node, publish_snapshot};
-use crate::harness::{Session, TestDatabase, run_amcheck, wait_until_true};
+use crate::harness::{
+    BINARY, Session, TIMEOUT, TestDatabase, run_amcheck, wait_until, wait_until_true,
+};
 
 #[test]
 fn nodes_start_from_a_checkpoint_inside_an_unlogged_index_build() -> Result<()> {
@@ -38,7 +44,7 @@ fn nodes_start_from_a_checkpoint_inside_an_unlogged_index_build() -> Result<()> 
 }
 
 #[test]
-fn snapshot_uploads_only_changed_pieces_and_unneeded_ones_are_deleted() -> Result<()> {
+fn snapshots_share_unchanged_chunks_and_a_restore_copies_them() -> Result<()> {
     const FILE_COUNT: usize = 20;
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let mut random = fastrand::Rng::with_seed(1);
@@ -66,9 +72,23 @@ fn snapshot_uploads_only_changed_pieces_and_unneeded_ones_are_deleted() -> Resul
     for path in list_objects(&database, "snapshots")? {
         assert!(path.metadata()?.len() < 100_000);
     }
-    let read_node = database.start_node(&["--read-node"])?;
+    let position =
+        primary.endpoint.run_sql("select pg_logical_emit_message(false, '', '', true) - '0/0'")?;
+    primary.endpoint.run_sql("select pg_switch_wal()")?;
+    let directory = tempfile::tempdir()?;
+    let mut command = Command::new(BINARY);
+    command.args(["restore", "--position", &position, "--cluster"]);
+    command.arg(database.cluster.get_config_path()).arg("--dir").arg(directory.path());
+    wait_until("the position is archived", || Ok(run_command(&mut command).is_ok()))?;
+    let mut cluster = LocalCluster::open(BINARY.as_ref(), directory.path())?;
+    cluster.reserve_ports();
+    cluster.start_all()?;
+    database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
+    let mut command = Command::new(BINARY);
+    command.args(["postgres", "start", "--cluster"]).arg(cluster.get_config_path());
+    let restored_node = NodeProcess::start(command, &database.installation)?;
     for (index, segment) in segments.iter().enumerate() {
-        assert!(fs::read(read_node.get_data_directory().join(format_path(index)))? == *segment);
+        assert!(fs::read(restored_node.get_data_directory().join(format_path(index)))? == *segment);
     }
     Ok(())
 }

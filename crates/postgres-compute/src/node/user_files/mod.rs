@@ -4,6 +4,8 @@
 //! it only locally is an edit, and stays. If both sides differ, the cluster's version applies and
 //! the local one is moved to `DIR/replaced`.
 
+mod auto_configuration;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -11,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 use atomic_write_file::AtomicWriteFile;
 use serde::{Deserialize, Serialize};
+use surgepage_postgres_preload::message::AUTO_CONFIGURATION_PATH;
 use surgepage_postgres_process::Account;
 use uuid::Uuid;
 
@@ -22,6 +25,8 @@ use crate::snapshot::{
 
 const BASELINE_FILE_NAME: &str = "baseline.json";
 const REPLACED_DIRECTORY_NAME: &str = "replaced";
+/// A start restores these if they are missing, since defaults would otherwise replace them.
+const REQUIRED_PATHS: [&str; 3] = ["postgresql.conf", "pg_hba.conf", "pg_ident.conf"];
 
 type Digests = BTreeMap<String, u64>;
 
@@ -29,6 +34,7 @@ type Digests = BTreeMap<String, u64>;
 struct Baseline {
     cluster_id: Uuid,
     digests: Digests,
+    auto_configuration: String,
 }
 
 /// A file that gets the cluster's version, or is removed if the cluster has none.
@@ -78,6 +84,12 @@ impl UserFiles {
         store.download_files(staging.path(), &downloads).await?;
         let directory = self.clone();
         run_blocking(move || {
+            if replacements
+                .iter()
+                .any(|file| file.is_conflict && file.path == AUTO_CONFIGURATION_PATH)
+            {
+                directory.add_local_settings(staging.path())?;
+            }
             replacements
                 .iter()
                 .rev()
@@ -92,8 +104,11 @@ impl UserFiles {
     /// Records that the cluster has `cluster_files`.
     pub async fn write_baseline(&self, cluster_files: &FileSet) -> Result<()> {
         let (directory, digests) = (self.clone(), compute_digests(cluster_files));
+        let auto_configuration = (cluster_files.get(AUTO_CONFIGURATION_PATH))
+            .and_then(Contents::read_inline_text)
+            .unwrap_or_default();
         run_blocking(move || {
-            let previous_digests = directory.read_baseline()?;
+            let previous_digests = directory.read_baseline()?.map(|baseline| baseline.digests);
             if previous_digests.as_ref() == Some(&digests) {
                 return Ok(());
             }
@@ -106,7 +121,8 @@ impl UserFiles {
             for path in changed_paths {
                 sync_if_present(&directory.data_directory.join(path))?;
             }
-            let baseline = Baseline { cluster_id: directory.cluster_id, digests };
+            let baseline =
+                Baseline { cluster_id: directory.cluster_id, digests, auto_configuration };
             let path = directory.node_directory.join(BASELINE_FILE_NAME);
             let mut file = AtomicWriteFile::open(&path).with_path(&path)?;
             let text = serde_json::to_vec(&baseline).map_err(io::Error::from)?;
@@ -115,13 +131,13 @@ impl UserFiles {
         .await
     }
 
-    fn read_baseline(&self) -> Result<Option<Digests>> {
+    fn read_baseline(&self) -> Result<Option<Baseline>> {
         let path = self.node_directory.join(BASELINE_FILE_NAME);
         let baseline: Option<Baseline> = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             result => serde_json::from_slice(&result.with_path(&path)?).ok(),
         };
-        Ok(baseline.filter(|value| value.cluster_id == self.cluster_id).map(|value| value.digests))
+        Ok(baseline.filter(|value| value.cluster_id == self.cluster_id))
     }
 
     fn list_replacements(&self, cluster_files: &FileSet) -> Result<Vec<Replacement>> {
@@ -136,7 +152,28 @@ impl UserFiles {
             let path = self.node_directory.join(BASELINE_FILE_NAME);
             path.exists().then(|| fs::remove_file(&path)).transpose().with_path(&path)?;
         }
+        let mut baseline = baseline.map(|baseline| baseline.digests);
+        if let Some(digests) = &mut baseline {
+            digests.retain(|path, _| {
+                local_digests.contains_key(path) || !REQUIRED_PATHS.contains(&&path[..])
+            });
+        }
         Ok(plan_merge(baseline.as_ref(), &local_digests, &compute_digests(cluster_files)))
+    }
+
+    /// Adds this node's own `ALTER SYSTEM` changes to the cluster's file in `staging_directory`.
+    fn add_local_settings(&self, staging_directory: &Path) -> Result<()> {
+        let path = staging_directory.join(AUTO_CONFIGURATION_PATH);
+        let local_path = self.data_directory.join(AUTO_CONFIGURATION_PATH);
+        if let Some(baseline) = self.read_baseline()?
+            && !(path.is_symlink() || local_path.is_symlink())
+            && let [Ok(local), Ok(cluster)] = [&local_path, &path].map(fs::read_to_string)
+        {
+            let text =
+                auto_configuration::merge_settings(&baseline.auto_configuration, &local, &cluster);
+            fs::write(&path, text).with_path(&path)?;
+        }
+        Ok(())
     }
 
     /// Saves a conflicting local file, and removes it unless a rename can replace it atomically.
