@@ -203,14 +203,16 @@ impl Session {
 
     async fn send_entry(&self, request_id: u64, call: &ControlCall) -> Result<(), ServiceError> {
         let FetchEntry { index } = call.parse_params()?;
-        match repair::fetch_local_entry(&self.subscriptions.handle, index).await {
-            Ok(Some(entry)) => {
-                self.send_frame(FrameKind::Replication, request_id, |body| entry.encode(body))
+        match repair::fetch_local_entries(&self.subscriptions.handle, index).await {
+            Ok(entries) if !entries.is_empty() => {
+                self.send_frame(FrameKind::Replication, request_id, |body| {
+                    entries.iter().for_each(|entry| entry.encode(body))
+                })
             }
             Err(ReadError::Trimmed { log_start }) => {
                 self.answer_call(request_id, call, |_: FetchEntry| Ok(log_start))
             }
-            Ok(None) => return Err(ServiceError::unavailable(format!("entry {index} is unknown"))),
+            Ok(_) => return Err(ServiceError::unavailable(format!("entry {index} is unknown"))),
             Err(error) => return Err(error.into()),
         }
         Ok(())

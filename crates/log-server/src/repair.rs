@@ -8,14 +8,19 @@ use surgepage_log::storage::{DamagedEntry, ReadError, ReadStart};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::FetchEntry;
+use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_transport::{TransportError, parse_reply};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::LogHandle;
 use crate::peer::connect_to_peer;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+const FETCH_BYTES: usize = 1 << 20;
+
+const UNREPAIRED_PROBLEM: &str = "log_entry_damaged";
 
 /// The scrub's read rate. It covers a whole burst's log, 420 GB, in about a day.
 const SCRUB_BYTES_PER_SECOND: f64 = 5e6;
@@ -33,6 +38,7 @@ pub(crate) async fn repair_entry(handle: &LogHandle, damage: DamagedEntry) -> bo
         match copy_entry(handle, peer, damage).await {
             Ok(()) => {
                 handle.0.gauges.repair_count.fetch_add(1, Relaxed);
+                handle.0.disk_problems.clear_problem(UNREPAIRED_PROBLEM);
                 tracing::warn!(index, %peer, "repaired a damaged log entry");
                 return true;
             }
@@ -41,6 +47,12 @@ pub(crate) async fn repair_entry(handle: &LogHandle, damage: DamagedEntry) -> bo
             }
         }
     }
+    let cause = format!("{}, and no other replica has supplied a copy", ReadError::Damaged(damage));
+    handle.0.disk_problems.set_problem(Problem::new(
+        UNREPAIRED_PROBLEM,
+        Impact::NodeUnavailable,
+        cause,
+    ));
     false
 }
 
@@ -60,37 +72,57 @@ async fn copy_entry(
         handle.0.storage.advance_log_start(log_start);
         return Ok(());
     }
-    let entry = Entry::decode(&mut frame.body, 0)?;
+    let mut entries = Vec::new();
+    while !frame.body.is_empty() {
+        entries.push(Entry::decode(&mut frame.body, 0)?);
+    }
+    let last_index = handle.inspect_replica(|replica| replica.get_log().get_stable_index());
+    entries.retain(|entry| entry.end.index <= last_index);
     let write_entry = handle.run_blocking(move |node| {
         let _guard = node.maintenance_lock.lock();
-        node.storage.repair_entry(damage, &entry)
+        node.storage.repair_entries(damage, &entries)
     });
     Ok(write_entry.await?)
 }
 
 /// Answers [`FetchEntry`]. It repairs nothing, so two replicas never wait for each other.
-pub(crate) async fn fetch_local_entry(
+pub(crate) async fn fetch_local_entries(
     handle: &LogHandle,
     index: u64,
-) -> Result<Option<Entry>, ReadError> {
+) -> Result<Vec<Entry>, ReadError> {
     let start = ReadStart::AfterIndex(index.saturating_sub(1));
-    let entries = match handle.inspect_replica(|replica| replica.get_log().read_committed(start, 1))
-    {
-        Some(entries) => entries,
-        None => handle.run_blocking(move |node| node.storage.read_entries(start, index)).await?,
-    };
-    Ok(entries.into_iter().find(|entry| entry.end.index == index))
+    let (cached_entries, last_index) = handle.inspect_replica(|replica| {
+        (replica.get_log().read_committed(start, FETCH_BYTES), replica.get_log().get_stable_index())
+    });
+    match cached_entries {
+        Some(entries) => Ok(entries),
+        None => handle.run_blocking(move |node| node.storage.read_entries(start, last_index)).await,
+    }
 }
 
 /// Reads every header, and every committed entry that is not being written, again and again.
 pub(crate) async fn run_scrub(handle: LogHandle) {
     sleep(SCRUB_START_DELAY).await;
     loop {
-        if let Err(error) = scrub_log(&handle).await {
-            tracing::error!(%error, "the scrub of the log failed");
+        let failure_count = count_failed_repairs(&handle);
+        match scrub_log(&handle).await {
+            Err(error) => tracing::error!(%error, "the scrub of the log failed"),
+            Ok(()) if count_failed_repairs(&handle) <= failure_count => {
+                handle.0.disk_problems.clear_problem(UNREPAIRED_PROBLEM)
+            }
+            Ok(()) => {}
         }
-        sleep(SCRUB_INTERVAL).await;
+        // After a failed repair, the next scrub starts early.
+        let next_scrub_time = Instant::now() + SCRUB_INTERVAL;
+        while Instant::now() < next_scrub_time && count_failed_repairs(&handle) <= failure_count {
+            sleep(SCRUB_START_DELAY).await;
+        }
     }
+}
+
+fn count_failed_repairs(handle: &LogHandle) -> u64 {
+    let gauges = &handle.0.gauges;
+    gauges.damage_count.load(Relaxed).saturating_sub(gauges.repair_count.load(Relaxed))
 }
 
 async fn scrub_log(handle: &LogHandle) -> Result<(), ReadError> {

@@ -22,6 +22,9 @@ use crate::{ReplicaId, ServerId};
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
+/// Positions stay below this, so that no arithmetic on them overflows.
+pub const MAX_LOG_END: Position = Position(u64::MAX - (1 << 32));
+
 /// The size of a CPU affinity mask.
 const MAX_CPU_COUNT: usize = 1024;
 
@@ -242,6 +245,9 @@ impl ClusterConfig {
         }
         if !(1..=65536).contains(&self.shard_count) {
             return Err(format!("shard_count is {}, outside 1..=65536", self.shard_count));
+        }
+        if self.start_position > MAX_LOG_END {
+            return Err(format!("start_position is {}, above {MAX_LOG_END}", self.start_position));
         }
         if let Some(size) = self.max_log_size.filter(|size| *size < ByteSize::mib(192)) {
             return Err(format!("max_log_size is {size}, below the minimum of 192 MiB"));

@@ -182,7 +182,11 @@ impl Cluster {
         let replies: Vec<_> = processes.map(|peer| peer.read_committed(start)).collect();
         let process = self.replicas[index].process.as_ref().expect("the process is running");
         let is_repaired = replies.into_iter().any(|reply| match reply.as_deref() {
-            Ok([entry, ..]) => process.storage.repair_entry(damage, entry).is_ok(),
+            Ok(entries) => {
+                let last_index = process.replica.get_log().get_stable_index();
+                let entry_count = entries.partition_point(|entry| entry.end.index <= last_index);
+                process.storage.repair_entries(damage, &entries[..entry_count]).is_ok()
+            }
             Err(ReadError::Trimmed { log_start }) if start.is_before(*log_start) => {
                 process
                     .storage

@@ -11,6 +11,7 @@ use surgepage_controller::pushback::{Admission, TRUNCATION_RESERVE_BYTES, WriteL
 use surgepage_format::{
     PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
 };
+pub(super) use surgepage_protocol::config::MAX_LOG_END;
 use surgepage_protocol::message::{Append, Appended};
 use surgepage_protocol::{ServiceError, WriterId};
 
@@ -26,9 +27,6 @@ const MAX_BACKLOG_BYTES: usize = 256 << 20;
 const APPEND_OVERHEAD_BYTES: usize = 4096;
 
 const BACKLOG_RETRY_MICROS: u64 = 20_000;
-
-/// Positions stay below this, so that no arithmetic on them overflows.
-pub(super) const MAX_LOG_END: Position = Position(u64::MAX - (1 << 32));
 
 pub(super) struct AppendAdmission {
     format: Arc<dyn RecordFormat>,

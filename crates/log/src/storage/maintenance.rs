@@ -72,23 +72,32 @@ impl LogStorage {
         Ok(true)
     }
 
-    /// Overwrites a damaged entry with another replica's copy.
-    pub fn repair_entry(&self, damage: DamagedEntry, entry: &Entry) -> io::Result<()> {
+    /// Overwrites a damaged entry, and those after it in its segment, with another replica's copies.
+    /// All of `entries` must be committed and durable on this replica.
+    pub fn repair_entries(&self, damage: DamagedEntry, entries: &[Entry]) -> io::Result<()> {
         let DamagedEntry(cursor) = damage;
-        if !entry.follows_point(cursor.location.previous) {
-            let reason =
-                format!("entry {:?} does not follow {:?}", entry.end, cursor.location.previous);
+        let (mut previous, mut bytes) = (cursor.location.previous, Vec::new());
+        // The writer may be rewriting the last block of the newest segment.
+        let last_index =
+            if cursor.last_index == u64::MAX { damage.get_index() } else { cursor.last_index };
+        for entry in entries {
+            if entry.follows_point(previous) && entry.end.index <= last_index {
+                let (checksum, content) = entry.get_masked_parts(cursor.checksum_mask);
+                bytes.extend(checksum.iter().chain(content));
+                previous = entry.end;
+            }
+        }
+        if bytes.is_empty() {
+            let reason = format!("no copied entry follows {previous:?}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
         if self.lock_catalog().find_cursor_segment(&cursor).is_some() {
-            let (start, end) =
-                (cursor.location.offset, cursor.location.offset + entry.get_byte_count());
+            let (start, end) = (cursor.location.offset, cursor.location.offset + bytes.len());
             let block_start = start - start % BLOCK_BYTES;
             let prefix = self.disk.read_bytes(cursor.file, block_start, start - block_start)?;
             let suffix =
                 self.disk.read_bytes(cursor.file, end, end.next_multiple_of(BLOCK_BYTES) - end)?;
-            let (checksum, content) = entry.get_masked_parts(cursor.checksum_mask);
-            self.write_durably(cursor.file, block_start, &[&prefix, &checksum, content, &suffix])?;
+            self.write_durably(cursor.file, block_start, &[&prefix, &bytes, &suffix])?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use serde_json::json;
 use surgepage_client::ClusterStatus;
+use surgepage_protocol::control::problem::Impact;
 use surgepage_protocol::duration::parse_duration;
 use surgepage_protocol::{NodeId, WorkerId};
 
@@ -65,6 +66,9 @@ fn check_log_majority(cluster: &ClusterStatus, stopping: &[NodeId]) -> Result<()
         .filter(|status| !stopping.contains(&NodeId::LogReplica(status.id)))
         .filter(|status| status.leader == Some(leader.id) && status.is_current)
         .filter(|status| !status.is_recovering && !status.is_disk_full)
+        .filter(|status| {
+            status.problems.iter().all(|problem| problem.impact != Impact::NodeUnavailable)
+        })
         .count();
     let majority = cluster.log_replicas.len() / 2 + 1;
     if remaining_count < majority {

@@ -2,12 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use surgepage_client::SavedBatch;
 use surgepage_local_cluster::{LocalClusterError, NodeId};
 use surgepage_log_server::get_mark_path;
 use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::log::ReplicaStatus;
 
 use super::backup::ClusterBackup;
 use super::{Damage, Outcome, Row, Scenario, check_damage_table};
@@ -152,6 +154,35 @@ async fn replicas_rebuilt_after_the_loss_of_an_oldest_segment_hold_the_whole_log
         cluster.start_all_replicas().await;
     }
     for id in cluster.list_replicas() {
+        cluster.assert_replica_holds(id, &scenario.batches).await;
+    }
+}
+
+#[tokio::test]
+async fn entry_that_no_replica_can_repair_is_reported_until_one_can() {
+    let scenario = LogReplicaScenario::start(3, 36).await;
+    let (cluster, backup) = (&scenario.cluster, ClusterBackup::create(&scenario.cluster));
+    let find_path = |id| OLDEST_SEGMENT.find_files(&cluster.get_data_directory(id)).remove(0);
+    for id in cluster.list_replicas() {
+        let file = File::options().write(true).open(find_path(id)).unwrap();
+        file.write_all_at(b"damage", 500_000).unwrap();
+    }
+    cluster.start_all_replicas().await;
+    let has_problem = |status: &ReplicaStatus| {
+        status.problems.iter().any(|problem| problem.cause.contains(".segment is damaged"))
+    };
+    for id in cluster.list_replicas() {
+        cluster.wait_for_status(id, "reports the damage", has_problem).await;
+    }
+    let output = cluster.run_command(&["ok-to-stop", "log-replica:1"]);
+    assert!(output.stdout.contains("healthy replicas, but would have 0"), "{output:?}");
+
+    cluster.kill_replica(DAMAGED_REPLICA);
+    let path = find_path(DAMAGED_REPLICA);
+    fs::copy(backup.map_path(&path), path).unwrap();
+    cluster.start_all_replicas().await;
+    for id in cluster.list_replicas() {
+        cluster.wait_for_status(id, "is repaired", |status| !has_problem(status)).await;
         cluster.assert_replica_holds(id, &scenario.batches).await;
     }
 }

@@ -128,6 +128,7 @@ fn check_config_refuses_what_a_node_would_refuse_or_ignore() {
         ("/archive/upload_interval", "0s".into(), "archive.upload_interval is 0s"),
         ("/archive/url", "s3://".into(), "names no bucket"),
         ("/history", "18446744073709551615s 1000000000ns".into(), "not a duration"),
+        ("/start_position", u64::MAX.into(), "start_position is"),
         ("/max_lease_lag", 0.into(), "max_lease_lag is 0"),
         ("/log_replica/0/metrics_address", "nonsense".into(), "is not HOST:PORT"),
         ("/log_replica/0/metrics_address", "0.0.0.0:9400".into(), "needs a [tls] table"),
