@@ -10,8 +10,8 @@ use std::{fs, io};
 
 use crate::agent::send_request;
 use crate::message::{AUTO_CONFIGURATION_PATH, FileChange, Request};
-use crate::slot_state::SlotState;
-use crate::{libc, postgres};
+use crate::slot_state::{SLOT_DIRECTORY, SlotState};
+use crate::{libc, postgres, reader_xmin, slots};
 
 unsafe extern "C" {
     static IsUnderPostmaster: bool;
@@ -57,6 +57,11 @@ unsafe extern "C" fn rename(source: *const c_char, target: *const c_char) -> c_i
     // SAFETY: guaranteed by the caller.
     let [source_path, target_path] =
         [source, target].map(|path| unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default());
+    if source_path.starts_with(SLOT_DIRECTORY) {
+        // A process saves a slot before it releases it.
+        reader_xmin::protect_worker_flags();
+        slots::check_slot_creation(source_path);
+    }
     let Some(change) = classify_rename(source_path, target_path) else {
         return rename_path(source, target);
     };

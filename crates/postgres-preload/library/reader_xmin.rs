@@ -3,6 +3,7 @@
 //! The heartbeat worker advertises it as its own, as a WAL sender without a slot does for a standby.
 //! It therefore needs no replication slot, and appears in `pg_stat_activity`.
 
+use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -14,11 +15,15 @@ use crate::shared::get_shared_state;
 struct Process {
     _links_and_xid: [u8; 56],
     xmin: u32,
-    _identity_and_locks: [u8; 88],
+    _id: c_int,
+    array_index: c_int,
+    _identity_and_locks: [u8; 80],
     status_flags: u8,
 }
 
 unsafe extern "C" {
+    static MaxBackends: c_int;
+    static max_prepared_xacts: c_int;
     static mut MyProc: *mut Process;
     fn InitProcessPhase2();
     fn pgstat_beinit();
@@ -37,6 +42,20 @@ pub fn register_process() {
         pgstat_beinit();
         pgstat_bestart_initial();
         pgstat_bestart_final();
+    }
+}
+
+/// Releasing a slot overwrites the flags at the caller's index in the process array. The startup
+/// process and the checkpointer are not in the array and have index 0, which can be the heartbeat
+/// worker's. This gives them an unused index.
+pub fn protect_worker_flags() {
+    const CHECKPOINTER_BACKEND: c_int = 11;
+    // SAFETY: the array of flags also has room for auxiliary processes, and nothing else uses their
+    // index.
+    unsafe {
+        if postgres::is_startup_process() || postgres::MyBackendType == CHECKPOINTER_BACKEND {
+            (*MyProc).array_index = MaxBackends + max_prepared_xacts;
+        }
     }
 }
 

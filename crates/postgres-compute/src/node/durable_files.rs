@@ -17,6 +17,7 @@ use tokio::sync::{Mutex, watch};
 use super::NodeContext;
 use super::configuration_check::{ConfigurationChecker, is_configuration_file};
 use super::postmaster::Launcher;
+use super::slot_limits::check_slots;
 use super::user_files::UserFiles;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{
@@ -87,8 +88,9 @@ pub async fn load_state(store: &MetadataStore, snapshot: &Snapshot) -> Result<Du
 pub async fn take_over(context: &NodeContext) -> Result<Position> {
     let NodeContext { store, data_directory, durable_files, .. } = context;
     let mut published = durable_files.published.lock().await;
-    // An unreadable state is refused before the fence.
-    load_state(store, &store.load_snapshot(Position::MAX).await?).await?;
+    // A state that the node cannot use is refused before the fence.
+    let state = load_state(store, &store.load_snapshot(Position::MAX).await?).await?;
+    check_slots(context, &state.replication_files).await?;
     let predecessor = store.find_last_primary().await?;
     let (log_end, writer) = context.flusher.open_writer(context).await?;
     let primary = store.register_primary(predecessor, writer).await?;

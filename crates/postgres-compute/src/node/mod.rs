@@ -17,6 +17,7 @@ mod primary_lease;
 mod promotion;
 mod publisher;
 mod service;
+mod slot_limits;
 mod user_files;
 mod wal_history;
 
@@ -42,6 +43,7 @@ use self::lease::ReaderLease;
 use self::postmaster::{Launcher, Postmaster};
 use self::publisher::Publisher;
 use self::service::Heartbeat;
+use self::slot_limits::SlotLimits;
 use self::user_files::UserFiles;
 use crate::error::{Result, refuse};
 use crate::replication::sender::Feedback;
@@ -82,6 +84,7 @@ struct NodeContext {
     flusher: WalFlusher,
     durable_files: DurableFiles,
     publisher: Mutex<Publisher>,
+    slot_limits: SlotLimits,
     heartbeat: watch::Sender<Heartbeat>,
     /// The last phase for which `pg_wal` has the retained segments that the node waits for.
     restored_wal_phase: watch::Sender<ServerPhase>,
@@ -141,6 +144,7 @@ impl ComputeNode {
             flusher,
             durable_files: DurableFiles::new(user_files, launcher.clone())?,
             publisher: Publisher::new(&snapshot.files).into(),
+            slot_limits: SlotLimits::query(&launcher)?,
             heartbeat,
             restored_wal_phase,
         });

@@ -116,12 +116,7 @@ impl Launcher {
 
     /// Raises each of the settings in `minimums` that is configured lower.
     pub fn raise_settings(&mut self, minimums: [(&str, u32); 5]) -> Result<()> {
-        let values = std::thread::scope(|scope| {
-            let launcher = &*self;
-            let queries =
-                minimums.map(|(name, _)| scope.spawn(move || launcher.query_setting(name)));
-            queries.map(|query| query.join().expect("a query does not panic"))
-        });
+        let values = self.query_settings(minimums.map(|(name, _)| name));
         for ((name, minimum), value) in minimums.into_iter().zip(values) {
             if value?.parse().is_ok_and(|value: u32| value < minimum) {
                 self.settings.push(format!("{name}={minimum}"));
@@ -142,6 +137,17 @@ impl Launcher {
         let child = tokio::process::Command::from(command).spawn()?;
         let id = Pid::from_raw(child.id().expect("the child has not been awaited").cast_signed());
         Ok(Postmaster { child, id })
+    }
+
+    /// Returns the values with which the server would start now.
+    pub fn query_settings<const COUNT: usize>(
+        &self,
+        names: [&str; COUNT],
+    ) -> [Result<String>; COUNT] {
+        std::thread::scope(|scope| {
+            let queries = names.map(|name| scope.spawn(move || self.query_setting(name)));
+            queries.map(|query| query.join().expect("a query does not panic"))
+        })
     }
 
     fn query_setting(&self, name: &str) -> Result<String> {

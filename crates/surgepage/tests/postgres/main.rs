@@ -13,3 +13,4 @@ mod retention;
 mod stream;
 mod stream_continuity;
 mod suites;
+mod wal_consumers;

@@ -1,0 +1,57 @@
+//! Checks that a node can load the primary's replication slots. PostgreSQL would find out only after
+//! the previous primary is fenced, and then stop.
+
+use surgepage_postgres_preload::slot_state::{SlotState, read_slots};
+
+use super::NodeContext;
+use super::postmaster::Launcher;
+use crate::error::{Result, WithPath, refuse};
+use crate::snapshot::FileSet;
+
+/// The settings that limit slots. They are constant while the server runs.
+pub struct SlotLimits {
+    max_slot_count: usize,
+    allows_logical_slots: bool,
+}
+
+impl SlotLimits {
+    pub fn query(launcher: &Launcher) -> Result<Self> {
+        let [slot_count, wal_level] =
+            launcher.query_settings(["max_replication_slots", "wal_level"]);
+        Ok(Self {
+            max_slot_count: slot_count?.parse().map_err(std::io::Error::other)?,
+            allows_logical_slots: wal_level? == "logical",
+        })
+    }
+}
+
+/// Fails unless the slots in `replication_files` fit beside the node's temporary slots.
+pub async fn check_slots(context: &NodeContext, replication_files: &FileSet) -> Result<()> {
+    let SlotLimits { max_slot_count, allows_logical_slots } = context.slot_limits;
+    let mut slots = read_slots(&context.data_directory).with_path(&context.data_directory)?;
+    slots.retain(|slot| !slot.is_persistent());
+    for (path, contents) in replication_files.iter().filter(|(path, _)| path.ends_with("/state")) {
+        let Some(slot) = SlotState::decode(&context.store.read_file(contents).await?) else {
+            refuse!("the archived file {path} is not the state of a replication slot");
+        };
+        let name = slot.get_name();
+        if slot.is_logical() && !allows_logical_slots {
+            refuse!(
+                "the logical replication slot {name:?} exists: start the node with wal_level = logical"
+            );
+        }
+        if slots.iter().any(|slot| slot.get_name() == name) {
+            refuse!(
+                "the temporary replication slot {name:?} has the name of a slot of the primary: drop it"
+            );
+        }
+        slots.push(slot);
+    }
+    if slots.len() > max_slot_count {
+        refuse!(
+            "the node has max_replication_slots = {max_slot_count}: start it with at least {}",
+            slots.len()
+        );
+    }
+    Ok(())
+}
