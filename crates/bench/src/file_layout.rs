@@ -39,8 +39,8 @@ fn estimate_file_bytes(workload: &Workload, config: &ClusterConfig) -> [(StoreFi
     let pending_bytes = (copies * config.max_apply_lag.as_u64() as f64).min(record_bytes);
     [
         (StoreFile::Images, image_bytes),
-        (StoreFile::Journal, record_bytes + pending_bytes),
-        (StoreFile::History, record_bytes),
+        (StoreFile::Runs, record_bytes + pending_bytes),
+        (StoreFile::Journal, record_bytes),
     ]
 }
 

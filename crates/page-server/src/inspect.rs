@@ -4,13 +4,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::Serialize;
-use surgepage_disk::{DataDirectory, DiskFile};
+use surgepage_disk::DataDirectory;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::{ServerId, WorkerId};
 use surgepage_store::{ShardState, Store, StoreConfig, StoreOwner};
 
 use crate::ServerError;
-use crate::layout::{FORMAT_VERSION, ServerMetadata, StoreFiles, get_store_path};
+use crate::layout::{FORMAT_VERSION, ServerMetadata, get_store_path};
+use crate::store_files::read_store;
 
 /// What a page server's files hold.
 #[derive(Clone, Debug, Serialize)]
@@ -69,8 +70,7 @@ pub fn inspect_server(
         let path = get_store_path(directory.get_path(), worker_index);
         let worker = WorkerId { server: ServerId(server), index: worker_index };
         let owner = StoreOwner { cluster_id: identity.cluster_id, worker };
-        let store = StoreFiles::open(&path, DiskFile::open_read_only)?
-            .read_store(StoreConfig { owner, ..config }, format.clone())
+        let store = read_store(&path, StoreConfig { owner, ..config }, format.clone())
             .map_err(|error| ServerError::Open { path, error })?;
         workers.push(inspect_store(store));
     }
@@ -84,7 +84,7 @@ pub fn inspect_server(
     })
 }
 
-fn inspect_store(mut store: Store) -> WorkerInspection {
+fn inspect_store(store: Store) -> WorkerInspection {
     let (positions, usage) = (store.get_positions(), store.get_usage());
     let states = store.list_shards().0.into_iter().map(|shard| store.get_shard_state(shard));
     WorkerInspection {

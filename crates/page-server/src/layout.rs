@@ -1,15 +1,12 @@
 //! The contents of a page server's data directory: `server.toml` and one store for each worker.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use surgepage_disk::{AlignedBuffer, DataDirectory, DiskFile, Identity, Operation, sync_directory};
-use surgepage_format::RecordFormat;
+use surgepage_disk::{DataDirectory, Identity};
 use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_store::{MANIFEST_FILE_BYTES, OpenError, Store, StoreConfig, StoreFile};
 
 use crate::ServerError;
 
@@ -86,92 +83,4 @@ pub(crate) fn open_data_directory(
 /// Returns the directory of a worker's store in its server's `data_directory`.
 pub fn get_store_path(data_directory: &Path, worker_index: u16) -> PathBuf {
     data_directory.join(format!("worker-{worker_index}"))
-}
-
-/// The open files of one store.
-pub(crate) struct StoreFiles(Vec<DiskFile>);
-
-impl StoreFiles {
-    pub fn open(path: &Path, open_file: fn(&Path) -> io::Result<DiskFile>) -> io::Result<Self> {
-        let files = StoreFile::ALL.iter().map(|file| open_file(&path.join(file.get_name())));
-        Ok(Self(files.collect::<io::Result<_>>()?))
-    }
-
-    pub fn get_file(&self, file: StoreFile) -> &DiskFile {
-        &self.0[file as usize]
-    }
-
-    /// Recovers the store's last commit. It blocks.
-    pub fn read_store(
-        &self,
-        config: StoreConfig,
-        format: Arc<dyn RecordFormat>,
-    ) -> Result<Store, OpenError> {
-        let store = Store::open(config, format, |file, offset, buffer| {
-            self.get_file(file).run_operation(Operation::Read, offset, buffer)
-        })?;
-        for file in StoreFile::ALL {
-            let (name, min_bytes) = (file.get_name(), store.compute_min_file_bytes(file));
-            let byte_count = self.get_file(file).get_length()?;
-            if byte_count < min_bytes {
-                return Err(OpenError::Corrupt(format!(
-                    "the file {name} has {byte_count} bytes, but the last commit needs {min_bytes}"
-                )));
-            }
-        }
-        Ok(store)
-    }
-
-    /// Writes the first manifest of `store` if it has none, before any other file gets data.
-    fn initialize_manifest(&self, store: &Store) -> Result<(), OpenError> {
-        let manifest_file = self.get_file(StoreFile::Manifest);
-        let mut buffer = AlignedBuffer::new(MANIFEST_FILE_BYTES);
-        manifest_file.run_operation(Operation::Read, 0, &mut buffer)?;
-        if buffer.iter().any(|byte| *byte != 0) {
-            return Ok(());
-        }
-        for file in StoreFile::ALL {
-            if file != StoreFile::Manifest && self.get_file(file).get_length()? > 0 {
-                return Err(OpenError::Corrupt("the file manifest is missing or empty".to_owned()));
-            }
-        }
-        let (offset, bytes) = store.encode_manifest();
-        buffer.truncate(bytes.len());
-        buffer.copy_from_slice(&bytes);
-        Ok(manifest_file.run_operation(Operation::DurableWrite, offset, &mut buffer)?)
-    }
-}
-
-/// Opens or creates the store at `path` for writing. A corrupt one is renamed and replaced by an
-/// empty one, which the shard loader then fills. The third value is the reason for that.
-pub(crate) fn open_store(
-    path: &Path,
-    config: StoreConfig,
-    format: &Arc<dyn RecordFormat>,
-) -> Result<(Store, StoreFiles, Option<String>), OpenError> {
-    let open_or_create = |rebuild_reason| {
-        fs::create_dir_all(path)?;
-        sync_directory(&path.join(".."))?;
-        let files = StoreFiles::open(path, DiskFile::open)?;
-        files.get_file(StoreFile::Manifest).run_operation(Operation::Sync, 0, &mut [])?;
-        let store = files.read_store(config, format.clone())?;
-        files.initialize_manifest(&store)?;
-        Ok((store, files, rebuild_reason))
-    };
-    match open_or_create(None) {
-        Err(OpenError::Corrupt(reason)) => {
-            let corrupt_path = path.with_extension("corrupt");
-            tracing::error!(
-                reason,
-                moved_to = %corrupt_path.display(),
-                "the store is corrupt and will be rebuilt; delete its old files afterwards"
-            );
-            if fs::exists(&corrupt_path)? {
-                fs::remove_dir_all(&corrupt_path)?;
-            }
-            fs::rename(path, corrupt_path)?;
-            open_or_create(Some(reason))
-        }
-        result => result,
-    }
 }

@@ -12,6 +12,7 @@ mod layout;
 mod memory;
 mod reads;
 mod server;
+mod store_files;
 mod transfer;
 mod worker;
 

@@ -18,7 +18,7 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "repaired entry",
         "snapshot sent",
         "copied page",
-        "journal read",
+        "run read",
         "restart from a checkpoint",
         "corrupt store rebuilt",
         "page checked",

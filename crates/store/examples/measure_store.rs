@@ -20,6 +20,7 @@ use surgepage_format::native::NativeFormat;
 use surgepage_format::{PageId, Position, compute_checksum};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
 use surgepage_protocol::shard::ShardId;
+use surgepage_store::simulated_disk::SimulatedDisk;
 use surgepage_store::{IoKind, ReadKind, ReadReply, ReadRequest, Store, StoreConfig, StoreFile};
 
 const PAGE_COUNT: u32 = 1_830_000;
@@ -51,11 +52,8 @@ struct Driver {
 impl Driver {
     fn new() -> Self {
         let config = StoreConfig::new(SHARD_COUNT, Position(0), MEMORY_LIMIT_BYTES);
-        let mut store = Store::open(config, Arc::new(NativeFormat::default()), |_, _, buffer| {
-            buffer.fill(0);
-            Ok(())
-        })
-        .unwrap();
+        let mut store =
+            SimulatedDisk::default().open_store(config, Arc::new(NativeFormat::default())).unwrap();
         store.set_spare_slot_fraction(0.02);
         store.add_shards([ShardId(0)]);
         store.finish_loading(ShardId(0), Position(0));

@@ -9,17 +9,16 @@ use crate::StoreOwner;
 pub struct StoreConfig {
     /// The only worker that may open the store.
     pub owner: StoreOwner,
-    /// A random number that selects the first journal address of a new store. Addresses salt the
-    /// checksums, so no entry is valid in another store.
-    pub address_seed: u32,
+    /// A random number that salts the journal of a new store, so that it is valid in no other.
+    pub checksum_seed: u32,
     /// The cluster's shard count. Fixed when the store is created.
     pub shard_count: u32,
     /// The received position of a new store.
     pub start_position: Position,
-    /// The memory for the index, the resident journal, the page cache and I/O buffers.
+    /// The memory for the index, pending records, the page cache and I/O buffers.
     pub memory_limit_bytes: u64,
-    /// The size of a journal segment: a power of two, at least 128 KiB. Fixed when the store is
-    /// created. The default is one huge page.
+    /// The unit in which the journal and the runs reuse disk space: a power of two, at least
+    /// 128 KiB. Fixed when the store is created.
     pub segment_bytes: usize,
     /// The image file grows until its free slots are this share of its used ones. More free slots
     /// mean longer sequential writes.
@@ -31,7 +30,7 @@ impl StoreConfig {
     pub fn new(shard_count: u32, start_position: Position, memory_limit_bytes: u64) -> Self {
         Self {
             owner: StoreOwner::default(),
-            address_seed: 0,
+            checksum_seed: 0,
             shard_count,
             start_position,
             memory_limit_bytes,

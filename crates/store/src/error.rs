@@ -3,6 +3,8 @@
 use surgepage_format::Position;
 use surgepage_protocol::DecodeError;
 
+use crate::StoreFile;
+
 /// A store that cannot be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -15,6 +17,16 @@ pub enum OpenError {
     /// The store is intact, but its format version or settings differ. It must be left alone.
     #[error("the page store is incompatible: {0}")]
     Incompatible(String),
+}
+
+impl OpenError {
+    pub(crate) fn from_mismatch(file: StoreFile) -> Self {
+        Self::Corrupt(format!(
+            "the file {} does not match the manifest: one of them is damaged, truncated, outdated \
+             or from another store",
+            file.get_name()
+        ))
+    }
 }
 
 /// A records frame that was refused without any effect.

@@ -1,67 +1,64 @@
-//! Indexing the log: records go to the journal, and nothing is replayed.
+//! Indexing the log: each record goes to the journal and to its page's buffer.
 
 use std::collections::VecDeque;
 
-use surgepage_format::{FileId, MAX_PAGE_RECORD_BYTES, PAGE_SIZE, PageId, Position, Truncation};
+use surgepage_format::{
+    FileId, MAX_PAGE_RECORD_BYTES, PAGE_SIZE, PageId, Position, RedoError, Truncation,
+};
 use surgepage_protocol::DecodeError;
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use crate::cache::Admission;
-use crate::catalog::{Catalog, Content, Ordinal, Pending, Stamp, Update, Version, describe_record};
-use crate::history::MIN_GROUP_RECORDS;
-use crate::journal::{NewEntry, Record};
-use crate::{IngestError, Store};
-
-/// Ingest pauses while this many bytes wait to be written.
-pub(crate) const MAX_UNFINISHED_WRITE_BYTES: usize = 8 << 20;
+use crate::IngestError;
+use crate::catalog::{Catalog, Content, Ordinal, SizeChange, Update, Version};
+use crate::memory::{Admission, MAX_BUFFER_BYTES};
+use crate::pages::Pages;
+use crate::prefetch::prefetch_bytes;
+use crate::record::Record;
+use crate::storage::{RunLifetime, Storage};
 
 /// An initializing record of this size becomes an image at once, so it is written only once.
 const MIN_DIRECT_IMAGE_BYTES: usize = PAGE_SIZE * 3 / 4;
 
-/// The records whose pages are looked up together.
-const BATCH_RECORDS: usize = 128;
+/// From this size on, the buffer of a page without an image is worth replacing with one.
+pub(crate) const MIN_FILLING_BUFFER_BYTES: usize = PAGE_SIZE / 2;
 
-pub(crate) struct IngestState {
+/// The records whose pages are looked up together.
+const BATCH_RECORDS: usize = 64;
+
+/// The end of a buffer that is loaded ahead of an append, which may also move a short buffer.
+const PREFETCHED_BUFFER_BYTES: usize = 192;
+
+pub(crate) struct Ingest {
     pub shard_set_digest: u64,
-    pub present_page_count: u64,
     /// Every truncation after `truncations_start`, oldest first.
     pub truncations: VecDeque<(Position, Truncation)>,
     pub truncations_start: Position,
     /// The page of each record of the current frame.
     page_ids: Vec<PageId>,
+    /// Whether a record has become an image since the writes were last all finished.
+    has_unwritten_images: bool,
 }
 
-impl IngestState {
-    pub fn new(catalog: &Catalog, received: Position) -> Self {
-        let ordinals = 0..catalog.pages.get_stripe_count() * STRIPE_PAGES;
+impl Ingest {
+    pub fn new(pages: &Pages) -> Self {
         Self {
-            shard_set_digest: catalog.summary.list_shards().compute_digest(),
-            present_page_count: ordinals
-                .filter(|ordinal| catalog.pages.is_present(*ordinal))
-                .count() as u64,
+            shard_set_digest: pages.catalog.list_shards().compute_digest(),
             truncations: VecDeque::new(),
-            truncations_start: received,
+            truncations_start: pages.received,
             page_ids: Vec::new(),
+            has_unwritten_images: false,
         }
     }
-}
 
-impl Store {
-    /// Returns whether the disk keeps up. While it does not, more input only costs memory.
-    pub fn can_ingest(&self) -> bool {
-        self.io.unfinished_write_bytes < MAX_UNFINISHED_WRITE_BYTES && !self.is_eviction_overdue()
-    }
-
-    /// Returns the unfinished writes as a fraction of those at which [`Self::can_ingest`] fails.
-    pub fn get_write_buffer_usage(&self) -> f64 {
-        self.io.unfinished_write_bytes as f64 / MAX_UNFINISHED_WRITE_BYTES as f64
-    }
-
-    /// Indexes `frame`, which must start at the received position and cover [`Self::list_shards`].
-    pub fn ingest(&mut self, frame: &RecordsFrame<'_>) -> Result<(), IngestError> {
-        self.prepare_frame(frame)?;
+    pub fn index_frame(
+        &mut self,
+        pages: &mut Pages,
+        frame: &RecordsFrame<'_>,
+    ) -> Result<(), IngestError> {
+        self.prepare_frame(frame, pages.received)?;
+        self.has_unwritten_images &= pages.storage.has_unwritten_images();
         let mut entries = frame.entries;
         let mut record_index = 0;
         let mut ordinals = [None; BATCH_RECORDS];
@@ -69,78 +66,65 @@ impl Store {
             match decode_entry(&mut entries).expect("the frame was validated") {
                 (position, Change::Record(page_id, payload)) => {
                     if record_index % BATCH_RECORDS == 0 {
-                        self.look_up_batch(record_index, &mut ordinals);
+                        pages.shrink_cache();
+                        look_up_pages(pages, &self.page_ids[record_index..], &mut ordinals);
                     }
                     let ordinal = ordinals[record_index % BATCH_RECORDS]
-                        .unwrap_or_else(|| self.find_or_add_page(page_id));
+                        .unwrap_or_else(|| pages.find_or_add_page(page_id));
                     record_index += 1;
-                    self.index_record(ordinal, position, payload);
+                    self.index_record(
+                        pages,
+                        ordinal,
+                        Record::new(&*pages.format, position, payload),
+                    );
                 }
                 (position, Change::Truncation(truncation)) => {
-                    self.ingest.truncations.push_back((position, truncation));
-                    for file in self
-                        .catalog
-                        .summary
-                        .file_sizes
-                        .list_files(truncation.first_file..=truncation.last_file)
-                    {
-                        self.truncate_file(file, truncation.block_count, position);
-                    }
+                    self.truncations.push_back((position, truncation));
+                    start_truncation(pages, position, truncation);
                 }
             }
         }
-        self.counters.records_indexed += record_index as u64;
-        self.received = frame.header.end;
-        self.advance_horizon(frame.header.horizon.min(self.received));
-        if PlantedBug::IgnoreHorizon.is_active() {
-            self.advance_horizon(self.received);
-        }
-        self.enforce_journal_memory_limit();
+        pages.counters.records_indexed += record_index as u64;
+        pages.received = frame.header.end;
+        let ignores_horizon = PlantedBug::IgnoreHorizon.is_active();
+        self.advance_horizon(
+            pages,
+            if ignores_horizon { Position::MAX } else { frame.header.horizon },
+        );
         Ok(())
     }
 
-    /// Gives up the positions before `horizon`, which is at most the received position.
-    pub fn advance_horizon(&mut self, horizon: Position) {
-        self.horizon = self.horizon.max(horizon);
-        self.ingest.truncations_start = self.ingest.truncations_start.max(horizon);
-        while self.ingest.truncations.pop_front_if(|(position, _)| *position <= horizon).is_some() {
-        }
-    }
-
-    /// Finds the pages of the records from `first_index` on, whose cache misses overlap here.
-    fn look_up_batch(&self, first_index: usize, ordinals: &mut [Option<Ordinal>; BATCH_RECORDS]) {
-        let page_ids = &self.ingest.page_ids[first_index..];
-        let ordinals = &mut ordinals[..page_ids.len().min(BATCH_RECORDS)];
-        self.directory.find_pages(page_ids, ordinals);
-        let (table, ordinals) = (&self.catalog.pages, ordinals.iter().flatten().copied());
-        table.prefetch_pages(ordinals.clone());
-        table.prefetch_unused_pages(ordinals.filter(|ordinal| !table.is_active(*ordinal)).count());
+    pub fn advance_horizon(&mut self, pages: &mut Pages, horizon: Position) {
+        let horizon = horizon.min(pages.received);
+        pages.horizon = pages.horizon.max(horizon);
+        self.truncations_start = self.truncations_start.max(horizon);
+        while self.truncations.pop_front_if(|(position, _)| *position <= horizon).is_some() {}
     }
 
     /// Validates `frame` and lists its pages.
-    fn prepare_frame(&mut self, frame: &RecordsFrame<'_>) -> Result<(), IngestError> {
+    fn prepare_frame(
+        &mut self,
+        frame: &RecordsFrame<'_>,
+        received: Position,
+    ) -> Result<(), IngestError> {
         let header = frame.header;
-        if header.start != self.received || header.end < header.start {
-            return Err(IngestError::Gap {
-                start: header.start,
-                end: header.end,
-                received: self.received,
-            });
+        if header.start != received || header.end < header.start {
+            return Err(IngestError::Gap { start: header.start, end: header.end, received });
         }
-        if header.shard_set_digest != self.ingest.shard_set_digest {
+        if header.shard_set_digest != self.shard_set_digest {
             return Err(IngestError::WrongShardSet {
                 frame_digest: header.shard_set_digest,
-                store_digest: self.ingest.shard_set_digest,
+                store_digest: self.shard_set_digest,
             });
         }
-        self.ingest.page_ids.clear();
+        self.page_ids.clear();
         let mut entries = frame.entries;
         let mut min_position = header.start + 1;
         while !entries.is_empty() {
             let (position, change) = decode_entry(&mut entries)?;
             let is_well_formed = match change {
                 Change::Record(page_id, payload) => {
-                    self.ingest.page_ids.push(page_id);
+                    self.page_ids.push(page_id);
                     payload.len() <= MAX_PAGE_RECORD_BYTES
                 }
                 Change::Truncation(truncation) => truncation.first_file <= truncation.last_file,
@@ -158,120 +142,143 @@ impl Store {
     }
 
     #[inline]
-    fn index_record(&mut self, ordinal: Ordinal, position: Position, payload: &[u8]) {
-        let page = self.catalog.pages.activate_page(ordinal);
-        let (previous, anchor_distance) = (page.head.last_record, page.anchor_distance);
-        let has_short_chain = page.pending.length.record_count < MIN_GROUP_RECORDS as u64;
-        let starts_chain = page.pending.is_empty();
+    fn index_record(&mut self, pages: &mut Pages, ordinal: Ordinal, record: Record<'_>) {
+        pages.apply_truncations(ordinal);
+        let limit_nanos = pages.backlog.get_version_spacing_nanos();
+        let page = pages.catalog.table.activate_page(ordinal);
+        let (buffer_bytes, is_repeated) =
+            (page.buffer.get_length(), record.position <= page.newest);
+        let has_short_chain = page.pending_cost_nanos < limit_nanos.into();
+        // Urgent replay usually takes the buffer first. Otherwise each run becomes one version.
+        let is_buffer_full = page.buffer_cost_nanos >= limit_nanos + limit_nanos / 2
+            || buffer_bytes + record.get_encoded_bytes() > MAX_BUFFER_BYTES;
         if !page.is_present() {
-            self.count_new_page(ordinal, position);
+            extend_file(pages, ordinal, record.position);
         }
-        let traits = describe_record(&*self.format, payload);
-        self.counters.indexed_cost_nanos += u64::from(traits.cost_nanos);
+        pages.counters.indexed_cost_nanos += u64::from(record.get_cost_nanos());
         // A longer chain needs its replay, which keeps reads at its positions cheap.
-        if traits.initializes_page && payload.len() >= MIN_DIRECT_IMAGE_BYTES && has_short_chain {
-            return self.write_record_as_image(ordinal, position, payload);
+        let is_image = record.initializes_page() && record.payload.len() >= MIN_DIRECT_IMAGE_BYTES;
+        if is_repeated || (is_image && has_short_chain) {
+            self.has_unwritten_images = true;
+            return write_record_as_image(pages, ordinal, record, is_repeated);
         }
-        if starts_chain && !traits.initializes_page {
-            self.cache_unwritten_base(ordinal);
+        if is_buffer_full {
+            pages.spill_buffer(ordinal, RunLifetime::UntilHorizon);
+        } else if buffer_bytes == 0 && self.has_unwritten_images && !record.initializes_page() {
+            cache_unwritten_base(pages, ordinal);
         }
-        let record = Record { position, previous, ordinal, anchor_distance, payload };
-        let address = NewEntry::with_record(&record, |entry| self.append_to_journal(entry));
-        self.journal.get_last_segment_mut().info.last_position = position;
-        let page = self.catalog.pages.activate_page(ordinal);
-        page.add_record(Stamp { position, last_record: address }, traits.cost_nanos);
-        self.replay.pending_cost_nanos += u64::from(traits.cost_nanos);
-        self.replay.enqueue_page(ordinal, page, position);
-    }
-
-    /// Caches the latest image of a page that changes before that image is on disk, which spares its
-    /// replay a disk read. Most of PostgreSQL's full-page images are followed by such a change.
-    fn cache_unwritten_base(&mut self, ordinal: Ordinal) {
-        let Version { stamp, content, .. } = self.catalog.pages.activate_page(ordinal).latest;
-        if let Some(image) =
-            content.get_slot().and_then(|slot| self.images.get_unwritten_image(slot))
+        pages.storage.journal.append_record(ordinal, &record, &mut pages.storage.io);
+        let page = pages.catalog.add_record(ordinal, &record);
+        pages.backlog.enqueue_page(page, record.position);
+        if (buffer_bytes + 1..=page.buffer.get_length()).contains(&MIN_FILLING_BUFFER_BYTES)
+            && page.latest.content == Content::ABSENT
         {
-            let (table, regions) = (&mut self.catalog.pages, &mut self.regions);
-            self.cache.offer_page(ordinal, (stamp, image), Admission::Always, table, regions);
+            pages.backlog.filling_pages.push_back((record.position, ordinal));
         }
     }
+}
 
-    fn write_record_as_image(&mut self, ordinal: Ordinal, position: Position, payload: &[u8]) {
-        let mut image = self.io.take_page_buffer();
-        image.fill(0);
-        let page_id = self.catalog.pages.get_page_id(ordinal);
-        let content =
-            match self.format.apply_record(page_id, position, payload, image.as_page_mut()) {
-                Ok(()) => self.images.write_image(image.as_page(), &mut self.io),
-                Err(error) => {
-                    self.count_redo_failure(page_id, position, error);
-                    Content::RedoFailed
-                }
+/// Finds the first of `page_ids`, whose cache misses overlap here.
+fn look_up_pages(
+    pages: &Pages,
+    page_ids: &[PageId],
+    ordinals: &mut [Option<Ordinal>; BATCH_RECORDS],
+) {
+    let ordinals = &mut ordinals[..page_ids.len().min(BATCH_RECORDS)];
+    pages.directory.find_pages(page_ids, ordinals);
+    let (table, ordinals) = (&pages.catalog.table, ordinals.iter().flatten().copied());
+    ordinals.clone().for_each(|ordinal| table.prefetch_stripe(ordinal));
+    table.prefetch_pages(ordinals.clone());
+    table.prefetch_unused_pages(
+        ordinals.clone().filter(|ordinal| !table.is_active(*ordinal)).count(),
+    );
+    for page in ordinals.filter_map(|ordinal| table.get_active(ordinal)) {
+        let records = pages.catalog.get_buffered_records(page);
+        prefetch_bytes(&records[records.len().saturating_sub(PREFETCHED_BUFFER_BYTES + 1)..]);
+    }
+}
+
+/// Caches the latest image of a page that changes before that image is on disk, which spares its
+/// replay a disk read. Most of PostgreSQL's full-page images are followed by such a change.
+fn cache_unwritten_base(pages: &mut Pages, ordinal: Ordinal) {
+    let (Catalog { table, arena, .. }, Storage { images, io, .. }) =
+        (&mut pages.catalog, &pages.storage);
+    let Version { position, content } = table.activate_page(ordinal).latest;
+    if let Some(image) = content.get_slot().and_then(|slot| images.get_unwritten_image(slot, io)) {
+        pages.cache.offer_page(ordinal, (position, image), Admission::Always, table, arena);
+    }
+}
+
+/// A record that `is_repeated` is the page's second change at its position, and fails in redo.
+fn write_record_as_image(
+    pages: &mut Pages,
+    ordinal: Ordinal,
+    record: Record<'_>,
+    is_repeated: bool,
+) {
+    let (page_id, position) = (pages.catalog.table.get_page_id(ordinal), record.position);
+    let mut image = pages.storage.io.take_zeroed_page();
+    let result = if is_repeated {
+        Err(RedoError("the page has another change at this position".to_owned()))
+    } else {
+        pages.format.apply_record(page_id, position, record.payload, image.as_page_mut())
+    };
+    let content = match result {
+        Ok(()) => pages.write_image(image.as_page()),
+        Err(error) => {
+            pages.count_redo_failure(page_id, position, error);
+            Content::REDO_FAILED
+        }
+    };
+    pages.storage.io.recycle_buffer(image);
+    pages.supersede_page(ordinal, Version { position, content });
+}
+
+/// Accounts for a page that becomes present at `position`.
+fn extend_file(pages: &mut Pages, ordinal: Ordinal, position: Position) {
+    let PageId { file, block } = pages.catalog.table.get_page_id(ordinal);
+    let change = SizeChange { block_count: u64::from(block) + 1, is_shrinking: false };
+    if change.block_count > pages.catalog.file_sizes.get_size(file, Position::MAX) {
+        pages.update_catalog(Update::SetFileSize { file: file.0, position, change });
+    }
+}
+
+/// Sets the size of each file that shrinks. Maintenance removes its pages.
+pub(crate) fn start_truncation(pages: &mut Pages, position: Position, truncation: Truncation) {
+    let Truncation { first_file, last_file, block_count } = truncation;
+    let mut next_file = Some(first_file);
+    while let Some(file) =
+        next_file.and_then(|first| pages.catalog.file_sizes.find_file(first..=last_file))
+    {
+        next_file = file.0.checked_add(1).map(FileId);
+        if pages.catalog.file_sizes.get_size(file, Position::MAX) > block_count.into() {
+            let change = SizeChange {
+                block_count: find_size_below(pages, file, block_count),
+                is_shrinking: true,
             };
-        self.io.recycle_buffer(image);
-        self.supersede_page(ordinal, position, content, false);
-    }
-
-    /// Adds a version that includes every record of the page so far.
-    pub(crate) fn supersede_page(
-        &mut self,
-        ordinal: Ordinal,
-        position: Position,
-        content: Content,
-        replaces_history: bool,
-    ) {
-        self.cancel_replay(ordinal);
-        let page = self.catalog.pages.activate_page(ordinal);
-        page.queued_position = Position(0);
-        let version = Version {
-            stamp: Stamp { position, last_record: page.head.last_record },
-            content,
-            ..Version::default()
-        };
-        self.update_catalog(Update::AddVersion {
-            ordinal,
-            version,
-            pending: Pending::default(),
-            replaces_history,
-        });
-    }
-
-    /// Accounts for a page that becomes present at `position`.
-    pub(crate) fn count_new_page(&mut self, ordinal: Ordinal, position: Position) {
-        self.ingest.present_page_count += 1;
-        let PageId { file, block } = self.catalog.pages.get_page_id(ordinal);
-        let block_count = u64::from(block) + 1;
-        if block_count > self.catalog.summary.file_sizes.get_newest_size(file) {
-            self.update_catalog(Update::SetFileSize { file, position, block_count });
-        }
-    }
-
-    /// Removes pages from the file's end, down to its highest present page below `kept_block_count`.
-    fn truncate_file(&mut self, file: FileId, kept_block_count: u32, position: Position) {
-        let mut block_count = 0;
-        let mut end_block = u32::MAX;
-        'stripes: while let Some(first_page) = self.directory.find_stripe_before(file, end_block) {
-            end_block = first_page.block;
-            let first_ordinal = self.find_page(first_page).expect("the stripe is in use");
-            for offset in (0..STRIPE_PAGES).rev() {
-                let (ordinal, block) = (first_ordinal + offset, first_page.block + offset);
-                if !self.catalog.pages.is_present(ordinal) {
-                    continue;
-                }
-                if block < kept_block_count {
-                    block_count = block_count.max(u64::from(block) + 1);
-                } else {
-                    self.ingest.present_page_count -= 1;
-                    self.supersede_page(ordinal, position, Content::Absent, false);
-                    self.cache.remove_page(ordinal, &mut self.catalog.pages, |_| true);
-                }
-                if block < kept_block_count {
-                    break 'stripes;
-                }
+            pages.update_catalog(Update::SetFileSize { file: file.0, position, change });
+            if pages.directory.find_stripe_before(file, u32::MAX).is_some() {
+                pages.update_catalog(Update::StartTruncation {
+                    file: file.0,
+                    position,
+                    block_count,
+                });
             }
         }
-        if block_count != self.catalog.summary.file_sizes.get_newest_size(file) {
-            self.update_catalog(Update::SetFileSize { file, position, block_count });
-        }
     }
+}
+
+/// Returns 1 + the file's highest present block before `end_block`, or 0.
+fn find_size_below(pages: &mut Pages, file: FileId, mut end_block: u32) -> u64 {
+    while let Some(first_page) = pages.directory.find_stripe_before(file, end_block) {
+        let first_ordinal = pages.directory.find_page(first_page).expect("the stripe is in use");
+        for offset in (0..STRIPE_PAGES.min(end_block - first_page.block)).rev() {
+            pages.apply_truncations(first_ordinal + offset);
+            if pages.catalog.table.is_present(first_ordinal + offset) {
+                return u64::from(first_page.block + offset) + 1;
+            }
+        }
+        end_block = first_page.block;
+    }
+    0
 }

@@ -1,61 +1,22 @@
-//! Reconstructing a page, for a read or for replay: gather the records back to a base, load the
-//! base, and apply the records. Each stage runs in bounded steps and may wait for the disk.
+//! Reconstructing a page from a base and its later records, for a read or for replay.
+//!
+//! A reconstruction copies what is in memory and issues all its disk reads when it starts. So it
+//! waits for one round trip at most, and no later change to the page affects it.
 
-use surgepage_format::{PAGE_SIZE, PageId, Position, RedoError, compute_checksum};
+use surgepage_format::{PAGE_SIZE, PageId, Position, compute_checksum};
 
-use crate::Store;
-use crate::cache::Admission;
-use crate::catalog::{ChainLength, Content, Ordinal, ReadPlan, Stamp};
-use crate::gather::JournalWindow;
-use crate::gathered_records::{GatheredRecord, GatheredRecords};
-use crate::history::RecordGroup;
-use crate::images::get_slot_offset;
-use crate::io::{AlignedBuffer, IoPriority, IoPurpose, StoreFile};
-use crate::journal::Address;
-use crate::prefetch::ChainPart;
-use crate::read::{ReadKind, ReadTask};
-use crate::replay::ReplayTask;
+use crate::catalog::{ActivePage, Catalog, Content, Ordinal, Version};
+use crate::pages::Pages;
+use crate::record::{Record, get_first_position, iter_records, split_records};
+use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, Run, StoreFile, get_slot_offset};
 
-slotmap::new_key_type! {
-    pub(crate) struct TaskId;
-}
+/// A read waits for replay instead of loading more pending runs than this.
+pub(crate) const MAX_RUNS_PER_READ: usize = 8;
 
-/// A chain that goes on after this many records is probably long.
-const MIN_PREFETCHED_CHAIN_RECORDS: usize = 8;
+const MAX_COST_NANOS_PER_STEP: u32 = 80_000;
 
-const MAX_GATHERED_RECORDS_PER_STEP: usize = 320;
-const MAX_APPLY_NANOS_PER_STEP: u64 = 40_000;
-
-/// How often a task reads data again that failed its checksum, before it calls the page damaged.
-pub(crate) const MAX_REREAD_COUNT: u8 = 2;
-
-const MAX_DAMAGED_PAGE_COUNT: usize = 4096;
-
-const MAX_IDLE_RECORD_LISTS: usize = 48;
-
-pub(crate) enum TaskPurpose {
-    Read(ReadTask),
-    Replay(ReplayTask),
-}
-
-pub(crate) struct Task {
-    pub ordinal: Ordinal,
-    pub purpose: TaskPurpose,
-    pub is_waiting_for_disk: bool,
-    pub state: Reconstruction,
-}
-
-impl Task {
-    pub fn get_io_priority(&self) -> IoPriority {
-        match &self.purpose {
-            TaskPurpose::Read(read) if read.request.kind == ReadKind::Client => {
-                IoPriority::Foreground
-            }
-            TaskPurpose::Replay(replay) if replay.is_urgent => IoPriority::Foreground,
-            _ => IoPriority::Background,
-        }
-    }
-}
+/// How often a page is loaded again after a failed checksum, before it is called damaged.
+pub(crate) const MAX_RETRY_COUNT: u8 = 2;
 
 /// A state of a page, in memory or not.
 pub(crate) enum PageData {
@@ -63,220 +24,284 @@ pub(crate) enum PageData {
     Unloaded(Content),
 }
 
-impl Default for PageData {
-    fn default() -> Self {
-        Self::Unloaded(Content::Absent)
+/// What the reconstruction of a page at `target` needs.
+#[derive(Clone, Copy)]
+pub(crate) struct Plan {
+    pub ordinal: Ordinal,
+    pub target: Position,
+    /// The position of the state to start from.
+    start: Position,
+    /// That state, or `None` if it is the cached one.
+    base: Option<Content>,
+    /// The start and the end of the needed part of the page's runs, and of its buffer.
+    run_indexes: [usize; 2],
+    buffer_offsets: [usize; 2],
+}
+
+impl Plan {
+    /// Returns `None` if an installed image has replaced the history at `target`. The plan starts
+    /// from `cached_position` if that saves work.
+    #[inline]
+    pub fn new(
+        catalog: &Catalog,
+        ordinal: Ordinal,
+        target: Position,
+        cached_position: Option<Position>,
+    ) -> Option<Self> {
+        let page = catalog.table.get_active(ordinal);
+        let (base, next_version) = match page {
+            Some(page) => page.find_base(target)?,
+            None => (
+                Version { content: catalog.table.get_content(ordinal), ..Version::default() },
+                None,
+            ),
+        };
+        let cached_position =
+            cached_position.filter(|position| (base.position..=target).contains(position));
+        let mut plan = Self {
+            ordinal,
+            target,
+            start: cached_position.unwrap_or(base.position),
+            base: cached_position.is_none().then_some(base.content),
+            run_indexes: [0; 2],
+            buffer_offsets: [0; 2],
+        };
+        match (page.filter(|page| plan.start < target.min(page.newest)), next_version) {
+            (Some(page), Some(end)) => plan.select_runs(page, end),
+            (Some(page), None) if target >= page.oldest_pending => {
+                let records = catalog.get_buffered_records(page);
+                plan.select_runs(page, Position(get_first_position(records).0 - 1));
+                plan.select_buffered_records(records);
+            }
+            _ => {}
+        }
+        Some(plan)
+    }
+
+    /// Returns whether the cached state is the page at `target`.
+    #[inline]
+    pub fn is_cache_hit(&self) -> bool {
+        self.base.is_none() && !self.needs_records()
+    }
+
+    #[inline]
+    pub fn needs_records(&self) -> bool {
+        self.run_indexes[0] < self.run_indexes[1] || self.buffer_offsets[0] < self.buffer_offsets[1]
+    }
+
+    #[inline]
+    pub fn get_runs<'a>(&self, page: &'a ActivePage) -> &'a [Run] {
+        &page.runs[self.run_indexes[0]..self.run_indexes[1]]
+    }
+
+    /// Selects among the runs that end at or before `end`.
+    #[inline]
+    fn select_runs(&mut self, page: &ActivePage, end: Position) {
+        if !page.runs.is_empty() {
+            let first_index = page.count_runs_up_to(self.start);
+            let end_index = page.count_runs_up_to(Position(self.target.0 - 1)) + 1;
+            self.run_indexes =
+                [first_index, end_index.min(page.count_runs_up_to(end)).max(first_index)];
+        }
+    }
+
+    #[inline]
+    fn select_buffered_records(&mut self, records: &[u8]) {
+        let [start_offset, end_offset] = &mut self.buffer_offsets;
+        for record in iter_records(records).take_while(|record| record.position <= self.target) {
+            if record.position > self.start && record.initializes_page() {
+                (self.base, self.run_indexes, *start_offset) =
+                    (Some(Content::ABSENT), [0; 2], *end_offset);
+            }
+            *end_offset += record.get_encoded_bytes();
+            if record.position <= self.start {
+                *start_offset = *end_offset;
+            }
+        }
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Reconstruction {
     pub data: PageData,
-    /// The records that `data` includes.
-    pub stamp: Stamp,
-    pub records: GatheredRecords,
+    /// `data` includes exactly the records up to here.
+    pub position: Position,
     pub target: Position,
-    /// The next record to gather. Gathering is complete once `floor` includes it.
-    pub next_record: Address,
-    /// At most `stamp`. Records between the two are gathered but not applied.
-    pub floor: Stamp,
-    /// Whether gathering stopped at an unreadable record.
-    pub is_chain_broken: bool,
-    /// Where to gather instead if the records have left memory.
-    pub group: RecordGroup,
-    /// Whether the first step's records were prefetched together with those of other pages.
-    pub is_prefetched: bool,
-    pub window: JournalWindow,
-    pub reread_count: u8,
-    /// How many disk reads of records there have been.
-    pub journal_read_count: u32,
+    /// Once loaded, the records from `applied_bytes` on are those after `position`, up to `target`.
+    records: Vec<u8>,
+    applied_bytes: usize,
+    missing_load_count: u32,
+    /// Whether a load failed its checksum. The reconstruction is then useless.
+    pub has_failed_load: bool,
 }
 
-/// The outcome of [`Store::prepare_task`].
-pub(crate) enum Preparation {
-    Unfinished,
-    WaitingForDisk,
-    /// The records can be applied.
-    Ready,
-}
-
-impl Store {
-    /// Starts from the cached state of the page if that is between `plan`'s base and `target`.
-    pub(crate) fn start_reconstruction(
-        &mut self,
-        ordinal: Ordinal,
-        plan: ReadPlan,
-        target: Position,
-        uses_cache: bool,
-    ) -> Reconstruction {
-        let usable_positions = plan.base.stamp.position..=target;
-        let handle = self.catalog.pages.get_cache_handle(ordinal);
-        let (stamp, data) = match self
-            .cache
-            .get_page(handle, |stamp| uses_cache && usable_positions.contains(&stamp.position))
-        {
-            Some((stamp, page)) => (stamp, PageData::Loaded(self.io.copy_to_buffer(page))),
-            None => (plan.base.stamp, PageData::Unloaded(plan.base.content)),
-        };
-        Reconstruction {
-            data,
-            stamp,
-            floor: stamp,
-            records: self.idle_record_lists.pop().unwrap_or_default(),
+impl Reconstruction {
+    /// Returns a finished reconstruction whose result is `content`, which is not an image.
+    pub fn from_marker(content: Content, target: Position) -> Self {
+        Self {
+            data: PageData::Unloaded(content),
+            position: Position(0),
             target,
-            next_record: plan.newest_record,
-            group: plan.group,
-            ..Reconstruction::default()
+            records: Vec::new(),
+            applied_bytes: 0,
+            missing_load_count: 0,
+            has_failed_load: false,
         }
     }
 
-    /// Does one step of gathering the task's records and loading its base.
-    pub(crate) fn prepare_task(&mut self, task_id: TaskId) -> Preparation {
-        for index in 0..MAX_GATHERED_RECORDS_PER_STEP {
-            let state = &mut self.tasks[task_id].state;
-            if state.next_record <= state.floor.last_record {
-                return self.load_base(task_id);
-            }
-            if index == MIN_PREFETCHED_CHAIN_RECORDS && !std::mem::take(&mut state.is_prefetched) {
-                let (address, floor) = (state.next_record, state.floor.last_record);
-                self.journal.prefetch_chains([ChainPart { address, floor }]);
-            }
-            self.defer_full_piece(task_id);
-            self.gather_record(task_id);
-            if self.tasks[task_id].is_waiting_for_disk {
-                return Preparation::WaitingForDisk;
-            }
-        }
-        Preparation::Unfinished
-    }
-
-    fn load_base(&mut self, task_id: TaskId) -> Preparation {
-        let task = &mut self.tasks[task_id];
-        let PageData::Unloaded(Content::Stored { slot, .. }) = task.state.data else {
-            return Preparation::Ready;
+    /// Starts to follow `plan`. The page must not have changed since it was made.
+    pub fn start(pages: &mut Pages, plan: &Plan, owner: LoadOwner, priority: IoPriority) -> Self {
+        let Pages { catalog, cache, storage, counters, .. } = pages;
+        let mut state = Self::from_marker(plan.base.unwrap_or_default(), plan.target);
+        state.position = plan.start;
+        let image_load = Load {
+            owner,
+            priority,
+            file: StoreFile::Images,
+            offset: 0,
+            length: PAGE_SIZE as u32,
+            checksum: 0,
+            output_offset: 0,
+            is_alone: false,
         };
-        if task.state.records.peek_unapplied().is_some_and(|record| record.traits.initializes_page)
+        if plan.base.is_none() {
+            let image =
+                cache.use_page(catalog.table.get_cache_handle(plan.ordinal), &catalog.arena);
+            state.data = PageData::Loaded(storage.io.copy_to_buffer(image));
+        } else if let Some(Content { slot, checksum }) =
+            plan.base.filter(|base| base.get_slot().is_some())
         {
-            task.state.data = PageData::default();
-        } else if let Some(image) = self.images.get_unwritten_image(slot) {
-            task.state.data = PageData::Loaded(self.io.copy_to_buffer(image));
-        } else {
-            task.is_waiting_for_disk = true;
-            self.io.push_read(
-                IoPurpose::LoadImage(task_id),
-                task.get_io_priority(),
-                StoreFile::Images,
-                get_slot_offset(slot),
-                PAGE_SIZE,
-            );
-            self.counters.images_read += 1;
-            return Preparation::WaitingForDisk;
-        }
-        Preparation::Ready
-    }
-
-    pub(crate) fn complete_image_load(&mut self, task_id: TaskId, buffer: &mut AlignedBuffer) {
-        let Some(Task { state, .. }) = self.tasks.get_mut(task_id) else {
-            return;
-        };
-        if let PageData::Unloaded(Content::Stored { checksum, .. }) = state.data {
-            if compute_checksum(buffer) == checksum {
-                state.data = PageData::Loaded(std::mem::take(buffer));
-            } else if state.reread_count < MAX_REREAD_COUNT {
-                state.reread_count += 1;
+            if let Some(&image) = storage.images.get_unwritten_image(slot, &storage.io) {
+                state.data = PageData::Loaded(storage.io.copy_to_buffer(&image));
             } else {
-                self.mark_task_damaged(task_id);
+                storage.io.push_load(Load {
+                    offset: get_slot_offset(slot),
+                    checksum,
+                    ..image_load
+                });
+                state.missing_load_count += 1;
+                counters.images_read += 1;
             }
         }
-        self.wake_task(task_id);
-    }
-
-    pub(crate) fn wake_task(&mut self, task_id: TaskId) {
-        let task = &mut self.tasks[task_id];
-        task.is_waiting_for_disk = false;
-        match &task.purpose {
-            TaskPurpose::Read(_) => self.runnable_reads.push_back(task_id),
-            TaskPurpose::Replay(replay) => self.replay.push_runnable_task(task_id, replay),
-        }
-    }
-
-    pub(crate) fn mark_task_damaged(&mut self, task_id: TaskId) {
-        self.counters.checksum_failures += 1;
-        self.tasks[task_id].state.data = PageData::Unloaded(Content::Damaged);
-    }
-
-    pub(crate) fn report_damaged_page(&mut self, page_id: PageId) {
-        // A page that does not fit is reported again by its next read or scrub.
-        if self.damaged_pages.len() < MAX_DAMAGED_PAGE_COUNT {
-            self.damaged_pages.insert(page_id);
-        }
-    }
-
-    pub(crate) fn count_redo_failure(
-        &mut self,
-        page_id: PageId,
-        position: Position,
-        error: RedoError,
-    ) {
-        self.counters.redo_failures += 1;
-        self.counters.last_redo_failure =
-            Some(format!("page {page_id} at position {position}: {error}"));
-    }
-
-    /// Applies records for one step, or until `should_stop` accepts what has been applied.
-    pub(crate) fn apply_records(
-        &mut self,
-        task_id: TaskId,
-        should_stop: impl Fn(ChainLength) -> bool,
-    ) -> ChainLength {
-        let Task { ordinal, state, .. } = &mut self.tasks[task_id];
-        let page_id = self.catalog.pages.get_page_id(*ordinal);
-        let mut applied = ChainLength::default();
-        while let Some((&GatheredRecord { stamp, traits, .. }, payload)) =
-            state.records.pop_unapplied()
-        {
-            applied.add_record(traits.cost_nanos);
-            if stamp.position <= state.stamp.position {
+        let Some(page) = catalog.table.get_active(plan.ordinal) else { return state };
+        let buffered_records =
+            &catalog.get_buffered_records(page)[plan.buffer_offsets[0]..plan.buffer_offsets[1]];
+        let runs = plan.get_runs(page);
+        state.records.reserve_exact(
+            runs.iter().map(Run::get_length).sum::<usize>() + buffered_records.len(),
+        );
+        for run in runs {
+            if let Some(records) = storage.runs.get_unwritten_records(run, &storage.io) {
+                state.records.extend_from_slice(records);
                 continue;
             }
-            state.stamp = stamp;
-            if matches!(state.data, PageData::Unloaded(content) if content == Content::Absent || traits.initializes_page)
-            {
-                state.data = PageData::Loaded(self.io.copy_to_buffer(&[0; PAGE_SIZE]));
-            }
-            if let PageData::Loaded(page) = &mut state.data
-                && let Err(error) =
-                    self.format.apply_record(page_id, stamp.position, payload, page.as_page_mut())
-            {
-                state.data = PageData::Unloaded(Content::RedoFailed);
-                self.count_redo_failure(page_id, stamp.position, error);
-                break;
-            }
-            if applied.cost_nanos >= MAX_APPLY_NANOS_PER_STEP || should_stop(applied) {
-                break;
-            }
+            storage.io.push_load(Load {
+                file: StoreFile::Runs,
+                offset: run.get_offset(),
+                length: run.get_length() as u32,
+                checksum: run.checksum,
+                output_offset: state.records.len(),
+                ..image_load
+            });
+            state.records.resize(state.records.len() + run.get_length(), 0);
+            state.missing_load_count += 1;
+            counters.runs_read += 1;
         }
-        applied
+        state.records.extend_from_slice(buffered_records);
+        if !runs.is_empty() && !state.is_waiting_for_disk() {
+            state.trim_records();
+        }
+        state
     }
 
-    /// Removes a finished task, offers its result to the cache, and returns the result.
-    pub(crate) fn finish_task(&mut self, task_id: TaskId, admission: Admission) -> PageData {
-        let Task { ordinal, mut state, .. } = self.tasks.remove(task_id).expect("the task exists");
-        if self.idle_record_lists.len() < MAX_IDLE_RECORD_LISTS && state.records.is_worth_reusing()
+    #[inline]
+    pub fn is_waiting_for_disk(&self) -> bool {
+        self.missing_load_count > 0
+    }
+
+    /// Returns the memory of the copied records, which does not change.
+    #[inline]
+    pub fn get_record_bytes(&self) -> usize {
+        self.records.capacity()
+    }
+
+    #[inline]
+    pub fn get_unapplied_records(&self) -> &[u8] {
+        &self.records[self.applied_bytes..]
+    }
+
+    /// Takes the data of `load`, which starts at `offset` in `buffer`. It may keep a buffer that
+    /// holds nothing else.
+    pub fn complete_load(
+        &mut self,
+        pages: &mut Pages,
+        load: &Load,
+        buffer: &mut AlignedBuffer,
+        offset: usize,
+    ) {
+        let bytes = &buffer[offset..][..load.length as usize];
+        if compute_checksum(bytes) != load.checksum {
+            self.has_failed_load = true;
+        } else if load.file == StoreFile::Runs {
+            self.records[load.output_offset..][..bytes.len()].copy_from_slice(bytes);
+        } else if load.is_alone {
+            self.data = PageData::Loaded(std::mem::take(buffer));
+        } else {
+            self.data = PageData::Loaded(pages.storage.io.copy_to_buffer(bytes));
+        }
+        self.missing_load_count -= 1;
+        if !self.is_waiting_for_disk() && !self.has_failed_load {
+            self.trim_records();
+        }
+    }
+
+    /// Applies records for one step. Returns their count and their cost.
+    pub fn apply_records(&mut self, pages: &mut Pages, page_id: PageId) -> (u64, u64) {
+        let (mut record_count, mut cost_nanos) = (0, 0);
+        while cost_nanos < MAX_COST_NANOS_PER_STEP
+            && let Some(record_nanos) = self.apply_record(pages, page_id)
         {
-            state.records.clear();
-            self.idle_record_lists.push(state.records);
+            record_count += 1;
+            cost_nanos += record_nanos;
         }
-        self.io.recycle_buffer(state.window.buffer);
-        if let PageData::Loaded(page) = &state.data {
-            self.cache.offer_page(
-                ordinal,
-                (state.stamp, page.as_page()),
-                admission,
-                &mut self.catalog.pages,
-                &mut self.regions,
-            );
+        (record_count, cost_nanos.into())
+    }
+
+    /// Applies the next record, if there is one. Returns its cost.
+    #[inline]
+    pub fn apply_record(&mut self, pages: &mut Pages, page_id: PageId) -> Option<u32> {
+        let record = Record::decode(&mut &self.records[self.applied_bytes..])?;
+        self.applied_bytes += record.get_encoded_bytes();
+        self.position = record.position;
+        if matches!(self.data, PageData::Unloaded(content) if content == Content::ABSENT || record.initializes_page())
+        {
+            self.data = PageData::Loaded(pages.storage.io.take_zeroed_page());
         }
-        state.data
+        if let PageData::Loaded(page) = &mut self.data
+            && let Err(error) = pages.format.apply_record(
+                page_id,
+                record.position,
+                record.payload,
+                page.as_page_mut(),
+            )
+        {
+            self.data = PageData::Unloaded(Content::REDO_FAILED);
+            pages.count_redo_failure(page_id, record.position, error);
+        }
+        Some(record.get_cost_nanos())
+    }
+
+    /// Gives the page's buffer back to `pages`.
+    #[inline]
+    pub fn recycle_buffer(self, pages: &mut Pages) {
+        if let PageData::Loaded(buffer) = self.data {
+            pages.storage.io.recycle_buffer(buffer);
+        }
+    }
+
+    /// Excludes the records of the first and the last run that are outside the needed range.
+    fn trim_records(&mut self) {
+        self.applied_bytes = split_records(&self.records, self.position).0.len();
+        let needed_bytes = split_records(self.get_unapplied_records(), self.target).0.len();
+        self.records.truncate(self.applied_bytes + needed_bytes);
     }
 }

@@ -1,257 +1,260 @@
-//! Opening a store: read the manifest, load its checkpoint, and apply the journal after it.
+//! Opening a store: read the manifest, and apply the journal of the checkpoint's last cycle.
 //!
-//! The work is proportional to the catalog's size. It does not depend on the apply lag, because
-//! older pending records stay on disk until maintenance or a read loads them.
+//! The work is proportional to the catalog's size. Older pending records stay on disk, where each
+//! page's are side by side.
 
-use std::io;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use surgepage_format::{PageId, RecordFormat};
+use surgepage_format::{PAGE_SIZE, RecordFormat, compute_checksum};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use crate::catalog::{
-    ActivePage, Catalog, PageTable, Stamp, Summary, Update, describe_record, list_ordinals,
+use crate::backlog::Backlog;
+use crate::catalog::{Catalog, PageChange, StripeDirectory, Update};
+use crate::maintenance::SweepPoint;
+use crate::memory::{Arena, PageCache};
+use crate::migration::migrate_store;
+use crate::pages::Pages;
+use crate::position_queue::PositionQueue;
+use crate::storage::{
+    AlignedBuffer, BLOCK_BYTES, BlockingIo, Entry, ImageMarker, IoKind, JournalCursor,
+    MANIFEST_FILE_BYTES, Manifest, Storage, StoreFile, StoredManifest, get_slot_offset,
+    read_journal,
 };
-use crate::checkpoint::{CheckpointHeader, StripeSnapshot};
-use crate::history::HISTORY_START;
-use crate::io::{AlignedBuffer, StoreFile};
-use crate::journal::{
-    Address, Entry, Journal, JournalRange, Segment, SegmentInfo, SegmentTable, decode_entry,
-};
-use crate::manifest::{CheckpointInfo, MANIFEST_FILE_BYTES, Manifest, decode_envelope};
-use crate::memory::RegionPool;
-use crate::provenance::{Provenance, build_mismatch_error};
-use crate::slots::SlotAllocator;
-use crate::{OpenError, Store, StoreConfig};
+use crate::{OpenError, StoreConfig, StoreCounters};
 
-pub(crate) type ReadFile<'a> = &'a mut dyn FnMut(StoreFile, u64, &mut [u8]) -> io::Result<()>;
+pub(crate) type SweepMarks = VecDeque<(SweepPoint, JournalCursor)>;
 
-/// The state of the last commit.
-pub(crate) struct Recovery {
-    pub manifest: Manifest,
-    pub catalog: Catalog,
-    pub journal: Journal,
-    pub history: Journal,
-    pub regions: RegionPool,
-    /// For each stripe of the checkpoint, the journal address up to which it is current.
-    snapshot_ends: Vec<Address>,
-}
-
-impl Store {
-    /// Opens the store at its last commit, or creates one without shards if its files are empty.
-    ///
-    /// `read_file` fills an aligned buffer from an offset, with zeros past the file's end. A caller
-    /// that will write must first sync the manifest file, which a killed process may not have done.
-    pub fn open(
-        config: StoreConfig,
-        format: Arc<dyn RecordFormat>,
-        mut read_file: impl FnMut(StoreFile, u64, &mut [u8]) -> io::Result<()>,
-    ) -> Result<Self, OpenError> {
-        let manifest = read_manifest(&config, &mut read_file)?;
-        let mut recovery = Recovery::load_checkpoint(manifest, &mut read_file)?;
-        recovery.apply_journal(format.as_ref(), &mut read_file)?;
-        recovery.load_last_history_segment(&mut read_file)?;
-        recovery.check_provenance(&mut read_file)?;
-        let slots = recovery.find_free_slots(config.spare_slot_fraction)?;
-        Ok(Self::from_recovery(config, format, recovery, slots))
-    }
-}
-
-fn read_manifest(config: &StoreConfig, read_file: ReadFile<'_>) -> Result<Manifest, OpenError> {
-    let mut file = AlignedBuffer::new(MANIFEST_FILE_BYTES);
-    read_file(StoreFile::Manifest, 0, &mut file)?;
-    let address_offset = u64::from(config.address_seed) * config.segment_bytes as u64;
-    let journal_start = config.segment_bytes as u64 + address_offset;
-    let history_start = HISTORY_START + address_offset;
-    let manifest = Manifest::decode_newest(&file)?.unwrap_or(Manifest {
-        sequence: 0,
-        shard_count: config.shard_count,
-        segment_bytes: config.segment_bytes,
-        received: config.start_position,
-        applied: config.start_position,
-        horizon: config.start_position,
-        journal: JournalRange { start: journal_start, end: journal_start },
-        history: JournalRange { start: history_start, end: history_start },
-        checkpoint: CheckpointInfo { generation: 0, byte_count: 0, replay_start: journal_start },
-        provenance: Some(Provenance { owner: config.owner, ..Provenance::default() }),
-    });
-    if let Some(Provenance { owner, .. }) = manifest.provenance
-        && owner != config.owner
-    {
+/// Returns the last commit. A new store gets its first one, and an old format is migrated.
+pub(crate) fn open_manifest(
+    config: &StoreConfig,
+    format: &dyn RecordFormat,
+    disk: &mut dyn BlockingIo,
+) -> Result<Manifest, OpenError> {
+    let file = read_bytes(disk, StoreFile::Manifest, 0, MANIFEST_FILE_BYTES)?;
+    let manifest = match StoredManifest::decode(&file)? {
+        StoredManifest::Missing => return create_manifest(config, disk),
+        StoredManifest::Obsolete(fields) => return migrate_store(fields, config, format, disk),
+        StoredManifest::Current(manifest) => *manifest,
+    };
+    if manifest.owner != config.owner {
         return Err(OpenError::Incompatible(format!(
-            "its manifest belongs to {owner}, not to {}",
-            config.owner
+            "its manifest belongs to {}, not to {}",
+            manifest.owner, config.owner
         )));
     }
-    if manifest.shard_count != config.shard_count {
-        return Err(OpenError::Incompatible(format!(
-            "it was created with shard_count = {}, not {}",
-            manifest.shard_count, config.shard_count
-        )));
+    check_shard_count(manifest.shard_count, config)?;
+    if manifest.sequence > 0 {
+        // A newer manifest may have been cut off.
+        check_length(disk, StoreFile::Manifest, MANIFEST_FILE_BYTES as u64)?;
     }
     Ok(manifest)
 }
 
-fn decode_checkpoint_item<'a, T: serde::Deserialize<'a>>(
-    input: &mut &'a [u8],
-    info: CheckpointInfo,
-) -> Result<T, OpenError> {
-    let offset = info.byte_count - input.len() as u64;
-    decode_envelope(input, info.generation)
-        .and_then(|body| postcard::from_bytes(body).ok())
-        .ok_or_else(|| {
-            OpenError::Corrupt(format!(
-                "{} is damaged at offset {offset}",
-                info.get_file().get_name()
-            ))
-        })
+pub(crate) fn check_shard_count(shard_count: u32, config: &StoreConfig) -> Result<(), OpenError> {
+    if shard_count == config.shard_count {
+        return Ok(());
+    }
+    Err(OpenError::Incompatible(format!(
+        "it was created with shard_count = {shard_count}, not {}",
+        config.shard_count
+    )))
 }
 
-impl Recovery {
-    fn load_checkpoint(manifest: Manifest, read_file: ReadFile<'_>) -> Result<Self, OpenError> {
-        let info = manifest.checkpoint;
-        let mut file = AlignedBuffer::new(info.byte_count as usize);
-        read_file(info.get_file(), 0, &mut file)?;
-        let mut input = &file[..info.byte_count as usize];
-        let header = if info.generation == 0 {
-            let create_table =
-                |start| SegmentTable { start, segments: vec![SegmentInfo::default()] };
-            CheckpointHeader {
-                summary: Summary::new(manifest.shard_count),
-                journal: create_table(info.replay_start),
-                history: create_table(
-                    HISTORY_START + info.replay_start - manifest.segment_bytes as u64,
-                ),
-            }
-        } else {
-            decode_checkpoint_item(&mut input, info)?
-        };
-        let last_segment_offset = (header.journal.segments.len() - 1) * manifest.segment_bytes;
-        let last_segment_start = header.journal.start + last_segment_offset as u64;
-        if last_segment_start != info.replay_start & !(manifest.segment_bytes as u64 - 1) {
-            return Err(build_mismatch_error(info.get_file()));
-        }
-        let mut pages = PageTable::default();
-        let mut snapshot_ends = Vec::new();
-        while !input.is_empty() {
-            let snapshot: StripeSnapshot<ActivePage> = decode_checkpoint_item(&mut input, info)?;
-            let stripe_index = pages.get_stripe_count();
-            pages.reset_stripe(
-                stripe_index,
-                PageId::from_bytes(&snapshot.first_page),
-                &mut Vec::new(),
-            );
-            for (ordinal, state) in list_ordinals(stripe_index).zip(snapshot.pages) {
-                pages.restore_state(ordinal, state);
-            }
-            snapshot_ends.push(snapshot.journal_end);
-        }
-        let catalog = Catalog { summary: header.summary, pages };
-        Ok(Self {
-            manifest,
-            catalog,
-            journal: Journal::from_table(
-                StoreFile::Journal,
-                manifest.segment_bytes,
-                header.journal,
-            ),
-            history: Journal::from_table(
-                StoreFile::History,
-                manifest.segment_bytes,
-                header.history,
-            ),
-            regions: RegionPool::new(manifest.segment_bytes),
-            snapshot_ends,
-        })
-    }
+/// Returns the pages as of `manifest`.
+pub(crate) fn recover_pages(
+    manifest: &Manifest,
+    config: &StoreConfig,
+    format: Arc<dyn RecordFormat>,
+    disk: &mut dyn BlockingIo,
+) -> Result<(Pages, SweepMarks), OpenError> {
+    check_last_writes(manifest, disk)?;
+    let journal_bytes = manifest.journal_end.address - manifest.journal_start.address;
+    let mut catalog = Catalog::new(
+        manifest.shard_count,
+        Arena::new(config.memory_limit_bytes.max(journal_bytes))?,
+    );
+    let mut storage = Storage::new(manifest, config.spare_slot_fraction);
+    let marks = apply_journal(&mut catalog, &mut storage, manifest, disk)?;
+    let mut pages = Pages {
+        format,
+        received: manifest.received,
+        horizon: manifest.horizon,
+        awaited_positions: Default::default(),
+        catalog,
+        directory: StripeDirectory::new(manifest.shard_count),
+        cache: PageCache::default(),
+        storage,
+        backlog: Backlog::new(),
+        expiry_queue: PositionQueue::default(),
+        damaged_pages: BTreeSet::new(),
+        counters: StoreCounters::default(),
+    };
+    let run_bytes = index_pages(&mut pages, manifest)?;
+    check_length(
+        disk,
+        StoreFile::Images,
+        get_slot_offset(pages.storage.images.slots.find_used_end()),
+    )?;
+    check_length(disk, StoreFile::Runs, run_bytes)?;
+    Ok((pages, marks))
+}
 
-    /// Applies the entries after the checkpoint's start, and leaves the last segment resident.
-    fn apply_journal(
-        &mut self,
-        format: &dyn RecordFormat,
-        read_file: ReadFile<'_>,
-    ) -> Result<(), OpenError> {
-        let mut memory = self.regions.take_region();
-        let segment_bytes = self.journal.segment_bytes as u64;
-        let mut read_segment = |file_index: u32, memory: &mut [u8]| {
-            read_file(StoreFile::Journal, u64::from(file_index) * segment_bytes, memory)
-        };
-        read_segment(self.journal.get_last_segment_mut().info.file_index, &mut memory)?;
-        // The history journal is not read, so its newer segments get the latest possible position.
-        self.history.get_last_segment_mut().info.last_position = self.manifest.received;
-        let mut address = self.manifest.checkpoint.replay_start;
-        while address < self.manifest.journal.end {
-            let (entry, next_address) =
-                decode_entry(&memory[self.journal.get_segment_offset(address)..], address)
-                    .ok_or_else(|| {
-                        OpenError::Corrupt(format!("the journal is damaged at address {address}"))
-                    })?;
-            if let Entry::NextSegment { file_index } = entry {
-                read_segment(file_index, &mut memory)?;
-                let info = SegmentInfo { file_index, ..self.journal.get_last_segment_mut().info };
-                self.journal.segments.push_back(Segment::new(info));
-                address = next_address.next_multiple_of(segment_bytes);
-            } else {
-                self.apply_entry(format, address, entry);
-                address = next_address;
-            }
-        }
-        self.journal.finish_recovery(self.manifest.journal, memory);
-        Ok(())
-    }
+pub(crate) fn read_bytes(
+    disk: &mut dyn BlockingIo,
+    file: StoreFile,
+    offset: u64,
+    byte_count: usize,
+) -> std::io::Result<AlignedBuffer> {
+    let mut buffer = AlignedBuffer::new(byte_count);
+    disk.run_operation(IoKind::Read, file, offset, &mut buffer)?;
+    Ok(buffer)
+}
 
-    fn apply_entry(&mut self, format: &dyn RecordFormat, address: Address, entry: Entry<'_>) {
-        let is_in_snapshot = |stripe_index: u32| {
-            self.snapshot_ends.get(stripe_index as usize).is_some_and(|end| address < *end)
-        };
+/// Writes the first manifest before any other file gets data, so that its absence means damage.
+fn create_manifest(config: &StoreConfig, disk: &mut dyn BlockingIo) -> Result<Manifest, OpenError> {
+    for file in StoreFile::ALL.into_iter().chain(StoreFile::OBSOLETE) {
+        if file != StoreFile::Manifest && disk.get_length(file)? > 0 {
+            return Err(OpenError::Corrupt("the file manifest is missing or empty".to_owned()));
+        }
+    }
+    let manifest = Manifest::new(config);
+    let (offset, bytes) = manifest.encode();
+    let mut buffer = AlignedBuffer::new(bytes.len());
+    buffer.copy_from_slice(&bytes);
+    disk.run_operation(IoKind::Write, StoreFile::Manifest, offset, &mut buffer)?;
+    disk.run_operation(IoKind::Sync, StoreFile::Manifest, 0, &mut [])?;
+    Ok(manifest)
+}
+
+pub(crate) fn check_length(
+    disk: &mut dyn BlockingIo,
+    file: StoreFile,
+    min_bytes: u64,
+) -> Result<(), OpenError> {
+    let (name, byte_count) = (file.get_name(), disk.get_length(file)?);
+    if byte_count >= min_bytes {
+        return Ok(());
+    }
+    Err(OpenError::Corrupt(format!(
+        "the file {name} has {byte_count} bytes, but the last commit needs {min_bytes}"
+    )))
+}
+
+/// Finds an outdated or foreign file now, and not only once each of its pages has been read.
+fn check_last_writes(manifest: &Manifest, disk: &mut dyn BlockingIo) -> Result<(), OpenError> {
+    if let Some(ImageMarker { slot, token }) = manifest.image_marker {
+        let image = read_bytes(disk, StoreFile::Images, get_slot_offset(slot), PAGE_SIZE)?;
+        // One copy of the token is enough, so bit rot does not cost the whole store.
+        if !image.as_chunks().0.contains(&token.to_le_bytes()) {
+            return Err(OpenError::from_mismatch(StoreFile::Images));
+        }
+    }
+    if let Some(run) = manifest.newest_run {
+        let start = run.get_offset() as usize % BLOCK_BYTES;
+        let bytes = read_bytes(
+            disk,
+            StoreFile::Runs,
+            run.get_offset() - start as u64,
+            start + run.get_length(),
+        )?;
+        if compute_checksum(&bytes[start..][..run.get_length()]) != run.checksum {
+            return Err(OpenError::from_mismatch(StoreFile::Runs));
+        }
+    }
+    Ok(())
+}
+
+fn apply_journal(
+    catalog: &mut Catalog,
+    storage: &mut Storage,
+    manifest: &Manifest,
+    disk: &mut dyn BlockingIo,
+) -> Result<SweepMarks, OpenError> {
+    let mut marks = SweepMarks::new();
+    // Changes to a stripe before its first snapshot are part of that snapshot.
+    let mut known_stripes = Vec::new();
+    read_journal(&mut storage.journal, manifest.journal_end, disk, |chunk, entry| {
+        let is_known = |stripe_index: u32| known_stripes.get(stripe_index as usize) == Some(&true);
         match entry {
-            Entry::Record(record) => {
-                self.journal.get_last_segment_mut().info.last_position = record.position;
-                if !is_in_snapshot(record.ordinal / STRIPE_PAGES) {
-                    let stamp = Stamp { position: record.position, last_record: address };
-                    let cost_nanos = describe_record(format, record.payload).cost_nanos;
-                    self.catalog.pages.activate_page(record.ordinal).add_record(stamp, cost_nanos);
-                }
+            Entry::Record(ordinal, _) | Entry::Update(Update::ChangePage(ordinal, _))
+                if !is_known(ordinal / STRIPE_PAGES) =>
+            {
+                return;
             }
+            Entry::Record(ordinal, record) => _ = catalog.add_record(ordinal, &record),
+            Entry::Update(update) => catalog.apply_update(update),
+            Entry::Stripe(stripe_index, first_page, contents) => {
+                catalog.reset_stripe(stripe_index, first_page, contents)
+            }
+        }
+        match entry {
+            Entry::Update(Update::ChangePage(ordinal, PageChange::AddRun { run, .. })) => {
+                _ = catalog.trim_buffer(ordinal, run.end)
+            }
+            Entry::Update(Update::MarkSweep(point)) => marks.push_back((point, chunk)),
             Entry::Update(Update::ResetStripe { stripe_index, .. })
-                if is_in_snapshot(stripe_index) => {}
-            Entry::Update(
-                Update::AddVersion { ordinal, .. } | Update::PrependVersion { ordinal, .. },
-            ) if is_in_snapshot(ordinal / STRIPE_PAGES) => {}
-            Entry::Update(update) => self.catalog.apply_update(update, &mut Vec::new()),
-            Entry::HistorySegment { file_index } => {
-                let info = SegmentInfo { file_index, last_position: self.manifest.received };
-                self.history.segments.push_back(Segment::new(info));
+            | Entry::Stripe(stripe_index, ..) => {
+                known_stripes.resize(catalog.table.get_stripe_count() as usize, false);
+                known_stripes[stripe_index as usize] = true;
             }
-            Entry::Padding | Entry::NextSegment { .. } => {}
+            _ => {}
         }
+    })?;
+    match known_stripes.iter().position(|is_known| !is_known) {
+        Some(index) => {
+            Err(OpenError::Corrupt(format!("the journal has no snapshot of stripe {index}")))
+        }
+        None => Ok(marks),
     }
+}
 
-    fn load_last_history_segment(&mut self, read_file: ReadFile<'_>) -> io::Result<()> {
-        let mut memory = self.regions.take_region();
-        let file_index = self.history.get_last_segment_mut().info.file_index;
-        read_file(StoreFile::History, u64::from(file_index) * memory.len() as u64, &mut memory)?;
-        self.history.finish_recovery(self.manifest.history, memory);
-        Ok(())
-    }
-
-    /// First expires the versions behind the horizon, whose slots may have been reused.
-    fn find_free_slots(&mut self, spare_fraction: f64) -> Result<SlotAllocator, OpenError> {
-        let pages = &mut self.catalog.pages;
-        let mut page_slots = Vec::new();
-        pages.expire_all_pages(self.manifest.horizon);
-        let mut slots = SlotAllocator::new(spare_fraction);
-        if let Some(marker) = self.manifest.provenance.and_then(|own| own.image_marker) {
-            slots.claim_slot(marker.slot);
+/// Derives the directory, the queues and the free space from the catalog. It first expires the
+/// history behind the horizon, whose space may have been reused. Returns the end of the last run.
+fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError> {
+    let horizon = pages.get_expiry_horizon();
+    let Pages { catalog, storage: Storage { images, runs, .. }, .. } = pages;
+    let (mut pending_pages, mut versions, mut run_bytes) = (Vec::new(), Vec::new(), 0);
+    pending_pages.reserve_exact(catalog.totals.pending_count as usize);
+    manifest.newest_run.inspect(|run| runs.add_reference(run.get_offset()));
+    let mut claim_slot = |slot: Option<u32>| match slot
+        .filter(|slot| !images.slots.claim_slot(*slot))
+    {
+        Some(slot) => Err(OpenError::Corrupt(format!("two page versions name image slot {slot}"))),
+        None => Ok(()),
+    };
+    claim_slot(manifest.image_marker.map(|marker| marker.slot))?;
+    for ordinal in 0..catalog.table.get_stripe_count() * STRIPE_PAGES {
+        catalog.expire_page(ordinal, horizon);
+        claim_slot(catalog.table.get_content(ordinal).get_slot())?;
+        let Some(page) = catalog.table.get_active(ordinal) else { continue };
+        page.older_versions
+            .iter()
+            .try_for_each(|version| claim_slot(version.content.get_slot()))?;
+        for run in &page.runs {
+            runs.add_reference(run.get_offset());
+            run_bytes = run_bytes.max(run.get_offset() + run.get_length() as u64);
         }
-        for ordinal in 0..pages.get_stripe_count() * STRIPE_PAGES {
-            pages.collect_slots(ordinal, &mut page_slots);
-            if let Some(slot) = page_slots.drain(..).find(|slot| !slots.claim_slot(*slot)) {
-                return Err(OpenError::Corrupt(format!(
-                    "two page versions name image slot {slot}"
-                )));
-            }
+        let positions = page.list_versions().map(|version| version.position);
+        versions.extend(
+            positions.filter(|position| *position > horizon).map(|position| (position, ordinal)),
+        );
+        if page.has_pending_records() {
+            pending_pages.push((page.oldest_pending, ordinal));
         }
-        Ok(slots)
     }
+    catalog.retired = Default::default();
+    pages.directory.insert_all_stripes(&catalog.table);
+    versions.sort_unstable_by_key(|entry| entry.0);
+    versions
+        .into_iter()
+        .for_each(|(position, ordinal)| _ = pages.expiry_queue.push_entry(position, ordinal));
+    pending_pages.sort_unstable_by_key(|entry| entry.0);
+    for entries in pending_pages.chunks(64) {
+        catalog.table.prefetch_pages(entries.iter().map(|entry| entry.1));
+        for &(position, ordinal) in entries {
+            pages.backlog.enqueue_page(catalog.table.activate_page(ordinal), position);
+        }
+    }
+    Ok(run_bytes)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use surgepage_format::RecordFormat;
 
-use crate::{BLOCK_BYTES, IoKind, IoRequest, OpenError, Store, StoreConfig, StoreFile};
+use crate::{BLOCK_BYTES, BlockingIo, IoKind, IoRequest, OpenError, Store, StoreConfig, StoreFile};
 
 type Blocks = BTreeMap<(StoreFile, u64), Arc<[u8]>>;
 
@@ -24,26 +24,13 @@ impl SimulatedDisk {
         format: Arc<dyn RecordFormat>,
     ) -> Result<Store, OpenError> {
         self.sync_file(StoreFile::Manifest);
-        Store::open(config, format, |file, offset, buffer| {
-            self.read_blocks(file, offset, buffer);
-            Ok(())
-        })
+        Store::open(config, format, self)
     }
 
     /// Carries out `request`. The caller then passes it to [`Store::complete_io`].
     pub fn execute_request(&mut self, request: &mut IoRequest) {
-        assert_eq!(request.offset % BLOCK_BYTES as u64, 0, "the offset is not aligned");
-        match request.kind {
-            IoKind::Read => self.read_blocks(request.file, request.offset, &mut request.buffer),
-            IoKind::Write => {
-                for (offset, block) in
-                    (request.offset..).step_by(BLOCK_BYTES).zip(request.buffer.chunks(BLOCK_BYTES))
-                {
-                    self.unsynced_blocks.insert((request.file, offset), block.into());
-                }
-            }
-            IoKind::Sync => self.sync_file(request.file),
-        }
+        self.run_operation(request.kind, request.file, request.offset, &mut request.buffer)
+            .expect("a simulated disk does not fail");
     }
 
     /// Loses the unsynced blocks for which `is_kept` returns `false`.
@@ -86,5 +73,37 @@ impl SimulatedDisk {
                 None => output.fill(0),
             }
         }
+    }
+}
+
+impl BlockingIo for SimulatedDisk {
+    fn run_operation(
+        &mut self,
+        kind: IoKind,
+        file: StoreFile,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> std::io::Result<()> {
+        assert_eq!(offset % BLOCK_BYTES as u64, 0, "the offset is not aligned");
+        match kind {
+            IoKind::Read => self.read_blocks(file, offset, buffer),
+            IoKind::Write => {
+                for (offset, block) in
+                    (offset..).step_by(BLOCK_BYTES).zip(buffer.chunks(BLOCK_BYTES))
+                {
+                    self.unsynced_blocks.insert((file, offset), block.into());
+                }
+            }
+            IoKind::Sync => self.sync_file(file),
+        }
+        Ok(())
+    }
+
+    fn get_length(&mut self, file: StoreFile) -> std::io::Result<u64> {
+        let ends = [&self.durable_blocks, &self.unsynced_blocks].map(|blocks| {
+            let last_block = blocks.range((file, 0)..(file, u64::MAX)).next_back();
+            last_block.map_or(0, |((_, offset), _)| offset + BLOCK_BYTES as u64)
+        });
+        Ok(ends[0].max(ends[1]))
     }
 }

@@ -1,209 +1,466 @@
-//! The parts of a store, and the operations that all of its jobs share.
+//! The public interface of a store, which passes each call to the part that has the job.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use slotmap::DenseSlotMap;
-use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat};
+use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, RecordFormat};
+use surgepage_protocol::control::page_server::PageList;
 use surgepage_protocol::lineage::Origin;
-use surgepage_protocol::shard::STRIPE_PAGES;
+use surgepage_protocol::page_interval::PageInterval;
+use surgepage_protocol::records::RecordsFrame;
+use surgepage_protocol::shard::{ShardId, ShardSet};
 
-use crate::cache::PageCache;
-use crate::catalog::{Catalog, Ordinal, StripeDirectory, Update, get_first_page};
-use crate::checkpoint::Checkpointer;
-use crate::commit::Commit;
-use crate::gathered_records::GatheredRecords;
-use crate::images::ImageWriter;
-use crate::ingest::IngestState;
-use crate::io::{IoBuffer, IoKind, IoPurpose, IoQueue, IoRequest, IoTag};
-use crate::journal::{Address, Journal, NewEntry};
-use crate::maintenance::Maintenance;
-use crate::manifest::Manifest;
-use crate::memory::{Region, RegionPool};
-use crate::reconstruction::{Task, TaskId};
-use crate::recovery::Recovery;
-use crate::replay::ReplayQueue;
-use crate::slots::SlotAllocator;
-use crate::{StoreConfig, StoreCounters};
+use crate::catalog::{Catalog, Update};
+use crate::ingest::Ingest;
+use crate::maintenance::{Checkpointer, Maintenance, MemoryLimit, get_index_bytes};
+use crate::memory::SLAB_BYTES;
+use crate::pages::Pages;
+use crate::read::{self, OpenRead, Reads};
+use crate::recovery::{open_manifest, recover_pages};
+use crate::replay::Replay;
+use crate::storage::{
+    Committer, IoPurpose, LoadOwner, MAX_UNFINISHED_WRITE_BYTES, Manifest, Storage,
+};
+use crate::{
+    BLOCK_BYTES, BlockingIo, IngestError, InstallError, IoBuffer, IoKind, IoRequest, IoTag,
+    OpenError, ReadError, ReadReply, ReadRequest, ShardState, StoreConfig, StoreCounters,
+    StoreFile, StorePositions, StoreUsage, transfer,
+};
 
 /// The pages of one worker's shards at every retained position. See the crate's documentation.
 pub struct Store {
-    pub(crate) config: StoreConfig,
-    pub(crate) format: Arc<dyn RecordFormat>,
-    /// Every record up to here is indexed.
-    pub(crate) received: Position,
-    pub(crate) received_origin: Option<Origin>,
-    /// No new read may be older. At most `received`.
-    pub(crate) horizon: Position,
-
-    pub(crate) catalog: Catalog,
-    pub(crate) directory: StripeDirectory,
-    pub(crate) journal: Journal,
-    pub(crate) history: Journal,
-    pub(crate) images: ImageWriter,
-    pub(crate) cache: PageCache,
-    pub(crate) regions: RegionPool,
-    pub(crate) io: IoQueue,
-
-    pub(crate) ingest: IngestState,
-    pub(crate) tasks: DenseSlotMap<TaskId, Task>,
-    pub(crate) idle_record_lists: Vec<GatheredRecords>,
-    pub(crate) runnable_reads: VecDeque<TaskId>,
-    /// The reads that wait for others to free their gathered records.
-    pub(crate) deferred_reads: VecDeque<TaskId>,
-    pub(crate) replay: ReplayQueue,
-    pub(crate) maintenance: Maintenance,
-    pub(crate) checkpointer: Checkpointer,
-    pub(crate) committed: Manifest,
-    pub(crate) commit: Option<Commit>,
-
-    pub(crate) damaged_pages: BTreeSet<PageId>,
-    pub(crate) counters: StoreCounters,
+    pages: Pages,
+    ingest: Ingest,
+    reads: Reads,
+    replay: Replay,
+    maintenance: Maintenance,
+    committer: Committer,
+    received_origin: Option<Origin>,
 }
 
+/// Opening, I/O and commits.
 impl Store {
-    pub(crate) fn from_recovery(
+    /// Opens the store at its last commit, or creates one without shards if its files are empty.
+    /// It writes only to create the store, or to migrate it from format version 1.
+    ///
+    /// A caller that will write must first sync the manifest file, which a killed process may not
+    /// have done.
+    pub fn open(
         config: StoreConfig,
         format: Arc<dyn RecordFormat>,
-        recovery: Recovery,
-        slots: SlotAllocator,
-    ) -> Self {
-        let Recovery { manifest, mut catalog, journal, history, regions, .. } = recovery;
-        let mut store = Self {
-            config,
-            format,
-            received: manifest.received,
-            received_origin: manifest.provenance.and_then(|provenance| provenance.origin),
-            horizon: manifest.horizon,
-            directory: StripeDirectory::new(&catalog.pages, config.shard_count),
-            ingest: IngestState::new(&catalog, manifest.received),
-            replay: ReplayQueue::new(&mut catalog.pages),
-            catalog,
-            journal,
-            history,
-            images: ImageWriter::new(slots),
-            cache: PageCache::new(manifest.segment_bytes),
-            regions,
-            io: IoQueue::default(),
-            tasks: DenseSlotMap::default(),
-            idle_record_lists: Vec::new(),
-            runnable_reads: VecDeque::new(),
-            deferred_reads: VecDeque::new(),
-            maintenance: Maintenance::new(),
-            checkpointer: Checkpointer::new(manifest.checkpoint),
-            committed: manifest,
-            commit: None,
-            damaged_pages: BTreeSet::new(),
-            counters: StoreCounters::default(),
-        };
-        store.update_region_limit();
-        store
+        disk: &mut dyn BlockingIo,
+    ) -> Result<Self, OpenError> {
+        let manifest = open_manifest(&config, &*format, disk)?;
+        let (mut pages, marks) = recover_pages(&manifest, &config, format, disk)?;
+        let memory_limit = MemoryLimit::new(config.memory_limit_bytes);
+        memory_limit.update_arena_limit(&mut pages);
+        let checkpointer = Checkpointer::new(&pages, marks, config.memory_limit_bytes);
+        Ok(Self {
+            ingest: Ingest::new(&pages),
+            pages,
+            reads: Reads::default(),
+            replay: Replay::default(),
+            maintenance: Maintenance::new(memory_limit, checkpointer),
+            committer: Committer::new(manifest),
+            received_origin: manifest.origin,
+        })
     }
 
     /// Takes the next disk request.
+    #[inline]
     pub fn poll_io(&mut self) -> Option<IoRequest> {
-        self.io.pop_request()
+        self.pages.storage.io.pop_request()
     }
 
     /// Takes back the `tag` and `buffer` of a finished request. Only a read may be unsuccessful.
     pub fn complete_io(&mut self, tag: IoTag, buffer: IoBuffer, is_successful: bool) {
-        if let IoPurpose::WriteImages { first_slot } = tag.purpose {
-            self.images.finish_write(first_slot);
-            self.counters.images_written += (buffer.len() / PAGE_SIZE) as u64;
-        }
-        let mut buffer = match buffer {
-            IoBuffer::Owned(buffer) => buffer,
-            IoBuffer::Shared(buffer) => Arc::unwrap_or_clone(buffer),
-        };
+        let pages = &mut self.pages;
+        let mut buffer = pages.storage.io.finish_request(tag, buffer);
         if !is_successful {
             assert_eq!(tag.kind, IoKind::Read, "a failed write or sync cannot be completed");
             // Zeros fail the checksum that every read is subject to.
             buffer.fill(0);
         }
         match tag.kind {
-            IoKind::Read => self.counters.disk_read_bytes += buffer.len() as u64,
-            IoKind::Write => {
-                self.counters.disk_written_bytes += buffer.len() as u64;
-                self.io.finish_write(tag, buffer.len());
-            }
+            IoKind::Read => pages.counters.disk_read_bytes += buffer.len() as u64,
+            IoKind::Write => pages.counters.disk_written_bytes += buffer.len() as u64,
             IoKind::Sync => {}
         }
         match tag.purpose {
-            IoPurpose::LoadImage(task_id) => self.complete_image_load(task_id, &mut buffer),
-            IoPurpose::LoadRecord(task_id) => self.complete_record_load(task_id, &mut buffer),
-            IoPurpose::LoadSegment { address } => {
-                self.complete_segment_load(address, &buffer, is_successful)
+            IoPurpose::Load(group_id) => {
+                let loads = pages.storage.io.take_loads(group_id);
+                let start = loads[0].offset - loads[0].offset % BLOCK_BYTES as u64;
+                for load in &loads {
+                    let data = (&mut buffer, (load.offset - start) as usize);
+                    match load.owner {
+                        LoadOwner::Read(read_id) => {
+                            self.reads.complete_load(pages, read_id, load, data)
+                        }
+                        LoadOwner::Replay { ordinal, attempt } => {
+                            self.replay.complete_load(pages, (ordinal, attempt), load, data)
+                        }
+                    }
+                }
             }
-            IoPurpose::WriteImages { .. }
-            | IoPurpose::WriteJournal
-            | IoPurpose::WriteCheckpoint => {}
-            IoPurpose::Commit => self.complete_commit_io(),
+            IoPurpose::WriteShared { .. } | IoPurpose::WriteJournal => {}
+            IoPurpose::Commit => self.committer.complete_request(&mut pages.storage.io),
         }
-        self.io.recycle_buffer(buffer);
-        self.advance_commit();
+        pages.storage.io.recycle_buffer(buffer);
+        self.committer.advance_commit(&mut pages.storage.io);
     }
 
-    /// Takes a page whose stored data failed its checksum. [`Self::install_page`] repairs it.
-    pub fn poll_damaged_page(&mut self) -> Option<PageId> {
-        self.damaged_pages.pop_first()
+    /// Starts to make the current state durable, which advances the checkpointed and applied
+    /// positions and frees disk space. Returns `false` if a commit is running or nothing changed.
+    pub fn start_commit(&mut self) -> bool {
+        if self.is_committing() {
+            return false;
+        }
+        let committed = self.committer.committed;
+        let manifest = Manifest {
+            received: self.pages.received,
+            origin: self.received_origin,
+            is_origin_unrecorded: committed.is_origin_unrecorded && self.received_origin.is_none(),
+            applied: self.get_replayed_position(),
+            horizon: self.pages.horizon,
+            ..committed
+        };
+        self.committer.start_commit(
+            manifest,
+            &mut self.pages.storage,
+            &mut self.pages.catalog.retired,
+        )
+    }
+
+    /// Returns whether a commit is running.
+    pub fn is_committing(&self) -> bool {
+        self.committer.is_running()
+    }
+
+    /// Sets the origin of the received position, which the next commit stores with that position.
+    pub fn set_received_origin(&mut self, origin: Option<Origin>) {
+        self.received_origin = origin;
+    }
+
+    /// Returns the origin that the last commit stored.
+    pub fn get_checkpointed_origin(&self) -> Option<Origin> {
+        self.committer.committed.origin
+    }
+
+    /// Returns whether the store comes from format version 1, and has committed no origin since.
+    pub fn has_legacy_manifest(&self) -> bool {
+        self.committer.committed.is_origin_unrecorded
+    }
+
+    /// Returns the first unused byte range of `file` from `offset`, which is 0 or the end of an
+    /// earlier range. The last range ends at `u64::MAX`. The caller may deallocate a range until it
+    /// next changes the store.
+    pub fn find_free_range(&self, file: StoreFile, offset: u64) -> Option<Range<u64>> {
+        self.pages.storage.find_free_range(file, offset)
     }
 
     /// Changes [`StoreConfig::spare_slot_fraction`], for example to 0 when the disk is nearly full.
     pub fn set_spare_slot_fraction(&mut self, spare_slot_fraction: f64) {
-        self.images.slots.set_spare_fraction(spare_slot_fraction);
+        self.pages.storage.images.slots.set_spare_fraction(spare_slot_fraction);
+    }
+}
+
+/// Ingest.
+impl Store {
+    /// Returns whether writes and eviction keep up. While they do not, more input only costs memory.
+    pub fn can_ingest(&self) -> bool {
+        let Catalog { buffers, arena, .. } = &self.pages.catalog;
+        self.pages.storage.io.has_room_for_writes()
+            && buffers.get_used_bytes() < arena.get_limit_bytes()
     }
 
-    /// Returns memory for a journal segment, at the cache's expense if the store is at its limit.
-    pub(crate) fn take_journal_region(&mut self) -> Region {
-        if !self.regions.has_room() {
-            self.cache.release_slab(&mut self.catalog.pages, &mut self.regions);
+    /// Returns the unfinished writes as a fraction of those at which [`Self::can_ingest`] fails.
+    pub fn get_write_buffer_usage(&self) -> f64 {
+        self.pages.storage.io.unfinished_write_bytes as f64 / MAX_UNFINISHED_WRITE_BYTES as f64
+    }
+
+    /// Indexes `frame`, which must start at the received position and cover [`Self::list_shards`].
+    pub fn ingest(&mut self, frame: &RecordsFrame<'_>) -> Result<(), IngestError> {
+        self.ingest.index_frame(&mut self.pages, frame)
+    }
+
+    /// Gives up the positions before `horizon`, or before the received position if that is older.
+    pub fn advance_horizon(&mut self, horizon: Position) {
+        self.ingest.advance_horizon(&mut self.pages, horizon);
+    }
+}
+
+/// Reads.
+impl Store {
+    /// Starts a read. `reply` gets its one answer, now or in a later [`Self::run_read_step`].
+    pub fn start_read(&mut self, request: ReadRequest, reply: impl FnOnce(ReadReply<'_>)) {
+        let read = OpenRead { request, wait_cause: None, failure_count: 0 };
+        self.reads.start_read(&mut self.pages, &mut self.replay, read, reply);
+    }
+
+    /// Does one step of a read that can continue. Returns whether there was one.
+    pub fn run_read_step(&mut self, reply: impl FnOnce(ReadReply<'_>)) -> bool {
+        self.reads.run_step(&mut self.pages, &mut self.replay, reply)
+    }
+
+    /// Makes the reads of `page_ids` that follow cheaper. Only the first 32 pages count.
+    pub fn prefetch_reads(&self, page_ids: impl IntoIterator<Item = PageId>) {
+        read::prefetch_reads(&self.pages, page_ids);
+    }
+
+    /// Returns 1 + the highest block of `file` that the store has at `position`, or 0. The result
+    /// covers at least `shards`, and never exceeds the file's true size.
+    pub fn get_file_size(
+        &self,
+        file: FileId,
+        position: Position,
+        shards: impl IntoIterator<Item = ShardId>,
+    ) -> Result<u64, ReadError> {
+        read::check_position(&self.pages, position)?;
+        shards.into_iter().try_for_each(|shard| self.check_readable(shard, position))?;
+        Ok(self.pages.catalog.file_sizes.get_size(file, position))
+    }
+
+    /// Checks that the store can answer for `shard` at `position`.
+    pub fn check_readable(&self, shard: ShardId, position: Position) -> Result<(), ReadError> {
+        read::check_readable(&self.pages, shard, position)
+    }
+
+    /// Returns the memory of the records that running reads have gathered.
+    pub fn sum_gathered_read_bytes(&self) -> usize {
+        self.reads.record_bytes
+    }
+
+    /// Takes a page whose stored data failed its checksum. [`Self::install_page`] repairs it.
+    pub fn poll_damaged_page(&mut self) -> Option<PageId> {
+        self.pages.damaged_pages.pop_first()
+    }
+}
+
+/// Replay.
+impl Store {
+    /// Sets the cost from which a chain is urgent. It is also the distance between a page's
+    /// versions. With `None`, only a read makes a chain urgent.
+    pub fn set_chain_limit(&mut self, max_cost: Option<Duration>) {
+        self.pages.backlog.chain_limit_nanos =
+            max_cost.map(|cost| cost.as_nanos().clamp(1, 1 << 30) as u32);
+    }
+
+    /// Does one step on a chain above the limit. Returns whether there was work.
+    pub fn run_urgent_step(&mut self) -> bool {
+        self.replay.run_urgent_step(&mut self.pages)
+    }
+
+    /// Returns whether a chain above the limit waits for replay or is being replayed.
+    pub fn has_urgent_work(&self) -> bool {
+        self.replay.has_urgent_work(&self.pages)
+    }
+
+    /// Does one step of oldest-first replay, which starts only on pages that have a pending record
+    /// at or before `max_position`, and on the rest of a stripe whose pages are nearly all pending.
+    /// Returns whether there was work that needs no more disk I/O first.
+    ///
+    /// A task that has started holds the applied position back until further steps finish it.
+    pub fn run_oldest_step(&mut self, max_position: Position) -> bool {
+        self.replay.run_oldest_step(&mut self.pages, max_position)
+    }
+
+    /// Returns the position up to which every record is in a version. The next commit makes it the
+    /// applied position.
+    pub fn get_replayed_position(&self) -> Position {
+        self.replay.get_replayed_position(&self.pages)
+    }
+
+    /// Returns up to about `sample_count` ascending positions, each with the number of pages that
+    /// oldest-first replay must start on to get there. It takes about 3 ns for every 1,000 pages.
+    pub fn sample_backlog(&self, sample_count: usize) -> Vec<(Position, u64)> {
+        self.pages.backlog.queued_pages.sample_distribution(sample_count)
+    }
+
+    /// Removes the pages of recent urgent replay, each with a count of replayed records.
+    pub fn take_urgent_replays(&mut self) -> impl Iterator<Item = (PageId, u64)> {
+        self.replay.urgent_history.drain(..)
+    }
+
+    /// Returns the cost of the chains that have reached twice the limit. It stays near zero while
+    /// urgent replay keeps up.
+    pub fn sum_overdue_replay_time(&self) -> Duration {
+        self.replay.sum_overdue_time(&self.pages)
+    }
+}
+
+/// Maintenance and memory.
+impl Store {
+    /// Does one step of the work that no replay budget may hold back. Returns whether there was any.
+    pub fn run_maintenance_step(&mut self) -> bool {
+        self.committer.free_unnamed_space(&mut self.pages.storage)
+            | self.maintenance.run_step(&mut self.pages, &mut self.replay)
+    }
+
+    /// Sets whether pending records may leave memory without being replayed, which is the default.
+    /// Each spill costs the reads of its page one more disk read, beside that of the image.
+    pub fn allow_spilling(&mut self, allows_spilling: bool) {
+        self.maintenance.evictor.allows_spilling = allows_spilling;
+    }
+
+    /// Returns the fraction of the memory limit that the catalog makes unavailable to new records.
+    ///
+    /// The index never shrinks, but new pages reuse the stripes that a truncation has emptied. So
+    /// those count only against the state of recent changes, which always has a minimum share.
+    pub fn compute_memory_usage(&self) -> f64 {
+        self.maintenance.memory_limit.compute_usage(&self.pages)
+    }
+
+    /// Returns the memory of pending records and the page cache.
+    pub fn get_evictable_bytes(&self) -> u64 {
+        (self.pages.catalog.arena.get_resident_count() * SLAB_BYTES) as u64
+    }
+
+    /// Caps [`Self::get_evictable_bytes`], for a caller that measures the rest of the process.
+    pub fn set_max_evictable_bytes(&mut self, max_bytes: u64) {
+        self.maintenance.memory_limit.max_arena_bytes = max_bytes;
+    }
+
+    /// Faults in one huge page ahead of its use, until the store has as much memory as pages or
+    /// is at its limit. Returns whether it did.
+    ///
+    /// In a virtual machine this can take 6 ms, so call it only while no client reads. See
+    /// `journal/page-faults.md`.
+    pub fn prefault_region(&mut self) -> bool {
+        let Catalog { totals, arena, .. } = &mut self.pages.catalog;
+        arena.prefault_huge_page(totals.present_count as usize * PAGE_SIZE / SLAB_BYTES)
+    }
+}
+
+/// Shard transfers.
+///
+/// To load a shard: [`Self::add_shards`] and subscribe again with the new set;
+/// [`Self::install_page`] for every page, each at any position since the shard was added;
+/// [`Self::start_backfill`] and [`Self::prepend_interval`]; and [`Self::finish_loading`].
+impl Store {
+    /// Returns what the store holds of `shard`.
+    pub fn get_shard_state(&self, shard: ShardId) -> ShardState {
+        self.pages.catalog.get_shard_state(shard)
+    }
+
+    /// Returns the shards that are loading or ready, whose records the store needs.
+    pub fn list_shards(&self) -> ShardSet {
+        self.pages.catalog.list_shards()
+    }
+
+    /// Returns the pages of `shard` that may exist at a retained position, in at most
+    /// `max_stripe_count` stripes from `cursor` on. A page that stays listed is in exactly one part.
+    pub fn list_stripes(&self, shard: ShardId, cursor: u32, max_stripe_count: usize) -> PageList {
+        transfer::list_stripes(&self.pages, shard, cursor, max_stripe_count)
+    }
+
+    /// Moves the received position of a store without shards forward to `position`, and its horizon
+    /// as close to `horizon` as that allows.
+    pub fn skip_to_position(&mut self, position: Position, horizon: Position) {
+        transfer::skip_to_position(&mut self.pages, position);
+        self.advance_horizon(horizon);
+    }
+
+    /// Starts to load those of `shards` that are absent.
+    pub fn add_shards(&mut self, shards: impl IntoIterator<Item = ShardId>) {
+        let state = ShardState::Loading { start: self.pages.received };
+        for shard in shards {
+            if self.get_shard_state(shard) == ShardState::Absent {
+                self.pages.update_catalog(Update::SetShardState { shard, state });
+            }
         }
-        self.regions.take_region()
+        self.ingest.shard_set_digest = self.list_shards().compute_digest();
     }
 
+    /// Replaces a page's history up to `position` with `interval`, which ends there. Call it only
+    /// while [`Self::can_ingest`]. In a ready shard this is a repair.
+    ///
+    /// Returns the position at which the interval for [`Self::prepend_interval`] must end, if one is
+    /// needed. Until it is installed, reads up to that position fail.
+    pub fn install_page(
+        &mut self,
+        page_id: PageId,
+        position: Position,
+        interval: &PageInterval,
+    ) -> Result<Option<Position>, InstallError> {
+        transfer::install_page(&mut self.pages, &self.ingest, (page_id, position), interval)
+    }
+
+    /// Extends an installed page's history backwards by `interval`, which ends at `position`. That
+    /// is the result of the page's previous installation. Its own result has the same meaning.
+    pub fn prepend_interval(
+        &mut self,
+        page_id: PageId,
+        position: Position,
+        interval: &PageInterval,
+    ) -> Result<Option<Position>, InstallError> {
+        transfer::prepend_interval(&mut self.pages, (page_id, position), interval)
+    }
+
+    /// Lets replay start on a loading shard, all of whose pages are installed. A shard that was
+    /// added at the start of the log needs no pages.
+    pub fn start_backfill(&mut self, shard: ShardId) {
+        transfer::start_backfill(&mut self.pages, shard);
+    }
+
+    /// Makes a shard readable. Every page's history must be installed back to `complete_from`, or
+    /// else to the horizon.
+    pub fn finish_loading(&mut self, shard: ShardId, complete_from: Position) {
+        self.start_backfill(shard);
+        if let ShardState::Backfilling { start } = self.get_shard_state(shard) {
+            let state = ShardState::Ready { start, complete_from };
+            self.pages.update_catalog(Update::SetShardState { shard, state });
+        }
+    }
+
+    /// Deletes `shards` and their pages. It takes time in proportion to the pages.
+    pub fn drop_shards(&mut self, shards: impl IntoIterator<Item = ShardId>) {
+        shards.into_iter().for_each(|shard| transfer::drop_shard(&mut self.pages, shard));
+        self.ingest.shard_set_digest = self.list_shards().compute_digest();
+    }
+}
+
+/// Measurements.
+impl Store {
+    /// Returns the store's positions.
     #[inline]
-    pub(crate) fn append_to_journal(&mut self, entry: NewEntry<'_>) -> Address {
-        if !self.journal.has_room_for(&entry) {
-            let memory = self.take_journal_region();
-            self.journal.start_segment(memory, &mut self.io);
+    pub fn get_positions(&self) -> StorePositions {
+        let Manifest { received: checkpointed, applied, .. } = self.committer.committed;
+        StorePositions {
+            received: self.pages.received,
+            checkpointed,
+            applied,
+            horizon: self.pages.horizon,
         }
-        self.journal.append_entry(entry, &mut self.io)
     }
 
-    /// Journals `update` and applies it.
-    pub(crate) fn update_catalog(&mut self, update: Update) {
-        NewEntry::with_update(&update, |entry| self.append_to_journal(entry));
-        if let Update::AddVersion { ordinal, pending, .. } = &update {
-            self.replay.pending_cost_nanos += pending.length.cost_nanos;
-            self.subtract_pending_cost(*ordinal);
+    /// Returns the store's totals.
+    pub fn get_counters(&self) -> &StoreCounters {
+        &self.pages.counters
+    }
+
+    /// Returns the store's resource use.
+    pub fn get_usage(&self) -> StoreUsage {
+        let Catalog { totals, table, buffers, arena, .. } = &self.pages.catalog;
+        let Storage { images, runs, journal, .. } = &self.pages.storage;
+        StoreUsage {
+            stored_page_count: totals.present_count,
+            active_page_count: table.get_active_count() as u64,
+            cached_page_count: self.pages.cache.get_frame_count() as u64,
+            index_bytes: get_index_bytes(&self.pages),
+            pinned_memory_bytes: self.maintenance.memory_limit.get_pinned_bytes(&self.pages),
+            pending_page_count: totals.pending_count,
+            pending_cost_nanos: totals.pending_cost_nanos,
+            record_memory_bytes: buffers.get_used_bytes() as u64,
+            max_record_memory_bytes: arena.get_limit_bytes() as u64,
+            journal_bytes: journal.get_end_address() - journal.start.address,
+            checkpointed_journal_bytes: journal.start.address,
+            disk_bytes: images.slots.get_slot_count() * PAGE_SIZE as u64
+                + runs.space.get_file_bytes()
+                + journal.space.get_file_bytes(),
+            reusable_disk_bytes: images.slots.get_free_count() * PAGE_SIZE as u64
+                + runs.space.get_free_bytes()
+                + journal.space.get_free_bytes(),
         }
-        self.catalog.apply_update(update, &mut self.images.retired_slots);
-    }
-
-    /// Accounts for the removal of the page's pending records.
-    pub(crate) fn subtract_pending_cost(&mut self, ordinal: Ordinal) {
-        let page = self.catalog.pages.get_active(ordinal);
-        self.replay.pending_cost_nanos -= page.map_or(0, |page| page.pending.length.cost_nanos);
-    }
-
-    #[inline]
-    pub(crate) fn find_page(&self, page_id: PageId) -> Option<Ordinal> {
-        self.directory.find_page(page_id)
-    }
-
-    pub(crate) fn find_or_add_page(&mut self, page_id: PageId) -> Ordinal {
-        self.find_page(page_id).unwrap_or_else(|| {
-            let stripe_index = self
-                .directory
-                .unused_stripes
-                .pop_first()
-                .unwrap_or(self.catalog.pages.get_stripe_count());
-            self.update_catalog(Update::ResetStripe {
-                stripe_index,
-                first_page: get_first_page(page_id),
-            });
-            self.directory.insert_stripe(&self.catalog.pages, stripe_index);
-            stripe_index * STRIPE_PAGES + page_id.block % STRIPE_PAGES
-        })
     }
 }

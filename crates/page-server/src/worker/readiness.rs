@@ -17,7 +17,7 @@ const LOG_OUTAGE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) enum Readiness {
     /// It has not yet reached the end of the saved log.
     CatchingUp,
-    /// It loads pending records and shortens long chains.
+    /// It shortens long chains.
     WarmingUp {
         start: Instant,
     },
@@ -56,7 +56,6 @@ impl Worker {
             self.readiness = Readiness::WarmingUp { start: now };
         }
         if let Readiness::WarmingUp { start } = self.readiness
-            && !self.store.is_warming_up()
             && (!self.store.has_urgent_work() || now - start > CHAIN_REPLAY_TIMEOUT)
         {
             tracing::info!(worker = self.id.index, %received, "caught up with the log");

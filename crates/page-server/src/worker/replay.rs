@@ -193,9 +193,9 @@ impl Worker {
             pending_redo_time: Duration::from_nanos(usage.pending_cost_nanos),
             read_count: counters.pages_served,
             read_waits: counters.statistics.waits,
-            memory_usage: self.store.compute_memory_usage(self.server.memory.store_bytes),
-            record_memory_usage: usage.pending_journal_bytes as f64
-                / usage.spill_threshold_bytes as f64,
+            memory_usage: self.store.compute_memory_usage(),
+            record_memory_usage: usage.record_memory_bytes as f64
+                / usage.max_record_memory_bytes as f64,
             disk_usage: if self.is_disk_full() { 1.0 } else { self.disk_space.budget.usage },
             write_buffer_usage: self.store.get_write_buffer_usage(),
             overdue_replay_time: self.store.sum_overdue_replay_time(),

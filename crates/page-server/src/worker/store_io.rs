@@ -7,11 +7,11 @@ use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use surgepage_disk::{Completion, Disk, Engine, Operation, Priority, Request};
-use surgepage_store::{IoBuffer, IoKind, IoPriority, IoTag, Store, StoreFile};
+use surgepage_store::{IoBuffer, IoPriority, IoTag, Store, StoreFile};
 use surgepage_transport::fault::{get_disk_delay, is_disk_full, is_sync_failing};
 
 use crate::ServerError;
-use crate::layout::StoreFiles;
+use crate::store_files::{StoreFiles, convert_io_kind};
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -102,11 +102,7 @@ impl StoreIo {
                 &mut self.disk,
                 Request {
                     file: self.files.get_file(request.file).clone(),
-                    operation: match request.kind {
-                        IoKind::Read => Operation::Read,
-                        IoKind::Write => Operation::Write,
-                        IoKind::Sync => Operation::Sync,
-                    },
+                    operation: convert_io_kind(request.kind),
                     offset: request.offset,
                     buffer: TaggedBuffer { tag: request.tag, bytes: request.buffer },
                     priority: match request.priority {

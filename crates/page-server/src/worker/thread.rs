@@ -27,10 +27,11 @@ use super::store_io::StoreIo;
 use super::subscription::follow_log;
 use super::{Assignment, LogState, Worker, WorkerCell};
 use crate::ServerError;
-use crate::layout::{get_store_path, open_store};
+use crate::layout::get_store_path;
 use crate::memory::MemoryGovernor;
 use crate::reads::ReadQueue;
 use crate::server::Server;
+use crate::store_files::open_store;
 
 /// Starts the worker of `mailbox`. It runs until the process ends, or sends `failures` its error.
 pub(crate) fn spawn_worker(
@@ -83,7 +84,7 @@ fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError>
     let store_config = StoreConfig {
         owner: StoreOwner { cluster_id: config.cluster_id, worker: id },
         // A larger seed would lengthen every address in a checkpoint.
-        address_seed: fastrand::u32(..1 << 27),
+        checksum_seed: fastrand::u32(..),
         ..StoreConfig::new(config.shard_count, config.start_position, server.memory.store_bytes)
     };
     let start = Instant::now();

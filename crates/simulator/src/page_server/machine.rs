@@ -233,7 +233,7 @@ impl ServerMachine {
             };
         let positions = store.get_positions();
         world.write_trace(format_args!("{} starts at {positions:?}", self.id));
-        if self.disk.get_file_bytes(StoreFile::EvenCheckpoint) > 0 {
+        if store.get_usage().checkpointed_journal_bytes > 0 {
             world.count_occurrence("restart from a checkpoint");
         }
         let is_current =

@@ -127,8 +127,8 @@ impl Worker {
             return false;
         };
         let mut request = self.unfinished_requests.swap_remove(index);
-        if (request.kind, request.file) == (IoKind::Read, StoreFile::Journal) {
-            world.count_occurrence("journal read");
+        if (request.kind, request.file) == (IoKind::Read, StoreFile::Runs) {
+            world.count_occurrence("run read");
         }
         disk.execute_request(&mut request);
         self.store.complete_io(request.tag, request.buffer, true);

@@ -14,9 +14,19 @@ use crate::prefetch::{BATCH_PAGES, prefetch};
 /// The memory of one stripe in the two ordered sets.
 const SET_BYTES_PER_STRIPE: usize = 24;
 
+/// The memory of a file's entry, with the smallest set of stripes.
+const BYTES_PER_FILE: usize = 160;
+
+/// The stripes are divided among this many hash tables, so that one resize moves few of them.
+const HASH_TABLE_COUNT: usize = 256;
+
+/// Each stripe's first page and index. The key is inline, which saves a lookup a cache miss.
+type StripeTable = HashTable<([u8; PageId::ENCODED_BYTES], u32)>;
+
 pub(crate) struct StripeDirectory {
-    /// Each stripe's first page and index. The key is inline, which saves a lookup a cache miss.
-    by_page: HashTable<([u8; PageId::ENCODED_BYTES], u32)>,
+    by_page: Box<[StripeTable; HASH_TABLE_COUNT]>,
+    /// The memory of `by_page` and of the stripes in the sets.
+    stripe_bytes: usize,
     /// The first block of each stripe of a file.
     by_file: BTreeMap<FileId, BTreeSet<u32>>,
     by_shard: Vec<BTreeSet<u32>>,
@@ -39,26 +49,36 @@ fn hash_page(page_id: PageId) -> u64 {
     })
 }
 
+/// Uses bits of `hash` that the hash table itself ignores.
+#[inline]
+fn get_table_index(hash: u64) -> usize {
+    (hash >> 40) as usize % HASH_TABLE_COUNT
+}
+
 impl StripeDirectory {
-    pub fn new(table: &PageTable, shard_count: u32) -> Self {
-        let mut directory = Self {
-            by_page: HashTable::with_capacity(table.get_stripe_count() as usize),
+    pub fn new(shard_count: u32) -> Self {
+        Self {
+            by_page: Box::new(std::array::from_fn(|_| HashTable::new())),
+            stripe_bytes: 0,
             by_file: BTreeMap::new(),
             by_shard: vec![BTreeSet::new(); shard_count as usize],
             unused_stripes: BTreeSet::new(),
-        };
+        }
+    }
+
+    /// Fills an empty directory.
+    pub fn insert_all_stripes(&mut self, table: &PageTable) {
         for stripe_index in 0..table.get_stripe_count() {
             if table.is_stripe_empty(stripe_index) {
-                directory.unused_stripes.insert(stripe_index);
+                self.unused_stripes.insert(stripe_index);
             } else {
-                directory.insert_stripe(table, stripe_index);
+                self.insert_stripe(table, stripe_index);
             }
         }
-        directory
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.by_page.allocation_size() + self.by_page.len() * SET_BYTES_PER_STRIPE
+        self.stripe_bytes + self.by_file.len() * BYTES_PER_FILE
     }
 
     #[inline]
@@ -74,7 +94,9 @@ impl StripeDirectory {
             let mut hashes = [0; BATCH_PAGES];
             zip(page_ids, &mut hashes).for_each(|(page_id, hash)| *hash = hash_page(*page_id));
             for hash in &hashes[..page_ids.len()] {
-                self.by_page.find(*hash, |_| true).inspect(|entry| prefetch(*entry));
+                self.by_page[get_table_index(*hash)]
+                    .find(*hash, |_| true)
+                    .inspect(|entry| prefetch(*entry));
             }
             for ((page_id, hash), ordinal) in zip(page_ids, hashes).zip(ordinals) {
                 *ordinal = self.find_hashed_page(*page_id, hash);
@@ -85,18 +107,20 @@ impl StripeDirectory {
     #[inline]
     fn find_hashed_page(&self, page_id: PageId, hash: u64) -> Option<Ordinal> {
         let first_page = get_first_page(page_id);
-        let (_, stripe_index) =
-            self.by_page.find(hash, |entry| PageId::from_bytes(&entry.0) == first_page)?;
+        let (_, stripe_index) = self.by_page[get_table_index(hash)]
+            .find(hash, |entry| PageId::from_bytes(&entry.0) == first_page)?;
         Some(stripe_index * STRIPE_PAGES + page_id.block % STRIPE_PAGES)
     }
 
     pub fn insert_stripe(&mut self, table: &PageTable, stripe_index: u32) {
         let first_page = table.get_page_id(stripe_index * STRIPE_PAGES);
-        self.by_page.insert_unique(
-            hash_page(first_page),
-            (first_page.to_bytes(), stripe_index),
-            |entry| hash_page(PageId::from_bytes(&entry.0)),
-        );
+        let hash = hash_page(first_page);
+        let stripes = &mut self.by_page[get_table_index(hash)];
+        self.stripe_bytes -= stripes.allocation_size();
+        stripes.insert_unique(hash, (first_page.to_bytes(), stripe_index), |entry| {
+            hash_page(PageId::from_bytes(&entry.0))
+        });
+        self.stripe_bytes += stripes.allocation_size() + SET_BYTES_PER_STRIPE;
         self.by_file.entry(first_page.file).or_default().insert(first_page.block);
         self.get_shard_stripes_mut(first_page).insert(stripe_index);
     }
@@ -107,8 +131,10 @@ impl StripeDirectory {
             return;
         }
         let first_page = table.get_page_id(stripe_index * STRIPE_PAGES);
-        self.by_page
-            .find_entry(hash_page(first_page), |entry| entry.1 == stripe_index)
+        let hash = hash_page(first_page);
+        self.stripe_bytes -= SET_BYTES_PER_STRIPE;
+        self.by_page[get_table_index(hash)]
+            .find_entry(hash, |entry| entry.1 == stripe_index)
             .expect("the stripe is in use")
             .remove();
         let first_blocks = self.by_file.get_mut(&first_page.file).expect("the stripe is in use");
@@ -124,8 +150,14 @@ impl StripeDirectory {
         &mut self.by_shard[shard.0 as usize]
     }
 
-    pub fn list_shard_stripes(&self, shard: ShardId) -> impl Iterator<Item = u32> {
-        self.by_shard.get(shard.0 as usize).into_iter().flatten().copied()
+    /// Returns the indexes of the stripes of `shard`, from `first_index` on.
+    pub fn list_shard_stripes(
+        &self,
+        shard: ShardId,
+        first_index: u32,
+    ) -> impl Iterator<Item = u32> {
+        let stripes = self.by_shard.get(shard.0 as usize).into_iter();
+        stripes.flat_map(move |indexes| indexes.range(first_index..)).copied()
     }
 
     /// Returns the first page of the last stripe of `file` that begins before `end_block`.

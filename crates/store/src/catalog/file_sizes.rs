@@ -1,118 +1,123 @@
 //! The history of each file's size: 1 + its highest block that is present in this store.
+//!
+//! Each update sets or removes entries by key, so applying the journal gives the right result from
+//! any point that precedes a checkpoint of every entry.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Range, RangeBounds};
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, Position};
 
+use super::Update;
+
+/// The memory of an entry in a B-tree that ascending insertions leave half full.
+const ENTRY_MEMORY_BYTES: usize = 96;
+
+pub(crate) type SizeKey = (FileId, Position);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SizeChange {
+    pub block_count: u64,
+    /// Set on every change at which the size falls.
+    pub is_shrinking: bool,
+}
+
 /// A file has the size 0 before its first change.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct SizeHistory {
-    changes: BTreeMap<Position, u64>,
-    /// Includes every position at which the size falls.
-    shrink_positions: BTreeSet<Position>,
+#[derive(Default)]
+pub(crate) struct FileSizes {
+    block_counts: BTreeMap<SizeKey, u64>,
+    shrinking_changes: BTreeSet<SizeKey>,
 }
-
-impl SizeHistory {
-    fn get_size(&self, position: Position) -> u64 {
-        self.changes.range(..=position).next_back().map_or(0, |(_, size)| *size)
-    }
-
-    /// Removes one entry that no query at or after `horizon` needs. Returns whether there was one.
-    fn expire_change(&mut self, horizon: Position) -> bool {
-        if self.shrink_positions.first().is_some_and(|position| *position <= horizon) {
-            return self.shrink_positions.pop_first().is_some();
-        }
-        let mut old_changes = self.changes.iter().take_while(|(position, _)| **position <= horizon);
-        let is_needless =
-            old_changes.next().is_some_and(|(_, size)| *size == 0 || old_changes.next().is_some());
-        is_needless && self.changes.pop_first().is_some()
-    }
-
-    fn set_size(&mut self, position: Position, block_count: u64) {
-        if block_count < self.get_size(position) {
-            self.shrink_positions.insert(position);
-        }
-        self.changes.insert(position, block_count);
-    }
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct FileSizes(BTreeMap<FileId, SizeHistory>);
 
 impl FileSizes {
+    pub fn get_change_count(&self) -> usize {
+        self.block_counts.len()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        (self.block_counts.len() + self.shrinking_changes.len()) * ENTRY_MEMORY_BYTES
+    }
+
     pub fn get_size(&self, file: FileId, position: Position) -> u64 {
-        self.0.get(&file).map_or(0, |history| history.get_size(position))
+        let change = self.block_counts.range(..=(file, position)).next_back();
+        change.filter(|(key, _)| key.0 == file).map_or(0, |(_, size)| *size)
     }
 
-    pub fn get_newest_size(&self, file: FileId) -> u64 {
-        let newest_change = self.0.get(&file).and_then(|history| history.changes.last_key_value());
-        newest_change.map_or(0, |(_, size)| *size)
+    /// Returns the first of `files` that may have a size. Its pages may have left with their shards.
+    pub fn find_file(&self, files: RangeInclusive<FileId>) -> Option<FileId> {
+        let ((file, _), _) = self.block_counts.range((*files.start(), Position(0))..).next()?;
+        files.contains(file).then_some(*file)
     }
 
-    /// Returns those of `files` that may have a size. Their pages may have left with their shards.
-    pub fn list_files(&self, files: impl RangeBounds<FileId>) -> Vec<FileId> {
-        self.0.range(files).map(|(file, _)| *file).collect()
+    /// Returns the changes from `first_key` on.
+    pub fn iter_changes(&self, first_key: SizeKey) -> impl Iterator<Item = (SizeKey, SizeChange)> {
+        self.block_counts.range(first_key..).map(|(key, &block_count)| {
+            (*key, SizeChange { block_count, is_shrinking: self.shrinking_changes.contains(key) })
+        })
     }
 
-    /// Sets the size from `position` on. No change may be newer.
-    pub fn set_size(&mut self, file: FileId, position: Position, block_count: u64) {
-        self.0.entry(file).or_default().set_size(position, block_count);
+    pub fn insert_change(&mut self, key: SizeKey, change: SizeChange) {
+        self.block_counts.insert(key, change.block_count);
+        if change.is_shrinking {
+            self.shrinking_changes.insert(key);
+        }
+    }
+
+    pub fn remove_changes(&mut self, keys: RangeInclusive<SizeKey>) {
+        self.block_counts.extract_if(keys.clone(), |_, _| true).for_each(drop);
+        self.shrinking_changes.extract_if(keys, |_| true).for_each(drop);
     }
 
     /// Returns the first of `positions` at which the size is below `block_count`.
-    pub fn find_smaller(
+    fn find_smaller(
         &self,
         file: FileId,
         positions: Range<Position>,
         block_count: u64,
     ) -> Option<Position> {
         let start = (!positions.is_empty()).then_some(positions.start)?;
-        let Some(history) = self.0.get(&file) else { return Some(start) };
-        let shrink_positions = history.shrink_positions.range(positions).copied();
-        let mut candidates = [start].into_iter().chain(shrink_positions);
-        candidates.find(|position| history.get_size(*position) < block_count)
+        let shrinking_changes = self.shrinking_changes.range((file, start)..(file, positions.end));
+        let mut candidates = [start].into_iter().chain(shrinking_changes.map(|key| key.1));
+        candidates.find(|position| self.get_size(file, *position) < block_count)
     }
 
-    /// Makes the size at least `block_count` at `positions`. An end of [`Position::MAX`] is open.
-    pub fn raise_size(&mut self, file: FileId, mut positions: Range<Position>, block_count: u64) {
-        while let Some(start) = self.find_smaller(file, positions.clone(), block_count) {
-            positions.start = start;
-            let history = self.0.entry(file).or_default();
-            let end_size = history.get_size(positions.end);
-            while let Some((&position, &size)) = history.changes.range(positions.clone()).next()
-                && size < block_count
-            {
-                history.changes.remove(&position);
-            }
-            history.changes.insert(start, block_count);
-            if positions.end < Position::MAX && end_size != history.get_size(positions.end) {
-                history.changes.insert(positions.end, end_size);
-            }
-            if positions.end < Position::MAX && end_size < block_count {
-                history.shrink_positions.insert(positions.end);
-            }
-        }
+    /// Returns the updates that raise the size to `block_count` in the first part of `positions`
+    /// where it is smaller, if there is one. An end of [`Position::MAX`] is open.
+    pub fn plan_raise(
+        &self,
+        file: FileId,
+        positions: Range<Position>,
+        block_count: u64,
+    ) -> Option<impl Iterator<Item = Update> + use<>> {
+        let (end, start) = (positions.end, self.find_smaller(file, positions, block_count)?);
+        let mut changes = self.block_counts.range((file, start)..(file, end));
+        let larger_change = changes.find(|(_, size)| **size >= block_count);
+        let last = Position(larger_change.map_or(end, |(key, _)| key.1).0 - 1);
+        let set_size = |position, size| {
+            let change = SizeChange {
+                block_count: size,
+                is_shrinking: position == end
+                    || self.get_size(file, Position(start.0.saturating_sub(1))) > size,
+            };
+            Update::SetFileSize { file: file.0, position, change }
+        };
+        let needs_end = end < Position::MAX && larger_change.is_none();
+        let updates = [
+            Some(Update::RemoveFileSizes { file: file.0, first: start, last }),
+            Some(set_size(start, block_count)),
+            needs_end.then(|| set_size(end, self.get_size(file, end))),
+        ];
+        Some(updates.into_iter().flatten())
     }
 
-    /// Removes changes that no query at or after `horizon` needs, from `first_file` on. It stops
-    /// after about `max_count` changes and files, and then returns the file to continue from.
-    pub fn expire_changes(
-        &mut self,
-        horizon: Position,
-        mut first_file: FileId,
-        max_count: usize,
-    ) -> Option<FileId> {
-        for _ in 0..max_count {
-            let (&file, history) = self.0.range_mut(first_file..).next()?;
-            if !history.expire_change(horizon) {
-                if history.changes.is_empty() {
-                    self.0.remove(&file);
-                }
-                first_file = FileId(file.0.checked_add(1)?);
-            }
-        }
-        Some(first_file)
+    /// Returns the update that removes up to `max_count` of the file's changes that no query at or
+    /// after `horizon` needs, if there are any.
+    pub fn plan_expiry(&self, file: FileId, horizon: Position, max_count: usize) -> Option<Update> {
+        let mut old_changes = self.block_counts.range((file, Position(0))..=(file, horizon));
+        let (newest_key, newest_size) = old_changes.next_back()?;
+        let keys = old_changes.map(|(key, _)| key).chain((*newest_size == 0).then_some(newest_key));
+        let last = keys.take(max_count).last()?.1;
+        Some(Update::RemoveFileSizes { file: file.0, first: Position(0), last })
     }
 }

@@ -1,23 +1,30 @@
-//! The metadata that survives a restart. It changes only through journal entries, which recovery
+//! The state that survives a restart. It changes only through journal entries, which recovery
 //! applies with the same code, and through expiry, which recovery repeats.
 
 mod directory;
 mod file_sizes;
 mod page;
 mod table;
+mod truncations;
+mod update;
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, PageId, Position};
-use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
 pub(crate) use directory::{StripeDirectory, get_first_page};
 use file_sizes::FileSizes;
-pub(crate) use page::{
-    ActivePage, ChainLength, Content, Pending, ReadPlan, Stamp, Version, describe_record,
-};
-pub(crate) use table::{Ordinal, PageState, PageTable, list_ordinals};
+pub(crate) use file_sizes::SizeChange;
+pub(crate) use page::{ActivePage, Content, Version};
+pub(crate) use table::{Ordinal, PageTable, list_ordinals};
+use truncations::UnfinishedTruncations;
+pub(crate) use update::{PageChange, Update};
 
-use crate::history::RecordGroup;
+use crate::memory::{Arena, RecordBuffers};
+use crate::record::{Record, get_first_position, split_records, sum_cost_nanos};
+use crate::storage::{RetiredSpace, Run};
+
+pub(crate) type StripeContents = [Content; STRIPE_PAGES as usize];
 
 /// What a store holds of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,29 +50,64 @@ pub enum ShardState {
     },
 }
 
-/// A change to the catalog other than a new record.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Update {
-    ResetStripe { stripe_index: u32, first_page: PageId },
-    AddVersion { ordinal: Ordinal, version: Version, pending: Pending, replaces_history: bool },
-    SetFileSize { file: FileId, position: Position, block_count: u64 },
-    SetShardState { shard: ShardId, state: ShardState },
-    PrependVersion { ordinal: Ordinal, version: Version, group: RecordGroup },
-    RaiseFileSize { file: FileId, start: Position, end: Position, block_count: u64 },
+/// Sums over all pages.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PageTotals {
+    pub present_count: u64,
+    pub pending_count: u64,
+    pub pending_cost_nanos: u64,
+    pub heap_bytes: u64,
 }
 
-/// The part of the catalog that is not about single pages.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Summary {
+impl PageTotals {
+    #[inline]
+    fn from_page(page: &ActivePage) -> Self {
+        Self {
+            present_count: page.is_present().into(),
+            pending_count: page.has_pending_records().into(),
+            pending_cost_nanos: page.pending_cost_nanos,
+            heap_bytes: page.get_heap_bytes() as u64,
+        }
+    }
+
+    #[inline]
+    fn from_content(content: Content) -> Self {
+        Self { present_count: (content != Content::ABSENT).into(), ..Self::default() }
+    }
+
+    #[inline]
+    fn replace_page(&mut self, old: Self, new: Self) {
+        self.present_count = self.present_count + new.present_count - old.present_count;
+        self.pending_count = self.pending_count + new.pending_count - old.pending_count;
+        self.pending_cost_nanos =
+            self.pending_cost_nanos + new.pending_cost_nanos - old.pending_cost_nanos;
+        self.heap_bytes = self.heap_bytes + new.heap_bytes - old.heap_bytes;
+    }
+}
+
+pub(crate) struct Catalog {
     pub shard_states: Vec<ShardState>,
     pub file_sizes: FileSizes,
+    pub truncations: UnfinishedTruncations,
+    pub table: PageTable,
+    pub totals: PageTotals,
+    pub buffers: RecordBuffers,
+    pub arena: Arena,
+    /// The disk space that the catalog no longer names, but the last commit may.
+    pub retired: RetiredSpace,
 }
 
-impl Summary {
-    pub fn new(shard_count: u32) -> Self {
+impl Catalog {
+    pub fn new(shard_count: u32, arena: Arena) -> Self {
         Self {
             shard_states: vec![ShardState::Absent; shard_count as usize],
             file_sizes: FileSizes::default(),
+            truncations: UnfinishedTruncations::default(),
+            table: PageTable::default(),
+            totals: PageTotals::default(),
+            buffers: RecordBuffers::new(),
+            arena,
+            retired: RetiredSpace::default(),
         }
     }
 
@@ -74,40 +116,200 @@ impl Summary {
             (0..).zip(&self.shard_states).filter(|(_, state)| **state != ShardState::Absent);
         ShardSet(held_states.map(|(index, _)| ShardId(index)).collect())
     }
-}
 
-pub(crate) struct Catalog {
-    pub summary: Summary,
-    pub pages: PageTable,
-}
+    #[inline]
+    pub fn get_shard_state(&self, shard: ShardId) -> ShardState {
+        self.shard_states.get(shard.0 as usize).copied().unwrap_or(ShardState::Absent)
+    }
 
-impl Catalog {
-    /// Applies `update`, and adds the image slots that it stops naming to `retired_slots`.
-    pub fn apply_update(&mut self, update: Update, retired_slots: &mut Vec<u32>) {
-        match update {
-            Update::ResetStripe { stripe_index, first_page } => {
-                self.pages.reset_stripe(stripe_index, first_page, retired_slots)
+    #[inline]
+    pub fn get_buffered_records(&self, page: &ActivePage) -> &[u8] {
+        self.buffers.get_bytes(&self.arena, page.buffer)
+    }
+
+    /// Returns the runs of the page's pending records that are not in its buffer.
+    #[inline]
+    pub fn get_spilled_runs<'a>(&self, page: &'a ActivePage) -> &'a [Run] {
+        if page.runs.last().is_none_or(|run| run.end <= page.latest.position) {
+            return &[];
+        }
+        let first_buffered = get_first_position(self.get_buffered_records(page));
+        page.get_runs_between(page.latest.position, Position(first_buffered.0 - 1))
+    }
+
+    /// Appends `record` to the page's buffer, which must have room for it.
+    #[inline(always)]
+    pub fn add_record(&mut self, ordinal: Ordinal, record: &Record<'_>) -> &mut ActivePage {
+        let page = self.table.activate_page(ordinal);
+        assert!(record.position > page.newest, "a record does not follow its page's last change");
+        if !page.has_pending_records() {
+            page.oldest_pending = record.position;
+            self.totals.pending_count += 1;
+            self.totals.present_count += u64::from(!page.is_present());
+            *self.table.get_pending_count_mut(ordinal) += 1;
+        }
+        let page = self.table.activate_page(ordinal);
+        let buffer = (ordinal, &mut page.buffer);
+        record.encode(self.buffers.extend_buffer(
+            &mut self.arena,
+            buffer,
+            record.get_encoded_bytes(),
+        ));
+        let cost_nanos = record.get_cost_nanos();
+        page.newest = record.position;
+        page.buffer_cost_nanos += cost_nanos;
+        page.pending_cost_nanos += u64::from(cost_nanos);
+        self.totals.pending_cost_nanos += u64::from(cost_nanos);
+        page
+    }
+
+    /// Removes the records up to `position` from an active page's buffer. Returns their cost.
+    pub fn trim_buffer(&mut self, ordinal: Ordinal, position: Position) -> u32 {
+        let page = self.table.activate_page(ordinal);
+        let (mut byte_count, mut cost_nanos) = (page.buffer.get_length(), page.buffer_cost_nanos);
+        if position < page.newest {
+            let (records, _) =
+                split_records(self.buffers.get_bytes(&self.arena, page.buffer), position);
+            (byte_count, cost_nanos) = (records.len(), sum_cost_nanos(records));
+        }
+        self.buffers.remove_prefix(&mut self.arena, (ordinal, &mut page.buffer), byte_count);
+        page.buffer_cost_nanos -= cost_nanos;
+        cost_nanos
+    }
+
+    /// Gives each page of a stripe its element of `contents`, at every position.
+    pub fn reset_stripe(
+        &mut self,
+        stripe_index: u32,
+        first_page: PageId,
+        contents: &StripeContents,
+    ) {
+        self.table.set_first_page(stripe_index, first_page);
+        *self.table.get_pending_count_mut(stripe_index * STRIPE_PAGES) = 0;
+        for (ordinal, &content) in list_ordinals(stripe_index).zip(contents) {
+            let old_content = self.table.get_content(ordinal);
+            self.retired.add_image(old_content);
+            let mut old_totals = PageTotals::from_content(old_content);
+            if self.table.is_active(ordinal) {
+                self.trim_buffer(ordinal, Position::MAX);
             }
-            Update::AddVersion { ordinal, version, pending, replaces_history } => {
-                let page = self.pages.schedule_expiry(ordinal, version.stamp.position);
-                page.add_version(version, pending);
-                if replaces_history {
-                    page.expire_versions(Position::MAX, retired_slots);
+            if let Some(mut page) = self.table.settle_page(ordinal, content) {
+                old_totals = PageTotals::from_page(&page);
+                page.remove_history(page.older_versions.len(), Position::MAX, &mut self.retired);
+            }
+            self.totals.replace_page(old_totals, PageTotals::from_content(content));
+        }
+    }
+
+    /// Removes what no read at or after `horizon` needs. If that settles the page, returns the
+    /// position of its remaining version, which the table then forgets.
+    pub fn expire_page(&mut self, ordinal: Ordinal, horizon: Position) -> Option<Position> {
+        let page = self.table.get_active_mut(ordinal)?;
+        self.totals.heap_bytes -= page.get_heap_bytes() as u64;
+        page.expire_history(horizon, &mut self.retired);
+        if page.has_pending_records() || page.latest.position > horizon {
+            self.totals.heap_bytes += page.get_heap_bytes() as u64;
+            return None;
+        }
+        let Version { position, content } = page.latest;
+        self.table.settle_page(ordinal, content);
+        Some(position)
+    }
+
+    #[inline]
+    pub fn apply_update(&mut self, update: Update) {
+        match update {
+            Update::ChangePage(ordinal, change) => self.change_page(ordinal, change),
+            Update::ResetStripe { stripe_index, first_page } => self.reset_stripe(
+                stripe_index,
+                PageId::from_bytes(&first_page),
+                &Default::default(),
+            ),
+            Update::SetShardState { shard, state } => self.shard_states[shard.0 as usize] = state,
+            Update::SetFileSize { file, position, change } => {
+                self.file_sizes.insert_change((FileId(file), position), change)
+            }
+            Update::RemoveFileSizes { file, first, last } => {
+                self.file_sizes.remove_changes((FileId(file), first)..=(FileId(file), last))
+            }
+            Update::StartTruncation { file, position, block_count } => {
+                self.truncations.insert_truncation(FileId(file), position, block_count)
+            }
+            Update::FinishTruncation { file, position } => {
+                self.truncations.remove_truncation(FileId(file), position)
+            }
+            Update::MarkSweep(_) => {}
+        }
+    }
+
+    fn change_page(&mut self, ordinal: Ordinal, change: PageChange) {
+        let page = self.table.activate_page(ordinal);
+        let old_totals = PageTotals::from_page(page);
+        match change {
+            PageChange::AddVersion { version, oldest_pending, replaces_latest } => {
+                self.add_version(ordinal, version, oldest_pending, replaces_latest)
+            }
+            PageChange::AddRun { run, start } => {
+                while let Some(&replaced) = page.runs.last().filter(|last| last.end >= start) {
+                    self.retired.add_run(replaced);
+                    page.runs.pop();
+                }
+                page.runs.push(run);
+            }
+            PageChange::ReplaceHistory(version) => {
+                let Version { position, .. } = version;
+                let count = page.older_versions.partition_point(|old| old.position <= position);
+                if page.latest.position <= position {
+                    self.add_version(ordinal, version, position + 1, true);
+                }
+                let page = self.table.activate_page(ordinal);
+                page.remove_history(count, position, &mut self.retired);
+                if page.latest.position > position {
+                    page.older_versions.insert(0, version);
                 }
             }
-            Update::SetFileSize { file, position, block_count } => {
-                self.summary.file_sizes.set_size(file, position, block_count)
+            PageChange::PrependVersion(version) => page.older_versions.insert(0, version),
+            PageChange::PrependRun(run) => page.runs.insert(0, run),
+            PageChange::Restore { latest, oldest_pending, newest, cost_nanos } => {
+                (page.latest.position, page.newest) = (latest, newest);
+                (page.oldest_pending, page.pending_cost_nanos) = (oldest_pending, cost_nanos);
             }
-            Update::PrependVersion { ordinal, version, group } => {
-                let page = self.pages.schedule_expiry(ordinal, version.stamp.position);
-                page.prepend_version(version, group, retired_slots)
-            }
-            Update::RaiseFileSize { file, start, end, block_count } => {
-                self.summary.file_sizes.raise_size(file, start..end, block_count)
-            }
-            Update::SetShardState { shard, state } => {
-                self.summary.shard_states[shard.0 as usize] = state
-            }
+            PageChange::RestoreVersion(version) => page.older_versions.push(version),
+            PageChange::RestoreRun(run) => page.runs.push(run),
         }
+        let new_totals = PageTotals::from_page(self.table.activate_page(ordinal));
+        self.totals.replace_page(old_totals, new_totals);
+        let count = self.table.get_pending_count_mut(ordinal);
+        *count = *count + new_totals.pending_count as u8 - old_totals.pending_count as u8;
+    }
+
+    fn add_version(
+        &mut self,
+        ordinal: Ordinal,
+        version: Version,
+        oldest_pending: Position,
+        replaces_latest: bool,
+    ) {
+        let page = self.table.get_active(ordinal).expect("the page is active");
+        let replayed_runs =
+            self.get_spilled_runs(page).iter().take_while(|run| run.end <= version.position);
+        let cost_nanos = replayed_runs.map(|run| u64::from(run.cost_nanos)).sum::<u64>()
+            + u64::from(self.trim_buffer(ordinal, version.position));
+        let page = self.table.activate_page(ordinal);
+        let previous = std::mem::replace(&mut page.latest, version);
+        assert!(previous.position <= version.position, "{version:?} precedes {previous:?}");
+        if replaces_latest {
+            self.retired.add_image(previous.content);
+        } else {
+            page.older_versions.push(previous);
+        }
+        page.newest = page.newest.max(version.position);
+        page.oldest_pending = page.oldest_pending.max(oldest_pending);
+        page.pending_cost_nanos = if page.has_pending_records() {
+            page.pending_cost_nanos.saturating_sub(cost_nanos)
+        } else {
+            0
+        };
+        (page.is_replaying, page.is_latest_derived) = (false, false);
     }
 }

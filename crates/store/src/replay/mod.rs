@@ -1,212 +1,342 @@
-//! Starts replay: for long chains, for reads that wait, and oldest first. A page has at most one
-//! replay task.
+//! Starts and schedules replay tasks: for long chains, for memory, and oldest first. A page has at
+//! most one task.
 
-mod queue;
 mod task;
-mod urgent_queue;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use surgepage_format::Position;
-use surgepage_protocol::shard::ShardId;
+use arrayvec::ArrayVec;
+use hashbrown::HashMap;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::shard::STRIPE_PAGES;
 
-use self::queue::DEFAULT_CHAIN_LIMIT;
-pub(crate) use self::queue::ReplayQueue;
-pub(crate) use self::task::ReplayTask;
-pub(crate) use self::urgent_queue::Urgency;
-use crate::catalog::{ChainLength, Ordinal};
-use crate::io::IoPriority;
-use crate::reconstruction::TaskId;
-use crate::{ShardState, Store};
+use self::task::ReplayTask;
+use crate::backlog::Urgency;
+use crate::catalog::{Ordinal, list_ordinals};
+use crate::pages::Pages;
+use crate::read::OpenRead;
+use crate::storage::{AlignedBuffer, Load};
 
 /// The most running tasks for each [`ReplayCause`], so that no cause can starve another.
-const MAX_TASK_COUNT: usize = 32;
+const MAX_TASK_COUNTS: [usize; 3] = [32, 64, 128];
 
-/// Oldest-first replay starts its next batch once no more than this many of its tasks run.
-const BATCH_START_TASK_COUNT: usize = 12;
+/// Oldest-first replay starts its next batch once there is room for this many tasks, because
+/// submitting one disk read costs as much as several.
+const MIN_BATCH_TASK_COUNT: usize = 24;
 
-/// Urgent replay starts no task while this many can run, which bounds its gathered records.
+/// Urgent replay starts no task while this many can run.
 const MAX_RUNNABLE_URGENT_TASKS: usize = 8;
 
-/// Non-urgent replay starts no task while this many bytes wait to be written.
-const MAX_UNFINISHED_WRITE_BYTES: usize = 1 << 20;
+/// Other replay starts no task while this many bytes wait to be written, or are held as records.
+const MAX_UNFINISHED_WRITE_BYTES: usize = 2 << 20;
+const MAX_RECORD_BYTES: usize = 4 << 20;
 
-/// A read shares the page's replay instead of doing its own from this share of the chain limit.
-const SHARED_REPLAY_PERCENT: u64 = 200;
+/// A stripe with this many pending pages is replayed as a whole, in a few large transfers.
+const MIN_DENSE_STRIPE_PAGES: u8 = 24;
+
+/// A larger batch of replays leaves the CPU cache before its last page has its turn.
+const PREFETCHED_PAGES: usize = 16;
+
+/// The urgency of a chain of twice the limit.
+const OVERDUE_URGENCY: Urgency = 2;
+
+/// How many queue entries [`Replay::sum_overdue_time`] examines.
+const MAX_LISTED_PAGES: usize = 2048;
+
+const MAX_URGENT_HISTORY: usize = 256;
 
 /// Why a task started.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReplayCause {
     /// The page's chain is above the limit, or a read waits for it.
     LongChain,
-    /// The page's records are leaving memory. The task runs as maintenance.
-    Spill,
-    /// The page has the oldest pending record.
+    /// The page's buffer must leave memory. The task runs as maintenance.
+    Memory,
+    /// The page has the oldest pending record, or shares a dense stripe with that page.
     Age,
 }
 
-impl Store {
-    /// Sets the nominal replay cost from which a chain is urgent. It is also the distance between
-    /// intermediate images. With `None`, only a read makes a chain urgent.
-    pub fn set_chain_limit(&mut self, max_cost: Option<Duration>) {
-        self.replay.chain_limit = max_cost.map(|cost| ChainLength {
-            cost_nanos: cost.as_nanos().clamp(1, u32::MAX.into()) as u64,
-            ..DEFAULT_CHAIN_LIMIT
-        });
-    }
+/// The index in [`Replay::runnable_tasks`] of the tasks that reads wait for.
+const AWAITED: usize = 3;
 
+#[derive(Default)]
+pub(crate) struct Replay {
+    tasks: HashMap<Ordinal, ReplayTask>,
+    task_counts: [usize; 3],
+    /// The tasks that may be able to continue, by cause. Entries may be stale or repeated.
+    runnable_tasks: [VecDeque<Ordinal>; 4],
+    record_bytes: usize,
+    attempt_count: u32,
+    /// How many of the oldest pages have been prefetched.
+    prefetched_count: usize,
+    /// Whether oldest-first replay is starting tasks that wait for the disk.
+    is_starting_batch: bool,
+    newest_task: Ordinal,
+    /// The reads that no longer wait for a task.
+    pub released_reads: VecDeque<OpenRead>,
+    /// The page and the record count of recent steps of urgent tasks.
+    pub urgent_history: Vec<(PageId, u64)>,
+}
+
+impl Replay {
     /// Does one step on a chain above the limit. Returns whether there was work.
-    pub fn run_urgent_step(&mut self) -> bool {
-        if !self.can_ingest() {
+    pub fn run_urgent_step(&mut self, pages: &mut Pages) -> bool {
+        if !pages.storage.io.has_room_for_writes() {
             return false;
         }
-        if self.run_awaited_step() {
+        if self.continue_first_task(pages, AWAITED) {
             return true;
         }
-        while self.replay.task_counts[ReplayCause::LongChain as usize] < MAX_TASK_COUNT
-            && self.replay.urgent_tasks.len() < MAX_RUNNABLE_URGENT_TASKS
-            && let Some(ordinal) = self.replay.urgent_pages.pop_page(&self.catalog.pages)
+        let index = ReplayCause::LongChain as usize;
+        if self.task_counts[index] < MAX_TASK_COUNTS[index]
+            && self.runnable_tasks[index].len() < MAX_RUNNABLE_URGENT_TASKS
+            && let Some(ordinal) = pages.backlog.pop_urgent_page(&pages.catalog.table)
         {
-            let can_start = self.is_shard_ready(ordinal);
-            let page = self.catalog.pages.activate_page(ordinal);
-            if can_start && !page.pending.is_empty() {
-                self.start_urgent_replay(ordinal);
-                break;
+            if pages.can_replay(ordinal) {
+                self.start_task(pages, ordinal, ReplayCause::LongChain, None);
+            } else {
+                pages.catalog.table.activate_page(ordinal).urgency = 0;
             }
-            page.urgency = 0;
+            self.continue_first_task(pages, index);
+            return true;
         }
-        self.continue_first_task(|replay| &mut replay.urgent_tasks)
+        self.continue_first_task(pages, index)
     }
 
-    /// Returns whether a chain above the limit waits for replay or is being replayed.
-    pub fn has_urgent_work(&self) -> bool {
-        !self.replay.urgent_pages.is_empty()
-            || self.replay.tasks.keys().any(|ordinal| {
-                self.catalog.pages.get_active(*ordinal).is_some_and(|page| page.urgency > 0)
-            })
+    /// Does one step of a task that a read waits for. Returns whether there was one.
+    #[inline]
+    pub fn run_awaited_step(&mut self, pages: &mut Pages) -> bool {
+        pages.storage.io.has_room_for_writes() && self.continue_first_task(pages, AWAITED)
     }
 
-    /// Does one step of oldest-first replay, which starts only on pages that have a pending record
-    /// at or before `max_position`. Returns whether there was work that needs no more disk I/O first.
-    ///
-    /// A task that has started holds the applied position back until further steps finish it.
-    pub fn run_oldest_step(&mut self, max_position: Position) -> bool {
+    /// Does one step of a task with [`ReplayCause::Memory`]. Returns whether there was one.
+    pub fn run_memory_step(&mut self, pages: &mut Pages) -> bool {
+        self.continue_first_task(pages, ReplayCause::Memory as usize)
+    }
+
+    /// See [`crate::Store::run_oldest_step`].
+    pub fn run_oldest_step(&mut self, pages: &mut Pages, max_position: Position) -> bool {
+        let index = ReplayCause::Age as usize;
         // Unless the newest task waits for the disk, tasks finish while they are in the CPU cache.
-        let newest_task = self.replay.newest_task.and_then(|task_id| self.tasks.get(task_id));
-        if newest_task.is_none_or(|task| !task.is_waiting_for_disk)
-            && self.continue_first_task(|replay| &mut replay.oldest_tasks)
+        if self.tasks.get(&self.newest_task).is_none_or(|task| !task.state.is_waiting_for_disk())
+            && self.continue_first_task(pages, index)
         {
             return true;
         }
-        // Tasks start in batches, because submitting one disk read costs as much as several.
-        self.replay.is_starting_batch = (self.replay.is_starting_batch
-            || self.replay.task_counts[ReplayCause::Age as usize] <= BATCH_START_TASK_COUNT)
-            && self.start_oldest_task(max_position);
-        self.replay.is_starting_batch || self.continue_first_task(|replay| &mut replay.oldest_tasks)
+        self.is_starting_batch = (self.is_starting_batch
+            || self.task_counts[index] + MIN_BATCH_TASK_COUNT <= MAX_TASK_COUNTS[index])
+            && self.start_oldest_tasks(pages, max_position);
+        self.is_starting_batch || self.continue_first_task(pages, index)
     }
 
-    /// Returns whether the first page left the oldest-first queue.
-    fn start_oldest_task(&mut self, max_position: Position) -> bool {
-        let oldest_page = self.replay.peek_oldest_page(&self.catalog.pages);
-        let Some((_, ordinal)) = oldest_page.filter(|(position, _)| *position <= max_position)
+    /// Makes `read` start again once replay has shortened the chain before its position.
+    pub fn add_waiting_read(&mut self, pages: &mut Pages, ordinal: Ordinal, read: OpenRead) {
+        self.start_task(pages, ordinal, ReplayCause::LongChain, Some(read));
+    }
+
+    pub fn has_task(&self, ordinal: Ordinal) -> bool {
+        self.tasks.contains_key(&ordinal)
+    }
+
+    pub fn can_start_task(&self, pages: &Pages, cause: ReplayCause) -> bool {
+        self.task_counts[cause as usize] < MAX_TASK_COUNTS[cause as usize]
+            && pages.storage.io.unfinished_write_bytes < MAX_UNFINISHED_WRITE_BYTES
+            && (self.record_bytes < MAX_RECORD_BYTES || self.task_counts[cause as usize] == 0)
+    }
+
+    /// Makes the page's task, which may be new, cover all its records.
+    pub fn start_task(
+        &mut self,
+        pages: &mut Pages,
+        ordinal: Ordinal,
+        cause: ReplayCause,
+        read: Option<OpenRead>,
+    ) {
+        let mut needs_start = false;
+        let task = self.tasks.entry(ordinal).or_insert_with(|| {
+            needs_start = true;
+            self.task_counts[cause as usize] += 1;
+            ReplayTask::new(cause)
+        });
+        let (page, old_queue_index) =
+            (pages.catalog.table.activate_page(ordinal), get_queue_index(task));
+        task.end = task.end.max(page.newest);
+        pages.backlog.dequeue_page(page);
+        task.waiting_reads.extend(read);
+        if cause == ReplayCause::LongChain {
+            page.urgency = page.urgency.max(1);
+            // A background load may be queued behind every unfinished write.
+            needs_start |=
+                !std::mem::replace(&mut task.is_urgent, true) && task.state.is_waiting_for_disk();
+        }
+        if needs_start {
+            self.start_version(pages, ordinal);
+        } else if get_queue_index(task) != old_queue_index {
+            self.runnable_tasks[get_queue_index(task)].push_back(ordinal);
+        }
+    }
+
+    pub fn complete_load(
+        &mut self,
+        pages: &mut Pages,
+        (ordinal, attempt): (Ordinal, u32),
+        load: &Load,
+        (buffer, offset): (&mut AlignedBuffer, usize),
+    ) {
+        if let Some(task) = self.tasks.get_mut(&ordinal).filter(|task| task.attempt == attempt) {
+            task.state.complete_load(pages, load, buffer, offset);
+            if !task.state.is_waiting_for_disk() {
+                self.runnable_tasks[get_queue_index(task)].push_back(ordinal);
+            }
+        }
+    }
+
+    /// Returns the position up to which every record is in a version.
+    pub fn get_replayed_position(&self, pages: &Pages) -> Position {
+        let running_pages =
+            self.tasks.keys().filter_map(|ordinal| pages.catalog.table.get_active(*ordinal));
+        let running_positions =
+            running_pages.filter(|page| page.has_pending_records()).map(|page| page.oldest_pending);
+        let oldest_pending = running_positions.chain(pages.backlog.get_oldest_position()).min();
+        oldest_pending.map_or(pages.received, |position| Position(position.0 - 1))
+    }
+
+    pub fn has_urgent_work(&self, pages: &Pages) -> bool {
+        pages.backlog.has_urgent_pages() || self.tasks.values().any(|task| task.is_urgent)
+    }
+
+    /// Returns the cost of the chains that have reached twice the limit.
+    pub fn sum_overdue_time(&self, pages: &Pages) -> Duration {
+        let table = &pages.catalog.table;
+        let cost_nanos =
+            (pages.backlog.list_urgent_pages(table, OVERDUE_URGENCY, MAX_LISTED_PAGES))
+                .filter(|ordinal| !self.has_task(*ordinal))
+                .chain(self.tasks.keys().copied())
+                .filter_map(|ordinal| table.get_active(ordinal))
+                .filter(|page| page.urgency >= OVERDUE_URGENCY)
+                .map(|page| page.pending_cost_nanos);
+        Duration::from_nanos(cost_nanos.sum())
+    }
+
+    /// Returns whether an entry left the age queues.
+    fn start_oldest_tasks(&mut self, pages: &mut Pages, max_position: Position) -> bool {
+        if !self.can_start_task(pages, ReplayCause::Age) {
+            return false;
+        }
+        if self.prefetched_count == 0 {
+            self.prefetched_count = prefetch_oldest_pages(pages, max_position);
+        }
+        let Some(entry) = pages.backlog.pop_oldest_page(&mut pages.catalog.table, max_position)
         else {
             return false;
         };
-        if self.replay.prefetched_count == 0 {
-            self.replay.prefetched_count = self.prefetch_oldest_pages(max_position);
+        let Some((position, ordinal)) = entry else { return true };
+        self.prefetched_count = self.prefetched_count.saturating_sub(1);
+        if !pages.can_replay(ordinal) {
+            pages.backlog.block_page(pages.catalog.table.activate_page(ordinal), position);
+            return true;
         }
-        if !self.is_shard_ready(ordinal) {
-            self.replay.block_oldest_page();
-        } else if self.can_start_replay(ReplayCause::Age)
-            && !self.replay.tasks.contains_key(&ordinal)
-        {
-            let task_id = self.start_replay(ordinal, ReplayCause::Age);
-            self.tasks[task_id].state.is_prefetched = true;
-            self.replay.newest_task = Some(task_id);
-            self.continue_replay(task_id);
-        } else {
-            return false;
+        for ordinal in list_pages_to_replay(pages, ordinal) {
+            pages.counters.oldest_replays += 1;
+            self.start_task(pages, ordinal, ReplayCause::Age, None);
+            self.newest_task = ordinal;
         }
         true
     }
 
-    /// Returns the position up to which every record is in a version. The next commit makes it the
-    /// applied position.
-    pub fn get_replayed_position(&mut self) -> Position {
-        let table = &self.catalog.pages;
-        let queued_position = self.replay.get_oldest_queued_position(table);
-        let running_positions = self
-            .replay
-            .tasks
-            .keys()
-            .filter_map(|ordinal| Some(table.get_active(*ordinal)?.pending.oldest));
-        let oldest_pending = running_positions.chain(queued_position).min();
-        oldest_pending.map_or(self.received, |position| Position(position.0 - 1))
+    /// Continues the first task of a queue that can run. Returns whether there was one.
+    #[inline]
+    fn continue_first_task(&mut self, pages: &mut Pages, queue_index: usize) -> bool {
+        while let Some(ordinal) = self.runnable_tasks[queue_index].pop_front() {
+            let task = self.tasks.get_mut(&ordinal);
+            let Some(task) = task.filter(|task| !task.state.is_waiting_for_disk()) else {
+                continue;
+            };
+            let earlier_record_count = pages.counters.records_replayed;
+            let needs_start = task.continue_version(pages, ordinal);
+            let queue_index = get_queue_index(task);
+            if task.is_urgent {
+                let page_id = pages.catalog.table.get_page_id(ordinal);
+                self.record_urgent_step(
+                    page_id,
+                    pages.counters.records_replayed - earlier_record_count,
+                );
+            }
+            if needs_start {
+                self.start_version(pages, ordinal);
+            } else {
+                self.runnable_tasks[queue_index].push_front(ordinal);
+            }
+            return true;
+        }
+        false
     }
 
-    pub(crate) fn can_start_replay(&self, cause: ReplayCause) -> bool {
-        self.replay.task_counts[cause as usize] < MAX_TASK_COUNT
-            && self.io.unfinished_write_bytes < MAX_UNFINISHED_WRITE_BYTES
-    }
-
-    pub(crate) fn is_shard_ready(&self, ordinal: Ordinal) -> bool {
-        let shard =
-            ShardId::for_page(self.catalog.pages.get_page_id(ordinal), self.config.shard_count);
-        matches!(
-            self.get_shard_state(shard),
-            ShardState::Ready { .. } | ShardState::Backfilling { .. }
-        )
-    }
-
-    pub(crate) fn is_behind_long_chain(&self, ordinal: Ordinal, position: Position) -> bool {
-        let limit = self.replay.chain_limit.unwrap_or(DEFAULT_CHAIN_LIMIT);
-        self.catalog.pages.get_active(ordinal).is_some_and(|page| {
-            position >= page.pending.oldest
-                && page.pending.length.reaches_percent(limit, SHARED_REPLAY_PERCENT)
-        })
-    }
-
-    /// Makes the read `read_id` runnable once replay has shortened the chain before `position`.
-    pub(crate) fn wait_for_replay(
-        &mut self,
-        ordinal: Ordinal,
-        read_id: TaskId,
-        position: Position,
-    ) {
-        let task_id = self.start_urgent_replay(ordinal);
-        let waiting_reads = &mut self.get_replay_task(task_id).waiting_reads;
-        waiting_reads.push((position, read_id));
-        if waiting_reads.len() == 1 {
-            self.replay.awaited_tasks.push_back(task_id);
+    /// Starts the task's next version, or ends the task.
+    fn start_version(&mut self, pages: &mut Pages, ordinal: Ordinal) {
+        let task = self.tasks.get_mut(&ordinal).expect("the page has a task");
+        self.attempt_count = self.attempt_count.wrapping_add(1);
+        self.record_bytes -= task.state.get_record_bytes();
+        if task.start_version(pages, ordinal, self.attempt_count) {
+            self.record_bytes += task.state.get_record_bytes();
+            let oldest_pending = pages.catalog.table.activate_page(ordinal).oldest_pending;
+            let is_released = |read: &mut OpenRead| read.request.position < oldest_pending;
+            self.released_reads.extend(task.waiting_reads.extract_if(.., is_released));
+            if !task.state.is_waiting_for_disk() {
+                self.runnable_tasks[get_queue_index(task)].push_back(ordinal);
+            }
+            return;
+        }
+        let task = self.tasks.remove(&ordinal).expect("the page has a task");
+        self.task_counts[task.cause as usize] -= 1;
+        self.released_reads.extend(task.waiting_reads);
+        task.state.recycle_buffer(pages);
+        if let Some(page) = pages.catalog.table.get_active_mut(ordinal) {
+            page.urgency = 0;
+            pages.backlog.update_urgency(page);
         }
     }
 
-    /// Does one step of a replay that a read waits for. Returns whether there was one.
-    pub(crate) fn run_awaited_step(&mut self) -> bool {
-        self.can_ingest() && self.continue_first_task(|replay| &mut replay.awaited_tasks)
+    fn record_urgent_step(&mut self, page_id: PageId, record_count: u64) {
+        if let Some((_, count)) = self.urgent_history.iter_mut().rfind(|entry| entry.0 == page_id) {
+            *count += record_count;
+        } else if self.urgent_history.len() < MAX_URGENT_HISTORY {
+            self.urgent_history.push((page_id, record_count));
+        }
     }
+}
 
-    /// Starts an urgent task for the page, or makes its running task urgent.
-    fn start_urgent_replay(&mut self, ordinal: Ordinal) -> TaskId {
-        // A background read may be queued behind every unfinished write.
-        if let Some(task) = self.replay.tasks.get(&ordinal).map(|task_id| &self.tasks[*task_id])
-            && task.is_waiting_for_disk
-            && task.get_io_priority() == IoPriority::Background
-        {
-            self.cancel_replay(ordinal);
-        }
-        let task_id = self
-            .replay
-            .tasks
-            .get(&ordinal)
-            .copied()
-            .unwrap_or_else(|| self.start_replay(ordinal, ReplayCause::LongChain));
-        let page = self.catalog.pages.activate_page(ordinal);
-        page.urgency = page.urgency.max(1);
-        if !std::mem::replace(&mut self.get_replay_task(task_id).is_urgent, true) {
-            self.replay.urgent_tasks.push_back(task_id);
-            self.record_urgent_replay(ordinal);
-        }
-        task_id
+#[inline]
+fn get_queue_index(task: &ReplayTask) -> usize {
+    match task.cause {
+        _ if !task.waiting_reads.is_empty() => AWAITED,
+        _ if task.is_urgent => ReplayCause::LongChain as usize,
+        cause => cause as usize,
     }
+}
+
+/// Returns the page, or all the pending pages of its stripe if that is dense.
+fn list_pages_to_replay(
+    pages: &Pages,
+    ordinal: Ordinal,
+) -> ArrayVec<Ordinal, { STRIPE_PAGES as usize }> {
+    let (table, stripe) = (&pages.catalog.table, list_ordinals(ordinal / STRIPE_PAGES));
+    let is_dense = table.get_pending_count(ordinal) >= MIN_DENSE_STRIPE_PAGES;
+    let candidates = if is_dense { stripe } else { ordinal..ordinal + 1 };
+    candidates
+        .filter(|other| table.get_active(*other).is_some_and(|page| page.has_pending_records()))
+        .collect()
+}
+
+/// Makes the next oldest-first replays up to `max_position` cheaper. Returns how many.
+fn prefetch_oldest_pages(pages: &Pages, max_position: Position) -> usize {
+    let entries = pages.backlog.queued_pages.iter_first_entries().take(PREFETCHED_PAGES);
+    let ordinals: ArrayVec<Ordinal, PREFETCHED_PAGES> = entries
+        .take_while(|(position, _)| *position <= max_position)
+        .map(|entry| entry.1)
+        .collect();
+    ordinals.iter().for_each(|ordinal| pages.catalog.table.prefetch_stripe(*ordinal));
+    pages.prefetch_pages(&ordinals);
+    ordinals.len()
 }

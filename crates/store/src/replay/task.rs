@@ -1,242 +1,152 @@
-//! A replay task, which turns the records that were pending at its start into versions.
-
-use std::collections::VecDeque;
+//! A replay task, which turns a page's records up to some position into versions, one at a time.
 
 use surgepage_format::Position;
 
-use super::{ReplayCause, ReplayQueue};
-use crate::Store;
-use crate::cache::Admission;
-use crate::catalog::{ChainLength, Content, Ordinal, Pending, Stamp, Update, Version};
-use crate::reconstruction::{PageData, Preparation, Task, TaskId, TaskPurpose};
+use super::ReplayCause;
+use crate::backlog::QueueState;
+use crate::catalog::{ActivePage, Content, Ordinal, PageChange, Version};
+use crate::memory::Admission;
+use crate::pages::{Merge, Pages};
+use crate::read::OpenRead;
+use crate::reconstruction::{MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction};
+use crate::storage::{IoPriority, LoadOwner, RunLifetime};
 
-pub(crate) struct ReplayTask {
+pub(super) struct ReplayTask {
+    pub cause: ReplayCause,
     pub is_urgent: bool,
-    cause: ReplayCause,
-    /// The task's last record.
-    head: Stamp,
-    /// The task's records that are in no version yet, and those of them that are applied.
-    remaining: ChainLength,
-    applied: ChainLength,
-    /// The oldest and newest record of each later piece of a long chain, newest piece first.
-    deferred_pieces: Vec<(Stamp, Stamp)>,
-    /// The reads that wait for a version past their position.
-    pub(super) waiting_reads: Vec<(Position, TaskId)>,
+    /// The task ends once no record up to here is pending.
+    pub end: Position,
+    /// The next version.
+    pub state: Reconstruction,
+    /// Identifies the loads of `state`.
+    pub attempt: u32,
+    failure_count: u8,
+    pub waiting_reads: Vec<OpenRead>,
 }
 
-impl ReplayQueue {
-    pub(crate) fn push_runnable_task(&mut self, task_id: TaskId, task: &ReplayTask) {
-        match (task.is_urgent, task.cause) {
-            _ if !task.waiting_reads.is_empty() => self.awaited_tasks.push_back(task_id),
-            (true, _) => self.urgent_tasks.push_back(task_id),
-            (false, ReplayCause::Spill) => self.spill_tasks.push_back(task_id),
-            (false, _) => self.oldest_tasks.push_back(task_id),
+impl ReplayTask {
+    /// Creates a task that covers no records yet.
+    pub fn new(cause: ReplayCause) -> Self {
+        Self {
+            cause,
+            is_urgent: false,
+            end: Position(0),
+            state: Reconstruction::from_marker(Content::ABSENT, Position(0)),
+            attempt: 0,
+            failure_count: 0,
+            waiting_reads: Vec::new(),
         }
     }
-}
 
-impl Store {
-    /// Creates the task of a page that has pending records. The caller continues or queues it.
-    pub(crate) fn start_replay(&mut self, ordinal: Ordinal, cause: ReplayCause) -> TaskId {
-        let page = self.catalog.pages.activate_page(ordinal);
-        assert!(!page.pending.is_empty(), "page ordinal {ordinal} has nothing to replay");
-        page.queued_position = Position(0);
-        let (head, remaining) = (page.head, page.pending.length);
-        let plan = page.plan_read(head.position).expect("the latest version precedes the head");
-        let replay = ReplayTask {
-            is_urgent: false,
-            cause,
-            head,
-            remaining,
-            applied: ChainLength::default(),
-            deferred_pieces: Vec::new(),
-            waiting_reads: Vec::new(),
-        };
-        let mut state = self.start_reconstruction(ordinal, plan, head.position, true);
-        // The version's record group also needs the records that a cached state includes.
-        state.floor = plan.base.stamp;
-        let task_id = self.tasks.insert(Task {
-            ordinal,
-            purpose: TaskPurpose::Replay(replay),
-            is_waiting_for_disk: false,
-            state,
-        });
-        self.replay.tasks.insert(ordinal, task_id);
-        self.replay.task_counts[cause as usize] += 1;
-        task_id
+    /// Starts on the page's next version. Returns `false` if the task has nothing left to do.
+    pub fn start_version(&mut self, pages: &mut Pages, ordinal: Ordinal, attempt: u32) -> bool {
+        pages.apply_truncations(ordinal);
+        let page = pages.catalog.table.get_pending_mut(ordinal);
+        let Some(page) = page.filter(|page| page.oldest_pending <= self.end) else { return false };
+        page.is_replaying = false;
+        let (newest, target) = (page.newest, select_target(pages, ordinal));
+        if target == newest && target > pages.get_oldest_needed() {
+            pages.flush_buffer(ordinal, Merge::All, RunLifetime::UntilHorizon);
+        }
+        let page = pages.catalog.table.activate_page(ordinal);
+        page.is_replaying = true;
+        if target == newest {
+            self.end = newest;
+            pages.backlog.dequeue_page(page);
+        }
+        let cached_position =
+            pages.cache.get_position(pages.catalog.table.get_cache_handle(ordinal));
+        let plan = Plan::new(&pages.catalog, ordinal, target, cached_position);
+        let plan = plan.expect("the latest version precedes the target");
+        let priority = if self.is_urgent { IoPriority::Foreground } else { IoPriority::Background };
+        let state =
+            Reconstruction::start(pages, &plan, LoadOwner::Replay { ordinal, attempt }, priority);
+        std::mem::replace(&mut self.state, state).recycle_buffer(pages);
+        self.attempt = attempt;
+        true
     }
 
-    /// Continues the first task of a queue that can run. Returns whether there was one.
-    pub(crate) fn continue_first_task(
-        &mut self,
-        select_queue: fn(&mut ReplayQueue) -> &mut VecDeque<TaskId>,
-    ) -> bool {
-        while let Some(task_id) = select_queue(&mut self.replay).pop_front() {
-            if self.tasks.get(task_id).is_some_and(|task| !task.is_waiting_for_disk) {
-                self.continue_replay(task_id);
+    /// Does one step on the loaded `state`. Returns whether [`Self::start_version`] must follow.
+    pub fn continue_version(&mut self, pages: &mut Pages, ordinal: Ordinal) -> bool {
+        if !pages.catalog.table.get_active(ordinal).is_some_and(|page| page.is_replaying) {
+            return true;
+        }
+        if self.state.has_failed_load {
+            self.failure_count += 1;
+            if self.failure_count <= MAX_RETRY_COUNT {
                 return true;
             }
+            pages.counters.checksum_failures += 1;
+            self.state = Reconstruction::from_marker(Content::DAMAGED, self.state.target);
         }
-        false
+        let (record_count, cost_nanos) =
+            self.state.apply_records(pages, pages.catalog.table.get_page_id(ordinal));
+        pages.counters.records_replayed += record_count;
+        pages.counters.replayed_cost_nanos += cost_nanos;
+        let is_complete = self.state.get_unapplied_records().is_empty();
+        if is_complete {
+            self.failure_count = 0;
+            self.add_version(pages, ordinal);
+        }
+        is_complete
     }
 
-    pub(crate) fn continue_replay(&mut self, task_id: TaskId) {
-        match self.prepare_task(task_id) {
-            Preparation::WaitingForDisk => return,
-            Preparation::Unfinished => {}
-            Preparation::Ready => self.apply_replay_step(task_id),
-        }
-        if let Some(Task { purpose: TaskPurpose::Replay(replay), .. }) = self.tasks.get(task_id) {
-            self.replay.push_runnable_task(task_id, replay);
-        }
-    }
-
-    /// Drops a replay's gathered records if they fill a piece. They are gathered again in turn.
-    #[inline]
-    pub(crate) fn defer_full_piece(&mut self, task_id: TaskId) {
-        if let Task { ordinal, purpose: TaskPurpose::Replay(replay), state, .. } =
-            &mut self.tasks[task_id]
-            && let Some(piece) = state.records.discard_full_piece()
-        {
-            replay.deferred_pieces.push(piece);
-            // Each piece ends with a version, and a cached state may be past the first one's end.
-            let base = self.catalog.pages.activate_page(*ordinal).latest;
-            (state.stamp, state.data) = (base.stamp, PageData::Unloaded(base.content));
-        }
-    }
-
-    fn apply_replay_step(&mut self, task_id: TaskId) {
-        let chain_limit = self.replay.chain_limit;
-        let ReplayTask { applied, remaining, .. } = *self.get_replay_task(task_id);
-        // No intermediate image is made just before the final one.
-        let is_image_due = |step: ChainLength| {
-            let applied = applied.add(step);
-            chain_limit.is_some_and(|limit| {
-                applied.reaches_percent(limit, 100)
-                    && remaining.saturating_sub(applied).reaches_percent(limit, 50)
-            })
-        };
-        let step = self.apply_records(task_id, is_image_due);
-        self.counters.records_replayed += step.record_count;
-        self.counters.replayed_cost_nanos += step.cost_nanos;
-        self.get_replay_task(task_id).applied = applied.add(step);
-        match self.tasks[task_id].state.records.peek_unapplied() {
-            None => match self.get_replay_task(task_id).deferred_pieces.pop() {
-                None => self.finish_replay(task_id),
-                Some((oldest, newest)) => self.start_next_piece(task_id, oldest, newest),
-            },
-            Some(next_record) if is_image_due(step) => {
-                self.add_intermediate_version(task_id, next_record.stamp.position)
+    fn add_version(&self, pages: &mut Pages, ordinal: Ordinal) {
+        let position = self.state.target;
+        let content = match &self.state.data {
+            PageData::Loaded(image) => {
+                let admission = match self.cause {
+                    _ if self.is_urgent => Admission::Always,
+                    ReplayCause::Memory => Admission::Never,
+                    _ => Admission::OnReuse,
+                };
+                pages.offer_to_cache(ordinal, (position, image.as_page()), admission);
+                pages.write_image(image.as_page())
             }
-            Some(_) => {}
-        }
-    }
-
-    fn start_next_piece(&mut self, task_id: TaskId, oldest: Stamp, newest: Stamp) {
-        if self.get_replay_task(task_id).applied.record_count == 0 {
-            // The chain ended at an installed image or a damaged record right before `oldest`.
-            self.tasks[task_id].state.stamp.last_record = oldest.last_record - 1;
-        }
-        self.add_intermediate_version(task_id, oldest.position);
-        let state = &mut self.tasks[task_id].state;
-        state.records.clear();
-        (state.next_record, state.floor) = (newest.last_record, state.stamp);
-        self.io.recycle_buffer(std::mem::take(&mut state.window).buffer);
-    }
-
-    fn add_intermediate_version(&mut self, task_id: TaskId, next_position: Position) {
-        let replay = self.get_replay_task(task_id);
-        let applied = std::mem::take(&mut replay.applied);
-        replay.remaining = replay.remaining.saturating_sub(applied);
-        let ready_reads: Vec<_> = replay
-            .waiting_reads
-            .extract_if(.., |(position, _)| *position < next_position)
-            .collect();
-        self.runnable_reads.extend(ready_reads.into_iter().map(|(_, read_id)| read_id));
-        let group = self.write_record_group(task_id);
-        let content = self.write_task_image(task_id);
-        let Task { ordinal, state, .. } = &self.tasks[task_id];
-        self.add_replayed_version(
-            *ordinal,
-            Version { stamp: state.stamp, content, group },
-            applied,
-            next_position,
-        );
-    }
-
-    fn finish_replay(&mut self, task_id: TaskId) {
-        let ReplayTask { is_urgent, head, remaining, .. } = *self.get_replay_task(task_id);
-        let ordinal = self.tasks[task_id].ordinal;
-        let group = self.write_record_group(task_id);
-        let content = self.write_task_image(task_id);
-        self.detach_task(ordinal);
-        let data = self
-            .finish_task(task_id, if is_urgent { Admission::Always } else { Admission::OnReuse });
-        if let PageData::Loaded(page) = data {
-            self.io.recycle_buffer(page);
-        }
-        let next_position = self.catalog.pages.activate_page(ordinal).queued_position;
-        self.add_replayed_version(
-            ordinal,
-            Version { stamp: head, content, group },
-            remaining,
-            next_position,
-        );
-        self.replay.check_chain_length(ordinal, self.catalog.pages.activate_page(ordinal));
-    }
-
-    fn add_replayed_version(
-        &mut self,
-        ordinal: Ordinal,
-        version: Version,
-        replayed: ChainLength,
-        next_position: Position,
-    ) {
-        self.rebase_reads(ordinal, version.stamp.position);
-        if version.content == Content::Damaged {
-            self.report_damaged_page(self.catalog.pages.get_page_id(ordinal));
-        }
-        let length =
-            self.catalog.pages.activate_page(ordinal).pending.length.saturating_sub(replayed);
-        let pending = Pending { length, oldest: next_position };
-        self.update_catalog(Update::AddVersion {
-            ordinal,
-            version,
-            pending,
-            replaces_history: false,
-        });
-    }
-
-    fn write_task_image(&mut self, task_id: TaskId) -> Content {
-        match &self.tasks[task_id].state.data {
-            PageData::Loaded(page) => self.images.write_image(page.as_page(), &mut self.io),
             PageData::Unloaded(content) => *content,
+        };
+        if content == Content::DAMAGED {
+            pages.report_damaged_page(pages.catalog.table.get_page_id(ordinal));
         }
-    }
-
-    /// Stops the page's replay, if it has one. Its records stay pending.
-    pub(crate) fn cancel_replay(&mut self, ordinal: Ordinal) {
-        if let Some(task_id) = self.detach_task(ordinal) {
-            self.tasks.remove(task_id);
-            self.replay.requeue_page(ordinal, self.catalog.pages.activate_page(ordinal));
+        let page = pages.catalog.table.get_active(ordinal).expect("the page is being replayed");
+        let mut oldest_pending = position + 1;
+        if position >= self.end && page.queue_state == QueueState::Queued {
+            oldest_pending =
+                oldest_pending.max(pages.backlog.queued_pages.get_position(page.queue_handle));
         }
+        let (version, replaces_latest) =
+            (Version { position, content }, is_latest_redundant(pages, page, position));
+        pages.change_page(
+            ordinal,
+            PageChange::AddVersion { version, oldest_pending, replaces_latest },
+        );
+        pages.catalog.table.activate_page(ordinal).is_latest_derived = content.get_slot().is_some();
+        pages.schedule_expiry(ordinal, position);
     }
+}
 
-    /// Separates the page from its task, and wakes the reads that wait for the task.
-    fn detach_task(&mut self, ordinal: Ordinal) -> Option<TaskId> {
-        let task_id = self.replay.tasks.remove(&ordinal)?;
-        let cause = self.get_replay_task(task_id).cause;
-        self.replay.task_counts[cause as usize] -= 1;
-        let waiting_reads = std::mem::take(&mut self.get_replay_task(task_id).waiting_reads);
-        self.runnable_reads.extend(waiting_reads.into_iter().map(|(_, read_id)| read_id));
-        self.catalog.pages.activate_page(ordinal).urgency = 0;
-        Some(task_id)
-    }
+/// Returns the position of the page's next version: the end of a run if the chain is long, and
+/// otherwise its newest record.
+fn select_target(pages: &Pages, ordinal: Ordinal) -> Position {
+    let page = pages.catalog.table.get_active(ordinal).expect("the page has pending records");
+    let spacing_nanos = u64::from(pages.backlog.get_version_spacing_nanos());
+    let mut cost_nanos = 0;
+    let mut runs = (1..).zip(pages.catalog.get_spilled_runs(page));
+    let last_run = runs.find(|(run_count, run)| {
+        cost_nanos += u64::from(run.cost_nanos);
+        cost_nanos >= spacing_nanos || *run_count == MAX_RUNS_PER_READ
+    });
+    last_run.map_or(page.newest, |(_, run)| run.end)
+}
 
-    pub(super) fn get_replay_task(&mut self, task_id: TaskId) -> &mut ReplayTask {
-        match &mut self.tasks[task_id].purpose {
-            TaskPurpose::Replay(replay) => replay,
-            TaskPurpose::Read(_) => unreachable!("{task_id:?} is not a replay"),
-        }
-    }
+/// Returns whether reads up to a new version at `position` stay cheap without the latest version.
+fn is_latest_redundant(pages: &Pages, page: &ActivePage, position: Position) -> bool {
+    let is_candidate = page.is_latest_derived && page.latest.position > pages.horizon;
+    page.older_versions.last().filter(|_| is_candidate).is_some_and(|previous| {
+        let runs = page.get_runs_between(previous.position, position);
+        let cost_nanos: u64 = runs.iter().map(|run| u64::from(run.cost_nanos)).sum();
+        previous.content != Content::DAMAGED
+            && runs.len() <= MAX_RUNS_PER_READ
+            && cost_nanos <= pages.backlog.get_version_spacing_nanos().into()
+    })
 }

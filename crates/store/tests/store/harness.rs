@@ -162,6 +162,28 @@ impl Harness {
         self.replies.errors.pop().map_or(Ok(()), |(_, error)| Err(error))
     }
 
+    /// Reads a page of an idle store in at most one round trip. Returns its disk reads.
+    pub fn count_disk_reads(&mut self, page_id: PageId, position: Position) -> usize {
+        self.start_read(page_id, position, ReadKind::Client);
+        let requests: Vec<_> = std::iter::from_fn(|| self.store.poll_io()).collect();
+        let request_count = requests.len();
+        for mut request in requests {
+            self.disk.execute_request(&mut request);
+            self.store.complete_io(request.tag, request.buffer, true);
+        }
+        while self.run_read_step() {}
+        assert_eq!(self.replies.unanswered_count, 0, "the read needs a second round trip");
+        assert_eq!(self.replies.errors, []);
+        request_count
+    }
+
+    pub fn append_uniform_records(&mut self, page_count: u32, record_count: usize) {
+        for _ in 0..record_count {
+            let block = self.random.u32(..page_count);
+            self.append_insert(PageId::new(1, block));
+        }
+    }
+
     pub fn list_page_ids(&self) -> Vec<PageId> {
         self.log.pages.keys().copied().collect()
     }

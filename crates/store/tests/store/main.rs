@@ -1,7 +1,9 @@
 //! Tests of the page store on a simulated disk.
 
+mod bounds;
 mod harness;
 mod memory;
+mod migration;
 mod model;
 mod random_history;
 mod scenarios;

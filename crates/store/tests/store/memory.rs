@@ -66,20 +66,45 @@ fn concurrent_reads_of_long_chains_gather_bounded_memory() {
 }
 
 #[test]
-fn one_slow_write_stops_ingest_at_the_memory_limit() {
+fn one_slow_write_does_not_take_memory_past_its_limit() {
     const LIMIT_BYTES: u64 = 4 << 20;
     let mut harness = Harness::new(24, LIMIT_BYTES);
     harness.store.set_chain_limit(None);
     (0..60_000).for_each(|index| harness.append_insert(PageId::new(1, index % 1000)));
     harness.ingest_frame(2000);
     let slow_write = harness.store.poll_io().unwrap();
-    while harness.store.can_ingest() {
+    while harness.store.get_positions().received < harness.log.end {
+        assert!(harness.store.can_ingest());
         harness.ingest_frame(500);
         harness.run_until_idle(Position(0));
         assert!(harness.store.get_evictable_bytes() < LIMIT_BYTES);
     }
     harness.store.complete_io(slow_write.tag, slow_write.buffer, true);
+}
+
+#[test]
+fn a_stalled_disk_stops_ingest_until_it_continues() {
+    let mut harness = Harness::new(26, 64 << 20);
+    harness.append_uniform_records(1000, 100_000);
+    while harness.store.can_ingest() {
+        harness.ingest_frame(500);
+        assert!(harness.store.get_positions().received < harness.log.end);
+    }
+    harness.run_until_idle(Position(0));
     assert!(harness.store.can_ingest());
+}
+
+#[test]
+fn replayed_records_leave_memory_although_older_ones_are_pending() {
+    let mut harness = Harness::new(27, 64 << 20);
+    for block in 1..200 {
+        harness.append_insert(PageId::new(1, block));
+        harness.append_uniform_records(1, 300);
+        harness.ingest_frame(usize::MAX);
+        harness.run_until_idle(Position(0));
+    }
+    assert!(harness.store.get_usage().pending_page_count >= 199);
+    assert!(harness.store.get_usage().record_memory_bytes < harness.log.end.0 / 50);
 }
 
 #[test]

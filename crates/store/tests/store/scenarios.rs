@@ -1,4 +1,4 @@
-//! The store's bounds and its handling of damage, one scenario each.
+//! Long chains, refusals and damage, one scenario each.
 
 use std::sync::Arc;
 
@@ -15,13 +15,6 @@ use crate::model::{FAILING_KEY, TestFormat};
 
 const PAGE: PageId = PageId::new(1, 7);
 
-fn append_uniform_records(harness: &mut Harness, page_count: u32, record_count: usize) {
-    for _ in 0..record_count {
-        let block = harness.random.u32(..page_count);
-        harness.append_insert(PageId::new(1, block));
-    }
-}
-
 #[test]
 fn readers_share_the_replay_of_a_long_chain_and_old_positions_stay_cheap() {
     let mut harness = Harness::new(1, 64 << 20);
@@ -30,6 +23,8 @@ fn readers_share_the_replay_of_a_long_chain_and_old_positions_stay_cheap() {
     for index in 1..=48 {
         harness.start_read(PAGE, Position(harness.log.end.0 * index / 48), ReadKind::Client);
     }
+    // Accepted reads outlast the horizon.
+    harness.store.advance_horizon(harness.log.end);
     harness.run_until_idle(Position(0));
     let counters = harness.store.get_counters();
     assert_eq!(harness.replies.checked_count, 48);
@@ -56,38 +51,21 @@ fn urgent_replay_takes_the_longest_chain_first_and_only_long_chains_are_overdue(
 }
 
 #[test]
-fn a_backlog_larger_than_memory_costs_a_read_at_most_two_journal_reads() {
-    let mut harness = Harness::new(2, 4 << 20);
-    for _ in 0..500 {
-        append_uniform_records(&mut harness, 4000, 100);
-        harness.ingest_frame(usize::MAX);
-        harness.run_until_idle(Position(0));
-    }
-    assert!(harness.store.get_usage().resident_journal_bytes < harness.log.end.0 / 2);
-    let reads_at_start = harness.store.get_counters().journal_reads;
-    for page_id in harness.list_page_ids() {
-        let previous_count = harness.store.get_counters().journal_reads;
-        assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
-        assert!(harness.store.get_counters().journal_reads - previous_count <= 2);
-    }
-    assert!(harness.store.get_counters().journal_reads > reads_at_start);
-}
-
-#[test]
 fn replay_ahead_of_eviction_does_not_starve_oldest_first_replay() {
     let mut harness = Harness::new(11, 4 << 20);
-    append_uniform_records(&mut harness, 2000, 8000);
+    harness.append_uniform_records(2000, 8000);
     harness.apply_everything();
-    append_uniform_records(&mut harness, 2000, 30_000);
+    harness.append_uniform_records(2000, 30_000);
     harness.ingest_frame(usize::MAX);
     harness.commit();
     let count_new_reads = |store: &mut Store, run_step: fn(&mut Store) -> bool| {
-        let count_reads = |counters: &StoreCounters| counters.images_read + counters.journal_reads;
+        let count_reads = |counters: &StoreCounters| counters.images_read + counters.runs_read;
         let earlier_count = count_reads(store.get_counters());
         while run_step(store) {}
         count_reads(store.get_counters()) - earlier_count
     };
-    assert_eq!(count_new_reads(&mut harness.store, Store::run_maintenance_step), 32);
+    harness.store.allow_spilling(false);
+    assert_eq!(count_new_reads(&mut harness.store, Store::run_maintenance_step), 64);
     assert!(count_new_reads(&mut harness.store, |store| store.run_oldest_step(Position::MAX)) > 0);
 }
 
@@ -97,7 +75,7 @@ fn disk_and_memory_use_level_off_behind_the_horizon() {
     let mut run_rounds = |round_count| {
         for _ in 0..round_count {
             harness.horizon = harness.log.end;
-            append_uniform_records(&mut harness, 500, 1000);
+            harness.append_uniform_records(500, 1000);
             harness.apply_everything();
         }
         harness.store.get_usage()
@@ -125,7 +103,7 @@ fn the_index_needs_under_16_bytes_for_each_page() {
 #[test]
 fn positions_outside_the_retained_range_are_refused() {
     let mut harness = Harness::new(5, 8 << 20);
-    append_uniform_records(&mut harness, 10, 100);
+    harness.append_uniform_records(10, 100);
     harness.horizon = Position(500);
     harness.ingest_frame(usize::MAX);
     let received = harness.log.end;
@@ -140,7 +118,7 @@ fn positions_outside_the_retained_range_are_refused() {
 #[test]
 fn a_frame_with_a_gap_other_shards_or_a_cut_entry_has_no_effect() {
     let mut harness = Harness::new(6, 8 << 20);
-    append_uniform_records(&mut harness, 10, 100);
+    harness.append_uniform_records(10, 100);
     let (end, entries) = harness.log.encode_entries(Position(0), usize::MAX, |_| true);
     let header = RecordsHeader {
         end,
@@ -167,10 +145,10 @@ fn a_frame_with_a_gap_other_shards_or_a_cut_entry_has_no_effect() {
 #[test]
 fn a_redo_failure_marks_only_its_page_and_counts_as_applied() {
     let mut harness = Harness::new(7, 8 << 20);
-    append_uniform_records(&mut harness, 10, 100);
+    harness.append_uniform_records(10, 100);
     let before_failure = harness.log.end;
     harness.log.append_record(PAGE, Operation::Delete { key: FAILING_KEY });
-    append_uniform_records(&mut harness, 10, 100);
+    harness.append_uniform_records(10, 100);
     harness.apply_everything();
     harness.restart(true);
     assert_eq!(harness.log.get_page(PAGE, harness.log.end), PageContent::RedoFailed);
@@ -187,10 +165,10 @@ fn bit_rot_is_never_served_and_an_installed_page_repairs_it() {
     let (mut repair_count, mut refusal_count) = (0, 0);
     for seed in 0..25 {
         let mut harness = Harness::new(seed, 1 << 20);
-        append_uniform_records(&mut harness, 100, 500);
+        harness.append_uniform_records(100, 500);
         harness.apply_everything();
         harness.horizon = harness.log.end;
-        append_uniform_records(&mut harness, 100, 10_000);
+        harness.append_uniform_records(100, 10_000);
         harness.ingest_frame(usize::MAX);
         harness.run_until_idle(Position(0));
         harness.commit();
@@ -240,29 +218,9 @@ fn a_store_with_another_shard_count_is_refused() {
 }
 
 #[test]
-fn history_larger_than_memory_costs_a_read_at_most_three_journal_reads() {
-    let mut harness = Harness::new(9, 4 << 20);
-    for round in 1..=300 {
-        append_uniform_records(&mut harness, round, 300);
-        harness.ingest_frame(usize::MAX);
-        harness.start_read(PAGE, harness.log.end, ReadKind::Client);
-        harness.run_until_idle(Position(harness.log.end.0.saturating_sub(500_000)));
-        harness.commit();
-    }
-    harness.apply_everything();
-    for page_id in harness.list_page_ids() {
-        let previous_count = harness.store.get_counters().journal_reads;
-        let position = Position(harness.random.u64(..harness.log.end.0));
-        assert_eq!(harness.read_page(page_id, position), Ok(()));
-        assert!(harness.store.get_counters().journal_reads - previous_count <= 3);
-    }
-    assert!(harness.store.get_counters().journal_reads > 100);
-}
-
-#[test]
-fn a_slow_read_survives_the_reuse_of_its_base_image_slot() {
+fn a_slow_read_survives_the_expiry_of_its_base_image() {
     let mut harness = Harness::new(10, 64 << 20);
-    append_uniform_records(&mut harness, 2000, 10_000);
+    harness.append_uniform_records(2000, 10_000);
     harness.append_insert(PAGE);
     harness.apply_everything();
     harness.restart(false);
@@ -273,21 +231,15 @@ fn a_slow_read_survives_the_reuse_of_its_base_image_slot() {
     harness.start_read(PAGE, harness.log.end, ReadKind::Background);
     let mut slow_request = harness.store.poll_io().unwrap();
     harness.replies.unanswered_count = 0;
-    harness.apply_everything();
-    append_uniform_records(&mut harness, 2000, 10_000);
-    harness.apply_everything();
+    for _ in 0..4 {
+        harness.append_uniform_records(2000, 10_000);
+        harness.horizon = harness.log.end;
+        harness.apply_everything();
+    }
     harness.replies.unanswered_count = 1;
-    // The slot is free by now, so its contents are arbitrary.
-    slow_request.buffer.fill(0);
+    harness.disk.execute_request(&mut slow_request);
     harness.store.complete_io(slow_request.tag, slow_request.buffer, true);
-    let earlier_read_count = harness.store.get_counters().images_read;
-    assert!(harness.run_read_step());
-    let mut next_request = harness.store.poll_io().unwrap();
-    assert_ne!(next_request.offset, slow_request.offset);
-    harness.disk.execute_request(&mut next_request);
-    harness.store.complete_io(next_request.tag, next_request.buffer, true);
     harness.run_until_idle(Position(0));
-    assert_eq!(harness.store.get_counters().images_read, earlier_read_count + 1);
     assert_eq!(harness.replies.checked_count, 1);
 }
 

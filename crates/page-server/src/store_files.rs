@@ -1,0 +1,126 @@
+//! Opens a worker's store and its files. Everything here blocks.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::{fs, io};
+
+use surgepage_disk::{BLOCK_BYTES, DiskFile, Operation, sync_directory};
+use surgepage_format::RecordFormat;
+use surgepage_store::{BlockingIo, IoKind, OpenError, Store, StoreConfig, StoreFile};
+
+/// The open files of one store.
+pub(crate) struct StoreFiles(Vec<DiskFile>);
+
+impl StoreFiles {
+    pub fn get_file(&self, file: StoreFile) -> &DiskFile {
+        &self.0[file as usize]
+    }
+}
+
+/// The files that exist in a store's directory. Any other reads as empty.
+struct StoreDirectory {
+    files: BTreeMap<StoreFile, DiskFile>,
+    /// Takes the writes of a migration if the directory must not change.
+    written_blocks: Option<BTreeMap<(StoreFile, u64), Vec<u8>>>,
+}
+
+impl StoreDirectory {
+    fn open(path: &Path, is_read_only: bool) -> io::Result<Self> {
+        let open_file = if is_read_only { DiskFile::open_read_only } else { DiskFile::open };
+        let mut files = BTreeMap::new();
+        for file in StoreFile::ALL.into_iter().chain(StoreFile::OBSOLETE) {
+            let path = path.join(file.get_name());
+            if file == StoreFile::Manifest || fs::exists(&path)? {
+                files.insert(file, open_file(&path)?);
+            }
+        }
+        Ok(Self { files, written_blocks: is_read_only.then(BTreeMap::new) })
+    }
+}
+
+impl BlockingIo for StoreDirectory {
+    fn run_operation(
+        &mut self,
+        kind: IoKind,
+        file: StoreFile,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
+        if kind == IoKind::Read || self.written_blocks.is_none() {
+            match self.files.get(&file) {
+                Some(file) => file.run_operation(convert_io_kind(kind), offset, buffer)?,
+                None => buffer.fill(0),
+            }
+        }
+        let Some(blocks) = &mut self.written_blocks else { return Ok(()) };
+        for (offset, block) in (offset..).step_by(BLOCK_BYTES).zip(buffer.chunks_mut(BLOCK_BYTES)) {
+            if kind == IoKind::Write {
+                blocks.insert((file, offset), block.to_vec());
+            } else if let Some(bytes) = blocks.get(&(file, offset)) {
+                block.copy_from_slice(bytes);
+            }
+        }
+        Ok(())
+    }
+
+    fn get_length(&mut self, file: StoreFile) -> io::Result<u64> {
+        self.files.get(&file).map_or(Ok(0), DiskFile::get_length)
+    }
+}
+
+pub(crate) fn convert_io_kind(kind: IoKind) -> Operation {
+    match kind {
+        IoKind::Read => Operation::Read,
+        IoKind::Write => Operation::Write,
+        IoKind::Sync => Operation::Sync,
+    }
+}
+
+/// Recovers the last commit of the store at `path`, without changing its files.
+pub(crate) fn read_store(
+    path: &Path,
+    config: StoreConfig,
+    format: Arc<dyn RecordFormat>,
+) -> Result<Store, OpenError> {
+    Store::open(config, format, &mut StoreDirectory::open(path, true)?)
+}
+
+/// Opens or creates the store at `path` for writing. A corrupt one is renamed and replaced by an
+/// empty one, which the shard loader then fills. The third value is the reason for that.
+pub(crate) fn open_store(
+    path: &Path,
+    config: StoreConfig,
+    format: &Arc<dyn RecordFormat>,
+) -> Result<(Store, StoreFiles, Option<String>), OpenError> {
+    let open_or_create = |rebuild_reason| {
+        fs::create_dir_all(path)?;
+        sync_directory(&path.join(".."))?;
+        let files = StoreFile::ALL.iter().map(|file| DiskFile::open(&path.join(file.get_name())));
+        let files = StoreFiles(files.collect::<io::Result<_>>()?);
+        files.get_file(StoreFile::Manifest).run_operation(Operation::Sync, 0, &mut [])?;
+        let store = Store::open(config, format.clone(), &mut StoreDirectory::open(path, false)?)?;
+        for path in StoreFile::OBSOLETE.map(|file| path.join(file.get_name())) {
+            if fs::exists(&path)? {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok((store, files, rebuild_reason))
+    };
+    match open_or_create(None) {
+        Err(OpenError::Corrupt(reason)) => {
+            let corrupt_path = path.with_extension("corrupt");
+            tracing::error!(
+                reason,
+                moved_to = %corrupt_path.display(),
+                "the store is corrupt and will be rebuilt; delete its old files afterwards"
+            );
+            if fs::exists(&corrupt_path)? {
+                fs::remove_dir_all(&corrupt_path)?;
+            }
+            fs::rename(path, corrupt_path)?;
+            open_or_create(Some(reason))
+        }
+        result => result,
+    }
+}

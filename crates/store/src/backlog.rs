@@ -1,0 +1,162 @@
+//! The pages with pending records, in the two orders in which replay takes them.
+//!
+//! Urgent pages, whose chains are above the limit, go longest chain first to within a factor of
+//! two. When urgent replay cannot keep up, that spreads the shortfall over many short chains. In
+//! arrival order it would fall on the most written pages, which are usually the most read.
+//!
+//! Invariant: every pending record is covered by a replay task, or by an entry of an age queue
+//! that is no newer than the record.
+
+use std::collections::VecDeque;
+
+use surgepage_format::Position;
+
+use crate::catalog::{ActivePage, Ordinal, PageTable};
+use crate::position_queue::PositionQueue;
+
+/// The chain cost from which a page is urgent, unless the caller sets another.
+pub(crate) const DEFAULT_CHAIN_LIMIT_NANOS: u32 = 250_000;
+
+/// 0 for a page that is not urgent, and n for a chain of at least 2^(n - 1) times the limit.
+pub(crate) type Urgency = u8;
+
+const MAX_URGENCY: Urgency = 8;
+
+/// Which age queue has a page's entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum QueueState {
+    #[default]
+    Unqueued,
+    Queued,
+    /// The page was due while its shard was loading.
+    Blocked,
+}
+
+pub(crate) struct Backlog {
+    pub chain_limit_nanos: Option<u32>,
+    pub queued_pages: PositionQueue,
+    /// An entry of these two is stale unless its page is [`QueueState::Blocked`].
+    blocked_pages: PositionQueue,
+    retried_pages: PositionQueue,
+    /// Whether a shard has stopped loading since `blocked_pages` was last retried.
+    pub needs_retry: bool,
+    /// One queue for each urgency from 1. An entry is stale unless its page has that urgency.
+    urgent_pages: [VecDeque<Ordinal>; MAX_URGENCY as usize],
+    /// The pages without an image whose buffers have grown large, with their newest position then.
+    pub filling_pages: VecDeque<(Position, Ordinal)>,
+}
+
+impl Backlog {
+    pub fn new() -> Self {
+        Self {
+            chain_limit_nanos: Some(DEFAULT_CHAIN_LIMIT_NANOS),
+            queued_pages: PositionQueue::default(),
+            blocked_pages: PositionQueue::default(),
+            retried_pages: PositionQueue::default(),
+            needs_retry: false,
+            urgent_pages: Default::default(),
+            filling_pages: VecDeque::new(),
+        }
+    }
+
+    /// Returns the cost of the records between two versions.
+    #[inline]
+    pub fn get_version_spacing_nanos(&self) -> u32 {
+        self.chain_limit_nanos.unwrap_or(DEFAULT_CHAIN_LIMIT_NANOS)
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.list_age_queues().map(PositionQueue::get_memory_bytes).sum()
+    }
+
+    /// Returns a position that no pending record without a task precedes.
+    pub fn get_oldest_position(&self) -> Option<Position> {
+        self.list_age_queues().filter_map(|queue| Some(queue.peek_entry()?.0)).min()
+    }
+
+    /// Accounts for a pending record of `page` at `position`.
+    #[inline]
+    pub fn enqueue_page(&mut self, page: &mut ActivePage, position: Position) {
+        if page.queue_state == QueueState::Unqueued {
+            page.queue_state = QueueState::Queued;
+            page.queue_handle = self.queued_pages.push_entry(position, page.ordinal);
+        }
+        self.update_urgency(page);
+    }
+
+    /// Removes the page's entry, because a task or a version covers all its records.
+    #[inline]
+    pub fn dequeue_page(&mut self, page: &mut ActivePage) {
+        if std::mem::take(&mut page.queue_state) == QueueState::Queued {
+            self.queued_pages.remove_entry(page.queue_handle);
+        }
+    }
+
+    /// Removes the oldest page, if it has a record at or before `max_position`. The caller must
+    /// start its task or call [`Self::block_page`]. Returns `Some(None)` after a stale entry.
+    pub fn pop_oldest_page(
+        &mut self,
+        table: &mut PageTable,
+        max_position: Position,
+    ) -> Option<Option<(Position, Ordinal)>> {
+        if self.retried_pages.is_empty() && std::mem::take(&mut self.needs_retry) {
+            std::mem::swap(&mut self.retried_pages, &mut self.blocked_pages);
+        }
+        let (entry, state) = match self.retried_pages.pop_entry(Position::MAX) {
+            Some(entry) => (entry, QueueState::Blocked),
+            None => (self.queued_pages.pop_entry(max_position)?, QueueState::Queued),
+        };
+        let page = table.get_active_mut(entry.1).filter(|page| page.queue_state == state);
+        Some(page.map(|page| {
+            page.queue_state = QueueState::Unqueued;
+            entry
+        }))
+    }
+
+    pub fn block_page(&mut self, page: &mut ActivePage, position: Position) {
+        page.queue_state = QueueState::Blocked;
+        self.blocked_pages.push_entry(position, page.ordinal);
+    }
+
+    #[inline]
+    pub fn update_urgency(&mut self, page: &mut ActivePage) {
+        let Some(limit) = self.chain_limit_nanos.map(u64::from) else { return };
+        if page.pending_cost_nanos >= limit << page.urgency && page.urgency < MAX_URGENCY {
+            page.urgency =
+                MAX_URGENCY.min((page.pending_cost_nanos / limit).ilog2() as Urgency + 1);
+            self.urgent_pages[usize::from(page.urgency) - 1].push_back(page.ordinal);
+        }
+    }
+
+    pub fn has_urgent_pages(&self) -> bool {
+        self.urgent_pages.iter().any(|level| !level.is_empty())
+    }
+
+    pub fn pop_urgent_page(&mut self, table: &PageTable) -> Option<Ordinal> {
+        self.urgent_pages.iter_mut().enumerate().rev().find_map(|(index, level)| {
+            std::iter::from_fn(|| level.pop_front()).find(|page| is_at_level(table, *page, index))
+        })
+    }
+
+    /// Returns the pages of the `max_count` most urgent entries from `min_urgency` up.
+    pub fn list_urgent_pages(
+        &self,
+        table: &PageTable,
+        min_urgency: Urgency,
+        max_count: usize,
+    ) -> impl Iterator<Item = Ordinal> {
+        let levels = self.urgent_pages.iter().enumerate().skip(usize::from(min_urgency) - 1).rev();
+        levels
+            .flat_map(|(index, level)| level.iter().map(move |ordinal| (index, *ordinal)))
+            .take(max_count)
+            .filter_map(|(index, ordinal)| is_at_level(table, ordinal, index).then_some(ordinal))
+    }
+
+    fn list_age_queues(&self) -> impl Iterator<Item = &PositionQueue> {
+        [&self.queued_pages, &self.blocked_pages, &self.retried_pages].into_iter()
+    }
+}
+
+fn is_at_level(table: &PageTable, ordinal: Ordinal, level_index: usize) -> bool {
+    table.get_active(ordinal).is_some_and(|page| usize::from(page.urgency) == level_index + 1)
+}

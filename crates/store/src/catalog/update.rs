@@ -1,0 +1,74 @@
+//! The changes to the catalog other than a new record. The journal stores them in the postcard
+//! encoding, so the order of variants and fields is part of the file format.
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::shard::ShardId;
+
+use super::{Ordinal, ShardState, SizeChange, Version};
+use crate::maintenance::SweepPoint;
+use crate::storage::Run;
+
+/// A `file` is the number of a `FileId`, whose own encoding is text.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Update {
+    /// Makes the stripe's pages absent at every position.
+    ResetStripe {
+        stripe_index: u32,
+        first_page: [u8; PageId::ENCODED_BYTES],
+    },
+    ChangePage(Ordinal, PageChange),
+    SetShardState {
+        shard: ShardId,
+        state: ShardState,
+    },
+    SetFileSize {
+        file: u128,
+        position: Position,
+        change: SizeChange,
+    },
+    RemoveFileSizes {
+        file: u128,
+        first: Position,
+        last: Position,
+    },
+    StartTruncation {
+        file: u128,
+        position: Position,
+        block_count: u32,
+    },
+    FinishTruncation {
+        file: u128,
+        position: Position,
+    },
+    /// Records the checkpoint's progress, and changes nothing.
+    MarkSweep(SweepPoint),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum PageChange {
+    /// Adds the latest version. No record that stays pending precedes `oldest_pending`.
+    AddVersion {
+        version: Version,
+        oldest_pending: Position,
+        replaces_latest: bool,
+    },
+    /// Adds the newest run, in place of the runs that end at or after `start`.
+    AddRun {
+        run: Run,
+        start: Position,
+    },
+    /// Replaces the versions and the records up to the version's position.
+    ReplaceHistory(Version),
+    PrependVersion(Version),
+    PrependRun(Run),
+    /// Follows a stripe's snapshot for each active page, and precedes its older versions and runs.
+    Restore {
+        latest: Position,
+        oldest_pending: Position,
+        newest: Position,
+        cost_nanos: u64,
+    },
+    RestoreVersion(Version),
+    RestoreRun(Run),
+}

@@ -1,0 +1,223 @@
+//! The rolling checkpoint, which bounds how much journal a restart reads.
+//!
+//! A sweep copies the whole catalog into the journal over and over, paced by the journal's growth.
+//! It first writes each page's buffered records to a run. So the journal of the last full cycle
+//! holds the whole catalog, and recovery starts there.
+
+use std::collections::VecDeque;
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+use surgepage_format::{FileId, Position};
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
+
+use crate::ShardState;
+use crate::catalog::{Catalog, PageChange, Update, list_ordinals};
+use crate::pages::{Merge, Pages};
+use crate::prefetch::prefetch_bytes;
+use crate::storage::{
+    JournalCursor, MAX_UNFINISHED_WRITE_BYTES, RunLifetime, Storage, TRANSFER_BYTES,
+};
+
+/// A cycle takes this many journal bytes for each byte of the catalog, and of buffered records.
+const CYCLE_BYTES_PER_CATALOG_BYTE: u64 = 8;
+const CYCLE_BYTES_PER_BUFFERED_BYTE: u64 = 3;
+
+/// A cycle takes at most this many bytes besides its own, unless the catalog is larger.
+const MAX_CYCLE_BYTES: u64 = 1 << 30;
+
+const SHARDS_PER_STEP: u32 = 1024;
+const SIZE_CHANGES_PER_STEP: usize = 256;
+
+/// Estimates of what the sweep writes.
+const BYTES_PER_STRIPE: usize = 281;
+const BYTES_PER_ACTIVE_PAGE: usize = 70;
+const BYTES_PER_SIZE_CHANGE: usize = 16;
+const MIN_BYTES_PER_STEP: u64 = 64;
+
+/// The next item of a cycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Item {
+    Shard(u32),
+    Truncation { file: u128, position: Position },
+    FileSize { file: u128, position: Position },
+    Stripe(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SweepPoint {
+    cycle: u64,
+    item: Item,
+}
+
+pub(crate) struct Checkpointer {
+    point: SweepPoint,
+    /// The chunks from which recovery can start, once the sweep is a cycle past their points.
+    marks: VecDeque<(SweepPoint, JournalCursor)>,
+    min_cycle_bytes: u64,
+    /// How much the sweep should have written, beyond what it has.
+    due_bytes: f64,
+    /// The journal's end when `due_bytes` was last updated.
+    journal_address: u64,
+}
+
+impl Checkpointer {
+    /// Continues after the `marks` that recovery found.
+    pub fn new(
+        pages: &Pages,
+        marks: VecDeque<(SweepPoint, JournalCursor)>,
+        memory_limit_bytes: u64,
+    ) -> Self {
+        let journal = &pages.storage.journal;
+        let first_point = SweepPoint { cycle: 0, item: Item::Shard(0) };
+        let (point, cursor) = marks.back().copied().unwrap_or((first_point, journal.start));
+        let min_cycle_bytes = (memory_limit_bytes / 4).max(8 * journal.space.segment_bytes);
+        Self { point, marks, min_cycle_bytes, due_bytes: 0.0, journal_address: cursor.address }
+    }
+
+    /// Returns whether there was work.
+    pub fn run_step(&mut self, pages: &mut Pages) -> bool {
+        let address = pages.storage.journal.get_end_address();
+        if address > self.journal_address {
+            self.due_bytes +=
+                (address - self.journal_address) as f64 * self.compute_pace(&pages.catalog);
+            self.journal_address = address;
+        }
+        if self.due_bytes <= 0.0
+            || pages.storage.io.unfinished_write_bytes > MAX_UNFINISHED_WRITE_BYTES / 2
+        {
+            return false;
+        }
+        self.add_mark(pages);
+        self.point.item = match self.point.item {
+            Item::Shard(index) => copy_shard_states(pages, index),
+            Item::Truncation { file, position } => copy_truncation(pages, FileId(file), position),
+            Item::FileSize { file, position } => copy_file_sizes(pages, FileId(file), position),
+            Item::Stripe(index) if index < pages.catalog.table.get_stripe_count() => {
+                Item::Stripe(index + u32::from(copy_stripe(pages, index)))
+            }
+            Item::Stripe(_) => {
+                self.point.cycle += 1;
+                Item::Shard(0)
+            }
+        };
+        let journal = &mut pages.storage.journal;
+        self.journal_address = journal.get_end_address();
+        self.due_bytes -= MIN_BYTES_PER_STEP.max(self.journal_address - address) as f64;
+        let is_complete =
+            |point: SweepPoint| SweepPoint { cycle: point.cycle + 1, ..point } <= self.point;
+        while let Some((_, start)) = self.marks.pop_front_if(|(point, _)| is_complete(*point)) {
+            journal.advance_start(start, &mut pages.catalog.retired);
+        }
+        true
+    }
+
+    /// Returns the bytes that the sweep writes for each other byte of the journal.
+    fn compute_pace(&self, catalog: &Catalog) -> f64 {
+        let catalog_bytes = (catalog.table.get_stripe_count() as usize * BYTES_PER_STRIPE
+            + catalog.table.get_active_count() * BYTES_PER_ACTIVE_PAGE
+            + (catalog.file_sizes.get_change_count() + catalog.shard_states.len())
+                * BYTES_PER_SIZE_CHANGE) as u64
+            + catalog.totals.heap_bytes / 2
+            + 4 * MIN_BYTES_PER_STEP;
+        let cycle_bytes = (CYCLE_BYTES_PER_CATALOG_BYTE * catalog_bytes)
+            .max(CYCLE_BYTES_PER_BUFFERED_BYTE * catalog.buffers.get_used_bytes() as u64)
+            .max(self.min_cycle_bytes)
+            .min(MAX_CYCLE_BYTES.max(catalog_bytes));
+        catalog_bytes as f64 / cycle_bytes as f64
+    }
+
+    /// Adds a mark once in each segment's length of journal.
+    fn add_mark(&mut self, pages: &mut Pages) {
+        let journal = &pages.storage.journal;
+        let previous = self.marks.back().map_or(journal.start, |(_, cursor)| *cursor);
+        if journal.end.address - previous.address >= journal.space.segment_bytes {
+            pages.update_catalog(Update::MarkSweep(self.point));
+            self.marks.push_back((self.point, pages.storage.journal.end));
+        }
+    }
+}
+
+fn copy_shard_states(pages: &mut Pages, first_index: u32) -> Item {
+    let shard_count = pages.catalog.shard_states.len() as u32;
+    let end_index = shard_count.min(first_index + SHARDS_PER_STEP);
+    for shard in (first_index..end_index).map(ShardId) {
+        let state = pages.catalog.get_shard_state(shard);
+        if state != ShardState::Absent {
+            pages.update_catalog(Update::SetShardState { shard, state });
+        }
+    }
+    if end_index < shard_count {
+        Item::Shard(end_index)
+    } else {
+        Item::Truncation { file: 0, position: Position(0) }
+    }
+}
+
+fn copy_truncation(pages: &mut Pages, file: FileId, position: Position) -> Item {
+    let Some(((FileId(file), position), block_count)) =
+        pages.catalog.truncations.find_truncation(file, position)
+    else {
+        return Item::FileSize { file: 0, position: Position(0) };
+    };
+    pages.update_catalog(Update::StartTruncation { file, position, block_count });
+    Item::Truncation { file, position: position + 1 }
+}
+
+fn copy_file_sizes(pages: &mut Pages, file: FileId, position: Position) -> Item {
+    let Storage { journal, io, .. } = &mut pages.storage;
+    let mut changes = pages.catalog.file_sizes.iter_changes((file, position));
+    for ((FileId(file), position), change) in changes.by_ref().take(SIZE_CHANGES_PER_STEP) {
+        journal.append_update(&Update::SetFileSize { file, position, change }, io);
+    }
+    changes
+        .next()
+        .map_or(Item::Stripe(0), |((FileId(file), position), _)| Item::FileSize { file, position })
+}
+
+/// Also releases the stripe if it is empty. Returns `false` if its buffers need another step.
+fn copy_stripe(pages: &mut Pages, stripe_index: u32) -> bool {
+    let table = &pages.catalog.table;
+    let active_ordinals: ArrayVec<_, { STRIPE_PAGES as usize }> =
+        list_ordinals(stripe_index).filter(|ordinal| table.is_active(*ordinal)).collect();
+    table.prefetch_pages(active_ordinals.iter().copied());
+    for page in active_ordinals.iter().filter_map(|ordinal| table.get_active(*ordinal)) {
+        if page.runs.last().is_none_or(|run| run.end < page.newest) {
+            prefetch_bytes(pages.catalog.get_buffered_records(page));
+        }
+    }
+    let max_write_bytes = pages.storage.io.unfinished_write_bytes + 2 * TRANSFER_BYTES;
+    for &ordinal in &active_ordinals {
+        if pages.storage.io.unfinished_write_bytes > max_write_bytes {
+            return false;
+        }
+        pages.flush_buffer(ordinal, Merge::SmallRuns, RunLifetime::UntilReplay);
+    }
+    if pages.catalog.table.is_stripe_empty(stripe_index) {
+        pages.directory.release_stripe(&pages.catalog.table, stripe_index);
+    }
+    write_stripe_snapshot(&pages.catalog, &mut pages.storage, stripe_index);
+    true
+}
+
+/// Journals the state of a stripe whose records are all in runs.
+pub(crate) fn write_stripe_snapshot(catalog: &Catalog, storage: &mut Storage, stripe_index: u32) {
+    let (table, Storage { journal, io, .. }) = (&catalog.table, storage);
+    let first_ordinal = stripe_index * STRIPE_PAGES;
+    let contents = std::array::from_fn(|offset| table.get_content(first_ordinal + offset as u32));
+    journal.append_stripe(stripe_index, table.get_page_id(first_ordinal), &contents, io);
+    for page in list_ordinals(stripe_index).filter_map(|ordinal| table.get_active(ordinal)) {
+        let mut append_change =
+            |change| journal.append_update(&Update::ChangePage(page.ordinal, change), io);
+        append_change(PageChange::Restore {
+            latest: page.latest.position,
+            oldest_pending: page.oldest_pending,
+            newest: page.newest,
+            cost_nanos: page.pending_cost_nanos,
+        });
+        page.older_versions
+            .iter()
+            .for_each(|version| append_change(PageChange::RestoreVersion(*version)));
+        page.runs.iter().for_each(|run| append_change(PageChange::RestoreRun(*run)));
+    }
+}

@@ -1,0 +1,93 @@
+//! Gives the arena the memory that the catalog and the I/O buffers leave.
+
+use crate::catalog::{ActivePage, Catalog, PageTable};
+use crate::memory::SLAB_BYTES;
+use crate::pages::Pages;
+use crate::storage::MAX_UNFINISHED_WRITE_BYTES;
+
+/// The memory that is set aside for I/O buffers and running reconstructions.
+const IO_MEMORY_BYTES: u64 = 3 * MAX_UNFINISHED_WRITE_BYTES as u64;
+
+/// The state of recent changes always gets this fraction of the limit.
+const BYTES_PER_RECENT_BYTE: u64 = 16;
+
+const MIN_SLAB_COUNT: usize = 4;
+
+/// One slab in this many is slack, so that fluctuations cause no system calls and page faults.
+const SLABS_PER_SLACK_SLAB: usize = 64;
+
+pub(crate) struct MemoryLimit {
+    pub total_bytes: u64,
+    /// The caller's cap on the arena.
+    pub max_arena_bytes: u64,
+}
+
+impl MemoryLimit {
+    pub fn new(total_bytes: u64) -> Self {
+        Self { total_bytes, max_arena_bytes: u64::MAX }
+    }
+
+    /// Returns the memory outside the arena.
+    pub fn get_pinned_bytes(&self, pages: &Pages) -> u64 {
+        self.get_fixed_bytes(pages)
+            + get_recent_bytes(pages, pages.catalog.table.get_active_bytes())
+    }
+
+    /// See [`crate::Store::compute_memory_usage`].
+    pub fn compute_usage(&self, pages: &Pages) -> f64 {
+        let fixed_bytes = self.get_fixed_bytes(pages);
+        let recent_bytes = get_recent_bytes(
+            pages,
+            pages.catalog.table.get_active_count() * size_of::<ActivePage>(),
+        );
+        let reusable_bytes =
+            (pages.directory.unused_stripes.len() * PageTable::STRIPE_BYTES) as u64;
+        let max_recent_bytes = self
+            .total_bytes
+            .saturating_sub(fixed_bytes)
+            .max(self.total_bytes / BYTES_PER_RECENT_BYTE);
+        ((fixed_bytes - reusable_bytes + recent_bytes) as f64 / self.total_bytes as f64)
+            .max(recent_bytes as f64 / max_recent_bytes as f64)
+    }
+
+    fn get_fixed_bytes(&self, pages: &Pages) -> u64 {
+        get_index_bytes(pages)
+            + pages.cache.get_metadata_bytes() as u64
+            + IO_MEMORY_BYTES.min(self.total_bytes / 4)
+    }
+
+    /// Sets how many slabs may be in use. Returns how many may be resident.
+    pub fn update_arena_limit(&self, pages: &mut Pages) -> usize {
+        let available_bytes = self.total_bytes.saturating_sub(self.get_pinned_bytes(pages));
+        let slab_count =
+            MIN_SLAB_COUNT.max(available_bytes.min(self.max_arena_bytes) as usize / SLAB_BYTES);
+        pages.catalog.arena.max_used_count = slab_count - slab_count / SLABS_PER_SLACK_SLAB;
+        slab_count
+    }
+
+    /// Frees memory that is unused or past the limit. Returns whether there was any.
+    pub(super) fn run_step(&self, pages: &mut Pages) -> bool {
+        let max_resident_count = self.update_arena_limit(pages);
+        let has_shrunk_cache = pages.shrink_cache();
+        let Catalog { table, buffers, arena, .. } = &mut pages.catalog;
+        has_shrunk_cache
+            | (arena.get_resident_count() > max_resident_count && arena.release_idle_slab())
+            | buffers.compact_blocks(arena, |ordinal, update| {
+                update(&mut table.activate_page(ordinal).buffer)
+            })
+            | table.compact_active_pages(self.total_bytes as usize / 32)
+    }
+}
+
+/// Returns the memory that replay and expiry can free, of which active pages have `active_bytes`.
+fn get_recent_bytes(pages: &Pages, active_bytes: usize) -> u64 {
+    let Catalog { totals, truncations, file_sizes, .. } = &pages.catalog;
+    let queue_bytes = pages.expiry_queue.get_memory_bytes() + pages.backlog.get_memory_bytes();
+    (active_bytes + queue_bytes + truncations.get_memory_bytes() + file_sizes.get_memory_bytes())
+        as u64
+        + totals.heap_bytes
+}
+
+pub(crate) fn get_index_bytes(pages: &Pages) -> u64 {
+    (pages.catalog.table.get_index_bytes() + pages.directory.get_memory_bytes()) as u64
+}

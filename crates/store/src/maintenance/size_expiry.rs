@@ -1,0 +1,50 @@
+//! Removes the file sizes that no retained position has, in passes over all files.
+
+use surgepage_format::{FileId, Position};
+
+use crate::pages::Pages;
+
+/// A pass is due once the changes have grown by this fraction, which bounds its cost for each.
+const CHANGES_PER_NEW_CHANGE: usize = 8;
+
+const FILES_PER_STEP: usize = 64;
+const MAX_REMOVED_CHANGES: usize = 256;
+
+#[derive(Default)]
+pub(super) struct SizeExpiry {
+    /// How many of the changes preceded the last pass.
+    old_change_count: usize,
+    /// The horizon that the current pass waits for, and its next file.
+    pass: Option<(Position, FileId)>,
+}
+
+impl SizeExpiry {
+    /// Returns whether there was work.
+    pub fn run_step(&mut self, pages: &mut Pages) -> bool {
+        let change_count = pages.catalog.file_sizes.get_change_count();
+        if self.pass.is_none()
+            && change_count > self.old_change_count + self.old_change_count / CHANGES_PER_NEW_CHANGE
+        {
+            (self.old_change_count, self.pass) = (change_count, Some((pages.received, FileId(0))));
+        }
+        let Some((position, first_file)) = self.pass.filter(|pass| pass.0 <= pages.horizon) else {
+            return false;
+        };
+        let (mut next_file, mut removed_count) = (Some(first_file), 0);
+        for _ in 0..FILES_PER_STEP {
+            let sizes = &pages.catalog.file_sizes;
+            next_file = next_file.and_then(|first| sizes.find_file(first..=FileId(u128::MAX)));
+            let Some(file) = next_file.filter(|_| removed_count < MAX_REMOVED_CHANGES) else {
+                break;
+            };
+            match sizes.plan_expiry(file, pages.horizon, MAX_REMOVED_CHANGES) {
+                Some(update) => pages.update_catalog(update),
+                None => next_file = file.0.checked_add(1).map(FileId),
+            }
+            removed_count = change_count - pages.catalog.file_sizes.get_change_count();
+        }
+        self.old_change_count = self.old_change_count.saturating_sub(removed_count);
+        self.pass = next_file.map(|file| (position, file));
+        true
+    }
+}

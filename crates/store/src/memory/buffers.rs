@@ -1,0 +1,312 @@
+//! The allocator of record buffers, each of which holds one page's newest records side by side.
+//!
+//! A buffer is a block of the smallest size class that fits it. A block begins with its page's
+//! ordinal, so compaction can move the last blocks of a class into its holes and free whole slabs.
+
+use std::ops::Range;
+
+use super::arena::{Arena, SLAB_BYTES, Slab};
+use crate::catalog::Ordinal;
+use crate::prefetch::prefetch;
+
+const OWNER_BYTES: usize = size_of::<Ordinal>();
+const NO_OWNER: Ordinal = Ordinal::MAX;
+
+pub(crate) const MAX_BUFFER_BYTES: usize = SLAB_BYTES - OWNER_BYTES;
+
+/// The block sizes are the powers of two from this one, and 1.5 times each.
+const MIN_BLOCK_BYTES: usize = 64;
+const CLASS_COUNT: usize = 2 * (SLAB_BYTES / MIN_BLOCK_BYTES).ilog2() as usize + 1;
+
+/// A block's number is its slab's index in the class times this, plus its index in the slab.
+const NUMBERS_PER_SLAB: u32 = (SLAB_BYTES / MIN_BLOCK_BYTES) as u32;
+
+/// A class is compacted once its holes exceed one slab and this fraction of its blocks.
+const BLOCKS_PER_TOLERATED_HOLE: usize = 16;
+
+const MAX_COMPACTED_BLOCKS_PER_STEP: usize = 128;
+
+/// A page's buffer. The default is empty, and has no block.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Buffer {
+    block_number: u32,
+    length: u32,
+}
+
+impl Buffer {
+    #[inline]
+    pub fn get_length(self) -> usize {
+        self.length as usize
+    }
+}
+
+#[inline]
+fn get_class_index(buffer_bytes: usize) -> usize {
+    let last_offset = (buffer_bytes + OWNER_BYTES).max(MIN_BLOCK_BYTES) - 1;
+    let exponent = last_offset.ilog2();
+    2 * (exponent + 1 - MIN_BLOCK_BYTES.ilog2()) as usize + (last_offset >> (exponent - 1) & 1) - 1
+}
+
+struct SizeClass {
+    block_bytes: usize,
+    blocks_per_slab: u32,
+    slabs: Vec<Slab>,
+    /// The number after the last block that has been handed out.
+    end_number: u32,
+    /// Compaction leaves numbers from `end_number` on, which are skipped.
+    free_numbers: Vec<u32>,
+    used_count: usize,
+}
+
+impl SizeClass {
+    #[inline]
+    fn get_block_offset(&self, number: u32) -> usize {
+        self.slabs[(number / NUMBERS_PER_SLAB) as usize].get_offset()
+            + (number % NUMBERS_PER_SLAB) as usize * self.block_bytes
+    }
+
+    #[inline]
+    fn get_owner_mut<'a>(&self, arena: &'a mut Arena, number: u32) -> &'a mut [u8; OWNER_BYTES] {
+        arena.memory[self.get_block_offset(number)..].first_chunk_mut().expect("the arena is large")
+    }
+
+    #[inline]
+    fn allocate_block(&mut self, arena: &mut Arena, owner: Ordinal) -> u32 {
+        let end_number = self.end_number;
+        let mut free_numbers = std::iter::from_fn(|| self.free_numbers.pop());
+        let free_number = free_numbers.find(|number| *number < end_number);
+        let number = free_number.unwrap_or_else(|| self.add_block(arena));
+        *self.get_owner_mut(arena, number) = owner.to_ne_bytes();
+        self.used_count += 1;
+        if let Some(&next_number) = self.free_numbers.last().filter(|next| **next < end_number) {
+            let bytes = &arena.memory[self.get_block_offset(next_number)..];
+            bytes.first_chunk::<{ 2 * MIN_BLOCK_BYTES }>().inspect(|lines| prefetch(*lines));
+        }
+        number
+    }
+
+    fn add_block(&mut self, arena: &mut Arena) -> u32 {
+        let next_slab_number = self.slabs.len() as u32 * NUMBERS_PER_SLAB;
+        if self.end_number + NUMBERS_PER_SLAB >= next_slab_number + self.blocks_per_slab {
+            self.slabs.push(arena.take_slab());
+            self.end_number = next_slab_number;
+        }
+        self.end_number += 1;
+        self.end_number - 1
+    }
+
+    #[inline]
+    fn free_block(&mut self, arena: &mut Arena, number: u32) {
+        *self.get_owner_mut(arena, number) = NO_OWNER.to_ne_bytes();
+        self.free_numbers.push(number);
+        self.used_count -= 1;
+    }
+
+    fn needs_compaction(&self) -> bool {
+        let hole_count = self.slabs.len() * self.blocks_per_slab as usize - self.used_count;
+        hole_count >= self.blocks_per_slab as usize + self.used_count / BLOCKS_PER_TOLERATED_HOLE
+    }
+
+    /// Removes the last block. If it was in use, returns its owner and its new number.
+    fn remove_last_block(&mut self, arena: &mut Arena) -> Option<(Ordinal, u32)> {
+        self.end_number -= 1;
+        let number = self.end_number;
+        let owner = Ordinal::from_ne_bytes(*self.get_owner_mut(arena, number));
+        let moved_block = (owner != NO_OWNER).then(|| {
+            let (offset, new_number) =
+                (self.get_block_offset(number), self.allocate_block(arena, owner));
+            arena
+                .memory
+                .copy_within(offset..offset + self.block_bytes, self.get_block_offset(new_number));
+            self.used_count -= 1;
+            (owner, new_number)
+        });
+        if number.is_multiple_of(NUMBERS_PER_SLAB) {
+            arena.return_slab(self.slabs.pop().expect("the block was in a slab"));
+            self.end_number = number
+                .checked_sub(NUMBERS_PER_SLAB)
+                .map_or(0, |first| first + self.blocks_per_slab);
+        }
+        if self.slabs.is_empty() {
+            self.free_numbers = Vec::new();
+        }
+        moved_block
+    }
+}
+
+pub(crate) struct RecordBuffers {
+    classes: [SizeClass; CLASS_COUNT],
+    used_bytes: usize,
+}
+
+impl RecordBuffers {
+    pub fn new() -> Self {
+        let classes = std::array::from_fn(|index| {
+            let block_bytes = (MIN_BLOCK_BYTES + index % 2 * MIN_BLOCK_BYTES / 2) << (index / 2);
+            SizeClass {
+                block_bytes,
+                blocks_per_slab: (SLAB_BYTES / block_bytes) as u32,
+                slabs: Vec::new(),
+                end_number: 0,
+                free_numbers: Vec::new(),
+                used_count: 0,
+            }
+        });
+        Self { classes, used_bytes: 0 }
+    }
+
+    /// Returns the size of the blocks that are in use.
+    pub fn get_used_bytes(&self) -> usize {
+        self.used_bytes
+    }
+
+    /// Returns a length such that the longer buffers occupy at least half of the used memory.
+    pub fn find_median_length(&self) -> usize {
+        let mut larger_bytes = 0;
+        let median_class = self.classes.iter().rev().find(|class| {
+            let is_below_median = 2 * larger_bytes >= self.used_bytes;
+            larger_bytes += class.used_count * class.block_bytes;
+            is_below_median
+        });
+        median_class.map_or(0, |class| class.block_bytes - OWNER_BYTES)
+    }
+
+    #[inline]
+    pub fn get_bytes<'a>(&self, arena: &'a Arena, buffer: Buffer) -> &'a [u8] {
+        &arena.memory[self.get_range(buffer)]
+    }
+
+    /// Lengthens `buffer` by `byte_count`, and returns the new bytes.
+    #[inline]
+    pub fn extend_buffer<'a>(
+        &mut self,
+        arena: &'a mut Arena,
+        (owner, buffer): (Ordinal, &mut Buffer),
+        byte_count: usize,
+    ) -> &'a mut [u8] {
+        let length = buffer.get_length();
+        self.resize_buffer(arena, (owner, buffer), 0, length + byte_count);
+        &mut arena.memory[self.get_range(*buffer)][length..]
+    }
+
+    /// Removes the first `byte_count` bytes of `buffer`.
+    #[inline]
+    pub fn remove_prefix(
+        &mut self,
+        arena: &mut Arena,
+        (owner, buffer): (Ordinal, &mut Buffer),
+        byte_count: usize,
+    ) {
+        let new_length = buffer.get_length() - byte_count;
+        self.resize_buffer(arena, (owner, buffer), byte_count, new_length);
+    }
+
+    /// Does one step of compaction, and reports each moved buffer to `relocate`, which must call
+    /// the function that it gets on the owner's buffer. Returns whether there was work.
+    pub fn compact_blocks(
+        &mut self,
+        arena: &mut Arena,
+        mut relocate: impl FnMut(Ordinal, &dyn Fn(&mut Buffer)),
+    ) -> bool {
+        let Some(class) = self.classes.iter_mut().find(|class| class.needs_compaction()) else {
+            return false;
+        };
+        let slab_count = class.slabs.len();
+        for _ in 0..MAX_COMPACTED_BLOCKS_PER_STEP {
+            if let Some((owner, number)) = class.remove_last_block(arena) {
+                relocate(owner, &|buffer| buffer.block_number = number);
+            }
+            if class.slabs.len() < slab_count {
+                break;
+            }
+        }
+        true
+    }
+
+    #[inline]
+    fn get_range(&self, buffer: Buffer) -> Range<usize> {
+        if buffer.length == 0 {
+            return 0..0;
+        }
+        let class = &self.classes[get_class_index(buffer.get_length())];
+        let start = class.get_block_offset(buffer.block_number) + OWNER_BYTES;
+        start..start + buffer.get_length()
+    }
+
+    /// Gives `buffer` the length `new_length`, and moves its bytes from `kept_offset` on to its start.
+    #[inline(always)]
+    fn resize_buffer(
+        &mut self,
+        arena: &mut Arena,
+        (owner, buffer): (Ordinal, &mut Buffer),
+        kept_offset: usize,
+        new_length: usize,
+    ) {
+        let (old_buffer, old_range) = (*buffer, self.get_range(*buffer));
+        let [old_class, new_class] = [old_range.len(), new_length]
+            .map(|length| (length > 0).then(|| get_class_index(length)));
+        buffer.length = new_length as u32;
+        if old_class == new_class && kept_offset == 0 {
+            return;
+        }
+        if let Some(index) = new_class.filter(|_| old_class != new_class) {
+            buffer.block_number = self.classes[index].allocate_block(arena, owner);
+            self.used_bytes += self.classes[index].block_bytes;
+        }
+        if kept_offset < old_range.len() {
+            let new_start = self.get_range(*buffer).start;
+            arena.memory.copy_within(old_range.start + kept_offset..old_range.end, new_start);
+        }
+        if let Some(index) = old_class.filter(|_| old_class != new_class) {
+            self.classes[index].free_block(arena, old_buffer.block_number);
+            self.used_bytes -= self.classes[index].block_bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_length_gets_the_smallest_class_that_fits() {
+        let classes = RecordBuffers::new().classes;
+        for length in 1..=MAX_BUFFER_BYTES {
+            let expected =
+                classes.iter().position(|class| class.block_bytes >= length + OWNER_BYTES);
+            assert_eq!(Some(get_class_index(length)), expected);
+        }
+    }
+
+    #[test]
+    fn buffers_keep_their_bytes_through_growth_and_compaction() {
+        let (mut arena, mut allocator) = (Arena::new(0).unwrap(), RecordBuffers::new());
+        let mut buffers = vec![(Buffer::default(), Vec::new()); 6000];
+        let mut random = fastrand::Rng::with_seed(1);
+        for kept_share in [0.9, 0.5, 0.1, 0.0] {
+            for (owner, (buffer, expected)) in (0..).zip(&mut buffers) {
+                let bytes = vec![random.u8(..); random.usize(1..2 << (owner % 14))];
+                allocator
+                    .extend_buffer(&mut arena, (owner, buffer), bytes.len())
+                    .copy_from_slice(&bytes);
+                expected.extend(bytes);
+                let length = expected.len();
+                let removed_count =
+                    if random.f64() < kept_share { random.usize(..length) } else { length };
+                allocator.remove_prefix(&mut arena, (owner, buffer), removed_count);
+                expected.drain(..removed_count);
+            }
+            while allocator
+                .compact_blocks(&mut arena, |owner, update| update(&mut buffers[owner as usize].0))
+            {
+            }
+            for (buffer, expected) in &buffers {
+                assert_eq!(allocator.get_bytes(&arena, *buffer), expected);
+            }
+            assert!(
+                arena.get_used_count() <= allocator.used_bytes * 5 / 4 / SLAB_BYTES + CLASS_COUNT
+            );
+        }
+        assert_eq!(arena.get_used_count(), 0);
+    }
+}

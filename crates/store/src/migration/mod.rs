@@ -1,0 +1,350 @@
+//! Converts a store of format version 1, whose records were linked by page in one journal.
+//!
+//! Images stay where they are. Records are copied to runs and the catalog to a new journal, and
+//! then one manifest write switches formats. An interrupted migration starts again.
+
+mod format;
+mod reader;
+
+use surgepage_format::{PageId, Position, RecordFormat};
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
+
+use self::format::{
+    Address, CheckpointHeader, HISTORY_START, PageState, SegmentTable, Stamp, Stripe,
+};
+use self::reader::{Entry, JournalReader, OldRecord};
+use crate::catalog::{
+    Catalog, Content, Ordinal, PageChange, SizeChange, Update, Version, list_ordinals,
+};
+use crate::maintenance::write_stripe_snapshot;
+use crate::memory::Arena;
+use crate::record::Record;
+use crate::recovery::{check_length, check_shard_count, read_bytes};
+use crate::storage::{
+    BlockingIo, Committer, IoPurpose, MANIFEST_FILE_BYTES, Manifest, RunLifetime, Storage,
+    StoreFile, decode_envelope, get_slot_offset,
+};
+use crate::{OpenError, StoreConfig};
+
+struct Migration<'a> {
+    old_manifest: format::Manifest,
+    format: &'a dyn RecordFormat,
+    reader: JournalReader<'a>,
+    catalog: Catalog,
+    storage: Storage,
+    committer: Committer,
+}
+
+/// Migrates the store whose newest manifest has `fields`, and returns its new manifest.
+pub(crate) fn migrate_store(
+    fields: &[u8],
+    config: &StoreConfig,
+    format: &dyn RecordFormat,
+    disk: &mut dyn BlockingIo,
+) -> Result<Manifest, OpenError> {
+    let old_manifest: format::Manifest =
+        postcard::from_bytes(fields).map_err(|_| OpenError::from_mismatch(StoreFile::Manifest))?;
+    let format::Manifest {
+        sequence, shard_count, segment_bytes, received, applied, horizon, ..
+    } = old_manifest;
+    check_shard_count(shard_count, config)?;
+    check_length(disk, StoreFile::Manifest, MANIFEST_FILE_BYTES as u64)?;
+    let has_history = old_manifest.history[1] > HISTORY_START;
+    check_length(disk, StoreFile::ObsoleteHistory, has_history.into())?;
+    let (header, mut stripes) = read_checkpoint(&old_manifest, disk)?;
+    let first_manifest = Manifest { sequence, ..Manifest::new(config) };
+    let mut migration = Migration {
+        old_manifest,
+        format,
+        reader: JournalReader::new(
+            disk,
+            header.segment_tables,
+            segment_bytes,
+            config.memory_limit_bytes / 3 * 2,
+        ),
+        catalog: Catalog::new(shard_count, Arena::new(0)?),
+        storage: Storage::new(&first_manifest, 0.0),
+        committer: Committer::new(first_manifest),
+    };
+    for (shard, state) in (0..).map(ShardId).zip(header.shard_states) {
+        migration.update_catalog(Update::SetShardState { shard, state });
+    }
+    for (file, (sizes, shrink_positions)) in header.file_sizes {
+        for (position, block_count) in sizes {
+            let change =
+                SizeChange { block_count, is_shrinking: shrink_positions.contains(&position) };
+            migration.update_catalog(Update::SetFileSize { file: file.0, position, change });
+        }
+    }
+    migration.apply_journal(&mut stripes)?;
+    for (stripe_index, stripe) in (0..).zip(stripes) {
+        migration.convert_stripe(stripe_index, stripe)?;
+        migration.run_requests()?;
+    }
+    let Migration { reader, storage, committer, .. } = &mut migration;
+    check_length(
+        reader.disk,
+        StoreFile::Images,
+        get_slot_offset(storage.images.slots.find_used_end()),
+    )?;
+    let manifest =
+        Manifest { received, applied, horizon, is_origin_unrecorded: true, ..first_manifest };
+    committer.start_commit(manifest, storage, &mut Default::default());
+    migration.run_requests()?;
+    Ok(migration.committer.committed)
+}
+
+fn read_checkpoint(
+    manifest: &format::Manifest,
+    disk: &mut dyn BlockingIo,
+) -> Result<(CheckpointHeader, Vec<Stripe>), OpenError> {
+    let generation = manifest.checkpoint_generation;
+    if generation == 0 {
+        let segment_tables = [manifest.replay_start, HISTORY_START]
+            .map(|start| SegmentTable { start, segments: vec![Default::default()] });
+        return Ok((
+            CheckpointHeader {
+                shard_states: Vec::new(),
+                file_sizes: Default::default(),
+                segment_tables,
+            },
+            Vec::new(),
+        ));
+    }
+    let file = [StoreFile::ObsoleteEvenCheckpoint, StoreFile::ObsoleteOddCheckpoint]
+        [(generation % 2) as usize];
+    let bytes = read_bytes(disk, file, 0, manifest.checkpoint_bytes)?;
+    let decode_items = || {
+        let (mut input, mut stripes) = (&bytes[..manifest.checkpoint_bytes], Vec::new());
+        let header = postcard::from_bytes(decode_envelope(&mut input, generation)?).ok()?;
+        while !input.is_empty() {
+            stripes.push(postcard::from_bytes(decode_envelope(&mut input, generation)?).ok()?);
+        }
+        Some((header, stripes))
+    };
+    decode_items().ok_or_else(|| OpenError::from_mismatch(file))
+}
+
+impl Migration<'_> {
+    fn update_catalog(&mut self, update: Update) {
+        self.storage.journal.append_update(&update, &mut self.storage.io);
+        self.catalog.apply_update(update);
+    }
+
+    fn run_requests(&mut self) -> std::io::Result<()> {
+        let io = &mut self.storage.io;
+        while let Some(mut request) = io.pop_request() {
+            self.reader.disk.run_operation(
+                request.kind,
+                request.file,
+                request.offset,
+                &mut request.buffer,
+            )?;
+            io.finish_request(request.tag, request.buffer);
+            if let IoPurpose::Commit = request.tag.purpose {
+                self.committer.complete_request(io);
+            }
+            self.committer.advance_commit(io);
+        }
+        Ok(())
+    }
+
+    /// Applies the old journal's entries after the checkpoint's start.
+    fn apply_journal(&mut self, stripes: &mut Vec<Stripe>) -> Result<(), OpenError> {
+        let mut address = self.old_manifest.replay_start;
+        while address < self.old_manifest.journal[1] {
+            let entry = self.reader.read_entry(address)?;
+            let (entry, mut next_address) =
+                entry.ok_or_else(|| OpenError::from_mismatch(StoreFile::ObsoleteJournal))?;
+            match entry {
+                Entry::Padding => {}
+                Entry::JournalSegment(file_index) => {
+                    self.reader.segment_tables[0].segments.push((file_index, Position(0)));
+                    next_address = next_address.next_multiple_of(self.old_manifest.segment_bytes);
+                }
+                Entry::HistorySegment(file_index) => {
+                    self.reader.segment_tables[1].segments.push((file_index, Position(0)))
+                }
+                Entry::Update(update) => self.apply_update(stripes, address, update),
+                Entry::Record(OldRecord { position, ordinal, .. }) => {
+                    if let Some(page) = find_outdated_page(stripes, ordinal, address) {
+                        page.pending.record_count += 1;
+                        page.head = Stamp { position, last_record: address };
+                    }
+                }
+            }
+            address = next_address;
+        }
+        Ok(())
+    }
+
+    fn apply_update(
+        &mut self,
+        stripes: &mut Vec<Stripe>,
+        address: Address,
+        update: format::Update,
+    ) {
+        match update {
+            format::Update::ResetStripe { stripe_index, first_page } => {
+                stripes.resize_with(stripes.len().max(stripe_index as usize + 1), Stripe::default);
+                let stripe = &mut stripes[stripe_index as usize];
+                if address >= stripe.journal_end {
+                    *stripe = Stripe { first_page: first_page.to_bytes(), ..Stripe::default() };
+                }
+            }
+            format::Update::AddVersion { ordinal, version, pending, replaces_history } => {
+                let Some(page) = find_outdated_page(stripes, ordinal, address) else { return };
+                page.older_versions.push(std::mem::replace(&mut page.latest, version));
+                if replaces_history {
+                    page.older_versions.clear();
+                }
+                if pending.record_count == 0 {
+                    page.head = version.stamp;
+                }
+                page.pending = pending;
+            }
+            format::Update::PrependVersion { ordinal, version, group } => {
+                let Some(page) = find_outdated_page(stripes, ordinal, address) else { return };
+                page.older_versions.retain(|old| old.stamp.position > version.stamp.position);
+                page.older_versions.first_mut().unwrap_or(&mut page.latest).group = group;
+                page.older_versions.insert(0, version);
+            }
+            format::Update::SetShardState { shard, state } => {
+                self.update_catalog(Update::SetShardState { shard, state })
+            }
+            format::Update::SetFileSize { file, position, block_count } => {
+                let is_shrinking = block_count < self.catalog.file_sizes.get_size(file, position);
+                let change = SizeChange { block_count, is_shrinking };
+                self.update_catalog(Update::SetFileSize { file: file.0, position, change });
+            }
+            format::Update::RaiseFileSize { file, start, end, block_count } => {
+                while let Some(updates) =
+                    self.catalog.file_sizes.plan_raise(file, start..end, block_count)
+                {
+                    updates.for_each(|update| self.update_catalog(update));
+                }
+            }
+        }
+    }
+
+    fn convert_stripe(&mut self, stripe_index: u32, stripe: Stripe) -> Result<(), OpenError> {
+        let contents = stripe.pages.each_ref().map(|state| match state {
+            PageState::Settled(content) => Content::from(*content),
+            PageState::Active(_) => Content::ABSENT,
+        });
+        self.catalog.reset_stripe(stripe_index, PageId::from_bytes(&stripe.first_page), &contents);
+        contents.iter().for_each(|content| self.claim_image(*content));
+        for (ordinal, state) in list_ordinals(stripe_index).zip(stripe.pages) {
+            if let PageState::Active(page) = state {
+                self.convert_page(ordinal, *page)?;
+            }
+        }
+        write_stripe_snapshot(&self.catalog, &mut self.storage, stripe_index);
+        // Recovery reads the snapshot, so the stripe's state need not stay in memory.
+        self.catalog.reset_stripe(
+            stripe_index,
+            PageId::from_bytes(&stripe.first_page),
+            &Default::default(),
+        );
+        self.catalog.retired = Default::default();
+        Ok(())
+    }
+
+    fn convert_page(
+        &mut self,
+        ordinal: Ordinal,
+        page: format::ActivePage,
+    ) -> Result<(), OpenError> {
+        let format::ActivePage { head, pending, latest, older_versions: mut versions } = page;
+        versions.push(latest);
+        // The space of history behind the horizon may have been reused.
+        let old_count =
+            versions.partition_point(|version| version.stamp.position <= self.old_manifest.horizon);
+        let versions = &versions[old_count.saturating_sub(1)..];
+        let (mut newest, mut oldest_pending, mut cost_nanos) =
+            (latest.stamp.position, Position(0), 0);
+        for (index, base) in versions.iter().enumerate() {
+            let next_version = versions.get(index + 1);
+            let (last_record, lifetime) = match next_version {
+                Some(next) if next.group.last_record != 0 => {
+                    (next.group.last_record, RunLifetime::UntilHorizon)
+                }
+                Some(next) => (next.stamp.last_record, RunLifetime::UntilHorizon),
+                None => (
+                    if pending.record_count > 0 { head.last_record } else { 0 },
+                    RunLifetime::UntilReplay,
+                ),
+            };
+            let end = next_version.map(|next| next.stamp.position);
+            let chain = self.read_chain(ordinal, base.stamp, last_record)?;
+            // A page with an unreadable record is repaired from another copy, as it was before.
+            let content = if chain.is_some() { base.content.into() } else { Content::DAMAGED };
+            self.claim_image(base.content.into());
+            let version = Version { position: base.stamp.position, content };
+            let change =
+                PageChange::AddVersion { version, oldest_pending, replaces_latest: index == 0 };
+            self.catalog.apply_update(Update::ChangePage(ordinal, change));
+            let chain = chain.unwrap_or_default();
+            let needed_records =
+                chain.iter().rev().filter(|record| end.is_none_or(|end| record.position <= end));
+            let records = needed_records
+                .map(|record| Record::new(self.format, record.position, &record.payload));
+            let runs = self.storage.write_runs(records, end, lifetime);
+            if let (None, Some(last), Some(first)) = (end, chain.first(), chain.last()) {
+                (oldest_pending, newest) = (first.position, last.position);
+                cost_nanos = runs.iter().map(|run| u64::from(run.cost_nanos)).sum();
+            }
+            for run in runs {
+                self.catalog.apply_update(Update::ChangePage(ordinal, PageChange::RestoreRun(run)));
+            }
+        }
+        let change = PageChange::Restore {
+            latest: latest.stamp.position,
+            oldest_pending,
+            newest,
+            cost_nanos,
+        };
+        self.catalog.apply_update(Update::ChangePage(ordinal, change));
+        Ok(())
+    }
+
+    /// Keeps the new manifest's image marker out of a slot that the old manifest names.
+    fn claim_image(&mut self, content: Content) {
+        content.get_slot().inspect(|slot| _ = self.storage.images.slots.claim_slot(*slot));
+    }
+
+    /// Returns the page's records from `address` back to `floor`, or `None` if one is damaged.
+    fn read_chain(
+        &mut self,
+        ordinal: Ordinal,
+        floor: Stamp,
+        mut address: Address,
+    ) -> std::io::Result<Option<Vec<OldRecord>>> {
+        let mut records = Vec::new();
+        while address > floor.last_record {
+            let Some((Entry::Record(record), _)) = self.reader.read_entry(address)? else {
+                return Ok(None);
+            };
+            if record.ordinal != ordinal || record.previous >= address {
+                return Ok(None);
+            }
+            if record.position <= floor.position {
+                break;
+            }
+            address = record.previous;
+            records.push(record);
+        }
+        Ok(Some(records))
+    }
+}
+
+/// Returns the page, unless its checkpoint already includes the journal entry at `address`.
+fn find_outdated_page(
+    stripes: &mut [Stripe],
+    ordinal: Ordinal,
+    address: Address,
+) -> Option<&mut format::ActivePage> {
+    let stripe = &mut stripes[(ordinal / STRIPE_PAGES) as usize];
+    (address >= stripe.journal_end)
+        .then(|| stripe.pages[(ordinal % STRIPE_PAGES) as usize].activate())
+}

@@ -1,0 +1,246 @@
+//! The pages of a store, with the operations that keep memory, the journal and the queues in step.
+//! Ingest, reads, replay and maintenance share this state and nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use surgepage_format::{Page, PageId, Position, RecordFormat, RedoError};
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
+
+use crate::backlog::Backlog;
+use crate::catalog::{
+    Catalog, Content, Ordinal, PageChange, StripeDirectory, Update, Version, get_first_page,
+};
+use crate::memory::{Admission, PageCache};
+use crate::position_queue::PositionQueue;
+use crate::prefetch::prefetch_bytes;
+use crate::record::{get_first_position, split_records, sum_cost_nanos};
+use crate::storage::{RunLifetime, Storage};
+use crate::{ShardState, StoreCounters};
+
+const MAX_DAMAGED_PAGE_COUNT: usize = 4096;
+
+/// Which of a buffer's earlier runs a flush writes again, so that a read needs fewer runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Merge {
+    All,
+    /// All but a first run that is much larger than the rest, which bounds the rewriting.
+    SmallRuns,
+}
+
+pub(crate) struct Pages {
+    pub format: Arc<dyn RecordFormat>,
+    /// Every record up to here is indexed.
+    pub received: Position,
+    /// No read may be older. At most `received`.
+    pub horizon: Position,
+    /// How many accepted reads of each position have yet to start. They keep it retained.
+    pub awaited_positions: BTreeMap<Position, usize>,
+    pub catalog: Catalog,
+    pub directory: StripeDirectory,
+    pub cache: PageCache,
+    pub storage: Storage,
+    pub backlog: Backlog,
+    /// Each version's position and page. Its predecessor expires when the horizon gets there.
+    /// The order is only roughly by position, which can delay an expiry by up to `history`.
+    pub expiry_queue: PositionQueue,
+    pub damaged_pages: BTreeSet<PageId>,
+    pub counters: StoreCounters,
+}
+
+impl Pages {
+    /// Journals `update` and applies it.
+    #[inline]
+    pub fn update_catalog(&mut self, update: Update) {
+        self.storage.journal.append_update(&update, &mut self.storage.io);
+        self.catalog.apply_update(update);
+    }
+
+    #[inline]
+    pub fn change_page(&mut self, ordinal: Ordinal, change: PageChange) {
+        self.update_catalog(Update::ChangePage(ordinal, change));
+    }
+
+    pub fn find_or_add_page(&mut self, page_id: PageId) -> Ordinal {
+        self.directory.find_page(page_id).unwrap_or_else(|| {
+            let unused_index = self.directory.unused_stripes.pop_first();
+            let stripe_index = unused_index.unwrap_or(self.catalog.table.get_stripe_count());
+            let first_page = get_first_page(page_id).to_bytes();
+            self.update_catalog(Update::ResetStripe { stripe_index, first_page });
+            self.directory.insert_stripe(&self.catalog.table, stripe_index);
+            stripe_index * STRIPE_PAGES + page_id.block % STRIPE_PAGES
+        })
+    }
+
+    #[inline]
+    pub fn get_shard(&self, page_id: PageId) -> ShardId {
+        ShardId::for_page(page_id, self.catalog.shard_states.len() as u32)
+    }
+
+    /// Returns whether the page's base is installed.
+    pub fn can_replay(&self, ordinal: Ordinal) -> bool {
+        let state =
+            self.catalog.get_shard_state(self.get_shard(self.catalog.table.get_page_id(ordinal)));
+        matches!(state, ShardState::Ready { .. } | ShardState::Backfilling { .. })
+    }
+
+    /// Returns the oldest position that a future or a waiting read can need.
+    #[inline]
+    pub fn get_oldest_needed(&self) -> Position {
+        self.awaited_positions
+            .first_key_value()
+            .map_or(self.horizon, |entry| self.horizon.min(*entry.0))
+    }
+
+    /// Returns the position behind which history is dropped. An unfinished truncation holds it
+    /// back, because it removes every settled page in its range.
+    #[inline]
+    pub fn get_expiry_horizon(&self) -> Position {
+        let truncation = self.catalog.truncations.get_oldest();
+        let limit = truncation.map_or(Position::MAX, |(position, _)| Position(position.0 - 1));
+        limit.min(self.get_oldest_needed())
+    }
+
+    /// Arranges for the history before the page's version at `position` to be dropped.
+    pub fn schedule_expiry(&mut self, ordinal: Ordinal, position: Position) {
+        if position <= self.get_expiry_horizon() {
+            self.expire_page(ordinal);
+        } else {
+            self.expiry_queue.push_entry(position, ordinal);
+        }
+    }
+
+    #[inline]
+    pub fn expire_page(&mut self, ordinal: Ordinal) {
+        if let Some(position) = self.catalog.expire_page(ordinal, self.get_expiry_horizon()) {
+            self.cache.remove_older_page(ordinal, position, &mut self.catalog.table);
+        }
+    }
+
+    /// Applies any unfinished truncation to the page. It must precede every other use of the page.
+    #[inline]
+    pub fn apply_truncations(&mut self, ordinal: Ordinal) {
+        if !self.catalog.truncations.is_empty() {
+            self.remove_page_if_truncated(ordinal);
+        }
+    }
+
+    /// Adds a version that includes every record of the page so far, without replaying them.
+    pub fn supersede_page(&mut self, ordinal: Ordinal, version: Version) {
+        if version.position > self.get_oldest_needed() {
+            self.flush_buffer(ordinal, Merge::All, RunLifetime::UntilHorizon);
+        }
+        self.backlog.dequeue_page(self.catalog.table.activate_page(ordinal));
+        let oldest_pending = Position(0);
+        self.change_page(
+            ordinal,
+            PageChange::AddVersion { version, oldest_pending, replaces_latest: false },
+        );
+        self.schedule_expiry(ordinal, version.position);
+    }
+
+    /// Makes sure that runs hold every record of the page's buffer.
+    pub fn flush_buffer(&mut self, ordinal: Ordinal, merge: Merge, lifetime: RunLifetime) {
+        let Some(page) = self.catalog.table.get_active(ordinal) else { return };
+        if merge == Merge::SmallRuns && page.runs.last().is_some_and(|run| run.end == page.newest) {
+            return;
+        }
+        let mut records = self.catalog.get_buffered_records(page);
+        let mut cost_nanos = page.buffer_cost_nanos;
+        let start = Position(get_first_position(records).0 - 1);
+        let kept_run = match page.get_runs_between(start, Position::MAX) {
+            // A run must not span the version that the running replay will add.
+            [.., last] if page.is_replaying => Some(last),
+            [only] if only.end == page.newest => Some(only),
+            [first, ..]
+                if merge == Merge::SmallRuns && 3 * first.get_length() > 2 * records.len() =>
+            {
+                Some(first)
+            }
+            _ => None,
+        };
+        if let Some(run) = kept_run {
+            records = split_records(records, run.end).1;
+            cost_nanos = sum_cost_nanos(records);
+        }
+        if !records.is_empty() {
+            let Storage { runs, io, .. } = &mut self.storage;
+            let run = runs.write_run(records, (page.newest, cost_nanos), lifetime, io);
+            self.change_page(
+                ordinal,
+                PageChange::AddRun { run, start: get_first_position(records) },
+            );
+        }
+    }
+
+    /// Moves the records of an active page's buffer to disk.
+    pub fn spill_buffer(&mut self, ordinal: Ordinal, lifetime: RunLifetime) {
+        self.flush_buffer(ordinal, Merge::All, lifetime);
+        self.catalog.trim_buffer(ordinal, Position::MAX);
+    }
+
+    #[inline]
+    pub fn write_image(&mut self, image: &Page) -> Content {
+        self.counters.images_written += 1;
+        self.storage.images.write_image(image, &mut self.storage.io)
+    }
+
+    #[inline]
+    pub fn offer_to_cache(
+        &mut self,
+        ordinal: Ordinal,
+        state: (Position, &Page),
+        admission: Admission,
+    ) {
+        let Catalog { table, arena, .. } = &mut self.catalog;
+        self.cache.offer_page(ordinal, state, admission, table, arena);
+    }
+
+    pub fn remove_from_cache(&mut self, ordinal: Ordinal) {
+        self.cache.remove_older_page(ordinal, Position::MAX, &mut self.catalog.table);
+    }
+
+    /// Evicts a slab of the cache if the arena is past its limit. Returns whether it did.
+    #[inline]
+    pub fn shrink_cache(&mut self) -> bool {
+        let Catalog { table, arena, .. } = &mut self.catalog;
+        arena.get_used_count() > arena.max_used_count && self.cache.release_slab(table, arena)
+    }
+
+    /// Makes the reconstructions of these pages that follow cheaper.
+    pub fn prefetch_pages(&self, ordinals: &[Ordinal]) {
+        let Catalog { table, arena, .. } = &self.catalog;
+        table.prefetch_pages(ordinals.iter().copied());
+        for ordinal in ordinals {
+            self.cache.prefetch_frame(table.get_cache_handle(*ordinal), arena);
+        }
+        for page in ordinals.iter().filter_map(|ordinal| table.get_active(*ordinal)) {
+            prefetch_bytes(self.catalog.get_buffered_records(page));
+        }
+    }
+
+    pub fn report_damaged_page(&mut self, page_id: PageId) {
+        // A page that does not fit is reported again by its next read or scrub.
+        if self.damaged_pages.len() < MAX_DAMAGED_PAGE_COUNT {
+            self.damaged_pages.insert(page_id);
+        }
+    }
+
+    #[cold]
+    pub fn count_redo_failure(&mut self, page_id: PageId, position: Position, error: RedoError) {
+        self.counters.redo_failures += 1;
+        self.counters.last_redo_failure =
+            Some(format!("page {page_id} at position {position}: {error}"));
+    }
+
+    fn remove_page_if_truncated(&mut self, ordinal: Ordinal) {
+        let Catalog { table, truncations, .. } = &self.catalog;
+        let newest = table.get_active(ordinal).map_or(Position(0), |page| page.newest);
+        if table.is_present(ordinal)
+            && let Some(position) = truncations.find_removal(table.get_page_id(ordinal), newest)
+        {
+            self.supersede_page(ordinal, Version { position, content: Content::ABSENT });
+            self.remove_from_cache(ordinal);
+        }
+    }
+}

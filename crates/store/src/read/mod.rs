@@ -1,0 +1,305 @@
+//! Reading a page at a position.
+
+mod interval;
+mod request;
+
+use std::collections::VecDeque;
+
+use arrayvec::ArrayVec;
+use slotmap::SlotMap;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::planted_bug::PlantedBug;
+use surgepage_protocol::shard::ShardId;
+
+use self::interval::build_interval;
+pub(crate) use self::request::OpenRead;
+pub use self::request::{ReadKind, ReadReply, ReadRequest, WaitCause};
+use crate::catalog::{Content, Ordinal};
+use crate::memory::Admission;
+use crate::pages::Pages;
+use crate::prefetch::BATCH_PAGES;
+use crate::reconstruction::{MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction};
+use crate::replay::Replay;
+use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner};
+use crate::{ReadError, ShardState};
+
+/// While running reads hold more records than this, a read of a page with records waits.
+const MAX_RECORD_BYTES: usize = 2 << 20;
+
+slotmap::new_key_type! {
+    pub(crate) struct ReadId;
+}
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    running_reads: SlotMap<ReadId, (OpenRead, Reconstruction)>,
+    runnable_ids: VecDeque<ReadId>,
+    /// The reads that wait for others to free their records.
+    deferred_reads: VecDeque<OpenRead>,
+    /// The reads that start again, because their data failed its checksum.
+    failed_reads: Vec<OpenRead>,
+    /// The memory of the records of `running_reads`.
+    pub record_bytes: usize,
+}
+
+impl Reads {
+    /// Accepts or refuses `read`. `reply` is called only if the answer needs no wait.
+    #[inline]
+    pub fn start_read(
+        &mut self,
+        pages: &mut Pages,
+        replay: &mut Replay,
+        read: OpenRead,
+        reply: impl FnOnce(ReadReply<'_>),
+    ) {
+        match check_readable(pages, pages.get_shard(read.request.page_id), read.request.position) {
+            Ok(()) => self.plan_read(pages, replay, read, reply),
+            Err(error) => reply(read.build_reply(Err(error))),
+        }
+    }
+
+    /// Continues a read whose wait has kept its position retained. Its shard may have left.
+    fn resume_read(
+        &mut self,
+        pages: &mut Pages,
+        replay: &mut Replay,
+        read: OpenRead,
+        reply: impl FnOnce(ReadReply<'_>),
+    ) {
+        let ReadRequest { page_id, position, .. } = read.request;
+        if let Some(count @ 2..) = pages.awaited_positions.remove(&position) {
+            pages.awaited_positions.insert(position, count - 1);
+        }
+        match check_shard(pages, pages.get_shard(page_id), position) {
+            Ok(()) => self.plan_read(pages, replay, read, reply),
+            Err(error) => reply(read.build_reply(Err(error))),
+        }
+    }
+
+    fn plan_read(
+        &mut self,
+        pages: &mut Pages,
+        replay: &mut Replay,
+        mut read: OpenRead,
+        reply: impl FnOnce(ReadReply<'_>),
+    ) {
+        let ReadRequest { page_id, position, kind, .. } = read.request;
+        let Some(ordinal) = pages.directory.find_page(page_id) else {
+            return send_reply(
+                pages,
+                read,
+                Reconstruction::from_marker(Content::ABSENT, position),
+                reply,
+            );
+        };
+        pages.apply_truncations(ordinal);
+        let handle = pages.catalog.table.get_cache_handle(ordinal);
+        let uses_cache = matches!(kind, ReadKind::Client | ReadKind::Background);
+        let mut cached_position = pages.cache.get_position(handle).filter(|_| uses_cache);
+        if PlantedBug::ServeNewerCachedPage.is_active() {
+            cached_position = cached_position.min(Some(position));
+        }
+        let Some(plan) = Plan::new(&pages.catalog, ordinal, position, cached_position) else {
+            // A repair restores no history before the horizon.
+            if let Err(error) = check_position(pages, position) {
+                return reply(read.build_reply(Err(error)));
+            }
+            // The page's repair is unfinished, or was interrupted.
+            return send_reply(
+                pages,
+                read,
+                Reconstruction::from_marker(Content::DAMAGED, position),
+                reply,
+            );
+        };
+        if plan.is_cache_hit() {
+            return reply(
+                read.build_reply(Ok(Some(pages.cache.use_page(handle, &pages.catalog.arena)))),
+            );
+        }
+        let needs_replay = is_behind_long_chain(pages, &plan);
+        if needs_replay || (self.record_bytes > MAX_RECORD_BYTES && plan.needs_records()) {
+            read.wait_cause.get_or_insert(WaitCause::Chain);
+            *pages.awaited_positions.entry(position).or_default() += 1;
+            return if needs_replay {
+                replay.add_waiting_read(pages, ordinal, read)
+            } else {
+                self.deferred_reads.push_back(read)
+            };
+        }
+        let is_client = kind == ReadKind::Client;
+        let priority = if is_client { IoPriority::Foreground } else { IoPriority::Background };
+        let earlier_run_count = pages.counters.runs_read;
+        let read_id = self.running_reads.insert_with_key(|read_id| {
+            (read, Reconstruction::start(pages, &plan, LoadOwner::Read(read_id), priority))
+        });
+        let (read, state) = &mut self.running_reads[read_id];
+        self.record_bytes += state.get_record_bytes();
+        if !state.is_waiting_for_disk() {
+            return self.continue_read(pages, read_id, reply);
+        }
+        read.wait_cause.get_or_insert(WaitCause::Disk);
+        if is_client {
+            pages.counters.cache_miss_reads += 1;
+            pages.counters.client_runs_read += pages.counters.runs_read - earlier_run_count;
+        }
+    }
+
+    /// Does one step of a read, or of a replay that one waits for. Returns whether there was one.
+    pub fn run_step(
+        &mut self,
+        pages: &mut Pages,
+        replay: &mut Replay,
+        reply: impl FnOnce(ReadReply<'_>),
+    ) -> bool {
+        if let Some(read_id) = self.runnable_ids.pop_front() {
+            self.continue_read(pages, read_id, reply);
+        } else if let Some(read) = (replay.released_reads.pop_front())
+            .or_else(|| self.deferred_reads.pop_front_if(|_| self.record_bytes <= MAX_RECORD_BYTES))
+        {
+            self.resume_read(pages, replay, read, reply);
+        } else if let Some(read) = self.failed_reads.pop() {
+            self.start_read(pages, replay, read, reply);
+        } else {
+            return replay.run_awaited_step(pages);
+        }
+        true
+    }
+
+    pub fn complete_load(
+        &mut self,
+        pages: &mut Pages,
+        read_id: ReadId,
+        load: &Load,
+        (buffer, offset): (&mut AlignedBuffer, usize),
+    ) {
+        let (_, state) = &mut self.running_reads[read_id];
+        state.complete_load(pages, load, buffer, offset);
+        if !state.is_waiting_for_disk() {
+            self.runnable_ids.push_back(read_id);
+        }
+    }
+
+    fn continue_read(
+        &mut self,
+        pages: &mut Pages,
+        read_id: ReadId,
+        reply: impl FnOnce(ReadReply<'_>),
+    ) {
+        let (read, state) = &mut self.running_reads[read_id];
+        if !state.has_failed_load && read.request.kind != ReadKind::History {
+            pages.counters.read_cost_nanos += state.apply_records(pages, read.request.page_id).1;
+            if !state.get_unapplied_records().is_empty() {
+                return self.runnable_ids.push_back(read_id);
+            }
+        }
+        let (mut read, mut state) =
+            self.running_reads.remove(read_id).expect("the read is running");
+        self.record_bytes -= state.get_record_bytes();
+        if state.has_failed_load {
+            read.failure_count += 1;
+            if read.failure_count <= MAX_RETRY_COUNT {
+                return self.failed_reads.push(read);
+            }
+            pages.counters.checksum_failures += 1;
+            state = Reconstruction::from_marker(Content::DAMAGED, state.target);
+        }
+        send_reply(pages, read, state, reply);
+    }
+}
+
+/// Checks that the store can answer for `shard` at `position`.
+#[inline]
+pub(crate) fn check_readable(
+    pages: &Pages,
+    shard: ShardId,
+    position: Position,
+) -> Result<(), ReadError> {
+    check_shard(pages, shard, position)?;
+    check_position(pages, position)
+}
+
+#[inline]
+fn check_shard(pages: &Pages, shard: ShardId, position: Position) -> Result<(), ReadError> {
+    match pages.catalog.get_shard_state(shard) {
+        ShardState::Absent => Err(ReadError::ShardAbsent),
+        ShardState::Loading { .. } | ShardState::Backfilling { .. } => Err(ReadError::ShardLoading),
+        ShardState::Ready { complete_from, .. } if position < complete_from => {
+            Err(ReadError::TooOld { oldest_readable: complete_from.max(pages.horizon) })
+        }
+        ShardState::Ready { .. } => Ok(()),
+    }
+}
+
+#[inline]
+pub(crate) fn check_position(pages: &Pages, position: Position) -> Result<(), ReadError> {
+    if position > pages.received && !PlantedBug::ServeUnreceivedPosition.is_active() {
+        Err(ReadError::NotYetReceived { received: pages.received })
+    } else if position < pages.horizon {
+        Err(ReadError::TooOld { oldest_readable: pages.horizon })
+    } else {
+        Ok(())
+    }
+}
+
+/// Returns the oldest position at which a ready `shard` can be read.
+pub(crate) fn get_oldest_readable(pages: &Pages, shard: ShardId) -> Position {
+    match pages.catalog.get_shard_state(shard) {
+        ShardState::Ready { complete_from, .. } => complete_from.max(pages.horizon),
+        _ => pages.received,
+    }
+}
+
+pub(crate) fn prefetch_reads(pages: &Pages, page_ids: impl IntoIterator<Item = PageId>) {
+    let page_ids = page_ids.into_iter().take(BATCH_PAGES);
+    let ordinals: ArrayVec<Ordinal, BATCH_PAGES> =
+        page_ids.filter_map(|page_id| pages.directory.find_page(page_id)).collect();
+    pages.prefetch_pages(&ordinals);
+}
+
+/// Returns whether the read should share the page's replay, instead of doing its own.
+#[inline]
+fn is_behind_long_chain(pages: &Pages, plan: &Plan) -> bool {
+    pages.catalog.table.get_active(plan.ordinal).is_some_and(|page| {
+        let runs = plan.get_runs(page);
+        let cost_nanos: u64 = runs.iter().map(|run| u64::from(run.cost_nanos)).sum();
+        let limit_nanos = 2 * u64::from(pages.backlog.get_version_spacing_nanos());
+        !runs.is_empty()
+            && plan.target > page.latest.position
+            && (runs.len() > MAX_RUNS_PER_READ
+                || cost_nanos + u64::from(page.buffer_cost_nanos) >= limit_nanos)
+    })
+}
+
+/// Answers `read` from its finished reconstruction.
+fn send_reply(
+    pages: &mut Pages,
+    read: OpenRead,
+    mut state: Reconstruction,
+    reply: impl FnOnce(ReadReply<'_>),
+) {
+    let ReadRequest { page_id, position, kind, .. } = read.request;
+    let interval =
+        if kind == ReadKind::History { build_interval(pages, page_id, &mut state) } else { None };
+    let result = match &state.data {
+        _ if interval.is_some() => Ok(None),
+        PageData::Loaded(page) => Ok(Some(page.as_page())),
+        PageData::Unloaded(Content::ABSENT) => Ok(None),
+        PageData::Unloaded(Content::REDO_FAILED) => Err(ReadError::RedoFailed),
+        PageData::Unloaded(_) => {
+            pages.report_damaged_page(page_id);
+            Err(ReadError::Damaged)
+        }
+    };
+    // A state from before the horizon would be taken for the only state of a settled page.
+    if let Ok(Some(page)) = result
+        && check_readable(pages, pages.get_shard(page_id), position).is_ok()
+        && let Some(ordinal) = pages.directory.find_page(page_id)
+    {
+        let admission =
+            if kind == ReadKind::Client { Admission::OnReuse } else { Admission::Never };
+        pages.offer_to_cache(ordinal, (state.position, page), admission);
+    }
+    reply(ReadReply { interval: interval.as_ref(), ..read.build_reply(result) });
+    state.recycle_buffer(pages);
+}

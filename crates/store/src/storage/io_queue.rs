@@ -1,0 +1,254 @@
+//! The requests that the caller has yet to take or to complete, and their buffers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use slotmap::SlotMap;
+use smallvec::SmallVec;
+use surgepage_format::PAGE_SIZE;
+
+use super::io::{
+    AlignedBuffer, BLOCK_BYTES, IoBuffer, IoKind, IoPriority, IoPurpose, IoRequest, IoTag,
+    StoreFile, TRANSFER_BYTES,
+};
+use crate::catalog::Ordinal;
+use crate::read::ReadId;
+
+/// Ingest and urgent replay pause while this many bytes wait to be written.
+pub(crate) const MAX_UNFINISHED_WRITE_BYTES: usize = 8 << 20;
+
+/// The bytes of idle buffers that are kept for each size class.
+const MAX_POOLED_BYTES: usize = 2 << 20;
+
+const SIZE_CLASS_COUNT: usize = (TRANSFER_BYTES / BLOCK_BYTES).ilog2() as usize + 1;
+
+/// Loads that are at most this far apart share a request.
+const MAX_GAP_BYTES: u64 = 2 * PAGE_SIZE as u64;
+
+slotmap::new_key_type! {
+    pub(crate) struct LoadGroupId;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LoadOwner {
+    Read(ReadId),
+    Replay { ordinal: Ordinal, attempt: u32 },
+}
+
+/// An image or a run that a reconstruction needs from disk.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Load {
+    pub owner: LoadOwner,
+    pub priority: IoPriority,
+    pub file: StoreFile,
+    pub offset: u64,
+    pub length: u32,
+    pub checksum: u32,
+    /// Where a run belongs among its owner's records.
+    pub output_offset: usize,
+    /// Whether the load has its request to itself. The queue sets it.
+    pub is_alone: bool,
+}
+
+/// Marks the requests that were issued before some time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Barrier(u64);
+
+#[derive(Default)]
+pub(crate) struct IoQueue {
+    requests: VecDeque<IoRequest>,
+    /// The loads that are in no request yet.
+    new_loads: Vec<Load>,
+    load_groups: SlotMap<LoadGroupId, SmallVec<[Load; 1]>>,
+    next_sequence: u64,
+    /// Sequence numbers in ascending order.
+    unfinished_reads: VecDeque<u64>,
+    unfinished_writes: VecDeque<u64>,
+    pub unfinished_write_bytes: usize,
+    shared_writes: BTreeMap<(StoreFile, u64), Arc<AlignedBuffer>>,
+    /// The files that were written since a commit last took this set.
+    pub unsynced_files: BTreeSet<StoreFile>,
+    idle_buffers: [Vec<AlignedBuffer>; SIZE_CLASS_COUNT],
+}
+
+impl IoQueue {
+    #[inline]
+    pub fn has_room_for_writes(&self) -> bool {
+        self.unfinished_write_bytes < MAX_UNFINISHED_WRITE_BYTES
+    }
+
+    /// Returns a buffer with arbitrary contents, with `byte_count` rounded up to whole blocks.
+    pub fn take_buffer(&mut self, byte_count: usize) -> AlignedBuffer {
+        let block_count = byte_count.div_ceil(BLOCK_BYTES);
+        let size_class = block_count.next_power_of_two().ilog2() as usize;
+        let Some(idle_buffers) = self.idle_buffers.get_mut(size_class) else {
+            return AlignedBuffer::new(byte_count);
+        };
+        let mut buffer =
+            idle_buffers.pop().unwrap_or_else(|| AlignedBuffer::new(BLOCK_BYTES << size_class));
+        buffer.reset_length(byte_count);
+        buffer
+    }
+
+    /// Returns a buffer that holds `bytes`, padded with zeros.
+    pub fn copy_to_buffer(&mut self, bytes: &[u8]) -> AlignedBuffer {
+        let mut buffer = self.take_buffer(bytes.len());
+        let (data, padding) = buffer.split_at_mut(bytes.len());
+        data.copy_from_slice(bytes);
+        padding.fill(0);
+        buffer
+    }
+
+    pub fn take_zeroed_page(&mut self) -> AlignedBuffer {
+        let mut buffer = self.take_buffer(PAGE_SIZE);
+        buffer.fill(0);
+        buffer
+    }
+
+    pub fn recycle_buffer(&mut self, buffer: AlignedBuffer) {
+        let capacity = buffer.get_capacity();
+        if capacity.is_power_of_two()
+            && let Some(idle_buffers) =
+                self.idle_buffers.get_mut((capacity / BLOCK_BYTES).ilog2() as usize)
+            && idle_buffers.len() * capacity < MAX_POOLED_BYTES
+        {
+            idle_buffers.push(buffer);
+        }
+    }
+
+    #[inline]
+    pub fn push_load(&mut self, load: Load) {
+        self.new_loads.push(load);
+    }
+
+    pub fn push_write(
+        &mut self,
+        purpose: IoPurpose,
+        file: StoreFile,
+        offset: u64,
+        buffer: IoBuffer,
+    ) {
+        self.unfinished_writes.push_back(self.next_sequence);
+        self.unfinished_write_bytes += buffer.len();
+        self.unsynced_files.insert(file);
+        self.push_request((purpose, IoKind::Write), IoPriority::Background, (file, offset), buffer);
+    }
+
+    /// Starts a write whose data [`Self::get_unwritten_bytes`] finds until it completes.
+    pub fn push_shared_write(&mut self, file: StoreFile, offset: u64, buffer: AlignedBuffer) {
+        let buffer = Arc::new(buffer);
+        self.shared_writes.insert((file, offset), buffer.clone());
+        self.push_write(
+            IoPurpose::WriteShared { file, offset },
+            file,
+            offset,
+            IoBuffer::Shared(buffer),
+        );
+    }
+
+    /// Returns the bytes from `offset` to the end of the unfinished write that includes it.
+    #[inline]
+    pub fn get_unwritten_bytes(&self, file: StoreFile, offset: u64) -> Option<&[u8]> {
+        let ((_, start), buffer) =
+            self.shared_writes.range((file, 0)..=(file, offset)).next_back()?;
+        buffer.get((offset - start) as usize..).filter(|bytes| !bytes.is_empty())
+    }
+
+    pub fn push_sync(&mut self, file: StoreFile) {
+        let buffer = AlignedBuffer::default().into();
+        self.push_request(
+            (IoPurpose::Commit, IoKind::Sync),
+            IoPriority::Background,
+            (file, 0),
+            buffer,
+        );
+    }
+
+    #[inline]
+    pub fn pop_request(&mut self) -> Option<IoRequest> {
+        if !self.new_loads.is_empty() {
+            self.group_new_loads();
+        }
+        self.requests.pop_front()
+    }
+
+    /// Accounts for a finished request, and returns its buffer.
+    pub fn finish_request(&mut self, tag: IoTag, buffer: IoBuffer) -> AlignedBuffer {
+        if let IoPurpose::WriteShared { file, offset } = tag.purpose {
+            self.shared_writes.remove(&(file, offset));
+        }
+        let remove_sequence = |sequences: &mut VecDeque<u64>| {
+            sequences
+                .remove(sequences.binary_search(&tag.sequence).expect("a request completes once"));
+        };
+        match tag.kind {
+            IoKind::Read => remove_sequence(&mut self.unfinished_reads),
+            IoKind::Write => {
+                remove_sequence(&mut self.unfinished_writes);
+                self.unfinished_write_bytes -= buffer.len();
+            }
+            IoKind::Sync => {}
+        }
+        match buffer {
+            IoBuffer::Owned(buffer) => buffer,
+            IoBuffer::Shared(buffer) => Arc::unwrap_or_clone(buffer),
+        }
+    }
+
+    /// Returns the loads of a finished read. Its buffer starts with the block of the first.
+    pub fn take_loads(&mut self, group_id: LoadGroupId) -> SmallVec<[Load; 1]> {
+        self.load_groups.remove(group_id).expect("a read completes once")
+    }
+
+    pub fn create_barrier(&mut self) -> Barrier {
+        self.group_new_loads();
+        Barrier(self.next_sequence)
+    }
+
+    pub fn have_writes_passed(&self, barrier: Barrier) -> bool {
+        self.unfinished_writes.front().is_none_or(|sequence| *sequence >= barrier.0)
+    }
+
+    pub fn have_reads_passed(&self, barrier: Barrier) -> bool {
+        self.unfinished_reads.front().is_none_or(|sequence| *sequence >= barrier.0)
+    }
+
+    fn group_new_loads(&mut self) {
+        let mut new_loads = std::mem::take(&mut self.new_loads);
+        new_loads.sort_unstable_by_key(|load| (load.priority as u8, load.file, load.offset));
+        let mut loads = new_loads.drain(..).peekable();
+        while let Some(first) = loads.next() {
+            let get_end = |load: &Load| load.offset + u64::from(load.length);
+            let (start, mut end) =
+                (first.offset - first.offset % BLOCK_BYTES as u64, get_end(&first));
+            let mut group = SmallVec::from_buf([first]);
+            while let Some(load) = loads.next_if(|load| {
+                (load.priority, load.file) == (first.priority, first.file)
+                    && load.offset <= end + MAX_GAP_BYTES
+                    && get_end(load) <= start + TRANSFER_BYTES as u64
+            }) {
+                end = end.max(get_end(&load));
+                group.push(load);
+            }
+            group[0].is_alone = group.len() == 1;
+            let purpose = IoPurpose::Load(self.load_groups.insert(group));
+            let buffer = self.take_buffer((end - start) as usize).into();
+            self.unfinished_reads.push_back(self.next_sequence);
+            self.push_request((purpose, IoKind::Read), first.priority, (first.file, start), buffer);
+        }
+        drop(loads);
+        self.new_loads = new_loads;
+    }
+
+    fn push_request(
+        &mut self,
+        (purpose, kind): (IoPurpose, IoKind),
+        priority: IoPriority,
+        (file, offset): (StoreFile, u64),
+        buffer: IoBuffer,
+    ) {
+        let tag = IoTag { purpose, kind, sequence: self.next_sequence };
+        self.next_sequence += 1;
+        self.requests.push_back(IoRequest { tag, kind, priority, file, offset, buffer });
+    }
+}

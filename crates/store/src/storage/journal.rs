@@ -1,0 +1,253 @@
+//! The journal: every change to the catalog, and its checkpoint. Only recovery reads it.
+//!
+//! It is a linked list of chunks, each of which is one write of whole blocks within a segment. No
+//! block is written twice in a segment's life, so a torn write cannot damage committed chunks.
+//!
+//! | Offset | Field of a chunk, little-endian |
+//! |---|---|
+//! | 0 | `u32` CRC-32C of the rest, XORed with a hash of the previous chunk's checksum |
+//! | 4 | `u32` length without padding |
+//! | 8 | `u64` offset of the next chunk |
+//! | 16 | entries |
+//!
+//! An entry is the byte 255, a `u32` ordinal and a [`Record`]; or the byte 254, a `u32` stripe
+//! index, its first page and each page's `u32` slot and checksum; or an [`Update`].
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::PageId;
+
+use super::manifest::compute_salted_checksum;
+use super::segments::SegmentAllocator;
+use super::{
+    AlignedBuffer, BLOCK_BYTES, BlockingIo, IoKind, IoPurpose, IoQueue, RetiredSpace, StoreFile,
+    TRANSFER_BYTES,
+};
+use crate::OpenError;
+use crate::catalog::{Content, Ordinal, StripeContents, Update};
+use crate::record::Record;
+
+const CHUNK_HEADER_BYTES: usize = 16;
+
+const RECORD: u8 = 255;
+const STRIPE: u8 = 254;
+
+/// The tag, and the ordinal or the stripe index.
+const PREFIX_BYTES: usize = 5;
+const STRIPE_BODY_BYTES: usize = PageId::ENCODED_BYTES + size_of::<StripeContents>();
+const MAX_UPDATE_BYTES: usize = 64;
+
+/// The start of a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct JournalCursor {
+    /// The length of all earlier chunks, with padding.
+    pub address: u64,
+    pub offset: u64,
+    pub previous_checksum: u32,
+}
+
+pub(crate) enum Entry<'a> {
+    Record(Ordinal, Record<'a>),
+    Stripe(u32, PageId, &'a StripeContents),
+    Update(Update),
+}
+
+pub(crate) struct Journal {
+    pub space: SegmentAllocator,
+    /// Where recovery starts.
+    pub start: JournalCursor,
+    /// The open chunk.
+    pub end: JournalCursor,
+    /// The segments from `start` to `end`.
+    segment_indexes: VecDeque<u32>,
+    /// Empty until the open chunk has an entry.
+    buffer: AlignedBuffer,
+    filled_bytes: usize,
+}
+
+impl Journal {
+    /// Creates an empty journal.
+    pub fn new(start: JournalCursor, segment_bytes: usize) -> Self {
+        let mut journal = Self {
+            space: SegmentAllocator::new(segment_bytes),
+            start,
+            end: start,
+            segment_indexes: VecDeque::new(),
+            buffer: AlignedBuffer::default(),
+            filled_bytes: 0,
+        };
+        journal.set_end(start);
+        journal
+    }
+
+    /// Returns the address of the next entry.
+    pub fn get_end_address(&self) -> u64 {
+        self.end.address + self.filled_bytes as u64
+    }
+
+    #[inline]
+    pub fn append_record(&mut self, ordinal: Ordinal, record: &Record<'_>, io: &mut IoQueue) {
+        record.encode(self.append_body(RECORD, ordinal, record.get_encoded_bytes(), io));
+    }
+
+    pub fn append_stripe(
+        &mut self,
+        stripe_index: u32,
+        first_page: PageId,
+        contents: &StripeContents,
+        io: &mut IoQueue,
+    ) {
+        let body = self.append_body(STRIPE, stripe_index, STRIPE_BODY_BYTES, io);
+        let (page_id, fields) = body.split_at_mut(PageId::ENCODED_BYTES);
+        page_id.copy_from_slice(&first_page.to_bytes());
+        for (field, content) in fields.as_chunks_mut().0.iter_mut().zip(contents) {
+            *field = (u64::from(content.checksum) << 32 | u64::from(content.slot)).to_le_bytes();
+        }
+    }
+
+    #[inline]
+    pub fn append_update(&mut self, update: &Update, io: &mut IoQueue) {
+        let output = self.reserve_bytes(MAX_UPDATE_BYTES, io);
+        self.filled_bytes += postcard::to_slice(update, output).expect("an update is short").len();
+    }
+
+    /// Writes the open chunk, if it has an entry.
+    pub fn flush_entries(&mut self, io: &mut IoQueue) {
+        if self.filled_bytes > 0 {
+            self.write_chunk(BLOCK_BYTES, io);
+        }
+    }
+
+    /// Gives up the chunks before `start`.
+    pub fn advance_start(&mut self, start: JournalCursor, retired: &mut RetiredSpace) {
+        self.start = start;
+        let first_index = self.space.get_segment_index(start.offset);
+        let pop_segment = || self.segment_indexes.pop_front_if(|index| *index != first_index);
+        retired.journal_segments.extend(std::iter::from_fn(pop_segment));
+    }
+
+    #[inline(always)]
+    fn append_body(
+        &mut self,
+        tag: u8,
+        index: u32,
+        body_bytes: usize,
+        io: &mut IoQueue,
+    ) -> &mut [u8] {
+        self.reserve_bytes(PREFIX_BYTES + body_bytes, io);
+        let entry = &mut self.buffer[self.filled_bytes..][..PREFIX_BYTES + body_bytes];
+        self.filled_bytes += entry.len();
+        entry[0] = tag;
+        entry[1..PREFIX_BYTES].copy_from_slice(&index.to_le_bytes());
+        &mut entry[PREFIX_BYTES..]
+    }
+
+    #[inline(always)]
+    fn reserve_bytes(&mut self, byte_count: usize, io: &mut IoQueue) -> &mut [u8] {
+        while self.filled_bytes + byte_count > self.buffer.len() {
+            self.start_chunk(CHUNK_HEADER_BYTES + byte_count, io);
+        }
+        &mut self.buffer[self.filled_bytes..][..byte_count]
+    }
+
+    fn start_chunk(&mut self, min_bytes: usize, io: &mut IoQueue) {
+        if self.filled_bytes > 0 {
+            self.write_chunk(min_bytes, io);
+        }
+        let free_bytes = self.space.segment_bytes - self.end.offset % self.space.segment_bytes;
+        self.buffer = io.take_buffer(TRANSFER_BYTES.min(free_bytes as usize));
+        self.filled_bytes = CHUNK_HEADER_BYTES;
+    }
+
+    /// The next chunk gets room for at least `min_next_bytes`.
+    fn write_chunk(&mut self, min_next_bytes: usize, io: &mut IoQueue) {
+        let (mut chunk, length) =
+            (std::mem::take(&mut self.buffer), std::mem::take(&mut self.filled_bytes));
+        chunk.truncate(length.next_multiple_of(BLOCK_BYTES));
+        chunk[length..].fill(0);
+        let (offset, segment_bytes) = (self.end.offset, self.space.segment_bytes);
+        let mut next_offset = offset + chunk.len() as u64;
+        if next_offset + min_next_bytes as u64 > next_offset.next_multiple_of(segment_bytes) {
+            next_offset = self.space.allocate_segment();
+        }
+        chunk[4..8].copy_from_slice(&(length as u32).to_le_bytes());
+        chunk[8..CHUNK_HEADER_BYTES].copy_from_slice(&next_offset.to_le_bytes());
+        let checksum = compute_salted_checksum(&chunk[..length], self.end.previous_checksum.into());
+        chunk[..4].copy_from_slice(&checksum);
+        self.pass_chunk(&chunk[..length]);
+        io.push_write(IoPurpose::WriteJournal, StoreFile::Journal, offset, chunk.into());
+    }
+
+    /// Moves `end` past `chunk`, which is valid and has no padding.
+    fn pass_chunk(&mut self, chunk: &[u8]) {
+        let header = u128::from_le_bytes(*chunk.first_chunk().expect("a chunk has a header"));
+        self.set_end(JournalCursor {
+            address: self.end.address + chunk.len().next_multiple_of(BLOCK_BYTES) as u64,
+            offset: (header >> 64) as u64,
+            previous_checksum: header as u32,
+        });
+    }
+
+    fn set_end(&mut self, end: JournalCursor) {
+        self.end = end;
+        let index = self.space.get_segment_index(end.offset);
+        if self.segment_indexes.back() != Some(&index) {
+            self.segment_indexes.push_back(index);
+            self.space.claim_segment(index);
+        }
+    }
+}
+
+/// Extends the empty `journal` to `end`, and passes each entry and its chunk to `apply`.
+pub(crate) fn read_journal(
+    journal: &mut Journal,
+    end: JournalCursor,
+    disk: &mut dyn BlockingIo,
+    mut apply: impl FnMut(JournalCursor, Entry<'_>),
+) -> Result<(), OpenError> {
+    let segment_bytes = journal.space.segment_bytes;
+    let (mut segment, mut loaded_offset) = (AlignedBuffer::new(segment_bytes as usize), None);
+    while journal.end != end {
+        let cursor = journal.end;
+        let segment_offset = cursor.offset - cursor.offset % segment_bytes;
+        if loaded_offset.replace(segment_offset) != Some(segment_offset) {
+            disk.run_operation(IoKind::Read, StoreFile::Journal, segment_offset, &mut segment)?;
+        }
+        let bytes = &segment[(cursor.offset - segment_offset) as usize..];
+        let length = u32::from_le_bytes(*bytes[4..].first_chunk().expect("a chunk has a block"));
+        let chunk = bytes.get(..CHUNK_HEADER_BYTES.max(length as usize)).filter(|chunk| {
+            cursor.address < end.address
+                && chunk[..4] == compute_salted_checksum(chunk, cursor.previous_checksum.into())
+                && visit_entries(&chunk[CHUNK_HEADER_BYTES..], |entry| apply(cursor, entry))
+                    .is_some()
+        });
+        journal.pass_chunk(chunk.ok_or_else(|| OpenError::from_mismatch(StoreFile::Journal))?);
+    }
+    Ok(())
+}
+
+/// Returns `None` if `entries` is malformed.
+#[inline]
+fn visit_entries(mut entries: &[u8], mut visit: impl FnMut(Entry<'_>)) -> Option<()> {
+    while let Some(&tag) = entries.first() {
+        if tag < STRIPE {
+            let update;
+            (update, entries) = postcard::take_from_bytes(entries).ok()?;
+            visit(Entry::Update(update));
+            continue;
+        }
+        let index = u32::from_le_bytes(*entries.split_off(..PREFIX_BYTES)?.last_chunk()?);
+        if tag == RECORD {
+            visit(Entry::Record(index, Record::decode(&mut entries)?));
+        } else {
+            let (page_id, fields) = entries.split_off(..STRIPE_BODY_BYTES)?.split_first_chunk()?;
+            let contents = std::array::from_fn(|offset| {
+                let field = u64::from_le_bytes(fields.as_chunks().0[offset]);
+                Content { slot: field as u32, checksum: (field >> 32) as u32 }
+            });
+            visit(Entry::Stripe(index, PageId::from_bytes(page_id), &contents));
+        }
+    }
+    Some(())
+}

@@ -1,0 +1,221 @@
+//! Adding and dropping shards, and installing their pages from another copy or the archive.
+//!
+//! Each installed interval becomes a version, and its records become runs that end at the next
+//! version. They are never pending, so the applied position does not go back.
+
+use surgepage_format::{FileId, PageId, Position, Truncation};
+use surgepage_protocol::control::page_server::{PageList, StripePages};
+use surgepage_protocol::page_interval::{PageContent, PageInterval};
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
+
+use crate::catalog::{Content, Ordinal, PageChange, Update, Version, list_ordinals};
+use crate::ingest::{Ingest, start_truncation};
+use crate::pages::Pages;
+use crate::read::get_oldest_readable;
+use crate::record::Record;
+use crate::storage::RunLifetime;
+use crate::{InstallError, ShardState};
+
+/// See [`crate::Store::skip_to_position`].
+pub(crate) fn skip_to_position(pages: &mut Pages, position: Position) {
+    assert!(pages.catalog.list_shards().0.is_empty(), "a store with shards cannot skip records");
+    // The skipped log may truncate any file.
+    let truncation =
+        Truncation { first_file: FileId(0), last_file: FileId(u128::MAX), block_count: 0 };
+    start_truncation(pages, pages.received, truncation);
+    pages.received = pages.received.max(position);
+}
+
+/// See [`crate::Store::start_backfill`].
+pub(crate) fn start_backfill(pages: &mut Pages, shard: ShardId) {
+    let ShardState::Loading { start } = pages.catalog.get_shard_state(shard) else { return };
+    for ordinal in pages.directory.list_shard_stripes(shard, 0).flat_map(list_ordinals) {
+        if let Some(page) = pages.catalog.table.get_active_mut(ordinal) {
+            pages.backlog.update_urgency(page);
+        }
+    }
+    pages.update_catalog(Update::SetShardState { shard, state: ShardState::Backfilling { start } });
+    pages.backlog.needs_retry = true;
+}
+
+pub(crate) fn drop_shard(pages: &mut Pages, shard: ShardId) {
+    let stripe_indexes: Vec<u32> = pages.directory.list_shard_stripes(shard, 0).collect();
+    for stripe_index in stripe_indexes {
+        for ordinal in list_ordinals(stripe_index) {
+            pages.remove_from_cache(ordinal);
+            if let Some(page) = pages.catalog.table.get_active_mut(ordinal) {
+                pages.backlog.dequeue_page(page);
+            }
+        }
+        let first_page = pages.catalog.table.get_page_id(stripe_index * STRIPE_PAGES).to_bytes();
+        pages.update_catalog(Update::ResetStripe { stripe_index, first_page });
+        pages.directory.release_stripe(&pages.catalog.table, stripe_index);
+    }
+    pages.update_catalog(Update::SetShardState { shard, state: ShardState::Absent });
+    pages.backlog.needs_retry = true;
+}
+
+/// See [`crate::Store::list_stripes`].
+pub(crate) fn list_stripes(
+    pages: &Pages,
+    shard: ShardId,
+    cursor: u32,
+    max_stripe_count: usize,
+) -> PageList {
+    let table = &pages.catalog.table;
+    let mut indexes = pages.directory.list_shard_stripes(shard, cursor);
+    let stripes = indexes.by_ref().take(max_stripe_count).map(|index| StripePages {
+        first_page: table.get_page_id(index * STRIPE_PAGES),
+        page_mask: (list_ordinals(index).filter(|ordinal| table.has_history(*ordinal)))
+            .fold(0, |mask, ordinal| mask | 1 << (ordinal % STRIPE_PAGES)),
+    });
+    PageList {
+        stripes: stripes.collect(),
+        next_cursor: indexes.next(),
+        oldest_readable: get_oldest_readable(pages, shard),
+    }
+}
+
+/// See [`crate::Store::install_page`].
+pub(crate) fn install_page(
+    pages: &mut Pages,
+    ingest: &Ingest,
+    (page_id, position): (PageId, Position),
+    interval: &PageInterval,
+) -> Result<Option<Position>, InstallError> {
+    assert!(position <= pages.received, "position {position} is not received");
+    let oldest_accepted = match pages.catalog.get_shard_state(pages.get_shard(page_id)) {
+        ShardState::Absent => return Err(InstallError::ShardAbsent),
+        ShardState::Loading { start }
+        | ShardState::Backfilling { start }
+        | ShardState::Ready { start, .. } => start.max(ingest.truncations_start),
+    };
+    if position < oldest_accepted {
+        return Err(InstallError::TooOld { oldest_accepted });
+    }
+    let ordinal = pages.find_or_add_page(page_id);
+    pages.apply_truncations(ordinal);
+    let is_damaged =
+        |version: &Version| version.position > position && version.content == Content::DAMAGED;
+    if let Some(version) = find_newest_version(pages, ordinal, is_damaged) {
+        return Err(InstallError::TooOld { oldest_accepted: version.position });
+    }
+    let later_truncations = ingest.truncations.iter().rev().take_while(|entry| entry.0 > position);
+    let removals = later_truncations.filter(|entry| entry.1.removes_page(page_id));
+    let removal_position = removals.fold(Position::MAX, |_, entry| entry.0);
+    if interval.get_record_bytes() == 0 {
+        install_last_state(pages, ordinal, removal_position, interval);
+    } else {
+        let mut last = PageInterval::new(interval.start, false, interval.content.clone());
+        for (position, payload) in interval.iter_records() {
+            last.content.apply_record(&*pages.format, page_id, position, payload);
+            last.start = position;
+        }
+        install_last_state(pages, ordinal, removal_position, &last);
+        prepend_version(pages, ordinal, last.start, interval);
+    }
+    Ok(get_previous_end(pages, interval))
+}
+
+/// See [`crate::Store::prepend_interval`].
+pub(crate) fn prepend_interval(
+    pages: &mut Pages,
+    (page_id, position): (PageId, Position),
+    interval: &PageInterval,
+) -> Result<Option<Position>, InstallError> {
+    if position < pages.horizon {
+        return Ok(None);
+    }
+    let is_adjacent = |ordinal: &Ordinal| {
+        let page = pages.catalog.table.get_active(*ordinal);
+        page.is_some_and(|page| page.get_oldest_version().position == position + 1)
+    };
+    let ordinal = (pages.directory.find_page(page_id).filter(is_adjacent))
+        .ok_or(InstallError::NotAdjacent { position })?;
+    prepend_version(pages, ordinal, position + 1, interval);
+    let previous_end = get_previous_end(pages, interval);
+    if previous_end.is_none() {
+        // Reads during a repair have reported the missing history, which must not repeat it.
+        pages.damaged_pages.remove(&page_id);
+    }
+    Ok(previous_end)
+}
+
+fn get_previous_end(pages: &Pages, interval: &PageInterval) -> Option<Position> {
+    (!interval.is_oldest && interval.start > pages.horizon).then(|| Position(interval.start.0 - 1))
+}
+
+fn find_newest_version(
+    pages: &Pages,
+    ordinal: Ordinal,
+    predicate: impl Fn(&Version) -> bool,
+) -> Option<Version> {
+    pages.catalog.table.get_active(ordinal)?.list_versions().copied().rfind(predicate)
+}
+
+/// Installs `state`, an interval without records. The next truncation of the page is at `end`.
+fn install_last_state(pages: &mut Pages, ordinal: Ordinal, end: Position, state: &PageInterval) {
+    let is_removal = |version: &Version| version.position == end;
+    if end == Position::MAX || find_newest_version(pages, ordinal, is_removal).is_some() {
+        replace_history(pages, ordinal, state.start.max(pages.horizon), &state.content);
+        raise_file_size(pages, ordinal, end, state);
+    } else {
+        // The truncation left no version, because the store did not have the page.
+        replace_history(pages, ordinal, end, &PageContent::Absent);
+        prepend_version(pages, ordinal, end, state);
+    }
+}
+
+/// Replaces the page's versions and records up to `position` with one version.
+fn replace_history(pages: &mut Pages, ordinal: Ordinal, position: Position, content: &PageContent) {
+    pages.remove_from_cache(ordinal);
+    let version = Version { position, content: write_content(pages, content) };
+    pages.change_page(ordinal, PageChange::ReplaceHistory(version));
+    let page = pages.catalog.table.activate_page(ordinal);
+    if !page.has_pending_records() {
+        pages.backlog.dequeue_page(page);
+    }
+    pages.schedule_expiry(ordinal, position);
+}
+
+/// Adds `interval` before the page's oldest version, which is at `end`, if a read may need it.
+fn prepend_version(pages: &mut Pages, ordinal: Ordinal, end: Position, interval: &PageInterval) {
+    if end <= pages.horizon {
+        return;
+    }
+    let records = interval
+        .iter_records()
+        .map(|(position, payload)| Record::new(&*pages.format, position, payload));
+    for run in
+        pages.storage.write_runs(records, Some(end), RunLifetime::UntilHorizon).into_iter().rev()
+    {
+        pages.change_page(ordinal, PageChange::PrependRun(run));
+    }
+    let version =
+        Version { position: interval.start, content: write_content(pages, &interval.content) };
+    pages.change_page(ordinal, PageChange::PrependVersion(version));
+    pages.schedule_expiry(ordinal, version.position);
+    raise_file_size(pages, ordinal, end, interval);
+}
+
+/// Accounts for the part of `interval` before `end` in which the page exists.
+fn raise_file_size(pages: &mut Pages, ordinal: Ordinal, end: Position, interval: &PageInterval) {
+    let first_present = match interval.content {
+        PageContent::Absent => interval.iter_records().next().map_or(end, |record| record.0),
+        _ => interval.start,
+    };
+    let PageId { file, block } = pages.catalog.table.get_page_id(ordinal);
+    let (start, block_count) = (first_present.max(pages.horizon), u64::from(block) + 1);
+    while let Some(updates) = pages.catalog.file_sizes.plan_raise(file, start..end, block_count) {
+        updates.for_each(|update| pages.update_catalog(update));
+    }
+}
+
+fn write_content(pages: &mut Pages, content: &PageContent) -> Content {
+    match content {
+        PageContent::Absent => Content::ABSENT,
+        PageContent::RedoFailed => Content::REDO_FAILED,
+        PageContent::Damaged => Content::DAMAGED,
+        PageContent::Image(image) => pages.write_image(image),
+    }
+}

@@ -1,0 +1,132 @@
+//! What a read, history, a restart and a truncation may cost.
+
+use surgepage_format::native::Operation;
+use surgepage_format::{FileId, PAGE_SIZE, PageId, Position};
+use surgepage_store::IoKind;
+
+use crate::harness::{Harness, list_all_shards};
+
+/// Creates a store with `page_count` settled pages.
+fn create_loaded_harness(seed: u64, memory_limit_bytes: u64, page_count: u32) -> Harness {
+    let mut harness = Harness::new(seed, memory_limit_bytes);
+    (0..page_count).for_each(|block| harness.append_insert(PageId::new(1, block)));
+    harness.horizon = harness.log.end;
+    harness.apply_everything();
+    harness.restart(false);
+    harness
+}
+
+/// Ingests `record_count` records, and replays those that are `lag_bytes` old.
+fn run_round(harness: &mut Harness, page_count: u32, record_count: usize, lag_bytes: u64) {
+    harness.append_uniform_records(page_count, record_count);
+    harness.ingest_frame(usize::MAX);
+    harness.store.start_commit();
+    harness.run_until_idle(Position(harness.log.end.0.saturating_sub(lag_bytes)));
+}
+
+#[test]
+fn a_backlog_larger_than_memory_costs_a_read_two_runs_beside_its_image() {
+    let mut harness = create_loaded_harness(2, 4 << 20, 4000);
+    (0..1000).for_each(|_| run_round(&mut harness, 4000, 100, u64::MAX));
+    assert!(harness.store.get_usage().record_memory_bytes < harness.log.end.0 / 4);
+    let page_ids = harness.list_page_ids().into_iter();
+    let read_counts = page_ids.map(|page_id| harness.count_disk_reads(page_id, harness.log.end));
+    assert_eq!(read_counts.max(), Some(3));
+}
+
+#[test]
+fn a_read_of_history_larger_than_memory_needs_one_round_trip() {
+    let mut harness = Harness::new(9, 4 << 20);
+    (1..=300).for_each(|round| run_round(&mut harness, round, 300, 500_000));
+    harness.apply_everything();
+    for page_id in harness.list_page_ids() {
+        let position = Position(harness.random.u64(..harness.log.end.0));
+        assert!(harness.count_disk_reads(page_id, position) <= 9);
+    }
+    assert!(harness.store.get_counters().client_runs_read > 100);
+}
+
+#[test]
+fn history_costs_its_log_and_one_image_for_each_page() {
+    const PAGE_COUNT: u32 = 6000;
+    let mut harness = create_loaded_harness(13, 16 << 20, PAGE_COUNT);
+    harness.store.set_spare_slot_fraction(0.0);
+    (0..200).for_each(|_| run_round(&mut harness, PAGE_COUNT, 1000, 4_000_000));
+    assert!(harness.store.get_counters().images_written > 4 * u64::from(PAGE_COUNT));
+    let max_bytes = 2 * u64::from(PAGE_COUNT) * PAGE_SIZE as u64 + 2 * harness.log.end.0;
+    let usage = harness.store.get_usage();
+    assert!(usage.disk_bytes - usage.reusable_disk_bytes < max_bytes, "{usage:?}");
+}
+
+#[test]
+fn a_read_among_large_old_records_loads_at_most_128_kib() {
+    let mut harness = Harness::new(14, 64 << 20);
+    for index in 0..2000 {
+        let operation = Operation::Write { offset: 100, data: &[index as u8; 6000] };
+        harness.log.append_record(PageId::new(1, index % 10), operation);
+        harness.ingest_frame(usize::MAX);
+        harness.run_until_idle(Position(0));
+    }
+    harness.commit();
+    for index in 0..100 {
+        let earlier_bytes = harness.store.get_counters().disk_read_bytes;
+        let position = Position(harness.random.u64(..harness.log.end.0));
+        harness.count_disk_reads(PageId::new(1, index % 10), position);
+        assert!(harness.store.get_counters().disk_read_bytes - earlier_bytes <= 128 << 10);
+    }
+}
+
+#[test]
+fn a_restart_does_not_read_the_whole_backlog() {
+    let mut harness = create_loaded_harness(15, 2 << 20, 1500);
+    for _ in 0..150 {
+        harness.horizon = harness.log.end;
+        run_round(&mut harness, 1500, 1000, u64::MAX);
+    }
+    harness.restart(true);
+    assert!(harness.store.get_usage().journal_bytes < harness.log.end.0 / 4);
+    for page_id in harness.list_page_ids() {
+        assert!(harness.count_disk_reads(page_id, harness.log.end) <= 5);
+    }
+}
+
+#[test]
+fn a_dense_backlog_is_replayed_in_large_transfers() {
+    let mut harness = create_loaded_harness(16, 64 << 20, 3200);
+    run_round(&mut harness, 3200, 20_000, u64::MAX);
+    let mut read_count = 0;
+    while harness.store.get_usage().pending_page_count > 0 {
+        harness.store.run_oldest_step(Position::MAX);
+        while let Some(mut request) = harness.store.poll_io() {
+            read_count += u32::from(request.kind == IoKind::Read);
+            harness.disk.execute_request(&mut request);
+            harness.store.complete_io(request.tag, request.buffer, true);
+        }
+    }
+    assert!((200..400).contains(&read_count), "{read_count}");
+}
+
+#[test]
+fn a_drop_takes_effect_at_once_and_removes_its_pages_in_steps() {
+    const PAGE_COUNT: u32 = 5000;
+    let mut harness = create_loaded_harness(17, 64 << 20, PAGE_COUNT);
+    let old_end = harness.log.end;
+    (0..1000).for_each(|_| harness.log.append_record(PageId::new(1, 0), Operation::Truncate));
+    harness.append_insert(PageId::new(1, 7));
+    harness.ingest_frame(usize::MAX);
+    harness.commit();
+    harness.restart(true);
+    assert_eq!(harness.store.get_usage().stored_page_count, u64::from(PAGE_COUNT));
+    assert_eq!(harness.store.get_file_size(FileId(1), harness.log.end, list_all_shards()), Ok(8));
+    for (block, position) in [(7, harness.log.end), (8, harness.log.end), (9, old_end)] {
+        harness.count_disk_reads(PageId::new(1, block), position);
+    }
+    harness.store.advance_horizon(harness.log.end);
+    let mut page_count = harness.store.get_usage().stored_page_count;
+    while harness.store.run_maintenance_step() | harness.complete_request() {
+        let earlier_count =
+            std::mem::replace(&mut page_count, harness.store.get_usage().stored_page_count);
+        assert!(earlier_count - page_count <= 128);
+    }
+    assert_eq!((page_count, harness.store.get_usage().active_page_count), (1, 1));
+}
