@@ -1,5 +1,6 @@
 //! Runs PostgreSQL against a real local cluster.
 
+mod epochs;
 mod faults;
 mod harness;
 mod import;
