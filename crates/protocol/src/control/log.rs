@@ -136,8 +136,8 @@ pub struct LogPoint {
     pub position: Position,
 }
 
-/// Asks any replica for a committed entry. The reply is a replication frame with its bytes or, if
-/// the entry is trimmed, the start of the replica's log.
+/// Asks any replica for a committed entry. The reply is a replication frame with its bytes and
+/// about 1 MiB of later entries or, if the entry is trimmed, the start of the replica's log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FetchEntry {
     /// The entry's Raft index.
