@@ -49,13 +49,22 @@ impl MockCluster {
 
     async fn start_with_pressures(pressures: [u8; 3]) -> Self {
         let address = || "127.0.0.1:0".to_owned();
-        let build_server =
-            |id| PageServerConfig { id, address: address(), worker_count: 1, ..Default::default() };
+        let build_server = |id| PageServerConfig {
+            id,
+            address: address(),
+            data_directory: format!("page-server-{id}").into(),
+            worker_count: 1,
+            ..Default::default()
+        };
         let mut config = ClusterConfig {
             cluster_id: uuid::Uuid::new_v4(),
             shard_count: 1,
             no_archive: true,
-            log_replicas: vec![LogReplicaConfig { address: address(), ..Default::default() }],
+            log_replicas: vec![LogReplicaConfig {
+                address: address(),
+                data_directory: "log-replica-0".into(),
+                ..Default::default()
+            }],
             page_servers: (0..3).map(ServerId).map(build_server).collect(),
             ..Default::default()
         };

@@ -6,8 +6,10 @@ use anyhow::Result;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use rustix::fs::{CWD, Mode, mkfifoat};
+use surgepage_client::{ClientError, ServiceError};
 use surgepage_postgres_compute::local::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
+use surgepage_protocol::control::holders::ListWriters;
 
 use crate::harness::{
     Session, TestDatabase, assert_error_contains, run_amcheck, wait_until, wait_until_true,
@@ -214,5 +216,19 @@ fn server_side_backup_is_synced() -> Result<()> {
     kill(checkpointer, Signal::SIGCONT)?;
     result?;
     assert_error_contains(backup.join().unwrap(), "could not fsync file");
+    Ok(())
+}
+
+#[test]
+fn shared_writers_stay_refused_after_the_primary_has_died() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    database.start_node(&[])?.send_signal(Signal::SIGKILL);
+    let client = database.cluster.create_client()?;
+    wait_until("an expiring session would have expired", || {
+        let writers = database.runtime.block_on(client.call_leader(&ListWriters {}))?;
+        Ok(writers.iter().all(|writer| writer.idle_seconds > 9.0))
+    })?;
+    let error = database.runtime.block_on(client.open_writer()).err();
+    assert!(matches!(error, Some(ClientError::Service(ServiceError::Fenced { .. }))), "{error:?}");
     Ok(())
 }
