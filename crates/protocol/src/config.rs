@@ -307,6 +307,9 @@ impl ClusterConfig {
             }
         }
         for server in &self.page_servers {
+            if server.memory_limit > ByteSize::pib(1) {
+                return Err(format!("memory_limit of page server {} is above 1 PiB", server.id));
+            }
             if let Some(cpu) = server.cpus.iter().find(|cpu| **cpu >= MAX_CPU_COUNT) {
                 return Err(format!(
                     "cpus of page server {} has {cpu}, which is not below {MAX_CPU_COUNT}",

@@ -81,9 +81,6 @@ pub(crate) fn validate_addresses(config: &ClusterConfig) -> Result<(), String> {
         return Err("allow_plaintext = true conflicts with the [tls] table".to_owned());
     }
     for node in config.list_nodes() {
-        if node.data_directory.as_os_str().is_empty() {
-            return Err(format!("data_directory of {} is empty", node.id));
-        }
         let addresses = [("address", node.address), ("listen_address", node.listen_address)];
         let metrics_address = node.metrics_address.map(|address| ("metrics_address", address));
         for (key, address) in addresses.into_iter().chain(metrics_address) {

@@ -139,7 +139,7 @@ fn check_config_refuses_what_a_node_would_refuse_or_ignore() {
         ),
         ("/log_replica/0/metrics_address", get_value("/log_replica/0/address"), "same host"),
         ("/log_replica/0/data_directory", get_value("/log_replica/1/data_directory"), "same host"),
-        ("/log_replica/0/data_directory", "".into(), "is empty"),
+        ("/page_server/0/memory_limit", "15EiB".into(), "above 1 PiB"),
     ] {
         let mut config = template.clone();
         *config.pointer_mut(pointer).unwrap() = value;

@@ -19,16 +19,21 @@ use crate::page_history::PageHistory;
 /// Returns valid parameters of `method`.
 fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
     let (server, epoch) = (&map.servers[0], map.epoch);
+    let holder = json!({"description": "test", "request_key": 1, "idle_timeout_micros": 1_000_000});
     let template = match method {
-        "open_writer" => json!({"is_exclusive": false}),
-        "close_writer" => json!({"writer": 1}),
+        "open_writer" => {
+            return [false, true]
+                .map(|is_exclusive| json!({"is_exclusive": is_exclusive, "holder": holder}))
+                .into();
+        }
+        "cancel_open_writer" => json!({"request_key": 1}),
+        "close_writer" | "renew_writer" | "revoke_writer" => json!({"writer": 1}),
         "subscribe" => json!({"start": 0, "shards": [0, 1], "origin": {"epoch": epoch, "term": 1}}),
         "acquire_lease" => {
-            let build_request =
-                |lease| json!({"lease": lease, "position": 0, "duration": "1s", "tag": 1});
+            let build_request = |lease| json!({"lease": lease, "position": 0, "duration": "1s", "tag": 1, "holder": holder});
             return [None, Some(1)].map(build_request).into();
         }
-        "release_lease" => json!({"lease": 1}),
+        "release_lease" | "revoke_lease" => json!({"lease": 1}),
         "fetch_entry" => json!({"index": 1}),
         "set_replica_address" => json!({"replica": 1, "address": server.address}),
         "offer_shard_map" => json!({"map": map}),
@@ -41,7 +46,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
             "worker": map.shards[0].serving[0], "is_serving": true, "received": 1, "checkpointed": 1,
             "applied": 1, "shard_map_version": 1, "loading_shard_count": 0, "oldest_readable": 0,
             "limits": [{"resource": "memory", "position_limit": 1 << 30, "window_bytes": 1 << 20}],
-            "saved": 1, "epoch": epoch,
+            "saved": 1, "epoch": epoch, "scarce_resource": "memory", "is_diverged": false,
         }),
         "change_overrides" => {
             let settings = [json!({"max_apply_lag": 1 << 30}), json!({"max_replay_share": 0.5})];
@@ -52,7 +57,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "change_servers" => {
             return vec![json!({"add": server}), json!({"drain": 0}), json!({"remove": 0})];
         }
-        "force_trust" | "unsubscribe" | "watch_load" => json!({}),
+        "force_trust" | "list_leases" | "list_writers" | "unsubscribe" | "watch_load" => json!({}),
         _ if method.starts_with("get_") => json!({}),
         _ => panic!("the method {method} has no template"),
     };
