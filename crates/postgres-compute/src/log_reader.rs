@@ -8,6 +8,7 @@ use surgepage_archive::{ArchiveError, Batch};
 use surgepage_client::{Client, ClientError, ServiceError, Subscription};
 use surgepage_format::Position;
 use surgepage_postgres::large_record::{decode_part, find_incomplete_record};
+use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
 
 use crate::error::{ComputeError, Result, refuse};
@@ -138,4 +139,18 @@ impl LogReader {
             }
         }
     }
+}
+
+/// Returns `log_end`, or the start of the large record inside which the log ends there.
+pub async fn find_last_record_end(
+    client: &Client,
+    store: &MetadataStore,
+    log_end: Position,
+) -> Result<Position> {
+    if log_end <= store.log_start || !log_end.0.is_multiple_of(WAL_PAGE_BYTES) {
+        return Ok(log_end);
+    }
+    let mut log = LogReader::new(Some(client), store, Position(log_end.0 - 1));
+    log.read_wal().await?;
+    Ok(log.get_record_end())
 }

@@ -10,13 +10,13 @@ use bytes::{Buf, BytesMut};
 use surgepage_client::{Client, PendingAppend, Writer};
 use surgepage_format::Position;
 use surgepage_postgres::large_record::{MAX_PART_BYTES, encode_parts};
-use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres::{WalCutter, WalIdentity};
 use surgepage_protocol::message::MAX_BATCH_BYTES;
 
 use crate::error::Result;
-use crate::log_reader::LogReader;
+use crate::log_reader::find_last_record_end;
 use crate::snapshot::MetadataStore;
+use crate::xlog_record::WalSummary;
 
 const BATCH_BYTES: usize = 512 << 10;
 const _: () = assert!(MAX_PART_BYTES <= MAX_BATCH_BYTES);
@@ -47,12 +47,7 @@ impl WalShipper {
         identity: WalIdentity,
     ) -> Result<Self> {
         let writer = client.open_persistent_exclusive_writer().await?;
-        let mut saved = writer.get_initial_log_end();
-        if saved > store.log_start && saved.0.is_multiple_of(WAL_PAGE_BYTES) {
-            let mut log = LogReader::new(Some(client), store, Position(saved.0 - 1));
-            log.read_wal().await?;
-            saved = log.get_record_end();
-        }
+        let saved = find_last_record_end(client, store, writer.get_initial_log_end()).await?;
         let cutter = WalCutter::new(identity, saved);
         let saved = WalPrefix { record_end: saved, identifying_record: None };
         Ok(Self { writer, cutter, identity, pending_appends: VecDeque::new(), saved })
@@ -98,6 +93,13 @@ impl WalShipper {
                 return Ok(());
             }
             let mut batch = wal.split_to(batch_bytes);
+            if self.cutter.get_last_unsupported_record() >= Some(start) {
+                let mut summary = WalSummary::default();
+                summary.add_batch(start, &batch);
+                if let Err(error) = summary.check_completeness() {
+                    tracing::error!(%error, "no compute node can become the primary");
+                }
+            }
             if batch_bytes > MAX_PART_BYTES {
                 self.cutter.free_record_buffer();
             }

@@ -7,16 +7,46 @@ use std::io::{self, BufReader, Read, Write};
 use std::mem::ManuallyDrop;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
+use crate::cancellation::try_abandon_read;
 use crate::message::{FAILURE, PAGE_SOCKET_NAME, Request, SOCKET_NAME};
 use crate::retention::{PAGE_BYTES, Page};
 use crate::shared::{get_catch_up_end, get_shared_state};
 use crate::{postgres, reader_xmin, wal_history};
 
 const SOCKET_NAMES: [&str; 2] = [SOCKET_NAME, PAGE_SOCKET_NAME];
+const ECANCELED: i32 = 125;
+/// How often a process that waits for pages checks for an interrupt.
+const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+struct AgentSocket(UnixStream);
+
+impl AgentSocket {
+    fn connect(name: &str) -> io::Result<Self> {
+        let socket = UnixStream::connect(name)?;
+        socket.set_read_timeout((name == PAGE_SOCKET_NAME).then_some(INTERRUPT_POLL_INTERVAL))?;
+        Ok(Self(socket))
+    }
+}
+
+impl Read for AgentSocket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.0.read(buffer) {
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                Err(_) if try_abandon_read() => {
+                    return Err(io::Error::from_raw_os_error(ECANCELED));
+                }
+                Err(_) => {}
+                Ok(length) => return Ok(length),
+            }
+        }
+    }
+}
 
 thread_local! {
-    static CONNECTIONS: ManuallyDrop<[Cell<Option<BufReader<UnixStream>>>; SOCKET_NAMES.len()]> =
+    static CONNECTIONS: ManuallyDrop<[Cell<Option<BufReader<AgentSocket>>>; SOCKET_NAMES.len()]> =
         const { ManuallyDrop::new([Cell::new(None), Cell::new(None)]) };
 }
 
@@ -26,9 +56,11 @@ pub fn send_request(request: Request, pages: &mut [&mut Page]) -> io::Result<u64
     // Any failure drops the connection, so a reply is never matched with another request.
     let mut connection = match CONNECTIONS.with(|connections| connections[index].take()) {
         Some(connection) => connection,
-        None => BufReader::with_capacity(8 * PAGE_BYTES, UnixStream::connect(SOCKET_NAMES[index])?),
+        None => {
+            BufReader::with_capacity(8 * PAGE_BYTES, AgentSocket::connect(SOCKET_NAMES[index])?)
+        }
     };
-    connection.get_mut().write_all(&request.encode())?;
+    connection.get_mut().0.write_all(&request.encode())?;
     let mut value = [0; 8];
     connection.read_exact(&mut value)?;
     if u64::from_le_bytes(value) == FAILURE {

@@ -22,7 +22,10 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
         let phase = get_server_phase();
         let replayed = postgres::GetXLogReplayRecPtr(None);
         if phase == ServerPhase::Primary {
-            postgres::XLogFlush(postgres::GetXLogInsertEndRecPtr());
+            postgres::XLogFlush(postgres::get_inserted_wal_end());
+        }
+        if phase == ServerPhase::Standby {
+            crate::replay_delay::apply_pending_promotion();
         }
         let redo_start = postgres::GetRedoRecPtr();
         let retained_start =

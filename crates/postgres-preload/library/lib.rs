@@ -1,4 +1,4 @@
-//! The shared object that runs inside PostgreSQL 18.6.
+//! The shared object that runs inside PostgreSQL 18.
 //!
 //! `LD_PRELOAD` puts [`hooks`] between PostgreSQL and libc, and `shared_preload_libraries` calls
 //! [`_PG_init`]. Relation files become a sparse [`overlay`] on the page servers, a WAL sync returns
@@ -8,9 +8,13 @@
 //! one owns a value with a destructor, except in background workers, which exit on an error.
 
 mod agent;
+mod backup;
+mod cancellation;
 mod configuration_check;
 mod conflict;
+mod connection;
 mod descriptor;
+mod dry_run;
 mod durable_files;
 mod heartbeat;
 mod hooks;
@@ -18,15 +22,19 @@ mod libc;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/message.rs"]
 mod message;
+mod missing_database;
 mod overlay;
 mod postgres;
 mod primary_lease;
 mod reader_xmin;
 mod redo;
 mod refusal;
+mod replay_delay;
+mod report;
 #[path = "../src/retention.rs"]
 mod retention;
 mod server_state;
+mod setting_check;
 #[path = "../src/settings.rs"]
 mod settings;
 mod shared;
@@ -36,6 +44,7 @@ mod slot_state;
 mod slots;
 mod sweeper;
 mod unlogged;
+mod visibility_map;
 mod wal_history;
 mod wal_sender;
 mod worker;
@@ -65,7 +74,10 @@ extern "C" fn _PG_init() {
     // must not load a library that needs the server's symbols.
     unsafe { std::env::remove_var("LD_PRELOAD") };
     refusal::check_server();
+    setting_check::check_settings();
+    dry_run::install_exit_hook();
     refusal::install_statement_hook();
+    connection::install_connection_hook();
     configuration_check::check_startup_files();
     std::sync::LazyLock::force(&durable_files::ORIGINAL_KILL);
     primary_lease::install_lease_hook();

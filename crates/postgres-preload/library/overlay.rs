@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::agent::send_request;
+use crate::backup::advance_min_recovery_point;
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
 use crate::message::{PAUSE_FILE_VARIABLE, PageRange, Request};
@@ -21,6 +22,7 @@ use crate::retention::{
 };
 use crate::server_state::RunningServer;
 use crate::shared::{get_shared_state, run_with_segment_lock};
+use crate::visibility_map::is_fork_retained;
 
 #[repr(align(8))]
 struct AlignedPage(Page);
@@ -53,8 +55,7 @@ pub fn read_pages(
 /// Stores `page` if a rule retains it, and discards it otherwise.
 pub fn write_page(segment: &Segment, index: u64, page: &Page) -> io::Result<()> {
     let (file, offset) = (segment.file, get_offset(index));
-    let is_retained = !postgres::RecoveryInProgress()
-        && find_retention_rule(page, &RunningServer::default()).is_some();
+    let is_retained = !postgres::RecoveryInProgress() && is_page_retained(segment, page);
     run_with_segment_lock(segment, LockMode::Shared, || {
         if is_retained {
             return file.write_at(page, offset);
@@ -116,8 +117,7 @@ pub fn sweep_next_page(segment: &Segment, start_index: u64) -> io::Result<Option
     run_with_segment_lock(segment, LockMode::Exclusive, || {
         let mut page = [0; PAGE_BYTES];
         if segment.file.read_at(&mut page, get_offset(index))?
-            && (is_page_new(&page)
-                || find_retention_rule(&page, &RunningServer::default()).is_none())
+            && (is_page_new(&page) || !is_page_retained(segment, &page))
         {
             record_discard(segment, index, &page);
             segment.file.punch_hole(get_offset(index), PAGE_BYTES)?;
@@ -169,7 +169,7 @@ fn read_local_pages(
 fn fetch_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> io::Result<()> {
     let shared = get_shared_state();
     let page_count = pages.len() as u64;
-    let position = (first_index..first_index + page_count)
+    let mut position = (first_index..first_index + page_count)
         .map(|index| shared.get_discarded_lsn(segment, index).load(SeqCst))
         .fold(shared.read_position.load(SeqCst), u64::max);
     // In recovery, only a page that redo has already changed may be read past the read position.
@@ -181,9 +181,19 @@ fn fetch_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> 
         return single_pages.try_for_each(|(index, page)| fetch_pages(segment, index, page));
     }
     let BufferTag { locator, fork, block } = segment.first_page;
+    if fork == postgres::VISIBILITY_MAP_FORK {
+        position = position.max(shared.map_read_position.load(SeqCst));
+    }
     let (fork, first_block) = (fork as u32, block + first_index as u32);
     let range = PageRange { relation: locator.0, fork, first_block, page_count: page_count as u32 };
-    send_request(Request::ReadPages { range, position }, pages).map(drop)
+    send_request(Request::ReadPages { range, position }, pages)?;
+    advance_min_recovery_point();
+    Ok(())
+}
+
+fn is_page_retained(segment: &Segment, page: &Page) -> bool {
+    is_fork_retained(segment.first_page.fork)
+        || find_retention_rule(page, &RunningServer::default()).is_some()
 }
 
 fn record_discard(segment: &Segment, index: u64, page: &Page) {

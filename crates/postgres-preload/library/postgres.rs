@@ -1,4 +1,4 @@
-//! Declarations of the PostgreSQL 18.6 symbols that the library uses, for 64-bit Linux.
+//! Declarations of the PostgreSQL 18 symbols that the library uses, for 64-bit Linux.
 //!
 //! A struct may declare only the leading fields of its C counterpart. A function is marked `safe`
 //! if it takes no pointer and needs only a process that is attached to shared memory, as is every
@@ -95,7 +95,7 @@ pub type RedoFunction = unsafe extern "C" fn(*mut WalReader);
 /// `RmgrData`.
 #[repr(C)]
 pub struct ResourceManager {
-    _name: *const c_char,
+    pub name: *const c_char,
     pub redo: RedoFunction,
     _other_callbacks: [usize; 6],
 }
@@ -156,9 +156,10 @@ unsafe extern "C" {
     pub static mut MyBackendType: c_int;
     pub static mut MyLatch: Opaque;
     pub static mut PostmasterPid: c_int;
+    pub static mut PrimaryConnInfo: *const c_char;
     pub static mut ProcessUtility_hook: Option<UtilityFunction>;
     pub static mut RecentXmin: u32;
-    pub static mut RmgrTable: [ResourceManager; BUILTIN_RESOURCE_MANAGER_COUNT];
+    pub static mut RmgrTable: [ResourceManager; 256];
     pub static mut ShutdownRequestPending: c_int;
     pub static mut TransactionXmin: u32;
     pub static mut shmem_request_hook: Hook;
@@ -170,7 +171,7 @@ unsafe extern "C" {
     pub safe fn GetOldestActiveTransactionId() -> u32;
     pub safe fn GetOldestMultiXactId() -> u32;
     pub safe fn GetRedoRecPtr() -> u64;
-    pub safe fn GetXLogInsertEndRecPtr() -> u64;
+    safe fn GetXLogInsertRecPtr() -> u64;
     pub safe fn GetXLogReplayRecPtr(timeline: Option<&mut u32>) -> u64;
     pub safe fn HotStandbyActive() -> bool;
     pub safe fn ReadNextFullTransactionId() -> u64;
@@ -232,4 +233,13 @@ pub fn is_startup_process() -> bool {
     const STARTUP_BACKEND: c_int = 13;
     // SAFETY: the variable is constant after the process has started.
     unsafe { MyBackendType == STARTUP_BACKEND }
+}
+
+/// Returns the end of the last inserted record. `GetXLogInsertEndRecPtr` exists only since 18.4.
+pub fn get_inserted_wal_end() -> u64 {
+    // The next record would start after the header of its page or segment.
+    let next_start = GetXLogInsertRecPtr();
+    // SAFETY: the variable is constant once the control file has been read.
+    let header_bytes = if next_start % unsafe { wal_segment_size as u64 } < 8192 { 40 } else { 24 };
+    if next_start % 8192 == header_bytes { next_start - header_bytes } else { next_start }
 }

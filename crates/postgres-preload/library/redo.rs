@@ -14,17 +14,25 @@ use std::slice;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Release, SeqCst};
 
+use crate::backup::allow_backup_from;
 use crate::conflict::find_snapshot_conflict;
+use crate::missing_database::{is_database_missing, mark_database_missing};
 use crate::postgres::{
-    self, BUILTIN_RESOURCE_MANAGER_COUNT, BufferTag, DecodedBlock, Locator, LockMode, MAIN_FORK,
-    PaddedLock, RedoFunction, VISIBILITY_MAP_FORK, WalReader,
+    self, BUILTIN_RESOURCE_MANAGER_COUNT, BufferTag, DecodedBlock, INIT_FORK, Locator, LockMode,
+    MAIN_FORK, PaddedLock, RedoFunction, VISIBILITY_MAP_FORK, WalReader,
 };
+use crate::replay_delay::register_startup_process;
 use crate::shared::{get_catch_up_end, get_shared_state};
+use crate::visibility_map::{clears_map_bits, get_map_tag};
 
 // Record types, as the resource manager's id and the high bits of `xl_info`.
+const XLOG_CHECKPOINTS: [(u8, u8); 2] = [(0, 0x00), (0, 0x10)];
 const XLOG_SWITCH: (u8, u8) = (0, 0x40);
 const SMGR_TRUNCATE: (u8, u8) = (2, 0x20);
+const DATABASE_FILE_COPY: (u8, u8) = (4, 0x00);
 const TABLESPACE_CREATE: (u8, u8) = (5, 0x00);
+const STANDBY_LOCK: (u8, u8) = (8, 0x00);
+const RUNNING_TRANSACTIONS: (u8, u8) = (8, 0x10);
 const HEAP_INPLACE: (u8, u8) = (10, 0x70);
 const XLR_CHECK_CONSISTENCY: u8 = 0x02;
 const INVALID_PROC_NUMBER: c_int = -1;
@@ -47,6 +55,7 @@ pub fn keep_timeline() {
 }
 
 unsafe extern "C" fn redo_record(reader: *mut WalReader) {
+    register_startup_process();
     // SAFETY: the startup process passes its reader, whose decoded record is private to it and has
     // `max_block_id + 1` blocks.
     let (record, end, kind, blocks) = unsafe {
@@ -68,44 +77,86 @@ unsafe extern "C" fn redo_record(reader: *mut WalReader) {
         if is_catching_up {
             return;
         }
-        // SAFETY: the main data has the stated length, and the startup process holds no lock.
-        unsafe {
-            if (*record).main_data_bytes > 0 {
-                let data =
-                    slice::from_raw_parts((*record).main_data, (*record).main_data_bytes as usize);
-                if let Some((horizon, is_catalog)) = find_snapshot_conflict(kind, data) {
-                    postgres::ResolveRecoveryConflictWithSnapshot(
-                        horizon,
-                        is_catalog,
-                        first_tag.locator,
-                    );
-                }
+        // SAFETY: the main data has the stated length.
+        let data: &[u8] = unsafe {
+            match (*record).main_data_bytes {
+                0 => &[],
+                length => slice::from_raw_parts((*record).main_data, length as usize),
             }
+        };
+        if let Some((horizon, is_catalog)) = find_snapshot_conflict(kind, data) {
+            // SAFETY: the startup process holds no lock.
+            unsafe {
+                postgres::ResolveRecoveryConflictWithSnapshot(
+                    horizon,
+                    is_catalog,
+                    first_tag.locator,
+                )
+            };
         }
+        let clears_map = clears_map_bits(kind, data);
+        let map_tags = tags.clone().filter(|_| clears_map).filter_map(|&tag| get_map_tag(tag));
+        let tags = tags.clone().copied().chain(map_tags);
         // An in-place update also carries cache invalidations.
-        if kind != HEAP_INPLACE
+        if (kind != HEAP_INPLACE || is_database_missing(first_tag.locator))
             && (try_skip_record(tags.clone(), end)
                 || (evict_to_avoid_fetch(blocks) && try_skip_record(tags, end)))
         {
             return;
         }
-    }
-    // SAFETY: the stock function gets the reader that it expects. A tablespace record's data is an
-    // OID and a C string, and a truncation's is a block number and a locator.
-    unsafe {
-        if kind == TABLESPACE_CREATE {
-            // The location belongs to the server that wrote the WAL. An empty one is in place.
-            *(*record).main_data.add(4) = 0;
+        if clears_map {
+            get_shared_state().map_read_position.store(end, SeqCst);
         }
-        STOCK_REDO.get().expect("the hook is installed")[usize::from(kind.0)](reader);
+    }
+    // SAFETY: the stock function gets the reader that it expects. A truncation's data is a block
+    // number and a locator.
+    unsafe {
+        if adapt_record(kind, (*record).main_data) {
+            STOCK_REDO.get().expect("the hook is installed")[usize::from(kind.0)](reader);
+        }
         if kind == SMGR_TRUNCATE && is_catching_up {
             drop_visibility_map_buffers((*record).main_data.add(4).cast::<Locator>().read());
         }
+    }
+    // The end of recovery copies init forks from their files, but 18.0 does not write a sequence's.
+    for buffer in tags.filter(|tag| tag.fork == INIT_FORK).filter_map(find_buffer) {
+        evict_buffer(buffer);
     }
     // A switch ends at the end of its segment, and that padding may never be saved.
     if kind != XLOG_SWITCH {
         get_shared_state().read_position.fetch_max(end, SeqCst);
     }
+}
+
+/// Edits a record before PostgreSQL's redo, and returns whether that should run.
+///
+/// # Safety
+/// `main_data` must be the writable main data of a record of `kind`.
+unsafe fn adapt_record(kind: (u8, u8), main_data: *mut u8) -> bool {
+    // SAFETY: guaranteed by the caller. The variables are private to this process.
+    unsafe {
+        // At a fixed position no open transaction ever ends, so it counts as aborted: it holds no
+        // lock, and no snapshot needs to know its subtransactions.
+        let is_fixed = || postgres::ArchiveRecoveryRequested && *postgres::PrimaryConnInfo == 0;
+        match kind {
+            STANDBY_LOCK => return !is_fixed(),
+            // The flag `subxid_overflow`.
+            RUNNING_TRANSACTIONS if is_fixed() => *main_data.add(8) = 0,
+            // The location belongs to the server that wrote the WAL. An empty one is in place.
+            TABLESPACE_CREATE => *main_data.add(4) = 0,
+            SMGR_TRUNCATE => {
+                return !is_database_missing(main_data.add(4).cast::<Locator>().read());
+            }
+            DATABASE_FILE_COPY => {
+                let [database, tablespace] = main_data.cast::<[u32; 2]>().read();
+                mark_database_missing(database, tablespace);
+                return false;
+            }
+            _ if XLOG_CHECKPOINTS.contains(&kind) => allow_backup_from(main_data),
+            _ => {}
+        }
+    }
+    true
 }
 
 /// Creates and extends the local file as the redo of a record for `tag` would.
@@ -123,9 +174,9 @@ fn extend_fork(tag: &BufferTag) {
 }
 
 /// Moves the read position to `end` if none of `tags` is in shared buffers.
-fn try_skip_record<'a>(mut tags: impl Iterator<Item = &'a BufferTag> + Clone, end: u64) -> bool {
+fn try_skip_record(mut tags: impl Iterator<Item = BufferTag> + Clone, end: u64) -> bool {
     let partition_set = tags.clone().fold(0_u128, |set, tag| {
-        set | 1 << (postgres::BufTableHashCode(tag) % postgres::BUFFER_PARTITION_COUNT)
+        set | 1 << (postgres::BufTableHashCode(&tag) % postgres::BUFFER_PARTITION_COUNT)
     });
     // SAFETY: each index is that of a buffer mapping lock. They are taken in ascending order, as
     // PostgreSQL requires, and are held during the lookups.
@@ -138,7 +189,7 @@ fn try_skip_record<'a>(mut tags: impl Iterator<Item = &'a BufferTag> + Clone, en
             postgres::LWLockAcquire(lock, LockMode::Shared);
         }
         let is_absent =
-            tags.all(|tag| postgres::BufTableLookup(tag, postgres::BufTableHashCode(tag)) < 0);
+            tags.all(|tag| postgres::BufTableLookup(&tag, postgres::BufTableHashCode(&tag)) < 0);
         if is_absent {
             get_shared_state().read_position.store(end, Release);
         }
@@ -157,12 +208,15 @@ fn evict_to_avoid_fetch(blocks: &[DecodedBlock]) -> bool {
             && !block.applies_image
             && find_buffer(&block.tag).is_none()
     };
-    // SAFETY: the number is that of a shared buffer. Evicting any unpinned page is correct, even if
-    // the buffer holds another one by now.
-    let evict_buffer = |buffer| unsafe { postgres::EvictUnpinnedBuffer(buffer, &mut false) };
     blocks.clone().count() > 1
         && blocks.clone().any(needs_fetch)
         && blocks.filter_map(|block| find_buffer(&block.tag)).all(evict_buffer)
+}
+
+/// Writes and evicts the shared `buffer` unless it is pinned, and returns whether it did.
+fn evict_buffer(buffer: c_int) -> bool {
+    // SAFETY: evicting any unpinned page is correct, even if the buffer holds another one by now.
+    unsafe { postgres::EvictUnpinnedBuffer(buffer, &mut false) }
 }
 
 /// Returns the number of the buffer that held `tag` a moment ago.

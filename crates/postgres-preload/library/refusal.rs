@@ -1,26 +1,19 @@
 //! Refuses the builds, settings and statements with which a compute node would be incorrect.
 
-mod dry_run;
-mod report;
-mod setting_check;
-
 use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
 
-use self::report::convert_text;
-pub use self::report::raise_error;
-use self::setting_check::get_setting;
 use crate::descriptor::has_seen_open;
 use crate::postgres::{self, List, Node, Opaque, PlannedStatement, UtilityFunction};
+use crate::report::{convert_text, raise_error};
+use crate::setting_check::get_setting;
 use crate::shared::get_catch_up_end;
+use crate::visibility_map::set_server_version;
 
-/// The build that the declarations in [`postgres`] describe.
-const EXPECTED_BUILD: [(&CStr, &str); 4] = [
-    (c"server_version_num", "180006"),
-    (c"block_size", "8192"),
-    (c"wal_block_size", "8192"),
-    (c"segment_size", "131072"),
-];
+/// The build that the declarations in [`postgres`] describe. PostgreSQL checks the major version,
+/// and the dynamic linker checks every symbol.
+const EXPECTED_BUILD: [(&CStr, &str); 3] =
+    [(c"block_size", "8192"), (c"wal_block_size", "8192"), (c"segment_size", "131072")];
 
 type AccessHook = Option<unsafe extern "C" fn(c_int, u32, u32, c_int, Opaque)>;
 
@@ -36,8 +29,21 @@ pub fn check_server() {
     if let Some(reason) = find_server_refusal() {
         raise_error(reason);
     }
-    setting_check::check_settings();
-    dry_run::install_exit_hook();
+    set_server_version(get_setting(c"server_version_num").parse().unwrap_or_default());
+}
+
+/// Stops the postmaster if an extension has its own WAL records. Runs once all have been loaded.
+pub fn check_resource_managers() {
+    for id in postgres::BUILTIN_RESOURCE_MANAGER_COUNT..=u8::MAX.into() {
+        // SAFETY: the table is constant by now, and each name is null or a static C string.
+        let name = unsafe { convert_text(postgres::RmgrTable[id].name) };
+        if !name.is_empty() {
+            raise_error(format!(
+                "surgepage does not support the custom resource manager {name}: page servers \
+                 cannot replay its WAL; remove its extension from shared_preload_libraries"
+            ));
+        }
+    }
 }
 
 pub fn install_statement_hook() {

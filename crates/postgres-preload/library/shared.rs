@@ -4,7 +4,7 @@ use std::ffi::CStr;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 
 use crate::descriptor::Segment;
 use crate::message::CATCH_UP_END_VARIABLE;
@@ -20,7 +20,7 @@ static STATE: OnceLock<&SharedState> = OnceLock::new();
 static SEGMENT_LOCKS: AtomicPtr<PaddedLock> = AtomicPtr::new(null_mut());
 static PREVIOUS_HOOKS: OnceLock<[Hook; 2]> = OnceLock::new();
 
-/// Positions that only increase, and flags that are never cleared.
+/// Positions, which only increase, and flags.
 #[repr(C)]
 pub struct SharedState {
     /// No page is read at an earlier position. In recovery it is the end of the last record that
@@ -38,6 +38,11 @@ pub struct SharedState {
     pub lease_start_time: AtomicU64,
     /// When an early renewal of that lease began, or 0.
     pub lease_renewal_time: AtomicU64,
+    /// In recovery, the end of the last record whose redo has begun to clear visibility map bits.
+    pub map_read_position: AtomicU64,
+    pub is_promotion_pending: AtomicBool,
+    /// 0 before the first record is replayed.
+    pub startup_process_id: AtomicU32,
     /// The largest LSN of any discarded page that hashes to each slot.
     discarded_lsns: [AtomicU64; DISCARDED_LSN_SLOT_COUNT],
 }
@@ -85,6 +90,7 @@ pub fn install_memory_hooks() {
 }
 
 unsafe extern "C" fn request_memory() {
+    crate::refusal::check_resource_managers();
     // SAFETY: these calls are valid in `shmem_request_hook`.
     unsafe {
         if let Some([Some(previous_hook), _]) = PREVIOUS_HOOKS.get() {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use crate::postgres;
-use crate::refusal::raise_error;
+use crate::report::raise_error;
 use crate::slot_state::{SLOT_DIRECTORY, SlotState, read_slots};
 
 /// `ReplicationSlot`.

@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::message::WAL_START_PATH;
-use crate::refusal::raise_error;
+use crate::report::raise_error;
 use crate::shared::get_shared_state;
 use crate::{postgres, slots};
 
@@ -51,7 +51,7 @@ unsafe extern "C" fn queue_message(tag: c_char, body: *const u8, length: usize) 
                 > get_shared_state().saved_position.load(SeqCst)
                 && !postgres::RecoveryInProgress()
             {
-                postgres::XLogFlush(postgres::GetXLogInsertEndRecPtr());
+                postgres::XLogFlush(postgres::get_inserted_wal_end());
             }
         }
         STOCK_FUNCTION.get().expect("the hook is installed")(tag, body, length);

@@ -16,6 +16,17 @@ pub const PAGE_SOCKET_NAME: &str = "pages.sock";
 /// of the segment in which recovery begins.
 pub const WAL_START_PATH: &str = "surgepage/wal-start";
 
+/// A file that exists while a read node prepares to fence the primary.
+pub const PENDING_PROMOTION_PATH: &str = "surgepage/pending-promotion";
+
+/// A file in the directory of a database whose pages the cluster does not have.
+pub const MISSING_DATABASE_MARKER: &str = "copied_without_wal";
+
+/// What follows the name of such a database in an error.
+pub const MISSING_DATABASE_REASON: &str = "is not in the cluster, because STRATEGY FILE_COPY or ALTER \
+    DATABASE SET TABLESPACE copied it without WAL: on the streamed primary, copy it with STRATEGY \
+    WAL_LOG and drop it, or import a new base backup";
+
 /// The environment variable with the end of the WAL that the node replays before it opens.
 pub const CATCH_UP_END_VARIABLE: &str = "SURGEPAGE_CATCH_UP_END";
 

@@ -15,7 +15,7 @@ use futures_util::{TryStreamExt, stream};
 use surgepage_archive::{TransferSummary, import_pages};
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
-use surgepage_postgres_process::TESTED_VERSION;
+use surgepage_postgres_process::MAJOR_VERSION;
 use surgepage_protocol::config::ClusterConfig;
 
 use self::pages::BackupPages;
@@ -23,7 +23,7 @@ use self::wal::BackupWal;
 use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{FileKind, FileSet, ListedFile, MetadataStore, Snapshot, list_files};
-use crate::xlog_record::contains_backup_end;
+use crate::xlog_record::{WalSummary, contains_backup_end};
 
 const CONCURRENT_WAL_UPLOADS: usize = 6;
 
@@ -48,7 +48,10 @@ impl Backup {
         let redo_start = control_file.get_redo_start();
         let mut wal = BackupWal::new(directory, &control_file);
         let (mut end, mut is_consistent) = (redo_start, false);
+        let mut summary = WalSummary::default();
         while let Some((start, batch)) = wal.read_batch()? {
+            summary.add_batch(start, &batch);
+            summary.check_completeness()?;
             pages.add_batch(start, &batch)?;
             end = start + batch.len() as u64;
             is_consistent |= match consistent_position {
@@ -106,9 +109,9 @@ fn check_version(directory: &Path) -> Result<()> {
         refuse!("{} has no PG_VERSION: expected a plain-format base backup", directory.display());
     }
     match fs::read_to_string(&path).with_path(&path)?.trim() {
-        "18" => Ok(()),
+        MAJOR_VERSION => Ok(()),
         version => refuse!(
-            "the backup is from PostgreSQL {version}, but the only tested version is {TESTED_VERSION}"
+            "the backup is from PostgreSQL {version}, but surgepage needs {MAJOR_VERSION}.x"
         ),
     }
 }

@@ -3,43 +3,69 @@
 use std::sync::Arc;
 
 use surgepage_format::Position;
+use tokio::sync::watch;
 
-use super::{NodeContext, wal_history};
+use super::progress::StartStep;
+use super::{NodeContext, Role, wal_history};
 use crate::control_file::ControlFile;
-use crate::error::Result;
+use crate::error::{Result, WithPath};
 use crate::log_reader::LogReader;
 use crate::wal_directory::WalDirectory;
-use crate::xlog_record::find_capacity_changes;
+use crate::xlog_record::WalSummary;
 
-/// The WAL that a node replays before it accepts connections.
-pub struct DownloadedWal {
-    /// The end of the last record.
-    pub end: Position,
-    /// The lowest settings with which a hot standby can replay it.
-    pub capacity_settings: [(&'static str, u32); 5],
+/// Writes the WAL that a node replays before it accepts connections to `pg_wal`.
+pub struct WalDownload<'a> {
+    context: &'a NodeContext,
+    progress: &'a watch::Sender<StartStep>,
+    directory: WalDirectory,
+    log: LogReader,
+    pub summary: WalSummary,
 }
 
-/// Writes the WAL from the segment of `redo_start` up to `target` to `pg_wal`.
-pub async fn download_wal(
-    context: &NodeContext,
-    redo_start: Position,
-    target: Position,
-) -> Result<DownloadedWal> {
-    wal_history::restore_segment_prefix(context, redo_start).await?;
-    let mut directory = WalDirectory::open_for_writing(&context.data_directory, context.identity);
-    let mut capacity_settings =
-        ControlFile::read(&context.data_directory)?.list_capacity_settings();
-    let mut log = LogReader::new(Some(&context.client), &context.store, redo_start);
-    // Part of a record could pass for all of it, since the rest of its file is zeros.
-    while let Some((start, wal)) = log.read_records_until(target, context.identity).await? {
-        for values in find_capacity_changes(start, &wal) {
-            for ((_, capacity), value) in capacity_settings.iter_mut().zip(values) {
-                *capacity = value.max(*capacity);
+impl<'a> WalDownload<'a> {
+    /// Starts at the segment of `redo_start`.
+    pub async fn start(
+        context: &'a NodeContext,
+        redo_start: Position,
+        progress: &'a watch::Sender<StartStep>,
+    ) -> Result<Self> {
+        wal_history::restore_segment_prefix(context, redo_start).await?;
+        let directory = WalDirectory::open_for_writing(&context.data_directory, context.identity);
+        let log = LogReader::new(Some(&context.client), &context.store, redo_start);
+        Ok(Self { context, progress, directory, log, summary: WalSummary::default() })
+    }
+
+    /// Downloads up to `end`, and no record that ends after `limit`. Returns the last record's end.
+    /// The download can continue only if it has not passed `limit`.
+    pub async fn download_wal(&mut self, end: Position, limit: Position) -> Result<Position> {
+        while self.log.get_position() < end {
+            self.progress
+                .send_replace(StartStep::DownloadingWal { position: self.log.get_position(), end });
+            // Part of a record could pass for all of it, since the rest of its file is zeros.
+            if let Some((start, wal)) =
+                self.log.read_records_until(limit, self.context.identity).await?
+            {
+                self.summary.add_batch(start, &wal);
+                self.directory.write_at(start, &wal)?;
             }
         }
-        directory.write_at(start, &wal)?;
+        Ok(self.log.get_record_end())
     }
-    Ok(DownloadedWal { end: log.get_record_end(), capacity_settings })
+
+    /// Returns the lowest capacity settings with which a node of `role` can replay the WAL.
+    pub fn list_minimum_settings(&self, role: Role) -> Result<[(&'static str, u32); 5]> {
+        let path = self.context.data_directory.join("pg_twophase");
+        let has_prepared_transaction =
+            self.summary.prepares_transaction || path.read_dir().with_path(&path)?.next().is_some();
+        let mut settings =
+            ControlFile::read(&self.context.data_directory)?.list_capacity_settings();
+        for ((name, minimum), value) in settings.iter_mut().zip(self.summary.capacity_changes) {
+            let is_needed = role != Role::Primary
+                || (*name == "max_prepared_transactions" && has_prepared_transaction);
+            *minimum = if is_needed { value.max(*minimum) } else { 0 };
+        }
+        Ok(settings)
+    }
 }
 
 /// Fills in the free space maps, whose size grows with the database, while PostgreSQL starts.

@@ -14,7 +14,9 @@ mod page_service;
 mod polling;
 mod postmaster;
 mod primary_lease;
+mod progress;
 mod promotion;
+mod promotion_check;
 mod publisher;
 mod service;
 mod slot_limits;
@@ -23,6 +25,7 @@ mod wal_history;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) use lease::watch_reader_xmin;
 use nix::sys::signal::Signal;
@@ -36,11 +39,13 @@ use surgepage_protocol::config::ClusterConfig;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 
+use self::catch_up::WalDownload;
 use self::directory::NodeDirectory;
 use self::durable_files::DurableFiles;
 use self::flusher::WalFlusher;
 use self::lease::ReaderLease;
 use self::postmaster::{Launcher, Postmaster};
+use self::progress::{StartStep, monitor_start};
 use self::publisher::Publisher;
 use self::service::Heartbeat;
 use self::slot_limits::SlotLimits;
@@ -73,6 +78,8 @@ pub struct NodeOptions {
     pub port: u16,
     /// Names and values of settings that override the configuration files.
     pub settings: Vec<(String, String)>,
+    /// How long the start may take. Without it, the start fails only if it stalls.
+    pub timeout: Option<Duration>,
 }
 
 /// What the agent's tasks share.
@@ -107,6 +114,19 @@ impl ComputeNode {
         config: &ClusterConfig,
         installation: &Installation,
         options: &NodeOptions,
+    ) -> Result<Self> {
+        let progress = watch::Sender::new(StartStep::RestoringFiles);
+        tokio::select! {
+            result = Self::run_start_steps(config, installation, options, &progress) => result,
+            error = monitor_start(&progress, options.timeout) => Err(error),
+        }
+    }
+
+    async fn run_start_steps(
+        config: &ClusterConfig,
+        installation: &Installation,
+        options: &NodeOptions,
+        progress: &watch::Sender<StartStep>,
     ) -> Result<Self> {
         let store = MetadataStore::open(config).await?;
         let directory = NodeDirectory::create(&options.directory, &installation.account)?;
@@ -152,6 +172,12 @@ impl ComputeNode {
         let client = context.client.clone();
         tasks.spawn(async move { Err(client.wait_for_epoch_end().await.into()) });
         tasks.spawn(catch_up::restore_free_space_maps(context.clone()));
+        let mut download = WalDownload::start(&context, snapshot.redo_start, progress).await?;
+        if options.role == Role::Primary {
+            download.download_wal(position, Position::MAX).await?;
+            download.summary.check_completeness()?;
+            progress.send_replace(StartStep::Fencing);
+        }
         let target = find_catch_up_target(&context, options.role).await?;
         if let Some(files) = snapshot.shutdown.filter(|_| options.role == Role::Primary) {
             files.restore(&context.store, &context.data_directory, target).await?;
@@ -161,10 +187,15 @@ impl ComputeNode {
             let lease = ReaderLease::acquire(&context.client, target).await?;
             tasks.spawn(lease.keep_renewed(context.clone(), feedback.subscribe()));
         }
-        let wal = catch_up::download_wal(&context, snapshot.redo_start, target).await?;
-        if options.role != Role::Primary {
-            launcher.raise_settings(wal.capacity_settings)?;
+        let start_position = download.download_wal(target, target).await?;
+        if options.role == Role::Primary {
+            download.summary.check_completeness()?;
         }
+        let capacity_settings = match download.list_minimum_settings(options.role)? {
+            minimums if minimums.iter().all(|(_, minimum)| *minimum == 0) => [0; 5],
+            minimums => launcher.raise_settings(minimums)?,
+        };
+        drop(download);
 
         tasks.spawn(page_service::serve_pages(page_listener, context.clone()));
         tasks.spawn(service::serve_library(library_listener, context.clone()));
@@ -182,6 +213,7 @@ impl ComputeNode {
             role: options.role,
             feedback: feedback.subscribe(),
             postmaster_id: postmaster.id,
+            capacity_settings,
         };
         tasks.spawn(promoter.serve_requests(promotion_listener));
         tasks.spawn(durable_files::save_edits(context.clone()));
@@ -191,14 +223,27 @@ impl ComputeNode {
         tasks.spawn(wal_history::restore_retained_segments(context.clone()));
         tasks.spawn(wal_history::pin_retained_wal(context.clone()));
 
-        let mut node = Self { postmaster, context, tasks, start_position: wal.end, directory };
-        node.wait_until_ready(options.role).await.map(|()| node)
+        let mut node = Self { postmaster, context, tasks, start_position, directory };
+        node.wait_until_ready(options.role, progress).await.map(|()| node)
     }
 
-    async fn wait_until_ready(&mut self, role: Role) -> Result<()> {
+    async fn wait_until_ready(
+        &mut self,
+        role: Role,
+        progress: &watch::Sender<StartStep>,
+    ) -> Result<()> {
         let phase = if role == Role::Primary { ServerPhase::Primary } else { ServerPhase::Standby };
         let wait_for_server = async {
-            self.postmaster.wait_until_ready(&self.directory.data_directory).await?;
+            let (mut heartbeats, end) = (self.context.heartbeat.subscribe(), self.start_position);
+            loop {
+                let position = heartbeats.borrow().replayed.min(end);
+                progress.send_replace(StartStep::ReplayingWal { position, end });
+                tokio::select! {
+                    result = self.postmaster.wait_until_ready(&self.context.data_directory) => break result?,
+                    _ = heartbeats.changed() => {}
+                }
+            }
+            progress.send_replace(StartStep::RestoringRetainedWal);
             tokio::select! {
                 result = wal_history::wait_for_retained_segments(&self.context, phase) => result,
                 result = self.postmaster.wait_for_exit() => result,

@@ -114,15 +114,22 @@ impl Launcher {
         Ok(())
     }
 
-    /// Raises each of the settings in `minimums` that is configured lower.
-    pub fn raise_settings(&mut self, minimums: [(&str, u32); 5]) -> Result<()> {
+    /// Raises each of the settings in `minimums` that is configured lower, and returns their values.
+    pub fn raise_settings(&mut self, minimums: [(&str, u32); 5]) -> Result<[u32; 5]> {
         let values = self.query_settings(minimums.map(|(name, _)| name));
-        for ((name, minimum), value) in minimums.into_iter().zip(values) {
-            if value?.parse().is_ok_and(|value: u32| value < minimum) {
+        let mut results = [0; 5];
+        for (((name, minimum), value), result) in minimums.into_iter().zip(values).zip(&mut results)
+        {
+            let value: u32 = value?.parse().map_err(std::io::Error::other)?;
+            if value < minimum {
+                tracing::warn!(
+                    "raising {name} from {value} to {minimum} to replay the primary's WAL"
+                );
                 self.settings.push(format!("{name}={minimum}"));
             }
+            *result = value.max(minimum);
         }
-        Ok(())
+        Ok(results)
     }
 
     pub fn spawn_postmaster(
@@ -215,6 +222,13 @@ fn list_settings(directory: &NodeDirectory, options: &NodeOptions) -> Result<Vec
     Ok(settings)
 }
 
+/// Returns whether the server in `data_directory` accepts connections.
+pub fn is_postmaster_ready(data_directory: &Path) -> bool {
+    const STATUS_LINE_INDEX: usize = 7;
+    let text = std::fs::read_to_string(data_directory.join("postmaster.pid")).unwrap_or_default();
+    text.lines().nth(STATUS_LINE_INDEX).is_some_and(|line| line.starts_with("ready"))
+}
+
 /// PostgreSQL's parent process. Dropping it stops the server without a checkpoint.
 pub struct Postmaster {
     child: Child,
@@ -230,14 +244,11 @@ impl Postmaster {
     }
 
     pub async fn wait_until_ready(&mut self, data_directory: &Path) -> Result<()> {
-        const STATUS_LINE_INDEX: usize = 7;
         loop {
             if let Some(status) = self.child.try_wait()? {
                 return Err(ComputeError::PostgresExited(status));
             }
-            let text =
-                std::fs::read_to_string(data_directory.join("postmaster.pid")).unwrap_or_default();
-            if text.lines().nth(STATUS_LINE_INDEX).is_some_and(|line| line.starts_with("ready")) {
+            if is_postmaster_ready(data_directory) {
                 return Ok(());
             }
             tokio::time::sleep(Duration::from_millis(5)).await;

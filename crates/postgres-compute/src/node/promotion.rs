@@ -1,4 +1,4 @@
-//! Turns a read node into the primary: fence the old writer, replay all its WAL, end recovery.
+//! Turns a read node into the primary: catch up, fence the old writer, replay the rest, end recovery.
 //!
 //! A request is one byte on the node's promotion socket, and the reply is a JSON result.
 
@@ -16,6 +16,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 
 use super::directory::DATA_DIRECTORY_NAME;
+use super::promotion_check::prepare_promotion;
 use super::{NodeContext, Role, durable_files, wal_history};
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, WithPath, refuse};
@@ -47,6 +48,8 @@ pub struct Promoter {
     pub role: Role,
     pub feedback: watch::Receiver<Feedback>,
     pub postmaster_id: Pid,
+    /// A read node's values, in the control file's order.
+    pub capacity_settings: [u32; 5],
 }
 
 impl Promoter {
@@ -68,6 +71,10 @@ impl Promoter {
             Role::Primary => refuse!("the node is already the primary"),
             Role::FixedPosition(_) => refuse!("a node at a fixed LSN cannot be promoted"),
         }
+        let _promotion = match prepare_promotion(&self.context, self.capacity_settings).await {
+            Ok(promotion) => promotion,
+            Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
+        };
         let log_end = durable_files::take_over(&self.context).await?;
         // The postmaster reloads the configuration before it handles the promotion.
         kill(self.postmaster_id, Signal::SIGHUP).map_err(io::Error::from)?;
@@ -75,6 +82,12 @@ impl Promoter {
             .wait_for(|feedback| feedback.flushed >= log_end)
             .await
             .map_err(io::Error::other)?;
+        // PostgreSQL removes this file only if it starts a new timeline.
+        let standby_path = self.context.data_directory.join("standby.signal");
+        std::fs::remove_file(&standby_path).or_else(|error| match error.kind() {
+            io::ErrorKind::NotFound => Ok(()),
+            _ => Err(error).with_path(&standby_path),
+        })?;
         // As with `pg_ctl promote`, PostgreSQL first replays all the WAL that it has received.
         let signal_path = self.context.data_directory.join("promote");
         std::fs::File::create_new(&signal_path).with_path(&signal_path)?;

@@ -10,6 +10,7 @@ use surgepage_postgres_process::TESTED_VERSION;
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use super::wire::{MessageStream, get_timestamp};
 use crate::error::{ComputeError, Result};
@@ -20,6 +21,8 @@ const MAX_UNREPLAYED_BYTES: u64 = 256 << 20;
 /// Batches that have already arrived are joined into one write of about this size.
 const WRITE_BYTES: usize = 256 << 10;
 const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// With `wal_receiver_status_interval = 0`, a receiver reports only on request.
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the WAL receiver has reported.
 #[derive(Clone, Copy, Default)]
@@ -86,9 +89,11 @@ impl WalSender {
     ) -> Result<()> {
         // Replay needs all of a large record, whatever its size.
         let mut record_end = Position(0);
+        let mut request_time = Instant::now();
         loop {
             let has_room =
                 record_end.bytes_since(feedback.borrow().replayed) < MAX_UNREPLAYED_BYTES;
+            let interval = if has_room { STATUS_INTERVAL } else { REPLAY_POLL_INTERVAL };
             tokio::select! {
                 // Reading first keeps the receiver from blocking on its replies.
                 biased;
@@ -96,6 +101,12 @@ impl WalSender {
                     (b'd', body) => record_feedback(body, feedback)?,
                     _ => return Ok(()),
                 },
+                () = sleep_until(request_time + interval) => {
+                    // A keepalive that requests a reply.
+                    self.stream.queue_copy_data(b'k', &[self.position.0, get_timestamp()], &[1]);
+                    self.stream.flush().await?;
+                    request_time = Instant::now();
+                }
                 wal = log.read_wal(), if has_room => {
                     let mut wal = Vec::from(wal?);
                     while wal.len() < WRITE_BYTES
@@ -105,11 +116,6 @@ impl WalSender {
                     }
                     record_end = log.get_record_end();
                     self.send_wal(&wal).await?;
-                }
-                () = tokio::time::sleep(REPLAY_POLL_INTERVAL), if !has_room => {
-                    // A keepalive that requests a reply.
-                    self.stream.queue_copy_data(b'k', &[self.position.0, get_timestamp()], &[1]);
-                    self.stream.flush().await?;
                 }
             }
         }

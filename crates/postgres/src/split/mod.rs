@@ -1,7 +1,7 @@
 //! Splits a batch of WAL into per-page payloads and truncations.
 //!
-//! A record is refused here only if no page could be marked as failed in its place: its effect on
-//! pages is unknown, or it copies files that the WAL does not hold.
+//! A refused record stops the log and a streamed primary's synchronous commits. So a record is
+//! refused only if pages that it does not identify could be wrong after it.
 
 mod storage;
 mod visibility;
@@ -29,17 +29,10 @@ const WAL_LEVEL_OFFSET: usize = 20;
 enum SplitError {
     #[error(transparent)]
     Invalid(#[from] InvalidField),
-    #[error("custom resource manager {0} cannot be replayed; remove the extension that uses it")]
-    CustomManager(u8),
     #[error("record type {0} names pages, which it does not in PostgreSQL 18")]
     UnknownType(RecordType),
     #[error("wal_level = minimal omits page changes; set wal_level to replica or logical")]
     MinimalWalLevel,
-    #[error(
-        "database {0} is copied without WAL, by CREATE DATABASE with STRATEGY FILE_COPY or by \
-         ALTER DATABASE SET TABLESPACE; import a new base backup"
-    )]
-    FileCopy(u32),
 }
 
 impl SplitError {
@@ -122,11 +115,9 @@ fn split_record(bytes: &[u8], output: &mut Output) -> Result<(), SplitError> {
     let mut blocks = BlockList::new();
     let record = Record::decode(bytes, &mut blocks)?;
     let record_type = record.record_type;
-    if record_type.changes_pages() {
+    // The redo of a custom record fails, which marks its pages.
+    if record_type.changes_pages() || !record_type.is_built_in() {
         return Ok(split_blocks(&record, output)?);
-    }
-    if !record_type.is_built_in() {
-        return Err(SplitError::CustomManager(record_type.manager));
     }
     if !record.blocks.is_empty() {
         return Err(SplitError::UnknownType(record_type));
@@ -136,7 +127,7 @@ fn split_record(bytes: &[u8], output: &mut Output) -> Result<(), SplitError> {
     {
         return Err(SplitError::MinimalWalLevel);
     }
-    storage::split_file_changes(&record, output)
+    Ok(storage::split_file_changes(&record, output)?)
 }
 
 /// Does what [`split_blocks`] does, at about half the cost, if `bytes` are a heap or B-tree record

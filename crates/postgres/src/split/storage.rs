@@ -2,7 +2,7 @@
 
 use surgepage_format::Truncation;
 
-use super::{Output, SplitError, visibility};
+use super::{Output, visibility};
 use crate::bytes::{Cursor, Result};
 use crate::wal::transaction::{ABORT, ABORT_PREPARED, COMMIT, COMMIT_PREPARED};
 use crate::wal::{Record, manager, take_relation};
@@ -26,10 +26,7 @@ const TRUNCATES_FREE_SPACE_MAP: u32 = 0x4;
 const FREE_SPACE_MAP_FANOUT: u32 = 4069;
 
 #[inline(always)]
-pub(super) fn split_file_changes(
-    record: &Record,
-    output: &mut Output,
-) -> std::result::Result<(), SplitError> {
+pub(super) fn split_file_changes(record: &Record, output: &mut Output) -> Result {
     let mut cursor = Cursor(record.main_data);
     match (record.record_type.manager, record.record_type.opcode) {
         (manager::TRANSACTION, COMMIT | ABORT | COMMIT_PREPARED | ABORT_PREPARED)
@@ -40,8 +37,9 @@ pub(super) fn split_file_changes(
         (manager::STORAGE, CREATE_FORK) => create_fork(cursor, output)?,
         (manager::STORAGE, TRUNCATE) => truncate_relation(cursor, output)?,
         (manager::DATABASE, DROP_DATABASE) => drop_database(cursor, output)?,
+        // The pages of the copy are absent. Compute nodes refuse to open that database.
         (manager::DATABASE, COPY_DATABASE_FILES) => {
-            return Err(SplitError::FileCopy(cursor.take_u32()?));
+            clear_directory(cursor.take_u32()?, cursor.take_u32()?, output);
         }
         _ => {}
     }
@@ -93,12 +91,15 @@ fn drop_relations(mut cursor: Cursor, output: &mut Output) -> Result {
 fn drop_database(mut cursor: Cursor, output: &mut Output) -> Result {
     let database = cursor.take_u32()?;
     for _ in 0..cursor.take_u32()? {
-        let tablespace = cursor.take_u32()?;
-        let first = RelationFile { tablespace, database, relation: 0, fork: Fork::Main };
-        let last = RelationFile { relation: u32::MAX, fork: Fork::Init, ..first };
-        output.truncate_files(first, last, 0);
+        clear_directory(database, cursor.take_u32()?, output);
     }
     Ok(())
+}
+
+fn clear_directory(database: u32, tablespace: u32, output: &mut Output) {
+    let first = RelationFile { tablespace, database, relation: 0, fork: Fork::Main };
+    let last = RelationFile { relation: u32::MAX, fork: Fork::Init, ..first };
+    output.truncate_files(first, last, 0);
 }
 
 fn truncate_relation(mut cursor: Cursor, output: &mut Output) -> Result {

@@ -20,6 +20,7 @@ struct CutState {
     position: Position,
     last_record_start: Option<Position>,
     last_identifying_record: Option<Position>,
+    last_unsupported_record: Option<Position>,
     /// Whether zeros from `position` to the end of its segment are padding.
     allows_padding: bool,
 }
@@ -32,6 +33,7 @@ impl WalCutter {
             position: start,
             last_record_start: None,
             last_identifying_record: None,
+            last_unsupported_record: None,
             allows_padding,
         };
         Self { identity, state, scratch: Vec::new() }
@@ -46,6 +48,12 @@ impl WalCutter {
     /// write: the end of a transaction or a checkpoint, which have timestamps, or a backup's end.
     pub fn get_last_identifying_record(&self) -> Option<Position> {
         self.state.last_identifying_record
+    }
+
+    /// Returns the start of the last cut record whose effect page servers cannot reproduce: a copy
+    /// of a database's files, or a record of a custom resource manager.
+    pub fn get_last_unsupported_record(&self) -> Option<Position> {
+        self.state.last_unsupported_record
     }
 
     /// Frees the buffer that joins records, which has the size of the largest one so far.
@@ -95,6 +103,9 @@ impl WalCutter {
                 let record_type = RecordType::from_record(bytes);
                 if record_type.is_identifying() {
                     state.last_identifying_record = Some(start);
+                }
+                if !record_type.is_built_in() || record_type == RecordType::COPY_DATABASE_FILES {
+                    state.last_unsupported_record = Some(start);
                 }
                 state.allows_padding = record_type == RecordType::SEGMENT_SWITCH;
                 let bytes_to_page_end = reader.get_position().0.wrapping_neg() % WAL_PAGE_BYTES;

@@ -92,6 +92,12 @@ impl RecordType {
     pub const BACKUP_END: Self = Self { manager: manager::XLOG, opcode: 5 };
     /// The record of a change to a setting that standbys depend on.
     pub const PARAMETER_CHANGE: Self = Self { manager: manager::XLOG, opcode: 6 };
+    /// The record of `PREPARE TRANSACTION`.
+    pub const PREPARE_TRANSACTION: Self = Self { manager: manager::TRANSACTION, opcode: 1 };
+    /// The record of a copy of a database's directory, whose pages are not in the WAL.
+    pub const COPY_DATABASE_FILES: Self = Self { manager: manager::DATABASE, opcode: 0 };
+    /// The record that removes a database's directories.
+    pub const DROP_DATABASE: Self = Self { manager: manager::DATABASE, opcode: 2 };
     /// The page image that precedes a change of hint bits.
     pub(crate) const HINT_IMAGE: Self = Self { manager: manager::XLOG, opcode: 10 };
 

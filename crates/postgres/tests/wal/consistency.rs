@@ -15,7 +15,6 @@ use surgepage_postgres_process::{Endpoint, Installation};
 use crate::mask::{clear_tuples_deleted_flag, lacks_tuples_deleted_flag, mask_page};
 use crate::recording::{self, Recording, describe_difference};
 
-const COPY_DATABASE: RecordType = RecordType { manager: 4, opcode: 0 };
 const GIST_DELETE: RecordType = RecordType { manager: 14, opcode: 1 };
 
 /// PostgreSQL's `gistRedoDeleteRecord` sets `F_TUPLES_DELETED`, but `gistprunepage` on the primary
@@ -27,7 +26,7 @@ fn reset_tuples_deleted_flag(page: &mut Page, primary_page: &Page) -> Result<()>
     Ok(())
 }
 
-/// Does the regression suite's ALTER DATABASE SET TABLESPACE, which the record format refuses.
+/// Does the regression suite's ALTER DATABASE SET TABLESPACE, whose pages are not in the WAL.
 fn copy_database(database: &mut PageSet, main_data: &[u8]) {
     let oids: Vec<_> = main_data.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
     let copies = database.pages.iter().filter_map(|(page_id, page)| {
@@ -65,11 +64,9 @@ impl Coverage {
         let mut blocks = BlockList::new();
         let record = Record::decode(bytes, &mut blocks)?;
         self.record_count += 1;
-        match database.apply_batch(start, batch) {
-            Err(_) if record.record_type == COPY_DATABASE => {
-                copy_database(database, record.main_data)
-            }
-            result => result?,
+        database.apply_batch(start, batch)?;
+        if record.record_type == RecordType::COPY_DATABASE_FILES {
+            copy_database(database, record.main_data);
         }
         for block in record.blocks {
             let Some(image) = block.image else { continue };

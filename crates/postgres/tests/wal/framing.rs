@@ -175,15 +175,13 @@ fn refuses_another_system_timeline_or_version() {
 
 #[test]
 fn names_operations_that_cannot_be_replayed() {
-    for (manager, info, expected) in [
-        (140, 0, "custom resource manager 140"),
-        (4, 0, "FILE_COPY"),
-        (0, 0x60, "wal_level = minimal"),
-    ] {
-        let mut builder = WalBuilder::new();
-        builder.push_main_data(manager, info, &[0; 28]);
-        assert!(builder.get_refusal().contains(expected), "{}", builder.get_refusal());
-    }
+    let mut builder = WalBuilder::new();
+    builder.push_main_data(0, 0x60, &[0; 28]);
+    assert!(builder.get_refusal().contains("wal_level = minimal"), "{}", builder.get_refusal());
+    let mut builder = WalBuilder::new();
+    builder.push_page_record(140, 0, 4, &[0]);
+    let error = PageSet::default().apply_batch(START, &builder.bytes).unwrap_err().to_string();
+    assert!(error.starts_with("redo of custom/0x00"), "{error}");
     let mut builder = WalBuilder::new();
     builder.push_page_record(11, 0xf0, 1, &[0]);
     assert!(builder.get_refusal().contains("Btree/0xf0"));

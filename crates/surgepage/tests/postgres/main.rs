@@ -1,5 +1,7 @@
 //! Runs PostgreSQL against a real local cluster.
 
+mod backup;
+mod cancellation;
 mod epochs;
 mod faults;
 mod harness;
@@ -11,7 +13,12 @@ mod primary;
 mod promises;
 mod read_node;
 mod retention;
+mod settings;
 mod stream;
+mod stream_connection;
 mod stream_continuity;
 mod suites;
+mod takeover;
+mod unsupported_wal;
+mod visibility_map;
 mod wal_consumers;

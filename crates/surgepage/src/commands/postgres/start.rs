@@ -39,20 +39,25 @@ pub struct Arguments {
     /// A PostgreSQL setting for this node; may be repeated
     #[arg(long = "set", short = 'c', value_name = "NAME=VALUE", value_parser = parse_setting)]
     settings: Vec<(String, String)>,
+    /// How long the start may take; by default it fails after a minute without progress
+    #[arg(long, value_name = "DURATION")]
+    timeout: Option<humantime::Duration>,
     #[command(flatten)]
     output: OutputArguments,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { cluster, directory, read_node, lsn, listen, port, settings, output } =
+    let Arguments { cluster, directory, read_node, lsn, listen, port, settings, timeout, output } =
         arguments;
     let (role, role_name) = match (lsn, read_node) {
         (Some(Lsn(position)), _) => (Role::FixedPosition(position), "fixed-LSN node"),
         (None, true) => (Role::ReadNode, "read node"),
         (None, false) => (Role::Primary, "primary"),
     };
-    let options = NodeOptions { directory, role, listen_addresses: listen, port, settings };
+    let timeout = timeout.map(Into::into);
+    let options =
+        NodeOptions { directory, role, listen_addresses: listen, port, settings, timeout };
     let (config, installation) = (cluster.load_config()?, Installation::find()?);
     let mut wait_for_signal = super::catch_stop_signals()?;
     let mut node = tokio::select! {

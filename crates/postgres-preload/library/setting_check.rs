@@ -6,8 +6,8 @@
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::sync::OnceLock;
 
-use super::report::{ERRCODE_FEATURE_NOT_SUPPORTED, convert_text, log_warning, raise_error};
 use crate::postgres::{self, Opaque};
+use crate::report::{ERRCODE_FEATURE_NOT_SUPPORTED, convert_text, log_warning, raise_error};
 use crate::settings::{RESTRICTED_SETTINGS, Restriction, names_only_the_cluster};
 
 const PGC_POSTMASTER: c_int = 1;

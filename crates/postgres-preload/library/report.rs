@@ -1,9 +1,9 @@
 //! Converts text from PostgreSQL, and reports errors and warnings through it.
 
 use std::ffi::{CStr, c_char, c_int};
-use std::ptr::null;
+use std::ptr::{null, null_mut};
 
-use crate::postgres;
+use crate::postgres::{self, Opaque};
 
 pub const ERRCODE_FEATURE_NOT_SUPPORTED: c_int = 1088;
 
@@ -37,6 +37,42 @@ fn report_message(level: c_int, message: String) {
             postgres::errmsg_internal(c"%.*s".as_ptr(), message.len() as c_int, message.as_ptr());
             drop(message);
             postgres::errfinish(c"surgepage".as_ptr(), 0, c"report_message".as_ptr());
+        }
+    }
+}
+
+/// `ErrorContextCallback`. PostgreSQL calls it before it reports a message.
+#[repr(C)]
+pub struct ErrorContext {
+    previous: *mut Self,
+    callback: unsafe extern "C" fn(Opaque),
+    argument: Opaque,
+}
+
+unsafe extern "C" {
+    static mut error_context_stack: *mut ErrorContext;
+}
+
+impl ErrorContext {
+    pub const fn new(callback: unsafe extern "C" fn(Opaque)) -> Self {
+        Self { previous: null_mut(), callback, argument: null_mut() }
+    }
+
+    /// Puts `context` on the stack, unless it is there. It stays until the next error, or until
+    /// PostgreSQL pops the entry below it.
+    ///
+    /// # Safety
+    /// `context` must be a static.
+    pub unsafe fn push(context: *mut Self) {
+        // SAFETY: the stack is private to this process, and each of its entries is live.
+        unsafe {
+            let mut entry = error_context_stack;
+            while !entry.is_null() && entry != context {
+                entry = (*entry).previous;
+            }
+            if entry.is_null() {
+                (*context).previous = (&raw mut error_context_stack).replace(context);
+            }
         }
     }
 }

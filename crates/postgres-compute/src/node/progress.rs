@@ -1,0 +1,78 @@
+//! Reports the progress of a node's start, and ends a start that takes too long.
+
+use std::fmt;
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_postgres::Lsn;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::error::ComputeError;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// Without a timeout from the user, how long a step with a position may fail to advance it.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What a starting node is doing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StartStep {
+    RestoringFiles,
+    Fencing,
+    DownloadingWal { position: Position, end: Position },
+    ReplayingWal { position: Position, end: Position },
+    RestoringRetainedWal,
+}
+
+impl fmt::Display for StartStep {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self::RestoringFiles => write!(formatter, "reaching the cluster and restoring files"),
+            Self::Fencing => write!(formatter, "fencing the previous primary"),
+            Self::DownloadingWal { position, end } => {
+                write!(formatter, "downloading WAL, at {} of {}", Lsn(position), Lsn(end))
+            }
+            Self::ReplayingWal { position, end } if position < end => {
+                write!(formatter, "replaying WAL, at {} of {}", Lsn(position), Lsn(end))
+            }
+            Self::ReplayingWal { .. } => write!(
+                formatter,
+                "waiting for PostgreSQL to open: a primary must save a checkpoint, and a read node \
+                 waits for the primary's transactions that have over 64 subtransactions"
+            ),
+            Self::RestoringRetainedWal => write!(formatter, "restoring the WAL that slots retain"),
+        }
+    }
+}
+
+/// Logs `progress` until the start has taken `timeout` or, without one, has stalled.
+pub async fn monitor_start(
+    progress: &watch::Sender<StartStep>,
+    timeout: Option<Duration>,
+) -> ComputeError {
+    let start_time = Instant::now();
+    let (mut step, mut change_time, mut report_time) = (*progress.borrow(), start_time, start_time);
+    loop {
+        sleep(POLL_INTERVAL).await;
+        if step != *progress.borrow() {
+            (step, change_time) = (*progress.borrow(), Instant::now());
+        }
+        if report_time.elapsed() >= REPORT_INTERVAL {
+            tracing::info!("the node is {step}");
+            report_time = Instant::now();
+        }
+        let has_position =
+            matches!(step, StartStep::DownloadingWal { .. } | StartStep::ReplayingWal { .. });
+        let failure = match timeout {
+            Some(timeout) if start_time.elapsed() >= timeout => {
+                format!("did not start within {timeout:?}")
+            }
+            None if has_position && change_time.elapsed() >= STALL_TIMEOUT => {
+                format!("made no progress for {STALL_TIMEOUT:?}")
+            }
+            _ => continue,
+        };
+        return ComputeError::Refused(format!("the node {failure} (see --timeout); it was {step}"));
+    }
+}

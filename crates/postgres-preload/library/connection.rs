@@ -1,0 +1,30 @@
+//! Prepares the process of each new connection.
+
+use std::ffi::c_int;
+use std::sync::OnceLock;
+
+use crate::postgres::Opaque;
+use crate::{backup, missing_database};
+
+type AuthenticationHook = Option<unsafe extern "C" fn(Opaque, c_int)>;
+
+unsafe extern "C" {
+    static mut ClientAuthentication_hook: AuthenticationHook;
+}
+
+static PREVIOUS_HOOK: OnceLock<AuthenticationHook> = OnceLock::new();
+
+pub fn install_connection_hook() {
+    // SAFETY: the postmaster has one thread, and this is how extensions install hooks.
+    let hook = unsafe { (&raw mut ClientAuthentication_hook).replace(Some(prepare_connection)) };
+    PREVIOUS_HOOK.get_or_init(|| hook);
+}
+
+unsafe extern "C" fn prepare_connection(port: Opaque, status: c_int) {
+    if let Some(Some(previous_hook)) = PREVIOUS_HOOK.get() {
+        // SAFETY: the arguments are forwarded unchanged.
+        unsafe { previous_hook(port, status) };
+    }
+    backup::allow_backup_from_initial_checkpoint();
+    missing_database::explain_connection_failure();
+}

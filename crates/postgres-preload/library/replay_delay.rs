@@ -1,0 +1,75 @@
+//! Removes every delay of replay while a promotion is pending, so that the node can catch up before
+//! it fences the primary. PostgreSQL does that only once a promotion is irreversible.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::path::Path;
+use std::sync::Once;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::libc;
+use crate::message::PENDING_PROMOTION_PATH;
+use crate::postgres::{self, Opaque};
+use crate::shared::get_shared_state;
+
+/// A real-time signal, which PostgreSQL does not use.
+const SIGNAL: c_int = 50;
+
+unsafe extern "C" {
+    static mut max_standby_archive_delay: c_int;
+    static mut max_standby_streaming_delay: c_int;
+    static mut recovery_min_apply_delay: c_int;
+
+    safe fn SetRecoveryPause(is_paused: bool);
+    safe fn WakeupRecovery();
+    fn SetLatch(latch: Opaque);
+    fn signal(signal: c_int, handler: extern "C" fn(c_int)) -> usize;
+}
+
+/// Runs in the startup process.
+pub fn register_startup_process() {
+    static REGISTRATION: Once = Once::new();
+    REGISTRATION.call_once(|| {
+        // SAFETY: the handler is async-signal-safe.
+        unsafe { signal(SIGNAL, update_delays) };
+        get_shared_state().startup_process_id.store(std::process::id(), SeqCst);
+    });
+}
+
+/// Runs periodically during recovery.
+pub fn apply_pending_promotion() {
+    let (shared, is_pending) = (get_shared_state(), Path::new(PENDING_PROMOTION_PATH).exists());
+    let was_pending = shared.is_promotion_pending.swap(is_pending, SeqCst);
+    if is_pending {
+        SetRecoveryPause(false);
+    }
+    let process_id = shared.startup_process_id.load(SeqCst);
+    if (is_pending || was_pending) && process_id != 0 {
+        libc::kill(process_id.cast_signed(), SIGNAL);
+    }
+}
+
+extern "C" fn update_delays(_signal: c_int) {
+    thread_local! {
+        static CONFIGURED_DELAYS: Cell<Option<[c_int; 3]>> = const { Cell::new(None) };
+    }
+    let delays = [
+        &raw mut max_standby_archive_delay,
+        &raw mut max_standby_streaming_delay,
+        &raw mut recovery_min_apply_delay,
+    ];
+    // SAFETY: the variables are private to this process, which reads them again after each wait.
+    // Setting a latch is async-signal-safe, but can change `errno`.
+    unsafe {
+        let errno = *libc::__errno_location();
+        let mut values =
+            CONFIGURED_DELAYS.take().unwrap_or(delays.map(|delay| delay.read_volatile()));
+        if get_shared_state().is_promotion_pending.load(SeqCst) {
+            CONFIGURED_DELAYS.set(Some(std::mem::take(&mut values)));
+        }
+        delays.into_iter().zip(values).for_each(|(delay, value)| delay.write_volatile(value));
+        WakeupRecovery();
+        SetLatch(postgres::MyLatch);
+        *libc::__errno_location() = errno;
+    }
+}

@@ -1,0 +1,103 @@
+//! WAL that page servers cannot replay never stops a streamed primary, and never gives wrong rows.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anyhow::Result;
+use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
+
+use crate::harness::{
+    ChildGuard, TestDatabase, assert_error_contains, run_amcheck, wait_until_true,
+};
+use crate::stream::create_stream_command;
+use crate::takeover::promote_node;
+
+/// An extension that registers resource manager 128, and whose `write_record` writes a record of it.
+const EXTENSION_SOURCE: &str = r#"
+struct { int sizes[6]; char abi[32]; char *module[2]; } magic = {{72, 1800, 100, 32, 64, 1}, "PostgreSQL"};
+void *Pg_magic_func(void) { return &magic; }
+void RegisterCustomRmgr(int, void *), XLogBeginInsert(void), XLogInsert(int, int);
+void _PG_init(void) { static void *manager[8] = {"example"}; RegisterCustomRmgr(128, manager); }
+int *pg_finfo_write_record(void) { static int version = 1; return &version; }
+long write_record(void) { XLogBeginInsert(); XLogInsert(128, 0); return 0; }
+"#;
+
+fn build_extension(directory: &Path) -> Result<String> {
+    std::fs::write(directory.join("example.c"), EXTENSION_SOURCE)?;
+    let arguments = ["-shared", "-fPIC", "example.c", "-o", "example.so"];
+    run_command(Command::new("cc").args(arguments).current_dir(directory))?;
+    Ok(directory.join("example.so").display().to_string())
+}
+
+fn start_stream(primary: &TemporaryServer) -> Result<(TestDatabase, ChildGuard)> {
+    let backup = primary.endpoint.take_base_backup(&["--create-slot", "--slot=surgepage"])?;
+    let database = TestDatabase::import(&backup, |_| {})?;
+    let mut command = create_stream_command(&database, &primary.endpoint);
+    Ok((database, ChildGuard::spawn(command.stderr(Stdio::null()))?))
+}
+
+/// Runs `script`, and waits for the confirmation that a synchronous commit would wait for.
+fn run_confirmed_sql(primary: &TemporaryServer, script: &str) -> Result<()> {
+    primary.endpoint.run_sql(script)?;
+    let lsn = primary.endpoint.run_sql("select pg_logical_emit_message(true, '', '')")?;
+    wait_until_true(
+        &primary.endpoint,
+        &format!("select flush_lsn >= '{lsn}' from pg_stat_replication"),
+    )
+}
+
+#[test]
+fn file_copy_on_a_streamed_primary_affects_only_the_copy() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let primary =
+        TemporaryServer::start_new(&installation, &["fsync = off", "full_page_writes = off"])?;
+    let (database, _stream) = start_stream(&primary)?;
+    let read_node = database.start_node(&["--read-node"])?;
+    run_confirmed_sql(&primary, "create database copied strategy file_copy")?;
+    read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+    assert!(read_node.endpoint.take_base_backup(&[]).is_err());
+    assert!(read_node.read_log().contains("copied_without_wal"));
+    run_confirmed_sql(
+        &primary,
+        "\\connect copied
+         create table u as select generate_series(1, 9000) n; vacuum analyze;
+         delete from u where n > 1; vacuum u;
+         \\connect postgres
+         create table t as select 1",
+    )?;
+    read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+    for node in [&read_node, &database.start_node(&["--read-node"])?] {
+        assert_eq!(node.endpoint.run_sql("select * from t")?, "1");
+        assert_error_contains(node.endpoint.run_sql("\\connect copied"), "FILE_COPY");
+    }
+    assert_error_contains(database.start_node(&[]), "FILE_COPY");
+    assert_error_contains(promote_node(&database, &read_node), "FILE_COPY");
+
+    run_confirmed_sql(&primary, "create database logged template copied; drop database copied")?;
+    promote_node(&database, &read_node)?;
+    let new_primary = database.start_node(&[])?;
+    assert_eq!(new_primary.endpoint.run_sql("\\connect logged\nselect * from u")?, "1");
+    run_amcheck(&new_primary.endpoint)
+}
+
+#[test]
+fn custom_resource_manager_is_refused_on_a_node_and_does_not_stop_a_stream() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut primary = TemporaryServer::create(&installation, &[])?;
+    let library = build_extension(primary.directory.path())?;
+    primary
+        .append_settings(&["fsync = off", &format!("shared_preload_libraries = '{library}'")])?;
+    primary.start()?;
+    let (database, _stream) = start_stream(&primary)?;
+    let result = database.start_node(&[&format!("-cshared_preload_libraries={library}")]);
+    assert_error_contains(result, "does not support the custom resource manager example");
+
+    run_confirmed_sql(
+        &primary,
+        &format!(
+            "create function write_record() returns void language c as '{library}'; select write_record()"
+        ),
+    )?;
+    assert_error_contains(database.start_node(&[]), "custom resource manager");
+    run_confirmed_sql(&primary, "create table is_not_fenced ()")
+}
