@@ -4,6 +4,7 @@
 //! each phase's load open loop, reads every page back, and passes the clients' history to the
 //! checker. `docs/workloads.md` describes the files that it reads and writes.
 
+mod archive_check;
 mod capture;
 mod cpus;
 pub mod demand;
@@ -11,7 +12,10 @@ mod demo;
 mod error;
 mod faults;
 mod file_layout;
+mod host;
+mod leases;
 mod load;
+mod memory_files;
 mod monitor;
 mod options;
 mod peers;

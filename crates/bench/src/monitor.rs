@@ -7,16 +7,18 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use serde::Serialize;
 use surgepage_client::{Client, ClientError};
-use surgepage_format::Position;
+use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_local_cluster::NodeId;
-use surgepage_protocol::WorkerId;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::overrides::ActiveOverrides;
 use surgepage_protocol::control::page_server::{GetServerStatus, ServerStatus, WorkerStatus};
 use surgepage_protocol::control::statistics::LatencyHistogram;
+use surgepage_protocol::{ServerId, WorkerId};
 use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use crate::compute_memory_limit;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -85,6 +87,12 @@ impl NodeStatus {
             (Counter::DiskWaits, _) => sum_workers(|worker| worker.reads.waits.disk),
             (Counter::CpuWaits, _) => sum_workers(|worker| worker.reads.waits.cpu),
             (Counter::StandbyLogBytes, _) => sum_workers(|worker| worker.standby_log_bytes),
+            (Counter::CacheMissReads, _) => sum_workers(|worker| worker.cache_miss_reads),
+            (Counter::DiskReadOperations, _) => sum_workers(|worker| worker.disk_read_count),
+            (Counter::DiskWriteOperations, _) => sum_workers(|worker| worker.disk_write_count),
+            (Counter::PollingSeconds, _) => {
+                self.get_workers().iter().map(|worker| worker.polling_seconds).sum()
+            }
             _ => 0.0,
         }
     }
@@ -104,9 +112,13 @@ pub(crate) enum Counter {
     DiskWaits,
     CpuWaits,
     StandbyLogBytes,
+    PollingSeconds,
+    CacheMissReads,
+    DiskReadOperations,
+    DiskWriteOperations,
 }
 
-const COUNTERS: [Counter; 11] = [
+const COUNTERS: [Counter; 15] = [
     Counter::PageServerCpuSeconds,
     Counter::LogServerCpuSeconds,
     Counter::PushbackSeconds,
@@ -118,6 +130,10 @@ const COUNTERS: [Counter; 11] = [
     Counter::DiskWaits,
     Counter::CpuWaits,
     Counter::StandbyLogBytes,
+    Counter::PollingSeconds,
+    Counter::CacheMissReads,
+    Counter::DiskReadOperations,
+    Counter::DiskWriteOperations,
 ];
 
 /// The cluster at one time.
@@ -130,6 +146,10 @@ pub(crate) struct Sample {
     pub server_latencies: LatencyHistogram,
     /// The largest of any worker.
     pub apply_lag_bytes: u64,
+    /// The sum over all workers.
+    pub pending_page_count: u64,
+    /// The sum over all workers.
+    pub disk_bytes: u64,
     /// The configured bound or its override, if the log has a leader.
     pub max_apply_lag_bytes: Option<u64>,
     /// The mean over all workers.
@@ -141,10 +161,11 @@ pub(crate) struct Sample {
     pub pushback_cause: Option<String>,
 }
 
-/// The peak memory of the page server that came nearest to its limit.
+/// The peak memory of a page server.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct MemoryUse {
     pub peak_bytes: u64,
+    /// What its largest amount of data permits, or its configured limit if that is lower.
     pub limit_bytes: u64,
 }
 
@@ -158,7 +179,7 @@ impl MemoryUse {
 #[derive(Debug, Default)]
 pub(crate) struct Observations {
     pub samples: Vec<Sample>,
-    pub memory: MemoryUse,
+    memory: BTreeMap<ServerId, MemoryUse>,
     /// JSON Lines.
     pub status_log: String,
     /// The latest status of each node that answers, and when it was requested.
@@ -187,13 +208,26 @@ impl Observations {
                 self.saved = self.saved.max(replica.saved);
             }
             NodeStatus::PageServer(server) => {
-                let peak_bytes = server.process.peak_memory_bytes;
-                let memory = MemoryUse { peak_bytes, limit_bytes: server.memory_limit_bytes };
-                if memory.get_ratio() >= self.memory.get_ratio() {
-                    self.memory = memory;
-                }
+                let page_count: u64 =
+                    server.workers.iter().map(|worker| worker.stored_page_count).sum();
+                let limit = compute_memory_limit(
+                    page_count * PAGE_SIZE as u64,
+                    server.workers.len() as u32,
+                );
+                let memory = self.memory.entry(server.id).or_default();
+                memory.peak_bytes = memory.peak_bytes.max(server.process.peak_memory_bytes);
+                memory.limit_bytes =
+                    memory.limit_bytes.max(limit.as_u64()).min(server.memory_limit_bytes);
             }
         }
+    }
+
+    /// Returns the memory of the page server that came nearest to its limit.
+    pub fn find_peak_memory(&self) -> MemoryUse {
+        let servers = self.memory.values().copied();
+        servers
+            .max_by(|left, right| left.get_ratio().total_cmp(&right.get_ratio()))
+            .unwrap_or_default()
     }
 
     fn list_workers(&self) -> impl Iterator<Item = &WorkerStatus> {
@@ -228,6 +262,8 @@ impl Observations {
             totals: self.totals,
             server_latencies: self.server_latencies,
             apply_lag_bytes: lags.max().unwrap_or(0),
+            pending_page_count: self.list_workers().map(|worker| worker.pending_page_count).sum(),
+            disk_bytes: self.list_workers().map(|worker| worker.disk_bytes).sum(),
             max_apply_lag_bytes,
             replay_budget: total_budget / self.list_workers().count().max(1) as f64,
             memory_bytes: memory_sizes.max().unwrap_or(0),
@@ -338,6 +374,10 @@ impl Monitor {
 
     pub fn find_leader(&self) -> Option<NodeId> {
         self.observations.borrow().find_leader().map(|leader| NodeId::LogReplica(leader.id))
+    }
+
+    pub fn get_total(&self, counter: Counter) -> f64 {
+        self.observations.borrow().totals[counter as usize]
     }
 
     pub fn get_latest_sample(&self) -> Option<Sample> {

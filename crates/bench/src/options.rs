@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use bytesize::ByteSize;
 use clap::value_parser;
 use serde::Serialize;
 use surgepage_checker::history::Part;
@@ -49,6 +50,9 @@ pub struct Options {
     /// Replays the PostgreSQL WAL that follows this base backup, in place of generated records
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     pub capture: Option<PathBuf>,
+    /// Applies all pending records after the last phase, and reports how long that takes
+    #[arg(long)]
+    pub drain: bool,
     /// The threads that generate load. The default follows the rates and the free CPUs
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub client_threads: Option<u16>,
@@ -72,10 +76,13 @@ pub struct Options {
     /// Where to create the cluster's temporary directory. The default is the output directory
     #[arg(long, value_name = "DIR", help_heading = LOCAL_CLUSTER, conflicts_with = "cluster")]
     pub data_dir: Option<PathBuf>,
-    /// The replay policy: feedback, eager, lazy, idle, age, fixed:SHARE or weighted
+    /// The replay policy: feedback, eager, lazy, idle, age[:FRACTION], fixed:SHARE or weighted
     #[arg(long, value_name = "P", default_value = "feedback", help_heading = LOCAL_CLUSTER)]
     #[arg(conflicts_with = "cluster")]
     pub policy: String,
+    /// Replaces the workload's max_apply_lag, at full scale
+    #[arg(long, value_name = "SIZE", help_heading = LOCAL_CLUSTER, conflicts_with = "cluster")]
+    pub max_apply_lag: Option<ByteSize>,
     /// The copies of each shard. The default is 2, or 1 with a single page server
     #[arg(long, value_name = "N", help_heading = LOCAL_CLUSTER, conflicts_with = "cluster")]
     pub copies: Option<u32>,

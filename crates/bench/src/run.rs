@@ -10,8 +10,9 @@ use surgepage_checker::generator::{Generator, GeneratorConfig};
 use surgepage_checker::history::{Header, History, Part, Settings};
 use surgepage_checker::{Verdict, check_history};
 use surgepage_client::Client;
-use surgepage_format::PageId;
+use surgepage_disk::Engine;
 use surgepage_format::native::{Operation, encode_record};
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::config::ClusterConfig;
 use tokio::signal::unix::{SignalKind, signal};
 use uuid::Uuid;
@@ -20,8 +21,8 @@ use crate::capture::Capture;
 use crate::cpus::{list_allowed_cpus, pin_thread};
 use crate::error::{IoContext, Result};
 use crate::faults::{Fault, FaultInjector, load_schedule};
-use crate::file_layout::allocate_store_files;
 use crate::load::{LoadPool, RunContext};
+use crate::memory_files::prepare_memory_files;
 use crate::monitor::{Monitor, Observations};
 use crate::peers::Peers;
 use crate::progress::Progress;
@@ -44,6 +45,7 @@ const LOCAL_FILE: u128 = 1;
 /// figures from the nodes' status and is not written. SIGINT and SIGTERM end the run cleanly.
 pub fn run_workload(binary: &Path, mut workload: Workload, options: &Options) -> Result<Report> {
     workload.seed = options.seed.unwrap_or(workload.seed);
+    workload.max_apply_lag = options.max_apply_lag.unwrap_or(workload.max_apply_lag);
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })
         .name_operation("raise the limit on open files")?;
@@ -83,6 +85,11 @@ struct Run<'a> {
 impl<'a> Run<'a> {
     /// Validates all input before anything starts.
     fn prepare(binary: &Path, mut workload: Workload, options: &'a Options) -> Result<Self> {
+        let mut phases = workload.phases.iter();
+        if options.capture.is_some() && phases.any(|phase| phase.read_after_write_fraction > 0.0) {
+            let reason = "read_after_write_fraction needs generated records, not --capture";
+            return Err(BenchError::Usage(reason.to_owned()));
+        }
         let capture = options.capture.as_ref().map(|path| Capture::load(path, &mut workload));
         let capture = capture.transpose()?.map(Arc::new);
         let allowed_cpus = list_allowed_cpus().name_operation("read the CPU affinity mask")?;
@@ -133,22 +140,20 @@ impl<'a> Run<'a> {
             ));
             processes.start_all()?;
             processes.wait_until_ready(START_TIMEOUT).await?;
-            if self.capture.is_none() {
-                allocate_store_files(
-                    directory.path(),
-                    &self.workload,
-                    &self.config,
-                    &self.allowed_cpus,
-                )
-                .await
-                .name_operation("allocate the page servers' files")?;
+            let is_in_memory = Engine::choose_for_directory(directory.path())
+                .name_operation("identify the file system")?
+                == Engine::Inline;
+            if is_in_memory && self.capture.is_none() {
+                self.progress.print_line("Writing through the files in memory");
+                prepare_memory_files(processes, &self.workload, &self.allowed_cpus).await?;
+                processes.wait_until_ready(START_TIMEOUT).await?;
             }
         }
         let mut peers =
             Peers::connect(machine, options.coordinator.as_deref(), self.config.cluster_id).await?;
         let client = Client::new(&self.config).name_operation("create a client")?;
-        let header = self.agree_on_header(&client, &mut peers).await?;
-        let recording = self.record_history(&client, &header, &mut peers);
+        let (header, log_start) = self.agree_on_header(&client, &mut peers).await?;
+        let recording = self.record_history(&client, &header, log_start, &mut peers);
         let (results, cluster) = match &self.local_cluster {
             None => recording.await?,
             Some(cluster) => tokio::select! {
@@ -158,14 +163,15 @@ impl<'a> Run<'a> {
         };
         self.local_cluster = None;
         let verdict = self.check_history(&mut peers).await?;
-        let StageResults { start, load, faults, unreadable_copies } = results;
+        let StageResults { start, load, faults, failures, host, archive, drain } = results;
         let loads = peers.exchange_large(load).await?.into_iter();
         let load = loads.fold(LoadStatistics::new(&self.workload), LoadStatistics::merge);
-        let mut node_failures = peers.exchange(unreadable_copies).await?.concat();
+        let mut node_failures = peers.exchange(failures).await?.concat();
         node_failures.sort();
         node_failures.dedup();
         let status_log = cluster.status_log.clone();
-        let measurements = Measurements { start, load, cluster, faults, node_failures };
+        let measurements =
+            Measurements { start, load, cluster, faults, node_failures, host, archive, drain };
         let report = measurements.build_report(
             &self.workload,
             &self.config,
@@ -181,8 +187,12 @@ impl<'a> Run<'a> {
         Ok(report)
     }
 
-    /// Returns the header of this machine's history files, with machine 0's file and log start.
-    async fn agree_on_header(&mut self, client: &Client, peers: &mut Peers) -> Result<Header> {
+    /// Returns the header of this machine's history files, and machine 0's log start.
+    async fn agree_on_header(
+        &mut self,
+        client: &Client,
+        peers: &mut Peers,
+    ) -> Result<(Header, Position)> {
         let (workload, is_local) = (&self.workload, self.local_cluster.is_some());
         let log_start = client.with_timeout(START_TIMEOUT / 4).get_saved_position().await?.0;
         let file = if is_local { LOCAL_FILE } else { Uuid::new_v4().as_u128() };
@@ -194,7 +204,7 @@ impl<'a> Run<'a> {
             )));
         }
         self.created_file = (!is_local && self.options.get_machine().index == 0).then_some(file);
-        Ok(Header {
+        let header = Header {
             generator: GeneratorConfig {
                 seed: workload.seed,
                 file,
@@ -211,7 +221,8 @@ impl<'a> Run<'a> {
                 ),
             },
             read_back_part: self.options.get_machine(),
-        })
+        };
+        Ok((header, Position(log_start)))
     }
 
     fn get_history_path(&self, event_kind: &str, machine_index: u32) -> PathBuf {
@@ -222,6 +233,7 @@ impl<'a> Run<'a> {
         &self,
         client: &Client,
         header: &Header,
+        log_start: Position,
         peers: &mut Peers,
     ) -> Result<(StageResults, Observations)> {
         let (machine, progress) = (self.options.get_machine(), &self.progress);
@@ -232,6 +244,7 @@ impl<'a> Run<'a> {
             capture: self.capture.clone(),
             machine,
             epoch: Instant::now(),
+            lease_positions: self.workload.phases.iter().map(|_| u64::MAX.into()).collect(),
         });
         // Other machines get the appends without this machine's share of the read-back.
         let settings = Settings { has_read_back: false, ..header.settings };
@@ -252,8 +265,19 @@ impl<'a> Run<'a> {
             node_locks: Default::default(),
         };
         let is_only_writer = header.settings.log_start.is_some();
-        let stages =
-            Stages { run, client, pool, monitor: &monitor, injector, progress, is_only_writer };
+        let stages = Stages {
+            run,
+            client,
+            pool,
+            monitor: &monitor,
+            injector,
+            progress,
+            is_only_writer,
+            options: self.options,
+            log_start,
+            allowed_cpus: &self.allowed_cpus,
+            data_directory: self.local_cluster.as_ref().map(|cluster| cluster.directory.path()),
+        };
         let results = monitor.poll_during(stages.run_all(peers)).await?;
         appends.finish()?;
         reads.finish()?;

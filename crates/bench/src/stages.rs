@@ -3,6 +3,7 @@
 //! Every client machine runs the same stages. Only machine 0 has nodes to monitor and faults.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use surgepage_checker::generator::IMAGE_RECORD_BYTES;
@@ -12,18 +13,21 @@ use surgepage_protocol::NodeId;
 use surgepage_protocol::control::overrides::{ChangeOverrides, Override, TimedOverride};
 use tokio::time::sleep;
 
-use crate::BenchError;
-use crate::error::Result;
+use crate::archive_check::{ARCHIVE_TIMEOUT, check_restored_sample, wait_until_archived};
+use crate::error::{IoContext, Result};
 use crate::faults::FaultInjector;
+use crate::host::{HostMeasurements, measure_host};
+use crate::leases::{hold_lease_during, hold_phase_leases};
 use crate::load::phases::{connect_clients, run_phases};
 use crate::load::preload::preload_pages;
 use crate::load::read_back::read_all_copies;
 use crate::load::{LoadPool, RunContext};
-use crate::monitor::Monitor;
+use crate::monitor::{Counter, Monitor};
 use crate::peers::Peers;
 use crate::progress::Progress;
-use crate::report::{FaultReport, READ_P99_LIMIT_MS};
+use crate::report::{ArchiveReport, DrainReport, FaultReport, READ_P99_LIMIT_MS};
 use crate::statistics::LoadStatistics;
+use crate::{BenchError, Options};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -45,6 +49,12 @@ pub(crate) struct Stages<'a> {
     pub progress: &'a Progress,
     /// Whether the run is the cluster's only writer.
     pub is_only_writer: bool,
+    pub options: &'a Options,
+    /// The end of the log before the run.
+    pub log_start: Position,
+    pub allowed_cpus: &'a [usize],
+    /// The directory of the local cluster.
+    pub data_directory: Option<&'a Path>,
 }
 
 /// What this machine's stages measured.
@@ -53,30 +63,35 @@ pub(crate) struct StageResults {
     pub start: Instant,
     pub load: LoadStatistics,
     pub faults: Vec<FaultReport>,
-    pub unreadable_copies: Vec<String>,
+    /// The failed leases and the unreadable copies.
+    pub failures: Vec<String>,
+    pub host: HostMeasurements,
+    pub archive: Option<ArchiveReport>,
+    pub drain: Option<DrainReport>,
 }
 
 impl Stages<'_> {
     pub async fn run_all(&self, peers: &mut Peers) -> Result<StageResults> {
-        self.drain_backlog_during(self.preload(peers)).await?;
+        if self.run.machine.index == 0 && self.is_only_writer {
+            self.drain_backlog_during(self.preload(peers)).await?;
+        } else {
+            self.preload(peers).await?;
+        }
         self.pool.run_step(connect_clients).await?;
         peers.exchange(()).await?;
         let start = Instant::now() + START_DELAY;
-        let (load, fill_offset, faults) =
+        let (mut results, fill_offset) =
             self.monitor.sample_during(start, self.offer_load(start)).await?;
         let describe = || "waiting for shards to move".to_owned();
         self.progress.show_during(self.injector.wait_for_shard_moves(), describe).await;
         let fill_offset = peers.exchange(fill_offset).await?.into_iter().fold(0, u64::max);
-        let unreadable_copies = self.read_back(self.run.count_blocks(fill_offset)).await?;
+        self.verify_pages(self.run.count_blocks(fill_offset), &mut results).await?;
         peers.exchange(()).await?;
-        Ok(StageResults { start, load, faults, unreadable_copies })
+        Ok(results)
     }
 
     /// Makes page servers apply records at once while `step` runs, whatever their policy.
     async fn drain_backlog_during(&self, step: impl Future<Output = Result<()>>) -> Result<()> {
-        if self.run.machine.index > 0 || !self.is_only_writer {
-            return step.await;
-        }
         let set_duration = async |duration| {
             let change =
                 ChangeOverrides::Set(TimedOverride { setting: Override::DrainBacklog, duration });
@@ -125,7 +140,8 @@ impl Stages<'_> {
         let mut last_change = (start, None);
         loop {
             let applied = self.monitor.get_applied_position();
-            let mut nodes = self.monitor.get_nodes().iter();
+            let mut nodes =
+                self.monitor.get_nodes().iter().filter(|node| !self.injector.is_destroyed(**node));
             let problem = match nodes.find(|node| !self.monitor.is_recovered(**node, start, saved))
             {
                 Some(node) => format!("{node} is not in sync and serving"),
@@ -135,7 +151,7 @@ impl Stages<'_> {
             if applied > last_change.1 {
                 last_change = (Instant::now(), applied);
             } else if last_change.0.elapsed() > APPLY_TIMEOUT {
-                return Err(BenchError::Cluster(format!("after preloading, {problem}")));
+                return Err(BenchError::Cluster(format!("the backlog does not drain: {problem}")));
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -157,34 +173,80 @@ impl Stages<'_> {
         Ok(())
     }
 
-    /// Runs the phases and the faults. Returns the statistics, the largest fill offset and the faults.
-    async fn offer_load(&self, start: Instant) -> Result<(LoadStatistics, u64, Vec<FaultReport>)> {
+    /// Runs the phases and the faults. Also returns the largest fill offset.
+    async fn offer_load(&self, start: Instant) -> Result<(StageResults, u64)> {
         let workload = &self.run.workload;
         let duration = workload.get_duration();
         self.progress
             .print_line(format!("Running the workload for {:.0} s", duration.as_secs_f64()));
         let fault_durations = self.injector.schedule.iter().map(|fault| fault.duration);
         let longest_fault = fault_durations.max().unwrap_or_default();
-        let phases =
-            self.pool.run_step(async move |thread| run_phases(thread, start, longest_fault).await);
-        let both =
-            async { tokio::try_join!(phases, self.injector.run_schedule(start, start + duration)) };
-        let (results, faults) =
-            self.progress.show_during(both, || self.describe_load(start)).await?;
-        let fill_offset = results.iter().map(|(_, fill_offset)| *fill_offset).fold(0, u64::max);
-        let statistics = results.into_iter().map(|(statistics, _)| statistics);
-        Ok((
-            statistics.fold(LoadStatistics::new(workload), LoadStatistics::merge),
-            fill_offset,
-            faults,
-        ))
+        let end = start + duration;
+        let phases = async {
+            let step = async move |thread: &_| run_phases(thread, start, longest_fault).await;
+            let threads = self.pool.run_step(step).await?;
+            let saved = self
+                .client
+                .with_timeout(APPLY_TIMEOUT + longest_fault)
+                .get_saved_position()
+                .await?;
+            let (archive, drain) =
+                tokio::join!(self.time_archive(saved, end), self.time_drain(saved));
+            Ok((threads, archive, drain))
+        };
+        let host = measure_host(self.allowed_cpus, self.data_directory, start..end);
+        let all = async {
+            tokio::try_join!(
+                phases,
+                self.injector.run_schedule(start, end),
+                async { host.await.name_operation("probe the machine") },
+                async { Ok(hold_phase_leases(self.run, self.client, start).await) }
+            )
+        };
+        let ((threads, archive, drain), faults, host, mut failures) =
+            self.progress.show_during(all, || self.describe_load(start)).await?;
+        let fill_offset = threads.iter().map(|(_, fill_offset)| *fill_offset).fold(0, u64::max);
+        let statistics = threads.into_iter().map(|(statistics, _)| statistics);
+        let load = statistics.fold(LoadStatistics::new(workload), LoadStatistics::merge);
+        let drain = drain.unwrap_or_else(|error| {
+            failures.push(error.to_string());
+            None
+        });
+        Ok((StageResults { start, load, faults, failures, host, archive, drain }, fill_offset))
+    }
+
+    /// Measures how long after `end` the archive has the log up to `saved`.
+    async fn time_archive(&self, saved: Position, end: Instant) -> Option<ArchiveReport> {
+        let config = &self.run.config;
+        if self.run.machine.index > 0 || config.archive.is_none() {
+            return None;
+        }
+        let result =
+            wait_until_archived(config, self.log_start, saved, end + ARCHIVE_TIMEOUT).await;
+        Some(ArchiveReport {
+            delay_seconds: result.is_ok().then(|| end.elapsed().as_secs_f64()),
+            error: result.err().map(|error| error.to_string()),
+            ..ArchiveReport::default()
+        })
+    }
+
+    /// With `--drain`, applies the log up to `saved` at full speed.
+    async fn time_drain(&self, saved: Position) -> Result<Option<DrainReport>> {
+        if self.run.machine.index > 0 || !self.options.drain {
+            return Ok(None);
+        }
+        let count_images = || self.monitor.get_total(Counter::ImagesWritten) as u64;
+        let (start, initial_count) = (Instant::now(), count_images());
+        self.drain_backlog_during(self.wait_until_applied(saved)).await?;
+        let seconds = start.elapsed().as_secs_f64();
+        Ok(Some(DrainReport { seconds, images_written: count_images() - initial_count }))
     }
 
     fn describe_load(&self, start: Instant) -> String {
         let (workload, elapsed_time) = (&self.run.workload, start.elapsed());
         let phase_name = (0..workload.phases.len())
             .find(|index| elapsed_time < workload.get_phase_start(index + 1))
-            .map_or("waiting for outcomes and recoveries", |index| &workload.phases[index].name);
+            .map_or("after the last phase", |index| &workload.phases[index].name);
         let sample = self.monitor.get_latest_sample();
         format!(
             "{} s, {phase_name}: {:.0} MB saved, lag {:.0} MB{}, {} reads ({} over {READ_P99_LIMIT_MS} ms, {} failed)",
@@ -198,10 +260,33 @@ impl Stages<'_> {
         )
     }
 
+    /// Reads blocks `0..block_count` from every copy, and a sample of them from the archive.
+    async fn verify_pages(&self, block_count: u32, results: &mut StageResults) -> Result<()> {
+        let client = &self.client.with_timeout(APPLY_TIMEOUT);
+        let position = client.get_saved_position().await?;
+        let verification = async {
+            results.failures.extend(self.read_back(block_count, position).await?);
+            if let Some(report @ ArchiveReport { error: None, .. }) = &mut results.archive {
+                self.progress.print_line("Restoring a sample of pages from the archive");
+                let directory = self.data_directory.unwrap_or(&self.options.output);
+                match check_restored_sample(self.run, self.client, block_count, position, directory)
+                    .await
+                {
+                    Ok(counts) => (report.restored_pages, report.wrong_pages) = counts,
+                    Err(error) => report.error = Some(error.to_string()),
+                }
+            }
+            Ok(())
+        };
+        if self.is_only_writer {
+            return verification.await;
+        }
+        hold_lease_during(client, position, verification).await?
+    }
+
     /// Describes each copy that could not be read, unless a fault destroyed it.
-    async fn read_back(&self, block_count: u32) -> Result<Vec<String>> {
+    async fn read_back(&self, block_count: u32, position: Position) -> Result<Vec<String>> {
         self.progress.print_line("Reading every page back from every copy");
-        let position = self.client.with_timeout(APPLY_TIMEOUT).get_saved_position().await?;
         let step = self
             .pool
             .run_step(async move |thread| read_all_copies(thread, block_count, position).await);
@@ -210,24 +295,11 @@ impl Stages<'_> {
             let read_count = self.pool.get_total(|counters| &counters.answered_reads);
             format!("{read_count} of {} pages read", total / u64::from(self.run.machine.count))
         };
-        let errors = tokio::select! {
-            errors = self.progress.show_during(step, describe) => errors?,
-            Err(error) = self.hold_lease(position), if !self.is_only_writer => return Err(error),
-        };
+        let errors = self.progress.show_during(step, describe).await?;
         Ok(BTreeMap::from_iter(errors.into_iter().flatten())
             .into_iter()
             .filter(|(worker, _)| !self.injector.is_destroyed(NodeId::PageServer(worker.server)))
             .map(|(worker, error)| format!("the pages of {worker} could not be read back: {error}"))
             .collect())
-    }
-
-    /// Keeps `position` readable while other writers extend the log. It returns only an error.
-    async fn hold_lease(&self, position: Position) -> Result<()> {
-        const LEASE_DURATION: Duration = Duration::from_secs(30);
-        let lease = self.client.acquire_lease(position, LEASE_DURATION).await?;
-        loop {
-            sleep(LEASE_DURATION / 3).await;
-            self.client.renew_lease(lease, position, LEASE_DURATION).await?;
-        }
     }
 }

@@ -103,6 +103,9 @@ impl Window {
 pub(crate) struct PhaseStatistics {
     pub windows: Vec<Window>,
     pub hot_page_reads: Latencies,
+    pub reads_after_write: Latencies,
+    /// Reads at a random position since the start of the phase's lease.
+    pub leased_reads: Latencies,
     /// Reads past the end of the log. A refusal is no failure here.
     pub future_reads: Latencies,
     /// The time from a read's scheduled time until the generator issued it.
@@ -175,6 +178,8 @@ impl LoadStatistics {
         for (phase, other) in self.phases.iter_mut().zip(&other.phases) {
             phase.windows.iter_mut().zip(&other.windows).for_each(|(own, other)| own.merge(other));
             phase.hot_page_reads.merge(&other.hot_page_reads);
+            phase.reads_after_write.merge(&other.reads_after_write);
+            phase.leased_reads.merge(&other.leased_reads);
             phase.future_reads.merge(&other.future_reads);
             phase.send_delays.merge(&other.send_delays);
             phase.client_cpu_time += other.client_cpu_time;

@@ -21,6 +21,7 @@ const MAX_RUN_DURATION: Duration = Duration::from_hours(24);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs, reason = "docs/workloads.md defines the keys")]
+#[cfg_attr(test, derive(Default))]
 pub struct Workload {
     pub seed: u64,
     pub clients: u32,
@@ -71,6 +72,10 @@ pub struct Phase {
     pub record_cost: Option<Duration>,
     #[serde(default, with = "surgepage_protocol::duration::optional")]
     pub hot_page_record_cost: Option<Duration>,
+    #[serde(default)]
+    pub read_after_write_fraction: f64,
+    #[serde(default)]
+    pub lease: bool,
     #[serde(default)]
     pub scan_fraction: f64,
     #[serde(default = "get_default_read_lag")]
@@ -241,6 +246,7 @@ impl Phase {
             ("hot_set_overlap", self.hot_set_overlap),
             ("hot_page_write_fraction", self.hot_page_write_fraction),
             ("hot_page_read_fraction", self.hot_page_read_fraction),
+            ("read_after_write_fraction", self.read_after_write_fraction),
             ("scan_fraction", self.scan_fraction),
             ("future_read_fraction", self.future_read_fraction),
             (

@@ -48,6 +48,8 @@ pub(crate) struct RunContext {
     pub machine: Part,
     /// The zero of the history's times.
     pub epoch: Instant,
+    /// The position of each phase's lease, or `u64::MAX` until it is held.
+    pub lease_positions: Vec<AtomicU64>,
 }
 
 impl RunContext {

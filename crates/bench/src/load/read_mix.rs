@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use surgepage_checker::generator::{Generator, Permutation, Random, Zipf};
+use surgepage_checker::generator::{BatchSeed, Generator, Permutation, Random, Zipf};
+use surgepage_client::Appended;
+use surgepage_format::Position;
 
 use super::RunContext;
 use crate::capture::Capture;
@@ -17,6 +19,9 @@ const NEAR_FUTURE_SECONDS: f64 = 0.2;
 /// The others are so far ahead that they must be refused.
 const FAR_FUTURE_BYTES: u64 = 1 << 50;
 
+/// The share of reads that ask for a random position under a lease.
+const LEASED_READ_FRACTION: f64 = 0.05;
+
 /// A read's position, relative to what its client knows.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum ReadAge {
@@ -24,6 +29,10 @@ pub(super) enum ReadAge {
     Past(Duration),
     /// This many bytes past the newest one.
     Future(u64),
+    /// This fraction of the way from the phase's lease to the newest one.
+    Leased(f64),
+    /// A position in the batch that has just been acknowledged.
+    AfterWrite(Position),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +40,29 @@ pub(super) struct ReadChoice {
     pub block: u32,
     pub is_hot_page: bool,
     pub age: ReadAge,
+}
+
+impl ReadChoice {
+    /// Draws a read of the page of one record of the `saved` batch.
+    pub fn draw_after_write(
+        generator: &Generator,
+        batch: BatchSeed,
+        saved: Appended,
+        random: &mut Random,
+    ) -> Self {
+        let (BatchSeed::Phase { record_count, .. } | BatchSeed::Preload { record_count, .. }) =
+            batch;
+        let mut remaining_count = 1 + random.draw_below(record_count.into());
+        let (mut block, mut record_end) = (0, saved.start);
+        generator.visit_records(batch, |record_block, record| {
+            if remaining_count > 0 {
+                remaining_count -= 1;
+                (block, record_end) = (record_block, record_end + u64::from(record.length));
+            }
+        });
+        let position = if random.draw_below(2) == 0 { saved.end } else { record_end };
+        Self { block, is_hot_page: false, age: ReadAge::AfterWrite(position) }
+    }
 }
 
 /// The distribution of one phase's reads.
@@ -96,6 +128,9 @@ impl<'a> ReadMix<'a> {
             let near_bytes = random.draw_fraction() * NEAR_FUTURE_SECONDS * phase.log_rate;
             let is_near = random.draw_below(2) == 0;
             return ReadAge::Future(if is_near { near_bytes as u64 + 1 } else { FAR_FUTURE_BYTES });
+        }
+        if phase.lease && random.draw_fraction() < LEASED_READ_FRACTION {
+            return ReadAge::Leased(random.draw_fraction());
         }
         let total_weight: f64 = phase.read_lag.iter().map(|entry| entry.weight).sum();
         let mut remaining_weight = random.draw_fraction() * total_weight;

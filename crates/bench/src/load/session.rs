@@ -7,11 +7,13 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use surgepage_checker::generator::BatchSeed;
+use surgepage_checker::generator::{BatchSeed, Random};
 use surgepage_client::{
-    Bytes, Client, ClientError, PendingAppend, ReadOptions, ServiceError, Writer,
+    Appended, Bytes, Client, ClientError, PendingAppend, ReadOptions, ServiceError, Writer,
 };
+use surgepage_format::Position;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout_at};
 
 use super::positions::KnownPositions;
@@ -133,10 +135,16 @@ impl Session {
         if let Some(capture) = &thread.run.capture {
             self.positions.borrow_mut().add_position(now, capture.get_saved_position());
         }
-        let (position, is_future) = match age {
-            ReadAge::Past(age) => (self.positions.borrow().get_at_age(now, age), false),
-            ReadAge::Future(byte_count) => {
-                (self.positions.borrow().get_newest() + byte_count, true)
+        let newest = self.positions.borrow().get_newest();
+        let is_future = matches!(age, ReadAge::Future(_));
+        let position = match age {
+            ReadAge::Past(age) => self.positions.borrow().get_at_age(now, age),
+            ReadAge::Future(byte_count) => newest + byte_count,
+            ReadAge::AfterWrite(position) => position,
+            ReadAge::Leased(fraction) => {
+                let lease = thread.run.lease_positions[arrival.phase_index].load(Relaxed);
+                let oldest = Position(lease).min(newest);
+                oldest + (newest.bytes_since(oldest) as f64 * fraction) as u64
             }
         };
         let options = ReadOptions {
@@ -177,6 +185,11 @@ impl Session {
         arrival.get_window(phase).reads.record(latency);
         if is_hot_page {
             phase.hot_page_reads.record(latency);
+        }
+        match age {
+            ReadAge::AfterWrite(_) => phase.reads_after_write.record(latency),
+            ReadAge::Leased(_) => phase.leased_reads.record(latency),
+            ReadAge::Past(_) | ReadAge::Future(_) => {}
         }
         if elapsed_time.as_secs_f64() * 1000.0 >= READ_P99_LIMIT_MS {
             thread.counters.slow_reads.fetch_add(1, Relaxed);
@@ -252,8 +265,8 @@ impl Session {
     }
 
     async fn collect_outcomes(
-        &self,
-        measurement: &Measurement,
+        self: &Rc<Self>,
+        measurement: &Rc<Measurement>,
         mut sent_appends: UnboundedReceiver<SentAppend>,
     ) -> Result<()> {
         while let Some(SentAppend { offer, batch, sent_at, outcome }) = sent_appends.recv().await {
@@ -264,6 +277,7 @@ impl Session {
                 capture.set_saved_position(saved.end);
             }
             measurement.thread.record_append(self.index, sent_at, batch, saved);
+            self.start_read_after_write(measurement, &offer, batch, saved, now);
             let mut statistics = measurement.statistics.borrow_mut();
             statistics.get_interval(now - measurement.start).saved_bytes += byte_count;
             let phase = &mut statistics.phases[offer.arrival.phase_index];
@@ -272,5 +286,27 @@ impl Session {
             offer.arrival.get_window(phase).commits.record(Some(now - offer.arrival.scheduled_at));
         }
         Ok(())
+    }
+
+    /// Starts a read of the batch that was saved at `now`, for the phase's share of offers.
+    fn start_read_after_write(
+        self: &Rc<Self>,
+        measurement: &Rc<Measurement>,
+        offer: &OfferedAppend,
+        batch: BatchSeed,
+        saved: Appended,
+        now: Instant,
+    ) {
+        let (run, phase_index) = (&measurement.thread.run, offer.arrival.phase_index);
+        let random = &mut Random::from_keys(&[offer.seed, 1]);
+        if random.draw_fraction() >= run.workload.phases[phase_index].read_after_write_fraction {
+            return;
+        }
+        let choice = ReadChoice::draw_after_write(&run.generator, batch, saved, random);
+        let phase_time = now - (measurement.start + run.workload.get_phase_start(phase_index));
+        let arrival =
+            Arrival { scheduled_at: now, phase_index, phase_second: phase_time.as_secs() as usize };
+        let (session, measurement) = (self.clone(), measurement.clone());
+        spawn_local(async move { session.read_page(&measurement, arrival, choice).await });
     }
 }

@@ -1,13 +1,14 @@
 //! Computes a [`Report`] from the measurements of a run.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use surgepage_checker::Verdict;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::statistics::{LatencyHistogram, ReadWaitCounts};
 
-use super::{FaultReport, PhaseReport, Report, WindowReport, holds};
+use super::{ArchiveReport, DrainReport, FaultReport, PhaseReport, Report, WindowReport, holds};
+use crate::host::HostMeasurements;
 use crate::load::Batching;
 use crate::monitor::{Counter, Observations, Sample};
 use crate::statistics::{INTERVAL_SECONDS, Interval, LoadStatistics, Window};
@@ -31,6 +32,9 @@ pub(crate) struct Measurements {
     /// Their `write_outage_seconds` are still 0.
     pub faults: Vec<FaultReport>,
     pub node_failures: Vec<String>,
+    pub host: HostMeasurements,
+    pub archive: Option<ArchiveReport>,
+    pub drain: Option<DrainReport>,
 }
 
 impl Measurements {
@@ -50,9 +54,12 @@ impl Measurements {
         let terms = self.cluster.samples.iter().map(|sample| sample.term);
         let lag_bounds =
             self.cluster.samples.iter().filter_map(|sample| sample.max_apply_lag_bytes);
+        let memory = self.cluster.find_peak_memory();
         let mut report = Report {
             holds: false,
             unmet_conditions: Vec::new(),
+            is_void: self.host.steal_fraction > holds::MAX_STEAL_FRACTION,
+            host_steal_fraction: self.host.steal_fraction,
             verdict,
             max_apply_lag_bytes: lag_bounds.max().unwrap_or(config.max_apply_lag.as_u64()),
             page_server_cores: config
@@ -62,8 +69,9 @@ impl Measurements {
                 .sum(),
             page_server_cpu_seconds: self.get_increase(Counter::PageServerCpuSeconds, &span),
             log_server_cpu_seconds: self.get_increase(Counter::LogServerCpuSeconds, &span),
-            page_server_memory_limit_bytes: self.cluster.memory.limit_bytes,
-            page_server_peak_memory_bytes: self.cluster.memory.peak_bytes,
+            page_server_memory_limit_bytes: memory.limit_bytes,
+            page_server_peak_memory_bytes: memory.peak_bytes,
+            page_server_peak_disk_bytes: self.find_peak(&span, |sample| sample.disk_bytes),
             elections: terms.clone().max().unwrap_or(0) - terms.min().unwrap_or(0),
             phases: phase_indexes
                 .clone()
@@ -89,6 +97,8 @@ impl Measurements {
             },
             cpus,
             scaled_workload: workload.clone(),
+            archive: self.archive,
+            drain: self.drain,
             faults: self.faults,
             node_failures: self.node_failures,
             read_errors: self.load.errors,
@@ -113,6 +123,7 @@ impl Measurements {
         let samples = self.list_samples(&span);
         let causes: Vec<&String> =
             samples.iter().flat_map(|sample| &sample.pushback_cause).collect();
+        let final_sample = self.find_sample(span.end);
         PhaseReport {
             name: workload.phases[phase_index].name.clone(),
             start_seconds: span.start,
@@ -137,6 +148,11 @@ impl Measurements {
             read_p999_ms: total.reads.get_quantile_ms(0.999),
             read_max_ms: total.reads.get_quantile_ms(1.0),
             hot_page_read_p99_ms: phase.hot_page_reads.get_quantile_ms(0.99),
+            hot_page_reads: phase.hot_page_reads.get_count(),
+            reads_after_write: phase.reads_after_write.get_count(),
+            read_after_write_p99_ms: phase.reads_after_write.get_quantile_ms(0.99),
+            leased_reads: phase.leased_reads.get_count(),
+            leased_read_p99_ms: phase.leased_reads.get_quantile_ms(0.99),
             worst_window_p99_ms: window_p99s.into_iter().flatten().reduce(f64::max),
             future_reads: phase.future_reads.get_count(),
             future_read_failures: phase.future_reads.failure_count,
@@ -150,14 +166,17 @@ impl Measurements {
             },
             standby_log_bytes: get_increase(Counter::StandbyLogBytes) as u64,
             client_cpu_seconds: phase.client_cpu_time.as_secs_f64(),
-            peak_apply_lag_bytes: samples
-                .iter()
-                .map(|sample| sample.apply_lag_bytes)
-                .max()
-                .unwrap_or(0),
+            peak_apply_lag_bytes: self.find_peak(&span, |sample| sample.apply_lag_bytes),
+            final_apply_lag_bytes: final_sample.map_or(0, |sample| sample.apply_lag_bytes),
+            final_pending_pages: final_sample.map_or(0, |sample| sample.pending_page_count),
             images_written: get_increase(Counter::ImagesWritten) as u64,
             page_server_cpu_seconds: get_increase(Counter::PageServerCpuSeconds),
             log_server_cpu_seconds: get_increase(Counter::LogServerCpuSeconds),
+            page_server_busy_cpu_seconds: get_increase(Counter::PageServerCpuSeconds)
+                - get_increase(Counter::PollingSeconds),
+            cache_miss_reads: get_increase(Counter::CacheMissReads) as u64,
+            disk_read_operations: get_increase(Counter::DiskReadOperations) as u64,
+            disk_write_operations: get_increase(Counter::DiskWriteOperations) as u64,
             disk_read_bytes: get_increase(Counter::DiskReadBytes) as u64,
             disk_written_bytes: get_increase(Counter::DiskWrittenBytes) as u64,
             disk_read_bytes_per_log_byte: per_log_byte(Counter::DiskReadBytes),
@@ -174,6 +193,8 @@ impl Measurements {
             let intervals = self.load.list_intervals(span.start, span.end);
             let samples = self.list_samples(&span).iter();
             let total_budget: f64 = samples.clone().map(|sample| sample.replay_budget).sum();
+            let get_time = |seconds| self.start + Duration::from_secs_f64(seconds);
+            let host_stall = self.host.find_longest_stall(get_time(span.start)..get_time(span.end));
             WindowReport {
                 start_seconds: span.start,
                 duration_seconds: span.end - span.start,
@@ -184,19 +205,14 @@ impl Measurements {
                 read_failures: window.reads.failure_count,
                 read_p50_ms: window.reads.get_quantile_ms(0.5),
                 read_p99_ms: window.reads.get_quantile_ms(0.99),
-                apply_lag_bytes: samples
-                    .clone()
-                    .map(|sample| sample.apply_lag_bytes)
-                    .max()
-                    .unwrap_or(0),
+                apply_lag_bytes: self.find_peak(&span, |sample| sample.apply_lag_bytes),
                 replay_budget: total_budget / samples.len().max(1) as f64,
                 pushback_seconds: self.get_increase(Counter::PushbackSeconds, &span),
                 images_written: self.get_increase(Counter::ImagesWritten, &span) as u64,
                 page_server_cpu_seconds: self.get_increase(Counter::PageServerCpuSeconds, &span),
-                page_server_memory_bytes: samples
-                    .map(|sample| sample.memory_bytes)
-                    .max()
-                    .unwrap_or(0),
+                page_server_memory_bytes: self.find_peak(&span, |sample| sample.memory_bytes),
+                page_server_disk_bytes: self.find_peak(&span, |sample| sample.disk_bytes),
+                host_stall_ms: host_stall.as_micros() as f64 / 1000.0,
             }
         };
         windows.iter().enumerate().map(summarize_window).collect()
@@ -213,6 +229,10 @@ impl Measurements {
     fn list_samples(&self, span: &Range<f64>) -> &[Sample] {
         &self.cluster.samples
             [self.count_samples_until(span.start)..self.count_samples_until(span.end)]
+    }
+
+    fn find_peak(&self, span: &Range<f64>, select: fn(&Sample) -> u64) -> u64 {
+        self.list_samples(span).iter().map(select).max().unwrap_or(0)
     }
 
     fn get_increase(&self, counter: Counter, span: &Range<f64>) -> f64 {

@@ -1,11 +1,18 @@
 //! The conditions under which a run holds its load.
 
 use super::text::{format_bytes, format_milliseconds};
-use super::{PhaseReport, Report};
+use super::{ArchiveReport, PhaseReport, Report};
 use crate::Action;
+use crate::archive_check::ARCHIVE_TIMEOUT;
 
 pub(crate) const READ_P99_LIMIT_MS: f64 = 4.0;
 pub(super) const COMMIT_P99_LIMIT_MS: f64 = 10.0;
+
+/// A run with more steal time is void for latency and pushback.
+pub(super) const MAX_STEAL_FRACTION: f64 = 0.005;
+
+/// A kind of read must meet the limit by itself in a phase that has this many of them.
+const MIN_READS_OF_KIND: u64 = 1000;
 
 fn is_below(milliseconds: Option<f64>, limit: f64) -> bool {
     milliseconds.is_some_and(|milliseconds| milliseconds < limit)
@@ -44,8 +51,8 @@ pub(super) fn list_unmet_conditions(report: &Report) -> Vec<String> {
             format_bytes(report.page_server_memory_limit_bytes)
         ));
     }
-    let future_failures = report.phases.iter().map(|phase| phase.future_read_failures);
-    let unrefused_count = report.verdict.late_refusals + future_failures.sum::<u64>();
+    conditions.extend(report.archive.as_ref().and_then(check_archive));
+    let unrefused_count = report.verdict.late_refusals;
     if unrefused_count > 0 && report.faults.is_empty() {
         conditions
             .push(format!("{unrefused_count} reads past the log's end were not refused in time"));
@@ -53,10 +60,37 @@ pub(super) fn list_unmet_conditions(report: &Report) -> Vec<String> {
     conditions
 }
 
+fn check_archive(archive: &ArchiveReport) -> Option<String> {
+    let ArchiveReport { restored_pages, wrong_pages, .. } = *archive;
+    if let Some(error) = &archive.error {
+        Some(format!("the archive failed its check: {error}"))
+    } else if wrong_pages > 0 {
+        Some(format!("{wrong_pages} of {restored_pages} pages restored from the archive are wrong"))
+    } else {
+        let limit = ARCHIVE_TIMEOUT.as_secs_f64();
+        let seconds = archive.delay_seconds.filter(|seconds| *seconds > limit)?;
+        Some(format!("the archive had all saved log after {seconds:.0} s, not within {limit} s"))
+    }
+}
+
 fn check_phase(phase: &PhaseReport, max_apply_lag_bytes: u64) -> Vec<String> {
     let mut conditions = Vec::new();
+    let failure_count = phase.read_failures + phase.future_read_failures;
+    if failure_count > 0 {
+        conditions
+            .push(format!("{failure_count} of {} reads failed", phase.reads + phase.future_reads));
+    }
+    let [has_hot_page_reads, has_reads_after_write] =
+        [phase.hot_page_reads, phase.reads_after_write].map(|count| count >= MIN_READS_OF_KIND);
     for (name, has_requests, p99, limit) in [
         ("read", phase.reads > 0, phase.read_p99_ms, READ_P99_LIMIT_MS),
+        ("hot-page read", has_hot_page_reads, phase.hot_page_read_p99_ms, READ_P99_LIMIT_MS),
+        (
+            "read-after-write",
+            has_reads_after_write,
+            phase.read_after_write_p99_ms,
+            READ_P99_LIMIT_MS,
+        ),
         ("commit", phase.offered_log_bytes > 0, phase.commit_p99_ms, COMMIT_P99_LIMIT_MS),
     ] {
         if has_requests && !is_below(p99, limit) {
@@ -64,7 +98,7 @@ fn check_phase(phase: &PhaseReport, max_apply_lag_bytes: u64) -> Vec<String> {
                 Some(_) => {
                     format!("{name} p99 is {}, not under {limit} ms", format_milliseconds(p99))
                 }
-                None => format!("more than 1% of {name}s failed"),
+                None => format!("{name} p99 falls on a failed request"),
             });
         }
     }
@@ -85,4 +119,66 @@ fn check_phase(phase: &PhaseReport, max_apply_lag_bytes: u64) -> Vec<String> {
         ));
     }
     conditions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the unmet conditions of a run that holds until `edit_report` changes it.
+    fn list_conditions_after(
+        edit_report: impl FnOnce(&mut PhaseReport, &mut ArchiveReport),
+    ) -> Vec<String> {
+        let mut phase = PhaseReport {
+            name: "burst".to_owned(),
+            reads: 1_000_000,
+            read_p99_ms: Some(1.0),
+            hot_page_reads: 999,
+            hot_page_read_p99_ms: Some(93.0),
+            reads_after_write: 999,
+            read_after_write_p99_ms: Some(4.0),
+            ..PhaseReport::default()
+        };
+        let mut archive =
+            ArchiveReport { delay_seconds: Some(5.0), restored_pages: 9, ..Default::default() };
+        edit_report(&mut phase, &mut archive);
+        list_unmet_conditions(&Report {
+            phases: vec![phase],
+            archive: Some(archive),
+            ..Report::default()
+        })
+    }
+
+    #[test]
+    fn kinds_of_reads_count_by_themselves_from_1000_reads() {
+        assert_eq!(list_conditions_after(|_, _| {}), [""; 0]);
+        assert_eq!(
+            list_conditions_after(|phase, _| phase.hot_page_reads = 1000),
+            ["burst: hot-page read p99 is 93.00 ms, not under 4 ms"]
+        );
+        assert_eq!(
+            list_conditions_after(|phase, _| phase.reads_after_write = 1000),
+            ["burst: read-after-write p99 is 4.00 ms, not under 4 ms"]
+        );
+    }
+
+    #[test]
+    fn one_failed_read_is_an_unmet_condition() {
+        assert_eq!(
+            list_conditions_after(|phase, _| phase.read_failures = 1),
+            ["burst: 1 of 1000000 reads failed"]
+        );
+    }
+
+    #[test]
+    fn late_or_wrong_archive_is_an_unmet_condition() {
+        assert_eq!(
+            list_conditions_after(|_, archive| archive.delay_seconds = Some(61.0)),
+            ["the archive had all saved log after 61 s, not within 60 s"]
+        );
+        assert_eq!(
+            list_conditions_after(|_, archive| archive.wrong_pages = 1),
+            ["1 of 9 pages restored from the archive are wrong"]
+        );
+    }
 }

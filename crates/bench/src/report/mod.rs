@@ -24,9 +24,12 @@ use crate::error::{IoContext, Result};
 use crate::{Action, CpuLayout, Options, Workload};
 
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(test, derive(Default))]
 pub struct Report {
     pub holds: bool,
     pub unmet_conditions: Vec<String>,
+    pub is_void: bool,
+    pub host_steal_fraction: f64,
     #[serde(flatten)]
     pub verdict: Verdict,
     pub node_failures: Vec<String>,
@@ -37,7 +40,10 @@ pub struct Report {
     pub log_server_cpu_seconds: f64,
     pub page_server_memory_limit_bytes: u64,
     pub page_server_peak_memory_bytes: u64,
+    pub page_server_peak_disk_bytes: u64,
     pub elections: u64,
+    pub archive: Option<ArchiveReport>,
+    pub drain: Option<DrainReport>,
     pub phases: Vec<PhaseReport>,
     pub faults: Vec<FaultReport>,
     pub options: Options,
@@ -69,7 +75,12 @@ pub struct PhaseReport {
     pub read_p99_ms: Option<f64>,
     pub read_p999_ms: Option<f64>,
     pub read_max_ms: Option<f64>,
+    pub hot_page_reads: u64,
     pub hot_page_read_p99_ms: Option<f64>,
+    pub reads_after_write: u64,
+    pub read_after_write_p99_ms: Option<f64>,
+    pub leased_reads: u64,
+    pub leased_read_p99_ms: Option<f64>,
     pub worst_window_p99_ms: Option<f64>,
     pub future_reads: u64,
     pub future_read_failures: u64,
@@ -79,9 +90,15 @@ pub struct PhaseReport {
     pub standby_log_bytes: u64,
     pub client_cpu_seconds: f64,
     pub peak_apply_lag_bytes: u64,
+    pub final_apply_lag_bytes: u64,
+    pub final_pending_pages: u64,
     pub images_written: u64,
     pub page_server_cpu_seconds: f64,
+    pub page_server_busy_cpu_seconds: f64,
     pub log_server_cpu_seconds: f64,
+    pub cache_miss_reads: u64,
+    pub disk_read_operations: u64,
+    pub disk_write_operations: u64,
     pub disk_read_bytes: u64,
     pub disk_written_bytes: u64,
     pub disk_read_bytes_per_log_byte: Option<f64>,
@@ -97,6 +114,20 @@ pub struct FaultReport {
     pub end_seconds: f64,
     pub write_outage_seconds: f64,
     pub recovery_seconds: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ArchiveReport {
+    pub delay_seconds: Option<f64>,
+    pub restored_pages: u64,
+    pub wrong_pages: u64,
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct DrainReport {
+    pub seconds: f64,
+    pub images_written: u64,
 }
 
 /// One second of the run.
@@ -117,9 +148,16 @@ pub struct WindowReport {
     pub images_written: u64,
     pub page_server_cpu_seconds: f64,
     pub page_server_memory_bytes: u64,
+    pub page_server_disk_bytes: u64,
+    pub host_stall_ms: f64,
 }
 
 impl Report {
+    /// Returns whether every answer of the cluster, and every restored page, was right.
+    pub fn is_correct(&self) -> bool {
+        self.verdict.is_correct() && self.archive.iter().all(|archive| archive.wrong_pages == 0)
+    }
+
     /// Writes `report.json` and `report.html` into `directory`.
     pub(crate) fn write_files(&self, directory: &Path) -> Result<()> {
         let json = serde_json::to_string_pretty(self).name_operation("encode the report")?;

@@ -4,7 +4,8 @@ use std::fmt;
 
 use bytesize::ByteSize;
 
-use super::{PhaseReport, Report};
+use super::holds::MAX_STEAL_FRACTION;
+use super::{ArchiveReport, DrainReport, PhaseReport, Report};
 
 /// Rows of cells. The first row is the heading.
 pub(super) type Table = Vec<Vec<String>>;
@@ -53,14 +54,28 @@ const PHASE_ROWS: &[PhaseRow] = &[
     ("Read p99", |phase| format_percentile(phase.read_p99_ms, phase.reads)),
     ("Read p99.9", |phase| format_percentile(phase.read_p999_ms, phase.reads)),
     ("Read p99, worst second", |phase| format_percentile(phase.worst_window_p99_ms, phase.reads)),
-    ("Read p99, hot pages", |phase| format_milliseconds(phase.hot_page_read_p99_ms)),
+    ("Read p99, hot pages", |phase| {
+        format_percentile(phase.hot_page_read_p99_ms, phase.hot_page_reads)
+    }),
+    ("Read p99, after a write", |phase| {
+        format_percentile(phase.read_after_write_p99_ms, phase.reads_after_write)
+    }),
+    ("Read p99, under a lease", |phase| {
+        format_percentile(phase.leased_read_p99_ms, phase.leased_reads)
+    }),
     ("Read p99 inside servers", |phase| format_milliseconds(phase.server_read_p99_ms)),
     ("Client send delay p99", |phase| format_milliseconds(phase.send_delay_p99_ms)),
     ("Peak apply lag", |phase| format_bytes(phase.peak_apply_lag_bytes)),
+    ("Apply lag at the end", |phase| format_bytes(phase.final_apply_lag_bytes)),
+    ("Pending pages at the end", |phase| phase.final_pending_pages.to_string()),
+    ("Cache misses", |phase| format_count_rate(phase, phase.cache_miss_reads)),
     ("Images written", |phase| format_count_rate(phase, phase.images_written)),
     ("Disk reads / log", |phase| format_number(phase.disk_read_bytes_per_log_byte, "x")),
     ("Disk writes / log", |phase| format_number(phase.disk_written_bytes_per_log_byte, "x")),
     ("Page server CPU", |phase| format_rate(phase, phase.page_server_cpu_seconds, " cores")),
+    ("Page server CPU, busy", |phase| {
+        format_rate(phase, phase.page_server_busy_cpu_seconds, " cores")
+    }),
     ("Log replica CPU", |phase| format_rate(phase, phase.log_server_cpu_seconds, " cores")),
     ("Client CPU", |phase| format_rate(phase, phase.client_cpu_seconds, " cores")),
 ];
@@ -89,14 +104,36 @@ impl Report {
     }
 
     pub(super) fn describe_cluster(&self) -> String {
-        format!(
-            "{} page servers on {} cores; peak memory {} of {}; apply lag bound {}.",
+        let mut text = format!(
+            "{} page servers on {} cores; peak memory {} of {}; peak disk use {}; apply lag bound {}.",
             self.options.page_servers,
             self.page_server_cores,
             format_bytes(self.page_server_peak_memory_bytes),
             format_bytes(self.page_server_memory_limit_bytes),
+            format_bytes(self.page_server_peak_disk_bytes),
             format_bytes(self.max_apply_lag_bytes)
-        )
+        );
+        if let Some(DrainReport { seconds, images_written }) = self.drain {
+            text +=
+                &format!("\nThe backlog drained in {seconds:.1} s, with {images_written} images.");
+        }
+        if let Some(ArchiveReport { delay_seconds: Some(seconds), restored_pages, .. }) =
+            self.archive
+        {
+            text += &format!(
+                "\nThe archive had all saved log after {seconds:.1} s; {restored_pages} pages were \
+                 restored from it."
+            );
+        }
+        text += &format!(
+            "\nThe host withheld {:.2}% of the CPU time",
+            self.host_steal_fraction * 100.0
+        );
+        if self.is_void {
+            let limit = MAX_STEAL_FRACTION * 100.0;
+            text += &format!(", above {limit}%: THE RUN IS VOID for latency and pushback");
+        }
+        text + "."
     }
 
     pub(super) fn describe_result(&self) -> &'static str {

@@ -43,7 +43,7 @@ pub fn run_and_print(
     } else {
         format.print(&report.verdict, ToString::to_string)?;
     }
-    ensure!(report.verdict.is_correct(), "the history violates a promise");
+    ensure!(report.is_correct(), "the history violates a promise");
     Ok(())
 }
 

@@ -1,0 +1,159 @@
+//! Measures, outside the servers, how long the machine withholds its CPUs and its disk.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use futures_util::future::try_join_all;
+use surgepage_disk::{AlignedBuffer, DiskFile, Operation};
+use surgepage_format::PAGE_SIZE;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+const STEAL_INTERVAL: Duration = Duration::from_millis(100);
+const WAKEUP_INTERVAL: Duration = Duration::from_millis(2);
+const DISK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What the machine did during the phases.
+#[derive(Debug, Default)]
+pub(crate) struct HostMeasurements {
+    /// The share of the CPUs' time that the hypervisor withheld.
+    pub steal_fraction: f64,
+    /// The longest stall of each probe in each [`STEAL_INTERVAL`].
+    stalls: Vec<Vec<Range<Instant>>>,
+}
+
+impl HostMeasurements {
+    /// Returns the longest stall that overlaps `span`.
+    pub fn find_longest_stall(&self, span: Range<Instant>) -> Duration {
+        let overlapping_stalls = self.stalls.iter().flat_map(|stalls| {
+            let first_index = stalls.partition_point(|stall| stall.end < span.start);
+            stalls[first_index..].iter().take_while(|stall| stall.start < span.end)
+        });
+        overlapping_stalls.map(|stall| stall.end - stall.start).max().unwrap_or_default()
+    }
+}
+
+/// Probes `cpus`, and the disk of `data_directory` if there is one, during `span`.
+pub(crate) async fn measure_host(
+    cpus: &[usize],
+    data_directory: Option<&Path>,
+    span: Range<Instant>,
+) -> io::Result<HostMeasurements> {
+    let disk_file = data_directory.map(|path| DiskFile::open(&path.join("disk-probe")));
+    tokio::time::sleep_until(span.start.into()).await;
+    let first_ticks = read_cpu_ticks(cpus)?;
+    let (mut previous_ticks, probed_cpus) = (first_ticks.clone(), cpus.to_vec());
+    let measure_steal = move || {
+        std::thread::sleep(STEAL_INTERVAL);
+        let ticks = read_cpu_ticks(&probed_cpus)?;
+        let steal = subtract_ticks(&ticks, &previous_ticks).map(|ticks| ticks.steal).max();
+        previous_ticks = ticks;
+        // The counter is rounded down, so its first tick may stand for a microsecond.
+        let tick_count = steal.unwrap_or(0).saturating_sub(1);
+        Ok(Duration::from_secs(tick_count) / rustix::param::clock_ticks_per_second() as u32)
+    };
+    let measure_wakeup = || {
+        let deadline = Instant::now() + WAKEUP_INTERVAL;
+        std::thread::sleep(WAKEUP_INTERVAL);
+        Ok(deadline.elapsed())
+    };
+    let mut probes =
+        vec![start_probe(span.end, measure_steal), start_probe(span.end, measure_wakeup)];
+    if let Some(file) = disk_file.transpose()? {
+        let (mut buffer, mut is_write) = (AlignedBuffer::new(PAGE_SIZE), false);
+        probes.push(start_probe(span.end, move || {
+            std::thread::sleep(DISK_INTERVAL);
+            is_write = !is_write;
+            let operation = if is_write { Operation::Write } else { Operation::Read };
+            let start = Instant::now();
+            file.run_operation(operation, 0, &mut buffer).map(|()| start.elapsed())
+        }));
+    }
+    let stalls = try_join_all(probes).await?.into_iter().collect::<io::Result<_>>()?;
+    let steal_fraction = compute_steal_fraction(&read_cpu_ticks(cpus)?, &first_ticks);
+    Ok(HostMeasurements { steal_fraction, stalls })
+}
+
+/// Repeats `measure_stall`, which returns a stall that has just ended, on a thread until `end`.
+fn start_probe(
+    end: Instant,
+    mut measure_stall: impl FnMut() -> io::Result<Duration> + Send + 'static,
+) -> JoinHandle<io::Result<Vec<Range<Instant>>>> {
+    spawn_blocking(move || {
+        let (mut stalls, mut now) = (Vec::new(), Instant::now());
+        while now < end {
+            let (interval_end, mut longest) = (now + STEAL_INTERVAL, now..now);
+            while now < interval_end {
+                let duration = measure_stall()?;
+                now = Instant::now();
+                if duration > longest.end - longest.start {
+                    longest = now - duration..now;
+                }
+            }
+            stalls.push(longest);
+        }
+        Ok(stalls)
+    })
+}
+
+/// One CPU's time, in clock ticks.
+#[derive(Clone, Copy, Debug)]
+struct CpuTicks {
+    steal: u64,
+    total: u64,
+}
+
+fn read_cpu_ticks(cpus: &[usize]) -> io::Result<Vec<CpuTicks>> {
+    Ok(parse_cpu_ticks(&std::fs::read_to_string("/proc/stat")?, cpus))
+}
+
+fn parse_cpu_ticks(table: &str, cpus: &[usize]) -> Vec<CpuTicks> {
+    // The later columns are guest time, which user time already includes.
+    const STEAL_COLUMN: usize = 7;
+    let parse_row = |row: &str| {
+        let (cpu, columns) = row.strip_prefix("cpu")?.split_once(' ')?;
+        cpu.parse().ok().filter(|cpu| cpus.contains(cpu))?;
+        let mut counts = columns.split_whitespace().flat_map(str::parse::<u64>);
+        let total = counts.clone().take(STEAL_COLUMN + 1).sum();
+        Some(CpuTicks { steal: counts.nth(STEAL_COLUMN)?, total })
+    };
+    table.lines().filter_map(parse_row).collect()
+}
+
+fn subtract_ticks(last: &[CpuTicks], first: &[CpuTicks]) -> impl Iterator<Item = CpuTicks> {
+    last.iter().zip(first).map(|(last, first)| CpuTicks {
+        steal: last.steal.saturating_sub(first.steal),
+        total: last.total.saturating_sub(first.total),
+    })
+}
+
+fn compute_steal_fraction(last: &[CpuTicks], first: &[CpuTicks]) -> f64 {
+    let steal: u64 = subtract_ticks(last, first).map(|ticks| ticks.steal).sum();
+    let total: u64 = subtract_ticks(last, first).map(|ticks| ticks.total).sum();
+    steal as f64 / total.max(1) as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steal_is_a_share_of_the_selected_cpus() {
+        let first = "cpu  9 9 9 9 9 9 9 9 9 9\ncpu0 0 0 0 0 0 0 0 0 0 0\ncpu1 1 0 0 0 0 0 0 5 0 0";
+        let last = "cpu0 0 0 0 0 0 0 0 90 0 0\ncpu1 51 0 8 40 0 0 0 7 30 0\nintr 1 2";
+        let [first, last] = [first, last].map(|table| parse_cpu_ticks(table, &[1]));
+        assert_eq!(compute_steal_fraction(&last, &first), 0.02);
+    }
+
+    #[test]
+    fn stall_counts_in_every_second_that_it_overlaps() {
+        let start = Instant::now();
+        let get_time = |milliseconds| start + Duration::from_millis(milliseconds);
+        let stalls = vec![get_time(100)..get_time(101), get_time(900)..get_time(1200)];
+        let host = HostMeasurements { steal_fraction: 0.0, stalls: vec![stalls] };
+        let longest = [0, 1000, 2000]
+            .map(|time| host.find_longest_stall(get_time(time)..get_time(time + 1000)).as_millis());
+        assert_eq!(longest, [300, 300, 0]);
+    }
+}
