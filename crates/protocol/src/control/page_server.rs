@@ -170,6 +170,14 @@ pub struct WorkerStatus {
     pub is_disk_full: bool,
     /// The time that it has spent working, without sleeping and polling.
     pub busy_seconds: f64,
+    /// The time that it has polled without finding work. All other CPU time is busy.
+    pub polling_seconds: f64,
+    /// The clients' reads that waited for the disk.
+    pub cache_miss_reads: u64,
+    /// The pages that have pending records.
+    pub pending_page_count: u64,
+    /// The size of its data files.
+    pub disk_bytes: u64,
     /// The per-page records that it has indexed.
     pub records_indexed: u64,
     /// The log bytes that came from a second replica because the first was behind a waiting read.
