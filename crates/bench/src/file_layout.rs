@@ -1,4 +1,5 @@
-//! Estimates how large the stores' files grow during a run.
+//! Estimates how large the stores' files grow during a run. `journal/page-faults.md` has the
+//! measurements behind the factors.
 
 use surgepage_format::PAGE_SIZE;
 use surgepage_protocol::config::ClusterConfig;
@@ -7,6 +8,15 @@ use surgepage_store::StoreFile;
 use crate::Workload;
 use crate::demand::Demand;
 
+/// The share of the images written within `history` that a store keeps.
+const RETAINED_IMAGE_FRACTION: f64 = 0.75;
+
+/// The size of `runs` for each byte of log within `history`.
+const RUN_BYTES_PER_HISTORY_BYTE: f64 = 3.5;
+
+/// The size of the journal for each byte of the memory limit.
+const JOURNAL_BYTES_PER_MEMORY_BYTE: f64 = 0.75;
+
 /// Estimates the largest size of each file, summed over all workers.
 pub(crate) fn estimate_file_bytes(
     workload: &Workload,
@@ -14,20 +24,25 @@ pub(crate) fn estimate_file_bytes(
 ) -> [(StoreFile, f64); 3] {
     let copies = f64::from(config.copies);
     let mut page_bytes = copies * workload.pages as f64 * PAGE_SIZE as f64;
-    let (mut image_bytes, mut record_bytes) = (page_bytes, 0.0f64);
+    let (mut image_bytes, mut history_bytes, mut log_bytes) = (page_bytes, 0.0f64, 0.0);
     for phase in &workload.phases {
         let demand = Demand::estimate(workload, phase, config.copies, config.max_record_age, 1.0);
         let retained_seconds = config.history.min(phase.duration).as_secs_f64();
-        let log_rate = copies * phase.log_rate;
+        let phase_bytes = phase.log_rate * phase.duration.as_secs_f64();
         page_bytes += copies * phase.estimate_appended_bytes();
         let version_bytes = demand.image_writes * PAGE_SIZE as f64 * retained_seconds;
-        image_bytes = image_bytes.max(page_bytes + version_bytes);
-        record_bytes = record_bytes.max(log_rate * retained_seconds);
+        image_bytes = image_bytes.max(page_bytes + RETAINED_IMAGE_FRACTION * version_bytes);
+        let retained_bytes =
+            if phase.lease { phase_bytes } else { phase.log_rate * retained_seconds };
+        history_bytes = history_bytes.max(retained_bytes);
+        log_bytes += phase_bytes;
     }
-    let pending_bytes = (copies * config.max_apply_lag.as_u64() as f64).min(record_bytes);
+    let pending_bytes = (config.max_apply_lag.as_u64() as f64).min(log_bytes);
+    let memory_bytes: u64 =
+        config.page_servers.iter().map(|server| server.memory_limit.as_u64()).sum();
     [
         (StoreFile::Images, image_bytes),
-        (StoreFile::Runs, record_bytes + pending_bytes),
-        (StoreFile::Journal, record_bytes),
+        (StoreFile::Runs, copies * (RUN_BYTES_PER_HISTORY_BYTE * history_bytes + pending_bytes)),
+        (StoreFile::Journal, JOURNAL_BYTES_PER_MEMORY_BYTE * memory_bytes as f64),
     ]
 }
