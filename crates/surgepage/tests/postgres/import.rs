@@ -82,10 +82,14 @@ fn primary_starts_on_a_restore_from_before_a_drop() -> Result<()> {
     for expected_sum in ["500501", "500502"] {
         let mut command = Command::new(BINARY);
         command.args(["postgres", "start", "--cluster"]).arg(cluster.get_config_path());
+        command.arg("-cwal_keep_size=1GB");
         let node = NodeProcess::start(command, &database.installation)?;
         let script =
             "insert into t values (1); select pg_switch_wal() \\gset\n select sum(n) from t";
+        let name = node.endpoint.run_sql("select pg_walfile_name(pg_current_wal_lsn())")?;
         assert_eq!(node.endpoint.run_sql(script)?, expected_sum);
+        let path = node.get_data_directory().join("pg_wal").join(name);
+        node.endpoint.run_program("pg_waldump", &["--quiet", &path.to_string_lossy()])?;
     }
     Ok(())
 }

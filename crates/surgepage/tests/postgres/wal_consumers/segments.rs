@@ -6,13 +6,14 @@ use anyhow::{Context, Result};
 use surgepage_archive::{Archive, ArchiveError};
 use surgepage_format::Position;
 use surgepage_postgres_process::Endpoint;
+use surgepage_protocol::shard::{ShardId, ShardSet};
 use tempfile::TempDir;
 
 use super::{
     FAILOVERS, Failover, NodePair, SEGMENT_BYTES, check_segments, create_database,
     get_wal_directory, read_segments,
 };
-use crate::harness::{TestDatabase, assert_error_contains, wait_until};
+use crate::harness::{Session, TestDatabase, assert_error_contains, wait_until};
 
 const SELECT_SEGMENT: &str = "select pg_walfile_name(pg_current_wal_lsn())";
 const SWITCH_SEGMENT: &str = "select pg_walfile_name(pg_switch_wal() - 1)";
@@ -54,7 +55,9 @@ fn every_node_has_true_wal_as_far_back_as_wal_keep_size() -> Result<()> {
         let expected_records = describe_records(&nodes.primary.endpoint)?;
         nodes.replace_primary(failover)?;
         nodes.read_node.endpoint.wait_for_replay(&nodes.primary.endpoint)?;
-        for node in [&nodes.primary, &nodes.read_node] {
+        let fixed_lsn = nodes.run_sql("select pg_logical_emit_message(false, '', '', true)")?;
+        let fixed_node = database.start_node(&["--lsn", &fixed_lsn])?;
+        for node in [&nodes.primary, &nodes.read_node, &fixed_node] {
             let directory = get_wal_directory(node);
             check_segments(&directory, &expected).with_context(|| format!("{failover:?}"))?;
             let arguments = ["-q", "-p", &directory.to_string_lossy(), "-s", &start, "-e", &end];
@@ -67,25 +70,57 @@ fn every_node_has_true_wal_as_far_back_as_wal_keep_size() -> Result<()> {
 }
 
 #[test]
-fn wal_sender_sends_no_byte_that_a_crash_can_change() -> Result<()> {
+fn receiver_without_a_slot_resumes_after_a_clean_restart() -> Result<()> {
+    let Some(database) = create_database(&[], |_| {})? else { return Ok(()) };
+    let mut nodes = NodePair::start(&database)?;
+    let mut session = Session::connect(&nodes.primary.endpoint)?;
+    // The temporary slot keeps the segments until they are read here.
+    let first_name = session.run_sql(
+        "select pg_walfile_name(lsn) from pg_create_physical_replication_slot('test', true, true)",
+    )?;
+    nodes.run_sql("create table t as select generate_series(1, 50000)")?;
+    let last_name = nodes.run_sql(SWITCH_SEGMENT)?;
+    let expected = read_segments(&get_wal_directory(&nodes.primary), &first_name, &last_name)?;
+    nodes.replace_primary(Failover::CleanRestart)?;
+    assert!(!get_wal_directory(&nodes.primary).join(&first_name).exists());
+    let end = nodes.run_sql("select pg_current_wal_flush_lsn() - 1")?;
+    check_segments(receive_wal(&nodes.primary.endpoint, &first_name, &end)?.path(), &expected)
+}
+
+#[test]
+fn neither_wal_sender_nor_slot_passes_the_saved_wal() -> Result<()> {
     let Some(database) = create_database(&["wal_buffers = 64kB"], |_| {})? else { return Ok(()) };
-    let primary = database.start_node(&["-cautovacuum=off", "-cwal_writer_delay=10s"])?;
+    let primary = database.start_node(&[
+        "-cautovacuum=off",
+        "-cwal_writer_delay=10s",
+        "-ccheckpoint_timeout=1h",
+    ])?;
     let endpoint = &primary.endpoint;
     // These processes would soon flush the rest of the record.
     let _paused_processes = PausedProcesses::pause(&endpoint.run_sql(
         "select pid from pg_stat_activity where backend_type in ('surgepage heartbeat', 'walwriter')",
     )?)?;
     let first_name = endpoint.run_sql(SELECT_SEGMENT)?;
-    let row = endpoint.run_sql(&format!(
-        "select pg_logical_emit_message(false, '', repeat('x', 2 * {SEGMENT_BYTES})) \\gset
-         select lsn - 1, lsn - '0/0' from pg_current_wal_flush_lsn() lsn"
-    ))?;
-    let (end_lsn, flushed) = row.split_once('|').context("expected two columns")?;
-    let flushed = Position(flushed.parse()?);
+    endpoint.run_sql("select pg_create_physical_replication_slot('advanced', true)")?;
     let client = database.runtime.block_on(async { database.cluster.create_client() })?;
-    assert!(database.runtime.block_on(client.get_saved_position())? < flushed);
-    receive_wal(endpoint, &first_name, end_lsn)?;
-    assert!(database.runtime.block_on(client.get_saved_position())? >= flushed);
+    for advances_slot in [false, true] {
+        let row = endpoint.run_sql(&format!(
+            "select pg_logical_emit_message(false, '', repeat('x', 2 * {SEGMENT_BYTES})) \\gset
+             select lsn - 1, lsn - '0/0' from pg_current_wal_flush_lsn() lsn"
+        ))?;
+        let (end_lsn, flushed) = row.split_once('|').context("expected two columns")?;
+        let flushed = Position(flushed.parse()?);
+        assert!(database.runtime.block_on(client.get_saved_position())? < flushed);
+        if advances_slot {
+            endpoint.run_sql(&format!(
+                "select pg_replication_slot_advance('advanced', '{end_lsn}');
+                 select pg_copy_physical_replication_slot('advanced', 'saved')"
+            ))?;
+        } else {
+            receive_wal(endpoint, &first_name, end_lsn)?;
+        }
+        assert!(database.runtime.block_on(client.get_saved_position())? >= flushed);
+    }
     Ok(())
 }
 
@@ -159,6 +194,12 @@ fn slot_keeps_wal_past_log_trimming_and_archive_retention() -> Result<()> {
             anyhow::Ok(matches!(batches, Err(ArchiveError::Expired { .. })))
         })
     };
+    let shards = ShardSet((0..config.shard_count).map(ShardId).collect());
+    wait_until("no page needs the slot's first WAL", || {
+        assert!(!expire_first_wal(&nodes)?);
+        let starts = runtime.block_on(archive.find_replay_starts(&shards))?;
+        Ok(starts.values().all(|&start| start > config.start_position + 20 * SEGMENT_BYTES))
+    })?;
     for failover in [Failover::Promotion, Failover::Kill] {
         assert!(!expire_first_wal(&nodes)?);
         nodes.replace_primary(failover)?;
