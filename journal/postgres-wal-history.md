@@ -42,3 +42,12 @@ refuses persistent ones.
 
 Reserving a slot by raising `max_replication_slots` makes `SHOW` and `pg_replication_slots` differ from stock. The heartbeat worker
 instead advertises the xmin as its own, and recovery ends only after that.
+
+That first failed after promotions only. `ReplicationSlotRelease` in the startup process or the checkpointer overwrites the flags
+at index 0 of the process array, which cleared the worker's `PROC_AFFECTS_ALL_HORIZONS`. The library gives both an unused index.
+
+## Tests
+
+The pin, the send hook and the retention of mappings were each removed to see a test fail. The first retention test still passed without the pin, because page snapshots kept
+the log; it now waits for newer ones. Three random failovers also pass without the send hook, so a separate test pauses the
+processes that would flush the record.

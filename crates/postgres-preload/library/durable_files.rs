@@ -69,6 +69,10 @@ unsafe extern "C" fn rename(source: *const c_char, target: *const c_char) -> c_i
     if change == FileChange::AlterSystem && sync_local_file(source_path).is_err() {
         return report_failure();
     }
+    if change == FileChange::Slot {
+        // A slot can advance to the flush position, which a crash undoes if it is inside a record.
+        postgres::XLogFlush(postgres::get_inserted_wal_end());
+    }
     let previous_contents = fs::read(target_path);
     let result = rename_path(source, target);
     if result != 0 || save_change(change).is_ok() {
