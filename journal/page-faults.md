@@ -54,6 +54,17 @@ so that code would have served only the benchmark, and taken gigabytes from ever
 `bench` instead allocates the files before the run, as a disk benchmark lays out its files. That removes a cost
 that no disk has, and is not a gain of the server. The comparison with `baseline` therefore gives both the same files.
 
+`fallocate` was not enough: the first write to each page still cost 8-25 us an image, against 2-3 us. `bench` now also
+takes a write fault on every page (`MADV_POPULATE_WRITE`), which stores nothing and so cannot race with a server. Log
+replicas get 1 GiB of such spare segments and a restart; at a quarter of the rated load they then made no new one.
+
+One worker's files in month-end.toml, on 2 x 2 cores, one run each:
+
+| Run | `images` | `runs` | `journal.2` | Log within `history` | Memory limit |
+|---|--:|--:|--:|--:|--:|
+| `--scale 0.25 --time-scale 0.015 --data-scale 0.00125` | 3,318 MiB | 789 MiB | 187 MiB | 250 MiB | 307 MiB |
+| 500 GB bound, `--scale 0.1 --time-scale 0.01` | 2,172 MiB | 218 MiB | 89 MiB | 100 MiB | 271 MiB |
+
 ## Regions that came and went
 
 The region limit followed pinned memory, which moves with every commit. A worker at constant size unmapped and faulted

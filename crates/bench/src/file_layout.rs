@@ -8,9 +8,6 @@ use surgepage_store::StoreFile;
 use crate::Workload;
 use crate::demand::Demand;
 
-/// The share of the images written within `history` that a store keeps.
-const RETAINED_IMAGE_FRACTION: f64 = 0.75;
-
 /// The size of `runs` for each byte of log within `history`.
 const RUN_BYTES_PER_HISTORY_BYTE: f64 = 3.5;
 
@@ -31,7 +28,7 @@ pub(crate) fn estimate_file_bytes(
         let phase_bytes = phase.log_rate * phase.duration.as_secs_f64();
         page_bytes += copies * phase.estimate_appended_bytes();
         let version_bytes = demand.image_writes * PAGE_SIZE as f64 * retained_seconds;
-        image_bytes = image_bytes.max(page_bytes + RETAINED_IMAGE_FRACTION * version_bytes);
+        image_bytes = image_bytes.max(page_bytes + version_bytes);
         let retained_bytes =
             if phase.lease { phase_bytes } else { phase.log_rate * retained_seconds };
         history_bytes = history_bytes.max(retained_bytes);

@@ -9,6 +9,7 @@ use bytes::BufMut;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::Role;
+use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -18,7 +19,7 @@ use uuid::Uuid;
 use crate::descriptors::check_descriptor;
 use crate::peers::{Authentication, PeerSlot, PeerTable};
 use crate::preamble::{
-    HANDSHAKE_TIMEOUT, MAGIC, PREAMBLE_BYTES, PROTOCOL_VERSION, decode_preamble,
+    HANDSHAKE_TIMEOUT, MAGIC, PREAMBLE_BYTES, PROTOCOL_VERSION, Preamble, decode_preamble,
 };
 use crate::stream::{Stream, configure_socket};
 use crate::tls::{TlsContext, find_role};
@@ -50,19 +51,21 @@ impl Acceptor {
         let mut stream =
             timeout(HANDSHAKE_TIMEOUT, read_preamble).await.map_err(io::Error::from)??;
         let admission = self.authenticate_peer(&mut stream).and_then(|authentication| {
-            let (endpoint, mut may_use_reserve) =
+            let Preamble { endpoint, peer_kind, requests_reserve: mut may_use_reserve, .. } =
                 self.check_preamble(&preamble).map_err(ServiceError::invalid)?;
             if let Some(Authentication { role, socket, .. }) = &authentication {
                 may_use_reserve = matches!(role, Role::Node | Role::Admin);
                 check_descriptor(socket, may_use_reserve)?;
             }
             check_descriptor(stream.get_socket(), may_use_reserve)?;
-            Ok((endpoint, self.peers.admit_peer(host, authentication)?))
+            Ok((endpoint, peer_kind, self.peers.admit_peer(host, authentication)?))
         });
         match admission {
-            Ok((endpoint, slot)) => Ok(IncomingConnection { endpoint, stream, slot }),
+            Ok((endpoint, peer_kind, slot)) => {
+                Ok(IncomingConnection { endpoint, peer_kind, stream, slot })
+            }
             Err(error) => {
-                let Connection { sender, .. } = Connection::new(stream, None);
+                let Connection { sender, .. } = Connection::new(stream, None, PeerKind::Clients);
                 sender.send(|output| encode_error(output, 0, WHOLE_REQUEST, &error));
                 Err(error.into())
             }
@@ -99,15 +102,15 @@ impl Acceptor {
         Ok(Some(Authentication { role, chain, socket }))
     }
 
-    fn check_preamble(&self, preamble: &[u8; PREAMBLE_BYTES]) -> Result<(Endpoint, bool), String> {
-        let (cluster_id, endpoint, requests_reserve) = decode_preamble(preamble)?;
+    fn check_preamble(&self, preamble: &[u8; PREAMBLE_BYTES]) -> Result<Preamble, String> {
+        let preamble @ Preamble { cluster_id, endpoint, .. } = decode_preamble(preamble)?;
         if cluster_id != self.cluster_id {
             return Err(format!("this node does not belong to cluster {cluster_id}"));
         }
         if !self.endpoints.contains(&endpoint) {
             return Err(format!("this node does not host {endpoint}"));
         }
-        Ok((endpoint, requests_reserve))
+        Ok(preamble)
     }
 }
 
@@ -115,6 +118,7 @@ impl Acceptor {
 pub struct IncomingConnection {
     /// The endpoint that the peer asked for.
     pub endpoint: Endpoint,
+    peer_kind: PeerKind,
     stream: Stream,
     slot: PeerSlot,
 }
@@ -123,7 +127,7 @@ impl IncomingConnection {
     /// Completes the handshake on the current runtime.
     pub async fn finish_handshake(mut self) -> Result<Connection, TransportError> {
         self.stream.move_to_current_runtime()?;
-        let connection = Connection::new(self.stream, Some(self.slot));
+        let connection = Connection::new(self.stream, Some(self.slot), self.peer_kind);
         connection.sender.send(|output| {
             encode_frame(output, FrameKind::ControlReply, 0, WHOLE_REQUEST, |body| {
                 body.put_slice(PROTOCOL_VERSION.to_string().as_bytes())

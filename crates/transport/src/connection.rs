@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::{DecodeError, ServiceError};
 
@@ -35,10 +36,10 @@ pub struct Connection {
 
 impl Connection {
     /// Creates a connection. `slot` is present on the accepting side.
-    pub(crate) fn new(stream: Stream, slot: Option<PeerSlot>) -> Self {
+    pub(crate) fn new(stream: Stream, slot: Option<PeerSlot>, peer_kind: PeerKind) -> Self {
         let (read_half, write_half) = stream.into_halves();
         let slot = slot.map(Arc::new);
-        let sender = FrameSender::spawn(write_half, slot.clone());
+        let sender = FrameSender::spawn(write_half, slot.clone(), peer_kind);
         Self { reader: FrameReader::new(read_half, slot, sender.queue.clone()), sender }
     }
 

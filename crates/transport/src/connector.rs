@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::node::PeerKind;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -45,7 +46,12 @@ impl Connector {
     ) -> Result<Connection, TransportError> {
         // The box keeps the TLS state out of every caller's future.
         let handshake = Box::pin(async {
-            let mut connection = Connection::new(self.open_stream(address, endpoint).await?, None);
+            let peer_kind = match endpoint {
+                Endpoint::LogReplica(_) => PeerKind::LogReplicas,
+                Endpoint::Worker(_) => PeerKind::PageServers,
+            };
+            let stream = self.open_stream(address, endpoint).await?;
+            let mut connection = Connection::new(stream, None, peer_kind);
             connection.sender.send(|output| encode_preamble(output, self.cluster_id, endpoint));
             let _version: u16 = parse_reply(&connection.reader.read_frame().await?)?;
             Ok(connection)

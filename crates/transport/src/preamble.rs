@@ -3,16 +3,18 @@
 //! The client sends a 36-byte preamble: the magic, the oldest and newest protocol versions that it
 //! speaks (`u16` each), the endpoint (`u16` kind, `u16` worker index, `u32` node id) and the
 //! cluster id. The node answers with a control reply that holds the version, or with an error.
-//! The highest bit of the newest version is [`RESERVE_FLAG`].
+//! The highest bit of the newest version is [`RESERVE_FLAG`], and the next two are a [`PeerKind`].
 
 use std::fmt;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
+use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::{NodeId, ReplicaId, ServerId, WorkerId};
 use uuid::Uuid;
 
 use crate::descriptors::is_reserve_requested;
+use crate::fault::get_own_kind;
 
 pub(crate) const MAGIC: &[u8; 8] = b"SURGEPAG";
 pub(crate) const PROTOCOL_VERSION: u16 = 1;
@@ -21,6 +23,8 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Marks the connection of a node or an operator's command.
 const RESERVE_FLAG: u16 = 1 << 15;
+
+const PEER_KIND_SHIFT: u32 = 13;
 
 /// The receiver of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,7 +60,8 @@ pub(crate) fn encode_preamble(output: &mut impl BufMut, cluster_id: Uuid, endpoi
         Endpoint::Worker(worker) => (2, worker.index, worker.server.0),
     };
     output.put_slice(MAGIC);
-    let flags = if is_reserve_requested() { RESERVE_FLAG } else { 0 };
+    let reserve_flag = if is_reserve_requested() { RESERVE_FLAG } else { 0 };
+    let flags = reserve_flag | (get_own_kind() as u16) << PEER_KIND_SHIFT;
     for field in [PROTOCOL_VERSION, PROTOCOL_VERSION | flags, kind, worker_index] {
         output.put_u16_le(field);
     }
@@ -64,16 +69,20 @@ pub(crate) fn encode_preamble(output: &mut impl BufMut, cluster_id: Uuid, endpoi
     output.put_slice(cluster_id.as_bytes());
 }
 
-/// Returns the cluster id, the endpoint and whether [`RESERVE_FLAG`] is set, if the peer shares a
-/// protocol version with this node.
-pub(crate) fn decode_preamble(
-    preamble: &[u8; PREAMBLE_BYTES],
-) -> Result<(Uuid, Endpoint, bool), String> {
+pub(crate) struct Preamble {
+    pub cluster_id: Uuid,
+    pub endpoint: Endpoint,
+    pub requests_reserve: bool,
+    pub peer_kind: PeerKind,
+}
+
+/// Decodes `preamble`, if the peer shares a protocol version with this node.
+pub(crate) fn decode_preamble(preamble: &[u8; PREAMBLE_BYTES]) -> Result<Preamble, String> {
     let mut fields = preamble
         .strip_prefix(MAGIC)
         .ok_or("the connection does not begin with the magic SURGEPAG")?;
     let (oldest_version, flagged_version) = (fields.get_u16_le(), fields.get_u16_le());
-    let versions = oldest_version..=flagged_version & !RESERVE_FLAG;
+    let versions = oldest_version..=flagged_version % (1 << PEER_KIND_SHIFT);
     if !versions.contains(&PROTOCOL_VERSION) {
         return Err(format!(
             "the peer speaks protocol versions {versions:?}, but this node speaks {PROTOCOL_VERSION}"
@@ -84,5 +93,16 @@ pub(crate) fn decode_preamble(
         (2, index, id) => Endpoint::Worker(WorkerId { server: ServerId(id), index }),
         (kind, ..) => return Err(format!("endpoint kind {kind} is unknown")),
     };
-    Ok((Uuid::from_u128(fields.get_u128()), endpoint, flagged_version & RESERVE_FLAG != 0))
+    let peer_kind = match (flagged_version & !RESERVE_FLAG) >> PEER_KIND_SHIFT {
+        1 => PeerKind::PageServers,
+        2 => PeerKind::LogReplicas,
+        _ => PeerKind::Clients,
+    };
+    let cluster_id = Uuid::from_u128(fields.get_u128());
+    Ok(Preamble {
+        cluster_id,
+        endpoint,
+        requests_reserve: flagged_version & RESERVE_FLAG != 0,
+        peer_kind,
+    })
 }

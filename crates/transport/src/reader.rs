@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use surgepage_protocol::DecodeError;
 use surgepage_protocol::control::Role;
+use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{Frame, MAX_BODY_BYTES, WHOLE_REQUEST, encode_error};
 
 use crate::peers::PeerSlot;
@@ -19,6 +20,7 @@ const MAX_QUEUED_REFUSAL_BYTES: usize = 512 << 10;
 /// Reads frames from a connection.
 pub struct FrameReader {
     stream: ReadHalf,
+    peer_kind: PeerKind,
     /// On the accepting side of TLS, the peer's role and the queue for refusals of its requests.
     peer: Option<(Role, Arc<SendQueue>)>,
     _slot: Option<Arc<PeerSlot>>,
@@ -37,6 +39,7 @@ impl FrameReader {
         let role = slot.as_ref().and_then(|slot| slot.role);
         Self {
             stream,
+            peer_kind: queue.peer_kind,
             peer: role.map(|role| (role, queue)),
             _slot: slot,
             has_refused: false,
@@ -54,7 +57,7 @@ impl FrameReader {
     /// Waits for the next frame. It is cancel-safe. A closed connection is an `UnexpectedEof`.
     pub async fn read_frame(&mut self) -> Result<Frame, TransportError> {
         loop {
-            fault::wait_until_connected().await;
+            fault::wait_until_connected(self.peer_kind).await;
             if let Some(frame) = self.take_buffered_frame()? {
                 return Ok(frame);
             }

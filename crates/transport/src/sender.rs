@@ -9,8 +9,10 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use surgepage_protocol::control::node::PeerKind;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout_at};
 
 use crate::fault;
 use crate::peers::PeerSlot;
@@ -37,6 +39,7 @@ pub struct FrameSender {
 
 #[derive(Default)]
 pub(crate) struct SendQueue {
+    pub peer_kind: PeerKind,
     state: Mutex<QueueState>,
     has_frames: Notify,
     has_drained: Notify,
@@ -90,8 +93,12 @@ impl Batch {
 
 impl FrameSender {
     /// Starts the task that writes to `stream`. It holds `slot` for as long as it can send.
-    pub(crate) fn spawn(stream: WriteHalf, slot: Option<Arc<PeerSlot>>) -> Self {
-        let queue = Arc::new(SendQueue::default());
+    pub(crate) fn spawn(
+        stream: WriteHalf,
+        slot: Option<Arc<PeerSlot>>,
+        peer_kind: PeerKind,
+    ) -> Self {
+        let queue = Arc::new(SendQueue { peer_kind, ..SendQueue::default() });
         queue.lock_state().idle_stream = Some(stream);
         let (close_guard, closed) = oneshot::channel();
         let sender = Self { queue: queue.clone(), _close_guard: Arc::new(close_guard) };
@@ -132,7 +139,7 @@ impl FrameSender {
     pub fn send_now(&self, mut frames: &[u8]) {
         let mut state = self.queue.lock_state();
         let is_sent = state.batch.get_byte_count() == 0
-            && !fault::is_partitioned()
+            && !fault::is_sending_delayed(self.queue.peer_kind)
             && state.idle_stream.as_mut().is_some_and(|stream| try_write_all(stream, &mut frames));
         if !is_sent && !state.has_failed {
             state.batch.buffer.extend_from_slice(frames);
@@ -218,11 +225,11 @@ impl SendQueue {
     }
 
     async fn write_until_closed(&self, closed: oneshot::Receiver<()>) -> io::Result<()> {
-        let (mut stream, mut batch) = (None, Batch::default());
+        let (mut stream, mut batch, mut delayed) = (None, Batch::default(), VecDeque::new());
         let write_forever = async {
             loop {
                 self.has_frames.notified().await;
-                self.write_queued_frames(&mut stream, &mut batch).await?;
+                self.write_queued_frames(&mut stream, &mut batch, &mut delayed).await?;
             }
         };
         tokio::select! {
@@ -231,7 +238,7 @@ impl SendQueue {
             _ = closed => {}
         }
         tokio::time::timeout(LINGER_TIMEOUT, async {
-            self.write_queued_frames(&mut stream, &mut batch).await?;
+            self.write_queued_frames(&mut stream, &mut batch, &mut delayed).await?;
             self.take_stream(&mut stream).shutdown().await
         })
         .await?
@@ -243,24 +250,49 @@ impl SendQueue {
         })
     }
 
+    /// Moves queued frames to `delayed`, with their due time, until its first entry is due.
+    async fn delay_batches(&self, delayed: &mut VecDeque<(Instant, Batch)>) {
+        loop {
+            let (batch, now) = (std::mem::take(&mut self.lock_state().batch), Instant::now());
+            if batch.get_byte_count() > 0 {
+                delayed.push_back((now + fault::get_network_delay().unwrap_or_default(), batch));
+            }
+            self.lock_state().writing_bytes = 0;
+            self.has_drained.notify_waiters();
+            match delayed.front() {
+                Some((due_time, _)) if *due_time > now => {
+                    let _ = timeout_at(*due_time, self.has_frames.notified()).await;
+                }
+                _ => return,
+            }
+        }
+    }
+
     /// Empties the queue. It is cancel-safe, because its arguments keep the socket and the
     /// unwritten bytes.
     async fn write_queued_frames(
         &self,
         stream: &mut Option<WriteHalf>,
         batch: &mut Batch,
+        delayed: &mut VecDeque<(Instant, Batch)>,
     ) -> io::Result<()> {
         loop {
-            fault::wait_until_connected().await;
+            fault::wait_until_connected(self.peer_kind).await;
             batch.write_parts(self.take_stream(stream)).await?;
             let capacity = batch.buffer.capacity();
             write_all(self.take_stream(stream), &mut batch.buffer).await?;
             if capacity > MAX_RETAINED_BYTES || !batch.buffer.try_reclaim(capacity) {
                 batch.buffer = BytesMut::new();
             }
+            if !delayed.is_empty() || fault::get_network_delay().is_some() {
+                self.delay_batches(delayed).await;
+            }
             {
                 let mut state = self.lock_state();
-                std::mem::swap(&mut state.batch, batch);
+                match delayed.pop_front() {
+                    Some((_, due_batch)) => *batch = due_batch,
+                    None => std::mem::swap(&mut state.batch, batch),
+                }
                 state.writing_bytes = batch.get_byte_count();
                 state.idle_stream = stream.take_if(|_| batch.get_byte_count() == 0);
             }
@@ -281,7 +313,8 @@ mod tests {
     #[tokio::test]
     async fn every_way_of_sending_keeps_the_order_through_partial_writes() {
         let (write_half, mut read_half) = tokio::io::duplex(7);
-        let sender = FrameSender::spawn(WriteHalf::Right(Box::new(write_half)), None);
+        let sender =
+            FrameSender::spawn(WriteHalf::Right(Box::new(write_half)), None, PeerKind::Clients);
         let expected_bytes = Bytes::from_iter(0..=255);
         for (index, chunk) in expected_bytes.chunks(16).enumerate() {
             match index % 3 {

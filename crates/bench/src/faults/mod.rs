@@ -181,13 +181,9 @@ impl FaultInjector<'_> {
     async fn apply_fault(&self, fault: &Fault, nodes: &[NodeId]) -> Result<()> {
         let Fault { action, reboot, duration, .. } = *fault;
         let fault_end = sleep(duration);
-        match action {
-            Action::Partition => self.inject(nodes, InjectedFault::Partition, duration).await?,
-            Action::SlowDisk => {
-                let delay_micros = fault.delay.as_micros() as u64;
-                self.inject(nodes, InjectedFault::SlowDisk { delay_micros }, duration).await?;
-            }
-            _ => {
+        match fault.get_injected_fault() {
+            Some(injected_fault) => self.inject(nodes, injected_fault, duration).await?,
+            None => {
                 self.stopped_nodes.borrow_mut().extend(nodes.iter().map(|node| (*node, action)));
                 self.control_processes(nodes, move |cluster, node| {
                     stop_node(cluster, node, action, reboot)
@@ -197,7 +193,7 @@ impl FaultInjector<'_> {
         }
         fault_end.await;
         match action {
-            Action::Partition | Action::SlowDisk | Action::Destroy => Ok(()),
+            Action::Partition | Action::SlowDisk | Action::SlowNetwork | Action::Destroy => Ok(()),
             Action::Pause | Action::Kill | Action::Wipe | Action::Rollback => {
                 let mut nodes = nodes.to_vec();
                 nodes.retain(|node| self.release_node(*node, action));

@@ -1,16 +1,19 @@
 //! The fault schedule file. `docs/workloads.md` defines its keys.
 
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::control::node::{InjectedFault, PeerKind};
 use surgepage_protocol::{ReplicaId, ServerId};
 
 use crate::error::Result;
 use crate::workload::{Workload, scale_duration};
 use crate::{BenchError, Options};
 
+const DEFAULT_DELAY: Duration = Duration::from_millis(5);
 const MAX_FAULT_DURATION: Duration = Duration::from_hours(24);
 
 #[derive(Deserialize)]
@@ -32,13 +35,13 @@ pub(crate) struct Fault {
     pub target: Target,
     #[serde(default, with = "surgepage_protocol::duration")]
     pub duration: Duration,
-    /// The latency that `slow-disk` adds to each operation.
-    #[serde(default = "get_default_delay", with = "surgepage_protocol::duration")]
-    pub delay: Duration,
-}
-
-fn get_default_delay() -> Duration {
-    Duration::from_millis(5)
+    /// The latency that `slow-disk` adds to each operation, and `slow-network` to all sent bytes.
+    #[serde(default, with = "surgepage_protocol::duration::optional")]
+    delay: Option<Duration>,
+    /// The limit that `slow-disk` puts on operations a second, in place of `delay`.
+    iops: Option<NonZeroU32>,
+    /// The only processes that `partition` cuts off.
+    from: Option<PeerKind>,
 }
 
 /// What a fault does to its nodes.
@@ -53,6 +56,8 @@ pub enum Action {
     Partition,
     /// Every disk operation takes longer.
     SlowDisk,
+    /// Everything that the node sends arrives later.
+    SlowNetwork,
     /// The node and its disk never return.
     Destroy,
     /// A restart with an empty disk.
@@ -130,6 +135,20 @@ pub(crate) fn load_schedule(
 }
 
 impl Fault {
+    /// Returns what the node itself must simulate, unless the fault acts on its process.
+    pub fn get_injected_fault(&self) -> Option<InjectedFault> {
+        let delay_micros = self.delay.unwrap_or(DEFAULT_DELAY).as_micros() as u64;
+        Some(match (self.action, self.iops) {
+            (Action::Partition, _) => {
+                self.from.map_or(InjectedFault::Partition, InjectedFault::PartitionFrom)
+            }
+            (Action::SlowDisk, Some(iops)) => InjectedFault::LimitedDisk { iops },
+            (Action::SlowDisk, None) => InjectedFault::SlowDisk { delay_micros },
+            (Action::SlowNetwork, _) => InjectedFault::SlowNetwork { delay_micros },
+            _ => return None,
+        })
+    }
+
     fn validate(
         &self,
         options: &Options,
@@ -137,19 +156,34 @@ impl Fault {
         config: &ClusterConfig,
     ) -> Result<(), String> {
         let Self { at, action, duration, .. } = *self;
-        let is_injected = matches!(action, Action::Partition | Action::SlowDisk);
+        let is_injected = self.get_injected_fault().is_some();
         let keeps_process = is_injected || action == Action::Pause;
+        let keys = [
+            ("reboot", self.reboot, !keeps_process),
+            ("from", self.from.is_some(), action == Action::Partition),
+            ("iops", self.iops.is_some(), action == Action::SlowDisk),
+            (
+                "delay",
+                self.delay.is_some(),
+                matches!(action, Action::SlowDisk | Action::SlowNetwork),
+            ),
+        ];
+        let misused_key = keys.iter().find(|(_, is_set, is_applicable)| *is_set && !is_applicable);
         Err(if at >= workload.get_duration() {
             format!("at is {at:?} after scaling, but the run ends at {:?}", workload.get_duration())
         } else if self.target.selector.list_candidates(config).is_empty() {
             format!("the cluster has no {}", self.target.text)
         } else if duration > MAX_FAULT_DURATION || keeps_process && duration.is_zero() {
             format!("{action} needs a duration above 0 and at most 24h")
-        } else if self.reboot && keeps_process {
-            format!("reboot does not apply to {action}")
+        } else if let Some((key, ..)) = misused_key {
+            format!("{key} does not apply to {action}")
+        } else if self.iops.is_some() && self.delay.is_some() {
+            "slow-disk takes delay or iops, not both".to_owned()
+        } else if self.delay > Some(MAX_FAULT_DURATION) {
+            "delay is above 24h".to_owned()
         } else if options.cluster.is_some() && !(is_injected && config.enable_test_features) {
-            "with --cluster, only partition and slow-disk are possible, and the cluster needs \
-             enable_test_features = true"
+            "with --cluster, only partition, slow-disk and slow-network are possible, and the \
+             cluster needs enable_test_features = true"
                 .to_owned()
         } else {
             return Ok(());

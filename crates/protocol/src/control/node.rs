@@ -23,6 +23,18 @@ define_method!(InjectFault, "inject_fault", Admin, ());
 pub enum InjectedFault {
     /// No connection of the process sends or receives.
     Partition,
+    /// No connection with this kind of process sends or receives.
+    PartitionFrom(PeerKind),
+    /// Everything that the process sends leaves later.
+    SlowNetwork {
+        /// The added latency.
+        delay_micros: u64,
+    },
+    /// The disk operations of the process queue for a device of limited speed.
+    LimitedDisk {
+        /// The operations that it completes in a second.
+        iops: std::num::NonZeroU32,
+    },
     /// Every disk operation takes longer.
     SlowDisk {
         /// The added latency.
@@ -32,6 +44,19 @@ pub enum InjectedFault {
     FullDisk,
     /// Every sync of a page server fails.
     FailedSync,
+}
+
+/// The kinds of process at the other end of a connection. The values are those of the preamble.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PeerKind {
+    /// Every process that is not a node.
+    #[default]
+    Clients = 0,
+    /// Page servers.
+    PageServers = 1,
+    /// Log replicas.
+    LogReplicas = 2,
 }
 
 /// The resource use of a node's process.

@@ -1,7 +1,9 @@
 //! `surgepage log-server`.
 
 use surgepage_format::Position;
+use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::{NodeId, ReplicaId};
+use surgepage_transport::fault::set_own_kind;
 
 use crate::arguments::NodeArguments;
 use crate::record_format::create_record_format;
@@ -18,6 +20,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    set_own_kind(PeerKind::LogReplicas);
     let id = ReplicaId(arguments.node.id);
     let config = arguments.node.load_config(NodeId::LogReplica(id))?;
     let format = create_record_format(&config)?;

@@ -1,6 +1,8 @@
 //! `surgepage page-server`.
 
+use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::{NodeId, ServerId};
+use surgepage_transport::fault::set_own_kind;
 
 use crate::arguments::NodeArguments;
 use crate::record_format::create_record_format;
@@ -14,6 +16,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    set_own_kind(PeerKind::PageServers);
     let id = ServerId(arguments.node.id);
     let config = arguments.node.load_config(NodeId::PageServer(id))?;
     let format = create_record_format(&config)?;

@@ -1,5 +1,8 @@
 //! Short checked runs of `bench`, with and without faults. They assert answers, never speed.
 
+mod conditions;
+mod injected_faults;
+
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
@@ -13,7 +16,7 @@ use crate::harness::{
     run_command,
 };
 
-/// It uses every key.
+/// It uses every key but `lease` and `read_after_write_fraction`.
 const WORKLOAD: &str = r#"
 seed = 1
 clients = 6
@@ -132,6 +135,35 @@ fn run_writes_a_report_and_a_history_that_check_accepts() {
     assert_eq!(verdict["reads_checked"], report["reads_checked"]);
     run_command(&["check", &reads]).expect_error(1, "violates a promise");
     run_command(&["check", &directory.get_path("workload.toml")]).expect_error(2, "line 2");
+}
+
+#[test]
+fn run_in_memory_reads_under_a_lease_and_after_writes_and_drains() {
+    let directory = BenchDirectory::new();
+    let workload = format!("{WORKLOAD}lease = true\nread_after_write_fraction = 0.5");
+    directory.write_file("workload.toml", &workload);
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let data_directory = format!("--data-dir={}", memory.path().display());
+    let options =
+        [&data_directory, "--drain", "--max-apply-lag=1GB", "--policy=lazy", "--log-replicas=1"];
+    let report = directory.run_bench(&options).expect_json();
+    assert_answers_are_right(&report);
+    assert_eq!(report["max_apply_lag_bytes"], 1_000_000_000);
+    // The lease is three times as long as `history`.
+    assert!(!report["read_errors"].to_string().contains("oldest"), "{}", report["read_errors"]);
+    for (pointer, minimum) in [
+        ("/phases/1/leased_reads", 80),
+        ("/phases/1/reads_after_write", 1000),
+        ("/phases/1/final_pending_pages", 100),
+        ("/phases/1/disk_write_operations", 1),
+        ("/drain/images_written", 100),
+        ("/archive/restored_pages", 1000),
+        ("/page_server_peak_disk_bytes", 2 * 3000 * 8192),
+    ] {
+        let value = report.pointer(pointer).and_then(Value::as_u64);
+        assert!(value >= Some(minimum), "{pointer} is {value:?}");
+    }
+    assert!(report["time_series"][1]["host_stall_ms"].as_f64() > Some(0.0));
 }
 
 #[test]
