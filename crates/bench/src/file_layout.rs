@@ -25,7 +25,7 @@ pub(crate) fn estimate_file_bytes(
     for phase in &workload.phases {
         let demand = Demand::estimate(workload, phase, config.copies, config.max_record_age, 1.0);
         let retained_seconds = config.history.min(phase.duration).as_secs_f64();
-        let phase_bytes = phase.log_rate * phase.duration.as_secs_f64();
+        let phase_bytes = phase.get_log_bytes();
         page_bytes += copies * phase.estimate_appended_bytes();
         let version_bytes = demand.image_writes * PAGE_SIZE as f64 * retained_seconds;
         image_bytes = image_bytes.max(page_bytes + version_bytes);

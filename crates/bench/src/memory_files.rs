@@ -15,11 +15,11 @@ use surgepage_local_cluster::{LocalCluster, NodeId};
 use surgepage_page_server::get_store_path;
 use tokio::task::JoinSet;
 
-use crate::Workload;
 use crate::cpus::pin_thread;
 use crate::error::{IoContext, Result};
 use crate::file_layout::estimate_file_bytes;
 use crate::temporary_cluster::get_free_bytes;
+use crate::{Phase, Workload};
 
 /// The rest of the free space is left to processes, and to files that outgrow their estimates.
 const MAX_FREE_SPACE_FRACTION: f64 = 0.8;
@@ -64,7 +64,7 @@ fn open_files(cluster: &LocalCluster, workload: &Workload) -> io::Result<Vec<(Fi
     let store_files = estimate_file_bytes(workload, config);
     let store_bytes: f64 = store_files.iter().map(|(_, byte_count)| byte_count).sum();
     let phases = workload.phases.iter();
-    let phase_bytes: f64 = phases.map(|phase| phase.log_rate * phase.duration.as_secs_f64()).sum();
+    let phase_bytes: f64 = phases.map(Phase::get_log_bytes).sum();
     let log_bytes = MAX_SPARE_LOG_BYTES.min(workload.pages as f64 * PAGE_SIZE as f64 + phase_bytes);
     let total_bytes = store_bytes + log_bytes * config.log_replicas.len() as f64;
     let fraction =

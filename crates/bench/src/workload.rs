@@ -229,6 +229,11 @@ impl Workload {
         durations.fold(Duration::ZERO, Duration::saturating_add)
     }
 
+    /// Returns the phase with the least log, which stands for the load outside the workload.
+    pub fn find_lightest_phase(&self) -> Option<&Phase> {
+        self.phases.iter().min_by(|left, right| left.log_rate.total_cmp(&right.log_rate))
+    }
+
     /// Returns the largest read lag of any phase.
     pub fn get_max_lag(&self) -> Duration {
         let entries = self.phases.iter().flat_map(|phase| &phase.read_lag);
@@ -284,9 +289,14 @@ impl Phase {
         self.record_cost.or(self.hot_page_record_cost).is_some()
     }
 
+    /// Returns the log that the phase offers, without regard to its ramp.
+    pub fn get_log_bytes(&self) -> f64 {
+        self.log_rate * self.duration.as_secs_f64()
+    }
+
     /// Estimates how much the phase's new pages add to the database.
     pub fn estimate_appended_bytes(&self) -> f64 {
-        self.log_rate * self.append_fraction * self.duration.as_secs_f64()
+        self.get_log_bytes() * self.append_fraction
     }
 
     /// Returns the keys that determine the phase's records.

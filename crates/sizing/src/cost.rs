@@ -46,11 +46,11 @@ impl CostModel {
         seconds * self.cost_factor / MAX_UTILIZATION
     }
 
-    /// Returns how many disks hold `demand`, if they store the log `log_copy_count` times.
-    pub(crate) fn estimate_disks(&self, demand: &Demand, log_copy_count: u32) -> f64 {
+    /// Returns how many disks hold `demand`, if they also hold `log_replica_count` log replicas.
+    pub(crate) fn estimate_disks(&self, demand: &Demand, log_replica_count: u32) -> f64 {
         let disk = &self.machine.disk;
         let seconds = demand.get_disk_reads() / disk.random_reads_per_second
-            + demand.get_written_bytes(log_copy_count) / disk.sequential_write_bytes_per_second;
+            + demand.get_written_bytes(log_replica_count) / disk.sequential_write_bytes_per_second;
         seconds * self.cost_factor / MAX_UTILIZATION
     }
 
@@ -58,7 +58,7 @@ impl CostModel {
     pub(crate) fn estimate_local_load(&self, demand: &Demand, cluster: &Options) -> f64 {
         let core_count = cluster.page_servers * u32::from(cluster.cores_per_server);
         (self.estimate_cores(demand) / f64::from(core_count))
-            .max(self.estimate_disks(demand, cluster.get_copies() + cluster.log_replicas))
+            .max(self.estimate_disks(demand, cluster.log_replicas))
     }
 
     /// Takes a demand of `estimated_load` as saturating. Returns the factor on all costs.

@@ -15,8 +15,9 @@ impl fmt::Display for Plan {
         writeln!(
             formatter,
             "The heaviest phase needs {required_cores:.1} cores and {required_disks:.1} disks like \
-             this machine's, for {} copies.",
-            options.copies
+             this machine's, for {} copies and a bound of {}.",
+            options.copies,
+            format_bytes(self.max_apply_lag_bytes)
         )?;
         match options.zone_count {
             1 => write!(formatter, "With")?,
@@ -32,8 +33,30 @@ impl fmt::Display for Plan {
     }
 }
 
+/// Formats a table that compares `plans`, which differ in their bound.
+pub fn format_bounds(plans: &[Plan]) -> String {
+    type Row = (&'static str, fn(&Plan) -> String);
+    const ROWS: [Row; 7] = [
+        ("max_apply_lag", |plan| format_bytes(plan.max_apply_lag_bytes)),
+        ("Page servers", |plan| plan.page_server_count.to_string()),
+        ("Cores needed", |plan| format!("{:.1}", plan.required_cores)),
+        ("Disks needed", |plan| format!("{:.1}", plan.required_disks)),
+        ("Space of a disk", |plan| format_bytes(plan.page_server.disk_bytes)),
+        ("Drive writes a day", |plan| format!("{:.1}", plan.drive_writes_per_day)),
+        ("Archive", |plan| format_bytes(plan.archive_bytes)),
+    ];
+    let lines = ROWS.map(|(name, format_cell)| {
+        let cells: Vec<_> = plans.iter().map(|plan| format!("{:>12}", format_cell(plan))).collect();
+        format!("{name:<18}{}", cells.concat())
+    });
+    lines.join("\n")
+}
+
+fn format_bytes(byte_count: u64) -> String {
+    ByteSize(byte_count).display().si().to_string()
+}
+
 fn format_column(title: &str, count: u32, node: &NodeRequirements) -> [String; ROW_NAMES.len()] {
-    let format_bytes = |byte_count| ByteSize(byte_count).display().si().to_string();
     [
         title.to_owned(),
         count.to_string(),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::Serialize;
 use surgepage_bench::demand::Demand;
-use surgepage_bench::report::WindowReport;
+use surgepage_bench::report::{READ_P99_LIMIT_MS, WindowReport};
 use surgepage_bench::{BenchError, Options, Phase, Report, Workload, run_workload};
 
 use crate::cost::CostModel;
@@ -31,17 +31,23 @@ const MAX_LAG_SECONDS: f64 = 2.0;
 /// The offered load over the load that the model expects to hold.
 const OVERLOAD_FACTOR: f64 = 2.5;
 
-/// A trial is repeated, up to this count, if the model was too far off to choose its rates.
+/// A trial is repeated, up to this count, if its reads missed their goal or the model was too far off.
 const MAX_TRIAL_COUNT: usize = 3;
 const MAX_FINAL_CORRECTION: f64 = 1.5;
 
 /// The measurements of a trial.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct TrialResult {
     /// The log that was saved.
     pub log_bytes_per_second: f64,
     /// The reads that were answered.
     pub reads_per_second: f64,
+    /// The read p99, unless it falls on a failed read.
+    pub read_p99_ms: Option<f64>,
+    /// The reads that failed.
+    pub read_failures: u64,
+    /// The share of the CPU time that the host withheld.
+    pub host_steal_fraction: f64,
     /// The mean apply lag.
     pub apply_lag_bytes: f64,
     /// The images that all page servers wrote.
@@ -52,7 +58,8 @@ pub struct TrialResult {
 
 /// Runs trials on the local cluster of `cluster`, and corrects `model` by their results.
 ///
-/// `binary` is the `surgepage` program. Returns the result of the last trial.
+/// `binary` is the `surgepage` program. Returns the result of the last trial, or an error if its
+/// reads missed their goal.
 pub fn calibrate_model(
     model: &mut CostModel,
     binary: &Path,
@@ -88,9 +95,11 @@ pub fn calibrate_model(
         let correction = model.correct_by_saturation(estimate_load(&trial, &trial.phases[0]));
         trial_count += 1;
         if trial_count == MAX_TRIAL_COUNT
-            || result.is_saturated && correction.max(1.0 / correction) <= MAX_FINAL_CORRECTION
+            || result.check_reads().is_ok()
+                && result.is_saturated
+                && correction.max(1.0 / correction) <= MAX_FINAL_CORRECTION
         {
-            return Ok(result);
+            return result.check_reads().map(|()| result);
         }
     }
 }
@@ -111,6 +120,7 @@ fn build_workload(
         pages,
         writers: Some(workload.get_writer_count().max(1)),
         max_apply_lag: ByteSize(lag_bytes as u64),
+        phases: Vec::new(),
         ..workload.clone()
     };
     let build_phase = |log_rate, read_rate| Phase {
@@ -136,6 +146,23 @@ fn build_workload(
 }
 
 impl TrialResult {
+    /// Fails if the reads missed their goal, since the measured capacity then does not hold.
+    fn check_reads(&self) -> Result<(), BenchError> {
+        let miss = match self.read_p99_ms {
+            _ if self.read_failures > 0 => format!("{} reads failed", self.read_failures),
+            Some(p99) if p99 >= READ_P99_LIMIT_MS => {
+                format!("read p99 was {p99:.1} ms, not under {READ_P99_LIMIT_MS} ms")
+            }
+            _ => return Ok(()),
+        };
+        Err(BenchError::Cluster(format!(
+            "{miss}, at {:.0} reads a second with {:.1}% of steal time; use an idle machine or a \
+             faster disk",
+            self.reads_per_second,
+            self.host_steal_fraction * 100.0
+        )))
+    }
+
     fn from_report(report: &Report) -> Self {
         let windows =
             report.time_series.iter().filter(|window| window.start_seconds >= WARM_UP_SECONDS);
@@ -144,6 +171,9 @@ impl TrialResult {
         Self {
             log_bytes_per_second: average(|window| window.saved_log_bytes as f64),
             reads_per_second: average(|window| (window.reads - window.read_failures) as f64),
+            read_p99_ms: report.phases[0].read_p99_ms,
+            read_failures: report.phases[0].read_failures,
+            host_steal_fraction: report.host_steal_fraction,
             apply_lag_bytes: average(|window| window.apply_lag_bytes as f64),
             images_per_second: average(|window| window.images_written as f64),
             is_saturated: average(|window| window.pushback_seconds) > 0.5,
@@ -154,6 +184,17 @@ impl TrialResult {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn trial_fails_on_slow_or_failed_reads() {
+        let check = |read_p99_ms, read_failures| {
+            let result = TrialResult { read_p99_ms, read_failures, ..TrialResult::default() };
+            result.check_reads().map_err(|error| error.to_string())
+        };
+        assert_eq!(check(Some(3.9), 0), Ok(()));
+        assert!(check(Some(4.0), 0).unwrap_err().starts_with("read p99 was 4.0 ms"));
+        assert!(check(Some(1.0), 2).unwrap_err().starts_with("2 reads failed"));
+    }
 
     #[test]
     fn trial_has_the_expected_reads_and_too_much_log_on_less_data() {

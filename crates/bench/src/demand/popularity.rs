@@ -29,6 +29,12 @@ impl Popularity {
         self.groups.iter().map(|&(count, probability)| count * function(probability)).sum()
     }
 
+    /// Sums a function of each page's probabilities here and in `other`, which ranks the same pages.
+    pub fn sum_over_shared_ranks(&self, other: &Self, function: impl Fn(f64, f64) -> f64) -> f64 {
+        let groups = self.groups.iter().zip(&other.groups);
+        groups.map(|(&(count, own), &(_, other))| count * function(own, other)).sum()
+    }
+
     /// Returns the access count for which an LRU cache of `cached_page_count` pages keeps a page
     /// (Che's approximation). A page of probability p then misses with probability exp(-p x count).
     pub fn compute_cache_lifetime(&self, cached_page_count: f64) -> f64 {

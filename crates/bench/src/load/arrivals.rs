@@ -100,11 +100,7 @@ impl Batching {
     pub fn new(workload: &Workload, phase_index: usize) -> Self {
         let record_bytes = workload.phases[phase_index].get_record_mix().get_mean_record_bytes();
         let record_rate = RateCurve::for_log(workload, phase_index).multiply(1.0 / record_bytes);
-        let writer_rate =
-            record_rate.get_peak_rate() / f64::from(workload.get_writer_count().max(1));
-        let record_count = (writer_rate / MAX_APPENDS_PER_WRITER_SECOND)
-            .clamp(TRANSACTION_RECORDS, MAX_MEAN_RECORDS);
-        let mean_record_count = (record_count.ceil() as u32).next_multiple_of(2);
+        let mean_record_count = compute_mean_record_count(workload, record_rate.get_peak_rate());
         Self {
             mean_record_count,
             append_rate: record_rate.multiply(1.0 / f64::from(mean_record_count)),
@@ -115,6 +111,14 @@ impl Batching {
     pub fn draw_record_count(&self, random: &mut Random) -> u16 {
         (self.mean_record_count / 2 + random.draw_below(self.mean_record_count + 1)) as u16
     }
+}
+
+/// Returns the records of an append, when all writers together offer `record_rate` a second.
+pub(crate) fn compute_mean_record_count(workload: &Workload, record_rate: f64) -> u32 {
+    let writer_rate = record_rate / f64::from(workload.get_writer_count().max(1));
+    let record_count =
+        (writer_rate / MAX_APPENDS_PER_WRITER_SECOND).clamp(TRANSACTION_RECORDS, MAX_MEAN_RECORDS);
+    (record_count.ceil() as u32).next_multiple_of(2)
 }
 
 #[cfg(test)]

@@ -29,7 +29,8 @@ use surgepage_protocol::config::ClusterConfig;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 
-pub(crate) use arrivals::{Batching, RateCurve};
+pub(crate) use arrivals::{Batching, RateCurve, compute_mean_record_count};
+pub(crate) use read_mix::LEASED_READ_FRACTION;
 pub(crate) use session::READ_TIMEOUT;
 
 use crate::capture::Capture;

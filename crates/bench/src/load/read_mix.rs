@@ -20,7 +20,7 @@ const NEAR_FUTURE_SECONDS: f64 = 0.2;
 const FAR_FUTURE_BYTES: u64 = 1 << 50;
 
 /// The share of reads that ask for a random position under a lease.
-const LEASED_READ_FRACTION: f64 = 0.05;
+pub(crate) const LEASED_READ_FRACTION: f64 = 0.05;
 
 /// A read's position, relative to what its client knows.
 #[derive(Clone, Copy, Debug)]

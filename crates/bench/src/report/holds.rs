@@ -5,7 +5,8 @@ use super::{ArchiveReport, PhaseReport, Report};
 use crate::Action;
 use crate::archive_check::ARCHIVE_TIMEOUT;
 
-pub(crate) const READ_P99_LIMIT_MS: f64 = 4.0;
+/// Read p99 must stay under this.
+pub const READ_P99_LIMIT_MS: f64 = 4.0;
 pub(super) const COMMIT_P99_LIMIT_MS: f64 = 10.0;
 
 /// A run with more steal time is void for latency and pushback.

@@ -18,7 +18,7 @@ use surgepage_checker::Verdict;
 use surgepage_protocol::control::statistics::ReadWaitCounts;
 
 pub(crate) use build::Measurements;
-pub(crate) use holds::READ_P99_LIMIT_MS;
+pub use holds::READ_P99_LIMIT_MS;
 
 use crate::error::{IoContext, Result};
 use crate::{Action, CpuLayout, Options, Workload};

@@ -3,13 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use bytesize::ByteSize;
 use clap::value_parser;
 use serde::Serialize;
 use surgepage_bench::{Options, Scales, Workload};
 use surgepage_probe::{ProbeOptions, probe_machine};
-use surgepage_protocol::config::ClusterConfig;
+use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
 use surgepage_sizing::{
-    CostModel, Plan, SizingOptions, TrialResult, calibrate_model, compute_plan, predict_load_factor,
+    CostModel, Plan, SizingOptions, TrialResult, calibrate_model, compute_plan, format_bounds,
+    predict_load_factor, suggest_bounds,
 };
 
 use super::bench::convert_error;
@@ -40,6 +42,9 @@ pub struct Arguments {
     /// The most workers of a page server [default: half of this machine's cores]
     #[arg(long, value_name = "C", value_parser = value_parser!(u16).range(1..=256))]
     cores_per_server: Option<u16>,
+    /// The bounds to compare, at full scale [default: around the workload's, and one for all its log]
+    #[arg(long, value_name = "SIZE", value_delimiter = ',')]
+    max_apply_lag: Vec<ByteSize>,
     /// Also predict the largest --scale that `bench` holds here with this many page servers
     #[arg(long, value_name = "N", requires = "cores_per_server")]
     #[arg(value_parser = value_parser!(u32).range(1..=1000))]
@@ -54,6 +59,7 @@ pub struct Arguments {
 struct Output {
     #[serde(flatten)]
     plan: Plan,
+    bounds: Vec<Plan>,
     max_bench_scale: Option<f64>,
     trial: TrialResult,
     #[serde(flatten)]
@@ -77,6 +83,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         max_cores_per_server: cores_per_server.into(),
         max_record_age: defaults.max_record_age.mul_f64(scales.time_scale),
         history: defaults.history,
+        retention: ArchiveConfig::default().retention,
     };
     let trial_directory = tempfile::tempdir_in(data_directory)?;
     let mut cluster = Options { output: trial_directory.path().into(), ..Options::default() };
@@ -100,18 +107,30 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let max_bench_scale = (arguments.page_servers)
         .map(|_| scales.scale * predict_load_factor(&workload, &model, options, &cluster));
     let plan = compute_plan(&workload, &model, options);
-    arguments.output.print(&Output { plan, max_bench_scale, trial, model }, format_output)
+    let scale_bound =
+        |bound: &ByteSize| ByteSize((bound.0 as f64 * scales.get_data_scale()) as u64);
+    let bounds = match &arguments.max_apply_lag[..] {
+        [] => suggest_bounds(&workload),
+        bounds => bounds.iter().map(scale_bound).collect(),
+    };
+    let plan_bound = |max_apply_lag| {
+        compute_plan(&Workload { max_apply_lag, ..workload.clone() }, &model, options)
+    };
+    let bounds = bounds.into_iter().map(plan_bound).collect();
+    arguments.output.print(&Output { plan, bounds, max_bench_scale, trial, model }, format_output)
 }
 
-fn format_output(Output { plan, max_bench_scale, trial, .. }: &Output) -> String {
+fn format_output(Output { plan, bounds, max_bench_scale, trial, .. }: &Output) -> String {
     let mut text = format!(
-        "The trial saved {:.1} MB/s beside {:.0} reads a second{}.\n{plan}\n",
+        "The trial saved {:.1} MB/s beside {:.0} reads a second at a p99 of {:.1} ms{}.\n{plan}\n{}",
         trial.log_bytes_per_second / 1e6,
         trial.reads_per_second,
-        if trial.is_saturated { "" } else { " without saturating, so fewer servers may do" }
+        trial.read_p99_ms.unwrap_or(0.0),
+        if trial.is_saturated { "" } else { " without saturating, so fewer servers may do" },
+        format_bounds(bounds)
     );
     if let Some(scale) = max_bench_scale {
-        text += &format!("`bench` on this machine should hold up to --scale {scale:.3}.");
+        text += &format!("\n\n`bench` on this machine should hold up to --scale {scale:.3}.");
     }
     text
 }
