@@ -39,8 +39,8 @@ groups:
         annotations:
           summary: Writers are being slowed. `surgepage top` names the server and the resource.
       - alert: SurgepageApplyLagHigh
-        # Replay holds the lag at 50-60% of the bound while it keeps up.
-        expr: max by (job, instance) (surgepage_apply_lag_bytes / surgepage_max_apply_lag_bytes) > 0.7
+        # Replay holds the lag at 85-90% of the bound while it keeps up.
+        expr: max by (job, instance) (surgepage_apply_lag_bytes / surgepage_max_apply_lag_bytes) > 0.91
         for: 30s
         labels: { severity: warning }
         annotations:

@@ -1,4 +1,11 @@
-//! Exponential smoothing of ratios.
+//! Smoothing and scaling of measurements.
+
+use std::ops::Range;
+
+/// Maps `range` linearly to 0..1, and clamps values outside it.
+pub(crate) fn normalize_to_range(value: f64, range: Range<f64>) -> f64 {
+    ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
+}
 
 /// The ratio of two exponentially decaying sums, such as bytes over seconds.
 ///

@@ -112,7 +112,7 @@ impl Default for ClusterConfig {
             shard_count: 4096,
             copies: 2,
             max_apply_lag: ByteSize::gb(105),
-            max_record_age: Duration::from_secs(300),
+            max_record_age: Duration::from_hours(2),
             history: Duration::from_secs(60),
             max_lease_duration: Duration::from_hours(24),
             max_lease_lag: ByteSize::gb(500),

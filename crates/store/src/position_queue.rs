@@ -35,6 +35,7 @@ pub(crate) struct PositionQueue {
     front: u32,
     /// The handle of the next entry.
     end: u32,
+    live_count: u64,
     allocated_chunk_count: usize,
 }
 
@@ -58,6 +59,7 @@ impl PositionQueue {
         let chunk = self.chunks.back_mut().expect("the last chunk has room");
         chunk.entries.push(Entry { position, ordinal });
         chunk.live_count += 1;
+        self.live_count += 1;
         self.end = self.end.wrapping_add(1);
         QueueHandle(self.end.wrapping_sub(1))
     }
@@ -87,6 +89,7 @@ impl PositionQueue {
         assert_ne!({ chunk.entries[offset].ordinal }, REMOVED, "{handle:?} is removed twice");
         chunk.entries[offset].ordinal = REMOVED;
         chunk.live_count -= 1;
+        self.live_count -= 1;
         if chunk.live_count == 0 && chunk.entries.len() == CHUNK_ENTRIES as usize {
             chunk.entries = Vec::new();
             self.allocated_chunk_count -= 1;
@@ -111,20 +114,24 @@ impl PositionQueue {
         live_entries.map(|entry| (entry.position, entry.ordinal))
     }
 
-    /// Returns about `sample_count` evenly spaced positions, each with the number of entries up to
-    /// it. The last sample covers the whole queue.
-    pub fn sample_distribution(&self, sample_count: usize) -> Vec<(Position, u64)> {
-        let chunks_per_sample = self.allocated_chunk_count.div_ceil(sample_count);
-        let (mut samples, mut entry_count) = (Vec::with_capacity(sample_count + 1), 0);
-        for (index, chunk) in
-            (1..).zip(self.chunks.iter().filter(|chunk| !chunk.entries.is_empty()))
-        {
-            entry_count += u64::from(chunk.live_count);
-            if index % chunks_per_sample == 0 || index == self.allocated_chunk_count {
-                samples.extend(chunk.entries.last().map(|entry| (entry.position, entry_count)));
+    /// Returns up to `sample_count` evenly spaced entries, each with the number of entries up to
+    /// it. The last sample is the last entry.
+    pub fn sample_entries(&self, sample_count: usize) -> Vec<(Position, Ordinal, u64)> {
+        let sample_count = self.live_count.min(sample_count as u64);
+        let (mut chunks, mut passed_count) = (self.chunks.iter().peekable(), 0);
+        let ranks = (1..=sample_count).map(|index| index * self.live_count / sample_count);
+        let samples = ranks.filter_map(|rank| {
+            while let Some(chunk) =
+                chunks.next_if(|chunk| passed_count + u64::from(chunk.live_count) < rank)
+            {
+                passed_count += u64::from(chunk.live_count);
             }
-        }
-        samples
+            let mut entries =
+                chunks.peek()?.entries.iter().filter(|entry| entry.ordinal != REMOVED);
+            let entry = entries.nth((rank - passed_count - 1) as usize)?;
+            Some((entry.position, entry.ordinal, rank))
+        });
+        samples.collect()
     }
 
     #[inline]
@@ -153,8 +160,9 @@ mod tests {
                 queue.remove_entry(handle);
             }
             assert_eq!(queue.peek_entry(), expected.first().map(|entry| (entry.0, entry.1)));
-            let entry_count = queue.sample_distribution(4).last().map_or(0, |sample| sample.1);
-            assert_eq!(entry_count, expected.len() as u64);
+            let samples = queue.sample_entries(2);
+            assert_eq!(samples.last().map_or(0, |sample| sample.2), expected.len() as u64);
+            assert!(samples.iter().all(|sample| expected[sample.2 as usize - 1].0 == sample.0));
         }
         assert!(queue.allocated_chunk_count <= 2);
     }

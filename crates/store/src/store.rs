@@ -18,7 +18,7 @@ use crate::memory::SLAB_BYTES;
 use crate::pages::Pages;
 use crate::read::{self, OpenRead, Reads};
 use crate::recovery::{open_manifest, recover_pages};
-use crate::replay::Replay;
+use crate::replay::{self, Replay};
 use crate::storage::{
     Committer, IoPurpose, LoadOwner, MAX_UNFINISHED_WRITE_BYTES, Manifest, Storage,
 };
@@ -271,10 +271,10 @@ impl Store {
         self.replay.get_replayed_position(&self.pages)
     }
 
-    /// Returns up to about `sample_count` ascending positions, each with the number of pages that
+    /// Returns up to `sample_count` ascending positions, each with about the number of pages that
     /// oldest-first replay must start on to get there. It takes about 3 ns for every 1,000 pages.
     pub fn sample_backlog(&self, sample_count: usize) -> Vec<(Position, u64)> {
-        self.pages.backlog.queued_pages.sample_distribution(sample_count)
+        replay::sample_backlog(&self.pages, sample_count)
     }
 
     /// Removes the pages of recent urgent replay, each with a count of replayed records.

@@ -13,7 +13,7 @@ use surgepage_protocol::control::progress::{ReportProgress, Resource, ResourceLi
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
 
-use super::THROTTLE_FRACTION;
+use super::get_headroom;
 use super::receive_lag::{MIN_THROTTLED_LAG, ReceiveLagEstimator};
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(20);
@@ -25,7 +25,7 @@ const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 const SILENCE_TIMEOUT_INTERVALS: u32 = 4;
 
 /// The lag headroom for an early rejoin. Overload leaves more.
-const MIN_REJOIN_FREE_FRACTION: f64 = THROTTLE_FRACTION / 8.0;
+const MIN_REJOIN_HEADROOM: f64 = 0.25;
 
 #[derive(Debug)]
 struct WorkerState {
@@ -140,7 +140,7 @@ impl InSyncSet {
             // Outside the set it would only lose more headroom.
             let mut limits =
                 report.limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);
-            limits.all(|limit| limit.get_free_fraction(saved) >= MIN_REJOIN_FREE_FRACTION)
+            limits.all(|limit| get_headroom(limit, saved) >= MIN_REJOIN_HEADROOM)
         } else {
             state.is_in_sync || self.has_headroom_to_join(saved, &report.limits)
         };
@@ -151,8 +151,7 @@ impl InSyncSet {
             state.report_time = now;
             state.is_silent = false;
             if is_in_sync && report.is_serving {
-                let is_throttling =
-                    |limit: &ResourceLimit| limit.get_free_fraction(saved) < THROTTLE_FRACTION;
+                let is_throttling = |limit: &ResourceLimit| get_headroom(limit, saved) < 1.0;
                 state.was_throttling = report.limits.iter().any(is_throttling);
             }
             state.limits.clone_from(&report.limits);
@@ -225,11 +224,10 @@ impl InSyncSet {
 
     /// A worker joins once that would not cut the write rate abruptly.
     fn has_headroom_to_join(&self, saved: Position, limits: &[ResourceLimit]) -> bool {
-        let free_fractions =
-            self.list_lowest_limits().map(|(_, limit)| limit.get_free_fraction(saved));
-        let required_fraction = free_fractions.fold(THROTTLE_FRACTION, f64::min) * 0.75;
+        let headrooms = self.list_lowest_limits().map(|(_, limit)| get_headroom(&limit, saved));
+        let required_headroom = headrooms.fold(1.0, f64::min) * 0.75;
         limits.iter().all(|limit| {
-            limit.position_limit >= saved && limit.get_free_fraction(saved) >= required_fraction
+            limit.position_limit >= saved && get_headroom(limit, saved) >= required_headroom
         })
     }
 

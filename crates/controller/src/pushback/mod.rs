@@ -32,7 +32,10 @@ use crate::token_bucket::TokenBucket;
 
 /// The last fraction of a resource's window, in which the write rate is limited. Sustained
 /// overload settles in the middle of it.
-pub const THROTTLE_FRACTION: f64 = 0.25;
+pub(crate) const THROTTLE_FRACTION: f64 = 0.25;
+
+/// The same for the apply lag, of which replay uses the rest to combine writes.
+pub const LAG_THROTTLE_FRACTION: f64 = 0.1;
 
 /// How much unused write rate accumulates. It lets Poisson arrivals below the limit pass undelayed.
 const BURST_DURATION: Duration = Duration::from_millis(20);
@@ -231,17 +234,17 @@ impl<T> WriteLimiter<T> {
 
     fn find_tightest_limit(&self, log_end: Position) -> Option<(Option<WorkerId>, ResourceLimit)> {
         self.list_limits().min_by(|(_, left), (_, right)| {
-            left.get_free_fraction(log_end).total_cmp(&right.get_free_fraction(log_end))
+            get_headroom(left, log_end).total_cmp(&get_headroom(right, log_end))
         })
     }
 
     /// The rate law: infinite where throttling starts, the recent write rate halfway from there to
     /// the limit, and zero at the limit.
     fn compute_rate(&self, limit: &ResourceLimit, log_end: Position) -> f64 {
-        let free_fraction = limit.get_free_fraction(log_end);
+        let headroom = get_headroom(limit, log_end);
         match self.write_rate.get_ratio() {
-            Some(write_rate) if write_rate > 0.0 && free_fraction < THROTTLE_FRACTION => {
-                write_rate * free_fraction / (THROTTLE_FRACTION - free_fraction)
+            Some(write_rate) if write_rate > 0.0 && headroom < 1.0 => {
+                write_rate * headroom / (1.0 - headroom)
             }
             _ => f64::INFINITY,
         }
@@ -257,7 +260,14 @@ impl<T> WriteLimiter<T> {
 }
 
 fn get_throttle_bytes(limit: &ResourceLimit) -> f64 {
-    limit.window_bytes.max(1) as f64 * THROTTLE_FRACTION
+    let is_lag = limit.resource == Resource::ApplyLag;
+    limit.window_bytes.max(1) as f64
+        * if is_lag { LAG_THROTTLE_FRACTION } else { THROTTLE_FRACTION }
+}
+
+/// Returns the free part of a resource: 1 where throttling starts, and 0 at the limit.
+fn get_headroom(limit: &ResourceLimit, log_end: Position) -> f64 {
+    limit.position_limit.bytes_since(log_end) as f64 / get_throttle_bytes(limit)
 }
 
 /// The hard limit.

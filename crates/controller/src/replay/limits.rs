@@ -1,11 +1,10 @@
 //! Converts a worker's resource use into limits on the log's end.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use surgepage_protocol::control::progress::{Resource, ResourceLimit};
 
-use super::sample::SampleHistory;
+use super::sample::SampleDelta;
 use super::{ReplaySettings, WorkerSample};
 use crate::filter::SmoothedRatio;
 use crate::usage_limit::{WINDOW_SECONDS, compute_usage_limit, convert_delay_to_usage};
@@ -16,6 +15,9 @@ const THROTTLED_OVERDUE_SECONDS: Range<f64> = 0.1..0.8;
 
 /// The last fraction of the disk, over which the disk's limit falls from a whole window to zero.
 const DISK_RESERVE_FRACTION: f64 = 0.05;
+
+/// Pending records use more of their memory than this only if eviction does not keep up.
+const MAX_EVICTING_USAGE: f64 = 0.7;
 
 /// The usages at which leases end. Writers are throttled from 0.75, or the disk's last 1.25%.
 const SCARCE_MEMORY_USAGE: f64 = 0.7;
@@ -36,12 +38,10 @@ impl WorkerSample {
 #[derive(Debug, Default)]
 pub(super) struct LimitEstimator {
     ingest_rate: SmoothedRatio,
-    samples: SampleHistory,
 }
 
 impl LimitEstimator {
-    pub fn add_sample(&mut self, now: Duration, sample: &WorkerSample) {
-        let delta = self.samples.compute_delta(now, sample);
+    pub fn add_sample(&mut self, delta: &SampleDelta) {
         let age = delta.seconds / WINDOW_SECONDS;
         self.ingest_rate.add_sample(delta.received_bytes, delta.seconds, age);
     }
@@ -59,9 +59,10 @@ impl LimitEstimator {
         let ingest_rate = self.ingest_rate.get_ratio().unwrap_or(0.0);
         let chain_usage =
             convert_delay_to_usage(sample.overdue_replay_time, THROTTLED_OVERDUE_SECONDS);
+        let record_usage =
+            Some(sample.record_memory_usage).filter(|usage| *usage > MAX_EVICTING_USAGE);
         let usages = [
-            // A pending record that leaves memory costs each read of its page a disk read.
-            (Resource::Memory, sample.memory_usage.max(sample.record_memory_usage)),
+            (Resource::Memory, sample.memory_usage.max(record_usage.unwrap_or(0.0))),
             (Resource::DiskSpace, 1.0 - (1.0 - sample.disk_usage) / DISK_RESERVE_FRACTION),
             (Resource::PageChain, chain_usage),
         ];

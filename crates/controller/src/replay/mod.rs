@@ -8,6 +8,7 @@
 mod limits;
 mod policy;
 mod sample;
+mod spare_slots;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -19,18 +20,33 @@ use surgepage_protocol::control::progress::ResourceLimit;
 
 use self::limits::LimitEstimator;
 pub use self::policy::{CHAIN_LIMIT, PolicyError, ReplayPolicy, parse_policy};
-pub use self::sample::{ReadWaitCounts, SLOW_READ_THRESHOLD, WorkerSample};
+use self::sample::SampleHistory;
+pub use self::sample::{
+    BACKLOG_POINT_COUNT, BacklogPoint, ReadWaitCounts, SLOW_READ_THRESHOLD, WorkerSample,
+};
+use self::spare_slots::SpareSlotEstimator;
 use crate::token_bucket::TokenBucket;
 
-/// The lags, as fractions of the bound, with a pressure of 0 and 100. They lie between the feedback
-/// policy's setpoint and the start of pushback.
-const PRESSURE_LAG_FRACTIONS: Range<f64> = 0.55..0.72;
+/// The lag, as a fraction of the bound, at which the default policy settles in a long burst.
+pub const STEADY_LAG_FRACTION: f64 = 0.85;
+
+/// The lag from which snapshots wait. Only a worker at its capacity reaches it.
+const MAX_SNAPSHOT_LAG_FRACTION: f64 = 0.9;
+
+/// The share of the core that a snapshot may use.
+const SNAPSHOT_CPU_SHARE: f64 = 0.1;
+
+/// The lags with a pressure of 0 and 100. They lie between the steady lag and pushback.
+const PRESSURE_LAG_FRACTIONS: Range<f64> = 0.86..0.93;
 
 /// Each change of pressure is a message to every client.
 const PRESSURE_STEP: u8 = 5;
 
 /// How often a worker with pending records updates its plan. Longer gaps are allowed.
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The applied position crosses the bound in at least this many steps.
+pub const COMMITS_PER_LAG_BOUND: u64 = 64;
 
 /// How much unused budget accumulates. It covers the grain of the worker's timer.
 const BURST_DURATION: Duration = Duration::from_millis(4);
@@ -51,6 +67,8 @@ pub struct ReplayPlan {
     pub chain_limit: Option<Duration>,
     /// Oldest-first replay takes pages that have a pending record at or before this position.
     pub replay_up_to: Position,
+    /// It also takes any page while [`WorkerSample::oldest_replay_count`] is below this.
+    pub max_oldest_replay_count: u64,
     /// The share of the core that oldest-first replay may use. 1 means no limit.
     pub cpu_share: f64,
     /// The queueing that background requests may add at the device.
@@ -59,6 +77,17 @@ pub struct ReplayPlan {
     pub is_ahead_of_reads: bool,
     /// The policy's own limit on writers. Replay has no budget while there is one.
     pub write_limit: Option<ResourceLimit>,
+}
+
+impl ReplayPlan {
+    /// Returns the position up to which oldest-first replay may take its next page.
+    pub fn get_max_position(&self, oldest_replay_count: u64) -> Position {
+        if oldest_replay_count < self.max_oldest_replay_count {
+            Position::MAX
+        } else {
+            self.replay_up_to
+        }
+    }
 }
 
 /// One worker's policy, with the token bucket that enforces its CPU budget.
@@ -71,7 +100,9 @@ pub struct ReplayController {
     previous_applied: Position,
     plan: ReplayPlan,
     cpu_bucket: TokenBucket,
+    samples: SampleHistory,
     limit_estimator: LimitEstimator,
+    spare_slots: SpareSlotEstimator,
 }
 
 impl ReplayController {
@@ -85,15 +116,24 @@ impl ReplayController {
             previous_applied: Position::MAX,
             plan: ReplayPlan::UNLIMITED,
             cpu_bucket: TokenBucket::new(BURST_DURATION),
+            samples: SampleHistory::default(),
             limit_estimator: LimitEstimator::default(),
+            spare_slots: SpareSlotEstimator::default(),
         }
     }
 
-    /// Takes new measurements and returns the new plan.
-    pub fn update_plan(&mut self, now: Duration, sample: &WorkerSample) -> ReplayPlan {
-        self.limit_estimator.add_sample(now, sample);
+    /// Takes new measurements and returns the new plan. `backlog` is in ascending order.
+    pub fn update_plan(
+        &mut self,
+        now: Duration,
+        sample: &WorkerSample,
+        backlog: &[BacklogPoint],
+    ) -> ReplayPlan {
+        let delta = self.samples.compute_delta(now, sample);
+        self.limit_estimator.add_sample(&delta);
+        self.spare_slots.add_sample(&delta);
         self.update_lag_bound(sample);
-        self.plan = self.policy.compute_plan(now, sample, &self.settings);
+        self.plan = self.policy.compute_plan(now, sample, backlog, &self.settings);
         if self.overrides.is_draining_backlog {
             self.plan.replay_up_to = Position::MAX;
             self.plan.cpu_share = 1.0;
@@ -119,6 +159,25 @@ impl ReplayController {
         let Range { start, end } = PRESSURE_LAG_FRACTIONS;
         let pressure = (100.0 * (lag_fraction - start) / (end - start)) as u8;
         WorkerLoad { pressure: pressure - pressure % PRESSURE_STEP }
+    }
+
+    /// Returns the free image slots that the store may keep, as a fraction of the used ones.
+    pub fn compute_spare_slot_fraction(&self, sample: &WorkerSample) -> f64 {
+        self.spare_slots.compute_fraction(sample.disk_usage)
+    }
+
+    /// Returns whether replay is keeping up, so that a snapshot may share the disk and the core.
+    pub fn allows_snapshot(&self, sample: &WorkerSample) -> bool {
+        let max_lag_bytes = self.settings.max_apply_lag_bytes as f64 * MAX_SNAPSHOT_LAG_FRACTION;
+        sample.saved.bytes_since(sample.applied) < max_lag_bytes as u64
+            && self.plan.cpu_share > 0.0
+            && self.plan.write_limit.is_none()
+    }
+
+    /// Returns the pause that keeps a snapshot within its share, after it has used `cpu_time`.
+    pub fn compute_snapshot_pause(&self, cpu_time: Duration) -> Duration {
+        let max_share = self.overrides.max_replay_share.unwrap_or(1.0) / 2.0;
+        cpu_time.div_f64(max_share.clamp(1e-3, SNAPSHOT_CPU_SHARE))
     }
 
     /// Returns the lag bound in force.
@@ -162,7 +221,7 @@ impl ReplayController {
         self.previous_applied = sample.applied;
         // Under overload the lag does not fall by itself, so a quarter of the progress goes to the bound.
         let reduced_bytes = self.settings.max_apply_lag_bytes.saturating_sub(applied_bytes / 4);
-        let unthrottled_bytes = sample.saved.bytes_since(sample.applied) / 2 * 3;
+        let unthrottled_bytes = sample.saved.bytes_since(sample.applied) / 7 * 8;
         self.settings.max_apply_lag_bytes = reduced_bytes.min(unthrottled_bytes).max(target_bytes);
     }
 }

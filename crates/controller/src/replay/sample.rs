@@ -8,6 +8,12 @@ pub use surgepage_protocol::control::statistics::ReadWaitCounts;
 /// A read counts in [`ReadWaitCounts`] if it waited longer than this.
 pub const SLOW_READ_THRESHOLD: Duration = Duration::from_millis(1);
 
+/// A position, and the number of pages that oldest-first replay must start on to pass it.
+pub type BacklogPoint = (Position, u64);
+
+/// How many [`BacklogPoint`]s, evenly spaced in pages, describe a backlog.
+pub const BACKLOG_POINT_COUNT: usize = 32;
+
 /// A snapshot of one worker. Times and counts are totals since the worker started.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct WorkerSample {
@@ -27,8 +33,12 @@ pub struct WorkerSample {
     pub indexed_redo_time: Duration,
     /// The nominal redo time of the records that urgent replay has applied.
     pub urgent_redo_time: Duration,
-    /// The nominal redo time of the records that are pending now.
-    pub pending_redo_time: Duration,
+    /// The pages that oldest-first replay has started on.
+    pub oldest_replay_count: u64,
+    /// The page images that it has written, for any cause.
+    pub image_count: u64,
+    /// The time during which background requests were at the device.
+    pub disk_busy_time: Duration,
     /// The time that the worker spent on any work.
     pub busy_time: Duration,
     /// The part of `busy_time` spent on urgent replay.
@@ -42,8 +52,8 @@ pub struct WorkerSample {
     /// The used fraction of the memory that only replay or a checkpoint can free. At 1 the worker
     /// cannot index more log.
     pub memory_usage: f64,
-    /// The pending records, as a fraction of the memory for them. Above 1 the oldest are only on
-    /// disk, where each costs a reader or replay one more disk read.
+    /// The pending records, as a fraction of the memory for them. Eviction starts at 0.65, and at 1
+    /// indexing pauses.
     pub record_memory_usage: f64,
     /// The used fraction of the buffers for unfinished writes. At 1 indexing pauses.
     pub write_buffer_usage: f64,
@@ -65,7 +75,9 @@ impl WorkerSample {
 pub(super) struct SampleDelta {
     pub seconds: f64,
     pub received_bytes: f64,
-    pub replayed_bytes: f64,
+    pub oldest_replay_count: f64,
+    pub image_count: f64,
+    pub disk_busy_seconds: f64,
     pub indexed_redo_seconds: f64,
     pub urgent_redo_seconds: f64,
     pub urgent_replay_seconds: f64,
@@ -90,7 +102,9 @@ impl SampleHistory {
         SampleDelta {
             seconds: now.saturating_sub(time).as_secs_f64(),
             received_bytes: subtract_counts(|sample| sample.received.0) as f64,
-            replayed_bytes: subtract_counts(|sample| sample.replayed.0) as f64,
+            oldest_replay_count: subtract_counts(|sample| sample.oldest_replay_count) as f64,
+            image_count: subtract_counts(|sample| sample.image_count) as f64,
+            disk_busy_seconds: subtract_times(|sample| sample.disk_busy_time),
             indexed_redo_seconds: subtract_times(|sample| sample.indexed_redo_time),
             urgent_redo_seconds: subtract_times(|sample| sample.urgent_redo_time),
             urgent_replay_seconds: subtract_times(|sample| sample.urgent_replay_time),

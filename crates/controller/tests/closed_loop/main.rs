@@ -15,9 +15,9 @@ const NORMAL_RATE: f64 = 0.6e6;
 const BURST_RATE: f64 = 5.25e6;
 const OVERLOAD_RATE: f64 = 13e6;
 
-/// The bound is 10 s of burst.
+/// The bound is 10 s of burst, and the age is in the proportion of the defaults.
 const SETTINGS: ReplaySettings =
-    ReplaySettings { max_apply_lag_bytes: 52_500_000, max_record_age: Duration::from_secs(10) };
+    ReplaySettings { max_apply_lag_bytes: 52_500_000, max_record_age: Duration::from_secs(240) };
 
 #[track_caller]
 fn assert_no_pushback(trace: &Trace, seconds: std::ops::Range<usize>) {
@@ -41,17 +41,50 @@ fn create_pulse(seconds: f64, period_seconds: f64) -> Conditions {
 }
 
 #[test]
-fn step_settles_at_half_the_bound_and_drains_afterwards() {
-    let trace = run_simulation("feedback", SETTINGS, 80, create_step);
-    assert_no_pushback(&trace, 0..80);
-    let lag = trace.summarize(0..80, |window| window.lag_fraction);
-    assert!(lag.max < 0.56, "{lag:?}");
+fn step_settles_at_85_percent_of_the_bound_and_drains_afterwards() {
+    let trace = run_simulation("feedback", SETTINGS, 180, |seconds| {
+        if seconds < 70.0 {
+            create_step(seconds)
+        } else {
+            Conditions::with_rate(NORMAL_RATE / 20.0)
+        }
+    });
+    assert_no_pushback(&trace, 0..180);
+    let lag = trace.summarize(0..180, |window| window.lag_fraction);
+    assert!(lag.max < 0.91, "{lag:?}");
     let settled_lag = trace.summarize(45..60, |window| window.lag_fraction);
-    assert!(settled_lag.min > 0.44, "{settled_lag:?}");
+    assert!(settled_lag.min > 0.8, "{settled_lag:?}");
     let budget = trace.summarize(45..60, |window| window.cpu_share);
     assert!(budget.variation < 0.1, "{budget:?}");
-    let drained_lag = trace.summarize(72..80, |window| window.lag_fraction);
-    assert!(drained_lag.max < 0.13, "{drained_lag:?}");
+    let drained_lag = trace.summarize(175..180, |window| window.lag_fraction);
+    assert!(drained_lag.max < 0.2, "{drained_lag:?}");
+}
+
+#[test]
+fn burst_that_fits_the_bound_is_absorbed_whatever_the_capacity() {
+    // The proportions of month-end-absorb.toml.
+    let settings = ReplaySettings { max_record_age: Duration::from_secs(50), ..SETTINGS };
+    for page_cost in [100, 600].map(Duration::from_micros) {
+        let trace = run_simulation("feedback", settings, 9, |seconds| Conditions {
+            page_cost,
+            ..Conditions::with_rate(if seconds < 0.55 { NORMAL_RATE } else { BURST_RATE })
+        });
+        assert_no_pushback(&trace, 0..9);
+        let replayed_count = trace.summarize(0..9, |window| window.oldest_replay_count).max;
+        let pending_count = trace.summarize(0..9, |window| window.pending_page_count).max;
+        assert!(replayed_count < 0.12 * pending_count, "{replayed_count} {pending_count}");
+    }
+}
+
+#[test]
+fn headroom_returns_between_absorbed_bursts() {
+    let settings = ReplaySettings { max_record_age: Duration::from_secs(50), ..SETTINGS };
+    let trace = run_simulation("feedback", settings, 130, |seconds| {
+        Conditions::with_rate(if seconds % 58.0 < 8.4 { BURST_RATE } else { NORMAL_RATE })
+    });
+    assert_no_pushback(&trace, 0..130);
+    let lag = trace.summarize(110..116, |window| window.lag_fraction);
+    assert!(lag.max < 0.3, "{lag:?}");
 }
 
 #[test]
@@ -62,7 +95,8 @@ fn step_needs_no_pushback_when_the_bound_is_under_two_seconds_of_burst() {
 
 #[test]
 fn backlog_is_empty_one_record_age_after_writes_stop() {
-    let trace = run_simulation("feedback", SETTINGS, 18, |seconds| {
+    let settings = ReplaySettings { max_record_age: Duration::from_secs(10), ..SETTINGS };
+    let trace = run_simulation("feedback", settings, 18, |seconds| {
         Conditions::with_rate(if seconds < 5.0 { BURST_RATE } else { 0.0 })
     });
     assert_eq!(trace.summarize(16..18, |window| window.lag_fraction).max, 0.0);
@@ -79,8 +113,7 @@ fn normal_load_writes_fewer_images_than_idle_replay() {
 
 #[test]
 fn replay_still_combines_writes_just_after_an_overload() {
-    let settings = ReplaySettings { max_record_age: Duration::from_secs(300), ..SETTINGS };
-    let trace = run_simulation("feedback", settings, 40, |seconds| {
+    let trace = run_simulation("feedback", SETTINGS, 40, |seconds| {
         Conditions::with_rate(if seconds < 15.0 { OVERLOAD_RATE } else { NORMAL_RATE })
     });
     let lag = trace.summarize(15..40, |window| window.lag_fraction);
@@ -155,15 +188,18 @@ fn pushback_ends_with_a_heavy_overload_and_a_short_one_has_none() {
 }
 
 #[test]
-fn pending_records_stay_in_memory_that_is_smaller_than_the_bound() {
-    let memory_fraction = 0.2;
-    let trace = run_simulation("feedback", SETTINGS, 60, |seconds| Conditions {
-        record_memory_bytes: memory_fraction * SETTINGS.max_apply_lag_bytes as f64,
-        ..create_step(seconds)
+fn backlog_beyond_memory_slows_writers_early_and_evenly() {
+    let [feedback, age] = ["feedback", "age:0.85"].map(|policy| {
+        let trace = run_simulation(policy, SETTINGS, 80, |_| Conditions {
+            uniform_page_count: Some(25_000.0),
+            page_cost: Duration::from_micros(600),
+            record_memory_bytes: 0.3 * SETTINGS.max_apply_lag_bytes as f64,
+            ..Conditions::with_rate(BURST_RATE / 2.0)
+        });
+        let lowest_rate = trace.summarize(0..50, |window| window.saved_bytes_per_second).min;
+        lowest_rate / trace.summarize(50..80, |window| window.saved_bytes_per_second).mean
     });
-    assert_no_pushback(&trace, 0..60);
-    let lag = trace.summarize(20..60, |window| window.lag_fraction);
-    assert!(lag.max < memory_fraction && lag.mean > 0.4 * memory_fraction, "{lag:?}");
+    assert!(feedback > 0.7 && age < 0.5, "{feedback} {age}");
 }
 
 #[test]
@@ -218,7 +254,7 @@ fn batches_of_most_of_the_bound_are_admitted() {
 
 #[test]
 fn every_baseline_keeps_the_bound_and_makes_progress() {
-    for policy in ["eager", "lazy", "idle", "age", "fixed:0.5", "weighted"] {
+    for policy in ["eager", "lazy", "idle", "age", "age:0.85", "fixed:0.5", "weighted"] {
         let trace = run_simulation(policy, SETTINGS, 30, |_| Conditions::with_rate(OVERLOAD_RATE));
         let saved_rate = trace.summarize(20..30, |window| window.saved_bytes_per_second);
         assert!(saved_rate.mean > BURST_RATE, "{policy}: {saved_rate:?}");

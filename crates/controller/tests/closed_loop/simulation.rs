@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use surgepage_controller::pushback::{Admission, WriteLimiter};
-use surgepage_controller::replay::{ReplaySettings, UPDATE_INTERVAL};
+use surgepage_controller::replay::{COMMITS_PER_LAG_BOUND, ReplaySettings, UPDATE_INTERVAL};
 use surgepage_format::{Position, mix_bits};
 use surgepage_protocol::shard::{ShardCopies, ShardMap};
 use surgepage_protocol::{WorkerId, WriterId};
@@ -35,9 +35,12 @@ pub struct Conditions {
     pub batch_bytes: u64,
     /// The share of the core that reads need.
     pub read_share: f64,
+    /// Writes are skewed, unless they are uniform over this many pages.
+    pub uniform_page_count: Option<f64>,
+    pub page_cost: Duration,
     /// Multiplies the cost of replay.
     pub cost_factor: f64,
-    /// The log that fits in the worker's memory.
+    /// The pending records that fit in the worker's memory.
     pub record_memory_bytes: f64,
     pub report_delay: Duration,
     pub report_loss_fraction: f64,
@@ -49,6 +52,8 @@ impl Conditions {
             log_bytes_per_second,
             batch_bytes: RECORD_BYTES,
             read_share: 0.3,
+            uniform_page_count: None,
+            page_cost: Duration::from_micros(100),
             cost_factor: 1.0,
             record_memory_bytes: f64::INFINITY,
             report_delay: TICK,
@@ -67,6 +72,9 @@ pub struct Window {
     pub pushback_seconds: f64,
     pub read_delay_millis: f64,
     pub images_written: f64,
+    /// The total since the start.
+    pub oldest_replay_count: f64,
+    pub pending_page_count: f64,
 }
 
 pub struct Trace(Vec<Window>);
@@ -142,9 +150,10 @@ pub fn run_simulation(
         let (start, pushback_time) = (leader.log_end, leader.limiter.get_pushback_time());
         if is_due(UPDATE_INTERVAL) {
             leader.limiter.handle_tick(now, leader.log_end);
-            worker.controller.update_plan(now, &worker.sample);
+            worker.update_plan(now);
         }
-        if is_due(CHECKPOINT_INTERVAL) {
+        let undurable_bytes = worker.sample.replayed.bytes_since(worker.sample.applied);
+        if is_due(CHECKPOINT_INTERVAL) || undurable_bytes > bound / COMMITS_PER_LAG_BOUND {
             worker.sample.applied = worker.sample.replayed;
         }
         if is_due(REPORT_INTERVAL) && random.draw_fraction() >= conditions.report_loss_fraction {
@@ -154,7 +163,8 @@ pub fn run_simulation(
             worker.handle_reply(&leader.limiter.handle_report(now, leader.log_end, &report));
         }
         leader.run_tick(now, &conditions, &mut random);
-        worker.index_log(leader.log_end, &mut random);
+        let earlier = worker.sample;
+        worker.index_log(leader.log_end, &conditions, &mut random);
         worker.run_tick(now, &conditions);
 
         let lag_bytes = leader.log_end.bytes_since(worker.sample.applied);
@@ -168,7 +178,9 @@ pub fn run_simulation(
             (leader.limiter.get_pushback_time() - pushback_time).as_secs_f64();
         window.read_delay_millis =
             window.read_delay_millis.max(worker.read_backlog.as_secs_f64() * 1e3);
-        window.images_written += std::mem::take(&mut worker.images_written) as f64;
+        window.images_written += (worker.sample.image_count - earlier.image_count) as f64;
+        window.oldest_replay_count = worker.sample.oldest_replay_count as f64;
+        window.pending_page_count = worker.get_pending_page_count() as f64;
     }
     Trace(windows)
 }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use surgepage_controller::replay::{
-    ReplayController, ReplaySettings, SLOW_READ_THRESHOLD, WorkerSample, parse_policy,
+    BACKLOG_POINT_COUNT, ReplayController, ReplaySettings, SLOW_READ_THRESHOLD, WorkerSample,
+    parse_policy,
 };
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
@@ -13,9 +14,10 @@ use crate::simulation::{Conditions, Random, TICK};
 
 pub const RECORD_BYTES: u64 = 1000;
 const PAGE_COUNT: usize = 100_000;
-const PAGE_COST: Duration = Duration::from_micros(100);
 const RECORD_COST: Duration = Duration::from_micros(50);
 const URGENT_CHAIN_LENGTH: u32 = 8;
+/// Spilling, which is free in this model, keeps the usage of memory at this.
+const EVICTION_USAGE: f64 = 0.65;
 const READS_PER_TICK: u64 = 5;
 
 pub struct Worker {
@@ -23,7 +25,7 @@ pub struct Worker {
     pub sample: WorkerSample,
     /// The read work that has arrived and is not done.
     pub read_backlog: Duration,
-    pub images_written: u64,
+    pending_record_count: u64,
     /// The position of each page's first pending record, which is its key in `chain_lengths`.
     chain_starts: Vec<Position>,
     chain_lengths: BTreeMap<Position, u32>,
@@ -38,7 +40,7 @@ impl Worker {
             controller: ReplayController::new(parse_policy(policy).unwrap(), settings),
             sample: WorkerSample::default(),
             read_backlog: Duration::ZERO,
-            images_written: 0,
+            pending_record_count: 0,
             chain_starts: vec![Position(0); PAGE_COUNT],
             chain_lengths: BTreeMap::new(),
             urgent_chains: VecDeque::new(),
@@ -46,18 +48,21 @@ impl Worker {
         }
     }
 
-    pub fn index_log(&mut self, log_end: Position, random: &mut Random) {
+    pub fn index_log(&mut self, log_end: Position, conditions: &Conditions, random: &mut Random) {
         while self.sample.received < log_end {
             self.sample.received = self.sample.received + RECORD_BYTES;
-            // A log-uniform rank approximates a Zipf distribution with exponent 1.
-            let page = (PAGE_COUNT as f64).powf(random.draw_fraction()) as usize - 1;
+            let page = match conditions.uniform_page_count {
+                Some(page_count) => (page_count * random.draw_fraction()) as usize,
+                // A log-uniform rank approximates a Zipf distribution with exponent 1.
+                None => (PAGE_COUNT as f64).powf(random.draw_fraction()) as usize - 1,
+            };
             if !self.chain_lengths.contains_key(&self.chain_starts[page]) {
                 self.chain_starts[page] = self.sample.received;
             }
             let chain_length = self.chain_lengths.entry(self.chain_starts[page]).or_default();
             *chain_length += 1;
             self.sample.indexed_redo_time += RECORD_COST;
-            self.sample.pending_redo_time += RECORD_COST;
+            self.pending_record_count += 1;
             if *chain_length == URGENT_CHAIN_LENGTH {
                 self.urgent_chains.push_back(self.chain_starts[page]);
             }
@@ -70,7 +75,7 @@ impl Worker {
         self.busy_until = self.busy_until.max(now);
         self.read_backlog += TICK.mul_f64(conditions.read_share);
         if plan.is_ahead_of_reads {
-            self.replay_pages(now + TICK, conditions.cost_factor);
+            self.replay_pages(now + TICK, conditions);
         }
         let read_time = self.read_backlog.min((now + TICK).saturating_sub(self.busy_until));
         self.read_backlog -= read_time;
@@ -80,44 +85,59 @@ impl Worker {
         if self.read_backlog > SLOW_READ_THRESHOLD {
             self.sample.read_waits.cpu += READS_PER_TICK;
         }
-        self.replay_pages(now + TICK, conditions.cost_factor);
+        self.replay_pages(now + TICK, conditions);
         self.sample.replayed = match self.chain_lengths.first_key_value() {
             Some((position, _)) => Position(position.0 - 1),
             None => self.sample.received,
         };
-        self.sample.record_memory_usage = self.sample.received.bytes_since(self.sample.applied)
-            as f64
-            / conditions.record_memory_bytes;
+        self.sample.record_memory_usage = EVICTION_USAGE.min(
+            (self.pending_record_count * RECORD_BYTES) as f64 / conditions.record_memory_bytes,
+        );
     }
 
-    fn replay_pages(&mut self, deadline: Duration, cost_factor: f64) {
+    fn replay_pages(&mut self, deadline: Duration, conditions: &Conditions) {
         while self.busy_until < deadline
             && let Some(start) = self.urgent_chains.pop_front()
         {
-            let earlier_redo_time = self.sample.pending_redo_time;
-            let cost = self.replay_chain(start, cost_factor);
+            let earlier_count = self.pending_record_count;
+            let cost = self.replay_chain(start, conditions);
             self.sample.urgent_replay_time += cost;
-            self.sample.urgent_redo_time += earlier_redo_time - self.sample.pending_redo_time;
+            self.sample.urgent_redo_time +=
+                RECORD_COST * (earlier_count - self.pending_record_count) as u32;
         }
         while let Some((&start, _)) = self.chain_lengths.first_key_value()
-            && start <= self.controller.get_plan().replay_up_to
+            && start <= self.controller.get_plan().get_max_position(self.sample.oldest_replay_count)
             && self.busy_until < deadline
             && self.controller.get_wait_time(self.busy_until).is_zero()
         {
-            let cost = self.replay_chain(start, cost_factor);
+            let cost = self.replay_chain(start, conditions);
             self.controller.charge_quantum(self.busy_until, cost);
             self.sample.oldest_replay_time += cost;
+            self.sample.oldest_replay_count += 1;
         }
     }
 
-    fn replay_chain(&mut self, start: Position, cost_factor: f64) -> Duration {
+    fn replay_chain(&mut self, start: Position, conditions: &Conditions) -> Duration {
         let Some(length) = self.chain_lengths.remove(&start) else { return Duration::ZERO };
-        let cost = (PAGE_COST + RECORD_COST * length).mul_f64(cost_factor);
+        let cost = (conditions.page_cost + RECORD_COST * length).mul_f64(conditions.cost_factor);
         self.busy_until += cost;
         self.sample.busy_time += cost;
-        self.sample.pending_redo_time -= RECORD_COST * length;
-        self.images_written += 1;
+        self.pending_record_count -= u64::from(length);
+        self.sample.image_count += 1;
         cost
+    }
+
+    pub fn get_pending_page_count(&self) -> usize {
+        self.chain_lengths.len()
+    }
+
+    pub fn update_plan(&mut self, now: Duration) {
+        let page_count = self.chain_lengths.len();
+        let points = self.chain_lengths.keys().rev().copied().zip((1..=page_count as u64).rev());
+        let mut backlog =
+            Vec::from_iter(points.step_by(page_count.div_ceil(BACKLOG_POINT_COUNT).max(1)));
+        backlog.reverse();
+        self.controller.update_plan(now, &self.sample, &backlog);
     }
 
     pub fn build_report(&self) -> ReportProgress {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use surgepage_client::ClusterStatus;
-use surgepage_controller::pushback::THROTTLE_FRACTION;
+use surgepage_controller::pushback::LAG_THROTTLE_FRACTION;
 use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::control::page_server::{ServerStatus, WorkerStatus};
 use surgepage_protocol::control::progress::PushbackStatus;
@@ -114,7 +114,7 @@ impl ServerActivity {
             .filter(|(worker, growth_rate)| worker.is_in_sync && *growth_rate > 0.0)
             .map(|(worker, growth_rate)| {
                 let bound = worker.replay.max_apply_lag_bytes as f64;
-                let throttled_lag = bound * (1.0 - THROTTLE_FRACTION / 2.0);
+                let throttled_lag = bound * (1.0 - LAG_THROTTLE_FRACTION / 2.0);
                 (throttled_lag - get_lag_bytes(worker)).max(0.0) / growth_rate
             });
         Self {

@@ -171,13 +171,13 @@ impl Snapshotter {
     }
 
     /// Paces the snapshot at `log_share` of the log's rate, so that all workers together write as
-    /// many snapshot bytes as there is log, and a pass ends when the next one is due. The
-    /// replay budget may slow it further.
+    /// many snapshot bytes as there is log, and a pass ends when the next one is due. Its
+    /// share of the core may slow it further.
     async fn wait_for_budget(&self, page_count: usize, log_share: f64) {
         let byte_count = page_count * PAGE_SIZE;
         let (start_time, start) = (Instant::now(), self.worker.get_received_position().await);
         sleep(
-            self.worker.call(move |worker| worker.charge_snapshot_reads(page_count as u32)).await,
+            self.worker.call(move |worker| worker.compute_snapshot_pause(page_count as u32)).await,
         )
         .await;
         let max_delay = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);

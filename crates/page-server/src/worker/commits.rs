@@ -5,13 +5,11 @@
 
 use std::time::{Duration, Instant};
 
+use surgepage_controller::replay::COMMITS_PER_LAG_BOUND;
 use surgepage_protocol::lineage::Origin;
 use surgepage_store::Store;
 
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The applied position crosses `max_apply_lag` in about this many steps.
-const STEPS_PER_LAG_BOUND: u64 = 32;
 
 /// Identifies a requested commit.
 #[derive(Clone, Copy)]
@@ -28,7 +26,7 @@ pub(crate) struct CommitPacer {
 impl CommitPacer {
     pub fn new(max_apply_lag_bytes: u64, now: Instant) -> Self {
         Self {
-            step_bytes: max_apply_lag_bytes / STEPS_PER_LAG_BOUND,
+            step_bytes: max_apply_lag_bytes / COMMITS_PER_LAG_BOUND,
             last_start: now,
             started_count: 0,
             finished_count: 0,

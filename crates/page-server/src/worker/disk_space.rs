@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::time::{Duration, Instant};
 
-use surgepage_disk::{DiskSpace, Engine};
+use surgepage_disk::DiskSpace;
 
 use super::Worker;
 
@@ -19,12 +19,6 @@ const RESERVE_BYTES: u64 = 16 << 20;
 
 /// The disk usage that the controller takes for the start of a shortage.
 const SCARCE_USAGE: f64 = 0.95;
-
-/// Spare image slots make writes sequential. In memory or on a nearly full disk they cost more
-/// than they gain.
-const AMPLE_SPARE_SLOT_FRACTION: f64 = 0.5;
-const SCARCE_SPARE_SLOT_FRACTION: f64 = 0.02;
-const MAX_USAGE_FOR_SPARE_SLOTS: f64 = 0.9;
 
 /// What the free space allows.
 #[derive(Clone, Copy, Default)]
@@ -115,12 +109,5 @@ impl Worker {
             monitor.reserve_file = directory.reserve_space(budget.reserve_bytes).ok();
         }
         monitor.budget = budget;
-        let is_ample =
-            self.server.engine != Engine::Inline && budget.usage < MAX_USAGE_FOR_SPARE_SLOTS;
-        self.store.set_spare_slot_fraction(if is_ample {
-            AMPLE_SPARE_SLOT_FRACTION
-        } else {
-            SCARCE_SPARE_SLOT_FRACTION
-        });
     }
 }

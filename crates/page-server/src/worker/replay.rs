@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use surgepage_controller::replay::{
-    PolicyError, ReplayController, ReplayPlan, ReplaySettings, WorkerSample, parse_policy,
+    BACKLOG_POINT_COUNT, PolicyError, ReplayController, ReplayPlan, ReplaySettings, WorkerSample,
+    parse_policy,
 };
 use surgepage_format::Position;
 use surgepage_protocol::config::ClusterConfig;
@@ -105,9 +106,10 @@ impl Worker {
 
     /// Runs oldest-first replay until `deadline`, if it has budget. Returns whether there was work.
     pub(super) fn run_oldest_quantum(&mut self, start: Instant, deadline: Instant) -> bool {
-        let Some(max_position) = self.find_replay_target(start) else { return false };
-        let Some(end) = self.run_steps(deadline, |store| store.run_oldest_step(max_position))
-        else {
+        let Some(plan) = self.find_replay_plan(start) else { return false };
+        let Some(end) = self.run_steps(deadline, |store| {
+            store.run_oldest_step(plan.get_max_position(store.get_counters().oldest_replays))
+        }) else {
             return false;
         };
         let replay = &mut self.replay;
@@ -116,10 +118,10 @@ impl Worker {
         true
     }
 
-    /// Returns the position up to which oldest-first replay may start pages, if it may run.
-    fn find_replay_target(&self, now: Instant) -> Option<Position> {
+    /// Returns the plan of oldest-first replay, if it may run.
+    fn find_replay_plan(&self, now: Instant) -> Option<ReplayPlan> {
         let (budget, positions) = (self.disk_space.budget, self.store.get_positions());
-        let plan = self.replay.get_plan();
+        let plan = *self.replay.get_plan();
         if budget.is_replay_stopped {
             None
         } else if budget.is_scarce()
@@ -127,16 +129,19 @@ impl Worker {
             && plan.cpu_share > 0.0
         {
             // Only their replay frees the journal space of records behind the horizon.
-            Some(plan.replay_up_to.max(positions.horizon))
+            Some(ReplayPlan { replay_up_to: plan.replay_up_to.max(positions.horizon), ..plan })
         } else {
-            self.replay.get_budget_deadline(now).is_none().then_some(plan.replay_up_to)
+            self.replay.get_budget_deadline(now).is_none().then_some(plan)
         }
     }
 
     pub(super) fn update_plan(&mut self, now: Instant) {
         let sample = self.take_sample();
         self.replay.controller.set_overrides(self.log.progress.overrides);
-        let plan = self.replay.controller.update_plan(now - self.replay.start, &sample);
+        let (controller, backlog) =
+            (&mut self.replay.controller, self.store.sample_backlog(BACKLOG_POINT_COUNT));
+        let plan = controller.update_plan(now - self.replay.start, &sample, &backlog);
+        self.store.set_spare_slot_fraction(controller.compute_spare_slot_fraction(&sample));
         let is_replay_stopped = self.disk_space.budget.is_replay_stopped;
         self.store.set_chain_limit(plan.chain_limit.filter(|_| !is_replay_stopped));
         self.io.disk.set_target_queue_delay(plan.disk_queue_delay);
@@ -162,21 +167,15 @@ impl Worker {
 
     /// Returns whether replay is keeping up, so that a snapshot may share the disk and the core.
     pub fn can_run_snapshot(&self) -> bool {
-        let lag_bytes = self.log.saved.bytes_since(self.store.get_positions().applied);
-        lag_bytes < self.replay.controller.get_max_apply_lag_bytes() / 10 * 7
-            && self.replay.get_plan().cpu_share > 0.0
-            && self.replay.get_plan().write_limit.is_none()
+        self.replay.controller.allows_snapshot(&self.replay.sample)
             && self.can_install_pages()
             && !self.log.progress.overrides.are_snapshots_paused
     }
 
-    /// Charges a snapshot's reads to the replay budget. Returns the pause that keeps the snapshot
-    /// within half of that budget.
-    pub fn charge_snapshot_reads(&mut self, page_count: u32) -> Duration {
+    /// Returns the pause that keeps a snapshot within its share of the core.
+    pub fn compute_snapshot_pause(&self, page_count: u32) -> Duration {
         const CPU_TIME_PER_PAGE: Duration = Duration::from_micros(10);
-        let (replay, cpu_time) = (&mut self.replay, CPU_TIME_PER_PAGE * page_count);
-        replay.controller.charge_quantum(replay.start.elapsed(), cpu_time);
-        cpu_time.div_f64((replay.get_plan().cpu_share / 2.0).max(1e-3))
+        self.replay.controller.compute_snapshot_pause(CPU_TIME_PER_PAGE * page_count)
     }
 
     fn take_sample(&mut self) -> WorkerSample {
@@ -190,7 +189,9 @@ impl Worker {
             applied: positions.applied,
             is_in_sync: self.log.progress.is_in_sync,
             indexed_redo_time: Duration::from_nanos(self.store.get_counters().indexed_cost_nanos),
-            pending_redo_time: Duration::from_nanos(usage.pending_cost_nanos),
+            oldest_replay_count: self.store.get_counters().oldest_replays,
+            image_count: self.store.get_counters().images_written,
+            disk_busy_time: self.io.disk.get_statistics().background_busy_time,
             read_count: counters.pages_served,
             read_waits: counters.statistics.waits,
             memory_usage: self.store.compute_memory_usage(),

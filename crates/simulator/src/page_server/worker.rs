@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use surgepage_controller::replay::{ReplayController, ReplaySettings, WorkerSample, parse_policy};
+use surgepage_controller::replay::{
+    BACKLOG_POINT_COUNT, ReplayController, ReplaySettings, WorkerSample, parse_policy,
+};
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
 use surgepage_protocol::records::RecordsFrame;
@@ -71,7 +73,10 @@ impl Worker {
         self.now = now;
         (self.sample.received, self.sample.applied) = (positions.received, positions.applied);
         self.sample.replayed = self.store.get_replayed_position();
-        let plan = self.controller.update_plan(now, &self.sample);
+        self.sample.oldest_replay_count = self.store.get_counters().oldest_replays;
+        self.sample.image_count = self.store.get_counters().images_written;
+        let backlog = self.store.sample_backlog(BACKLOG_POINT_COUNT);
+        let plan = self.controller.update_plan(now, &self.sample, &backlog);
         // A run has too few records to reach the real limit.
         self.store.set_chain_limit(plan.chain_limit.map(|limit| limit / 200));
         ReportProgress {
@@ -112,7 +117,11 @@ impl Worker {
 
     fn run_oldest_step(&mut self) -> bool {
         let has_worked = self.controller.get_wait_time(self.now).is_zero()
-            && self.store.run_oldest_step(self.controller.get_plan().replay_up_to);
+            && self.store.run_oldest_step(
+                self.controller
+                    .get_plan()
+                    .get_max_position(self.store.get_counters().oldest_replays),
+            );
         if has_worked {
             self.controller.charge_quantum(self.now, REPLAY_STEP_TIME);
             self.sample.busy_time += REPLAY_STEP_TIME;

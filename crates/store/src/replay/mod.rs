@@ -316,6 +316,20 @@ fn get_queue_index(task: &ReplayTask) -> usize {
     }
 }
 
+/// See [`crate::Store::sample_backlog`].
+pub(crate) fn sample_backlog(pages: &Pages, sample_count: usize) -> Vec<(Position, u64)> {
+    let (table, samples) =
+        (&pages.catalog.table, pages.backlog.queued_pages.sample_entries(sample_count));
+    // A page of a dense stripe is replayed with the oldest one of that stripe.
+    let mut positions = Vec::from_iter(samples.iter().map(|&(position, ordinal, _)| {
+        let ordinals = list_pages_to_replay(pages, ordinal).into_iter();
+        let positions = ordinals.filter_map(|other| Some(table.get_active(other)?.oldest_pending));
+        positions.fold(position, Position::min)
+    }));
+    positions.sort_unstable();
+    positions.into_iter().zip(samples.iter().map(|&(.., page_count)| page_count)).collect()
+}
+
 /// Returns the page, or all the pending pages of its stripe if that is dense.
 fn list_pages_to_replay(
     pages: &Pages,

@@ -1,13 +1,12 @@
-//! The baseline policies. They exist for comparison: docs/controller.md has their results.
+//! The baseline policies. They exist for comparison: journal/policy-comparison.md has their results.
 
 use std::time::Duration;
 
 use surgepage_format::Position;
 
 use super::{CHAIN_LIMIT, ReplayPolicy};
-use crate::pushback::THROTTLE_FRACTION;
 use crate::replay::sample::SampleHistory;
-use crate::replay::{ReadWaitCounts, ReplayPlan, ReplaySettings, WorkerSample};
+use crate::replay::{BacklogPoint, ReadWaitCounts, ReplayPlan, ReplaySettings, WorkerSample};
 
 /// `idle`, `eager` and `fixed:SHARE`: a plan that ignores every measurement.
 pub(super) struct ConstantPolicy(pub ReplayPlan);
@@ -19,7 +18,13 @@ impl ConstantPolicy {
 }
 
 impl ReplayPolicy for ConstantPolicy {
-    fn compute_plan(&mut self, _: Duration, _: &WorkerSample, _: &ReplaySettings) -> ReplayPlan {
+    fn compute_plan(
+        &mut self,
+        _: Duration,
+        _: &WorkerSample,
+        _: &[BacklogPoint],
+        _: &ReplaySettings,
+    ) -> ReplayPlan {
         self.0
     }
 }
@@ -32,10 +37,12 @@ pub(super) struct AgePolicy {
 }
 
 impl AgePolicy {
-    pub const HALF_BOUND: Self = Self { lag_fraction: 0.5, chain_limit: Some(CHAIN_LIMIT) };
-
     /// Leaves all replay to readers, except what keeps writers from being throttled.
-    pub const LAZY: Self = Self { lag_fraction: 1.0 - THROTTLE_FRACTION, chain_limit: None };
+    pub const LAZY: Self = Self { lag_fraction: 0.75, chain_limit: None };
+
+    pub fn new(lag_fraction: f64) -> Self {
+        Self { lag_fraction, chain_limit: Some(CHAIN_LIMIT) }
+    }
 }
 
 impl ReplayPolicy for AgePolicy {
@@ -43,6 +50,7 @@ impl ReplayPolicy for AgePolicy {
         &mut self,
         _: Duration,
         sample: &WorkerSample,
+        _: &[BacklogPoint],
         settings: &ReplaySettings,
     ) -> ReplayPlan {
         let lag_bytes = (settings.max_apply_lag_bytes as f64 * self.lag_fraction) as u64;
@@ -78,6 +86,7 @@ impl ReplayPolicy for WeightedPolicy {
         &mut self,
         now: Duration,
         sample: &WorkerSample,
+        _: &[BacklogPoint],
         settings: &ReplaySettings,
     ) -> ReplayPlan {
         if now >= self.next_sample_time {

@@ -9,7 +9,7 @@ use surgepage_format::Position;
 
 use self::baseline::{AgePolicy, ConstantPolicy, WeightedPolicy};
 use self::feedback::FeedbackPolicy;
-use super::{ReplayPlan, ReplaySettings, WorkerSample};
+use super::{BacklogPoint, ReplayPlan, ReplaySettings, WorkerSample};
 
 /// The replay time that a chain may cost a reader.
 pub const CHAIN_LIMIT: Duration = Duration::from_micros(250);
@@ -24,6 +24,7 @@ pub trait ReplayPolicy: Send {
         &mut self,
         now: Duration,
         sample: &WorkerSample,
+        backlog: &[BacklogPoint],
         settings: &ReplaySettings,
     ) -> ReplayPlan;
 }
@@ -31,8 +32,8 @@ pub trait ReplayPolicy: Send {
 /// A `policy` value that names no policy.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "policy is {0:?}; expected feedback, eager, lazy, idle, age, weighted, or fixed:SHARE with \
-     SHARE above 0 and at most 1"
+    "policy is {0:?}; expected feedback, eager, lazy, idle, weighted, age, age:FRACTION or \
+     fixed:SHARE, with a number above 0 and at most 1"
 )]
 pub struct PolicyError(String);
 
@@ -43,15 +44,20 @@ pub fn parse_policy(name: &str) -> Result<Box<dyn ReplayPolicy>, PolicyError> {
         "eager" => Box::new(ConstantPolicy::with_share_ahead_of_reads(1.0)),
         "idle" => Box::new(ConstantPolicy(ReplayPlan::UNLIMITED)),
         "lazy" => Box::new(AgePolicy::LAZY),
-        "age" => Box::new(AgePolicy::HALF_BOUND),
+        "age" => Box::new(AgePolicy::new(0.5)),
         "weighted" => Box::new(WeightedPolicy::default()),
-        _ => {
-            let share = name.strip_prefix("fixed:").and_then(|text| text.parse().ok());
-            let share = share.filter(|&share: &f64| share > 0.0 && share <= 1.0);
-            let share = share.ok_or_else(|| PolicyError(name.to_owned()))?;
-            Box::new(ConstantPolicy::with_share_ahead_of_reads(share))
-        }
+        _ => match split_fraction(name) {
+            Some(("age", lag_fraction)) => Box::new(AgePolicy::new(lag_fraction)),
+            Some(("fixed", share)) => Box::new(ConstantPolicy::with_share_ahead_of_reads(share)),
+            _ => return Err(PolicyError(name.to_owned())),
+        },
     })
+}
+
+/// Splits `KIND:NUMBER`, if the number is above 0 and at most 1.
+fn split_fraction(name: &str) -> Option<(&str, f64)> {
+    let (kind, number) = name.split_once(':')?;
+    Some((kind, number.parse().ok().filter(|&number| number > 0.0 && number <= 1.0)?))
 }
 
 impl ReplayPlan {
@@ -59,6 +65,7 @@ impl ReplayPlan {
     pub(super) const UNLIMITED: Self = Self {
         chain_limit: Some(CHAIN_LIMIT),
         replay_up_to: Position::MAX,
+        max_oldest_replay_count: 0,
         cpu_share: 1.0,
         disk_queue_delay: DISK_QUEUE_DELAY,
         is_ahead_of_reads: false,

@@ -1,4 +1,4 @@
-//! The slowest replay that applies every record within the maximum record age.
+//! The deadlines that follow from the maximum record age.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -7,33 +7,49 @@ use surgepage_format::Position;
 
 use crate::replay::WorkerSample;
 
-/// The maximum age is divided into this many intervals. Records of one interval share a deadline.
-const INTERVAL_COUNT: u32 = 32;
+/// The fraction of the maximum age at which a record is due. The rest covers a restart, which
+/// resets the ages.
+const DUE_AGE_FRACTION: f64 = 0.5;
+
+/// The fraction below which a record's age asks for no replay, so that a shorter burst has none.
+const YOUNG_AGE_FRACTION: f64 = 0.25;
+
+/// The records that arrive within this fraction of the maximum age share a deadline.
+const INTERVAL_FRACTION: f64 = 1.0 / 128.0;
 
 #[derive(Default)]
 pub(super) struct AgeLimit {
-    /// The start time and the last position of each interval with pending records, oldest first.
-    intervals: VecDeque<(Duration, Position)>,
+    max_age_seconds: f64,
+    /// The time, in units of the maximum age.
+    now: f64,
+    /// The start time and the last position of each interval that is not yet due, oldest first.
+    intervals: VecDeque<(f64, Position)>,
+    due_position: Position,
 }
 
 impl AgeLimit {
-    /// Returns the constant speed, in log bytes per second, that meets every deadline.
-    pub fn compute_pace(&mut self, now: Duration, sample: &WorkerSample, max_age: Duration) -> f64 {
-        let interval_length = (max_age / INTERVAL_COUNT).max(Duration::from_millis(1));
+    pub fn add_sample(&mut self, elapsed_seconds: f64, sample: &WorkerSample, max_age: Duration) {
+        self.max_age_seconds = max_age.as_secs_f64();
+        self.now += elapsed_seconds / self.max_age_seconds;
         match self.intervals.back_mut() {
-            Some((start_time, end)) if now < *start_time + interval_length => {
-                *end = sample.received;
-            }
-            _ => self.intervals.push_back((now, sample.received)),
+            Some((start, end)) if self.now < *start + INTERVAL_FRACTION => *end = sample.received,
+            _ => self.intervals.push_back((self.now, sample.received)),
         }
-        self.intervals.retain(|(_, end)| *end > sample.replayed);
-        if self.intervals.len() > INTERVAL_COUNT as usize + 1 {
-            self.intervals.pop_front();
+        let due_time = self.now - DUE_AGE_FRACTION;
+        while let Some((_, end)) = self.intervals.pop_front_if(|(start, _)| *start <= due_time) {
+            self.due_position = end;
         }
-        let paces = self.intervals.iter().map(|&(start_time, end)| {
-            let time_left = max_age.saturating_sub(now - start_time).max(interval_length / 4);
-            end.bytes_since(sample.replayed) as f64 / time_left.as_secs_f64()
-        });
-        paces.fold(0.0, f64::max)
+    }
+
+    pub fn get_due_position(&self) -> Position {
+        self.due_position
+    }
+
+    /// Returns the time until the record at `position` is due, unless it is young.
+    pub fn find_remaining_seconds(&self, position: Position) -> Option<f64> {
+        let index = self.intervals.partition_point(|(_, end)| *end < position);
+        let age = self.now - self.intervals.get(index)?.0;
+        (age >= YOUNG_AGE_FRACTION)
+            .then(|| (DUE_AGE_FRACTION - age).max(2.0 * INTERVAL_FRACTION) * self.max_age_seconds)
     }
 }

@@ -6,20 +6,20 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::normalize_to_range;
+use crate::filter::normalize_to_range;
 use crate::replay::policy::DISK_QUEUE_DELAY;
 
 /// With this delay, a read that needs one disk read still takes under 4 ms.
 const MAX_DELAY: Duration = Duration::from_micros(1500);
 
-/// The backlog over which the delay rises to its maximum.
-const URGENT_BACKLOG: Range<f64> = 0.62..0.8;
+/// The lag, as a fraction of the bound, over which the delay rises to its maximum.
+const URGENT_LAG_FRACTIONS: Range<f64> = 0.88..0.93;
 
 /// The same for the write buffers. Oldest-first replay alone fills only an eighth of them.
 const URGENT_WRITE_BUFFER_USAGE: Range<f64> = 0.2..0.6;
 
-pub(super) fn compute_disk_queue_delay(backlog: f64, write_buffer_usage: f64) -> Duration {
-    let urgency = normalize_to_range(backlog, URGENT_BACKLOG)
+pub(super) fn compute_disk_queue_delay(lag: f64, write_buffer_usage: f64) -> Duration {
+    let urgency = normalize_to_range(lag, URGENT_LAG_FRACTIONS)
         .max(normalize_to_range(write_buffer_usage, URGENT_WRITE_BUFFER_USAGE));
     DISK_QUEUE_DELAY + (MAX_DELAY - DISK_QUEUE_DELAY).mul_f64(urgency)
 }
@@ -29,9 +29,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn delay_rises_only_when_the_backlog_or_the_write_buffers_lack_headroom() {
-        assert_eq!(compute_disk_queue_delay(0.6, 0.125), DISK_QUEUE_DELAY);
-        assert_eq!(compute_disk_queue_delay(0.8, 0.0), MAX_DELAY);
+    fn delay_rises_only_when_the_lag_or_the_write_buffers_lack_headroom() {
+        assert_eq!(compute_disk_queue_delay(0.85, 0.125), DISK_QUEUE_DELAY);
+        assert_eq!(compute_disk_queue_delay(0.95, 0.0), MAX_DELAY);
         assert_eq!(compute_disk_queue_delay(0.0, 0.6), MAX_DELAY);
     }
 }

@@ -1,71 +1,81 @@
-//! The default policy. It moves a cursor through the log, and oldest-first replay follows it.
+//! The default policy: the slowest even pace of replay at which every page meets its deadline.
 //!
-//! The cursor's speed is the smoothed ingest rate times a gain that depends on the backlog. Both
-//! are in log bytes, so an error in a cost estimate cannot move the lag. The measured cost only
-//! turns that speed into a CPU budget, which spreads the work between updates.
-//! docs/controller.md has the stability argument.
+//! A young backlog that fits in memory is left alone until it nears the bound, because the burst may
+//! end first. docs/controller.md has the laws and the stability argument.
 
 mod age_limit;
+mod backlog;
 mod disk_budget;
-mod overload;
+mod load;
 mod read_guard;
+mod write_limit;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use surgepage_format::Position;
-
 use self::age_limit::AgeLimit;
+use self::backlog::Backlog;
 use self::disk_budget::compute_disk_queue_delay;
-use self::overload::OverloadLimiter;
+use self::load::WriteLoad;
 use self::read_guard::ReadGuard;
+use self::write_limit::WriteRateLimiter;
 use super::ReplayPolicy;
-use crate::filter::SmoothedRatio;
-use crate::pushback::THROTTLE_FRACTION;
+use crate::filter::{SmoothedRatio, normalize_to_range};
 use crate::replay::sample::{SampleDelta, SampleHistory};
-use crate::replay::{ReplayPlan, ReplaySettings, WorkerSample};
+use crate::replay::{BacklogPoint, ReplayPlan, ReplaySettings, STEADY_LAG_FRACTION, WorkerSample};
 
-/// The backlog, as a fraction of its bound, at which replay matches ingest. The part below buys
-/// write combining, and the part above absorbs surges.
-const SETPOINT: f64 = 0.5;
+/// The lag, as a fraction of the bound, at which a page is due. A due page needs no budget.
+const DUE_LAG_FRACTION: f64 = 0.9;
 
-/// The backlog from which replay is unlimited, so that writers are never throttled by a budget.
-const DEADLINE: f64 = 1.0 - THROTTLE_FRACTION;
+/// The same outside the in-sync set. A leader of release 0.1.0 requires 19% of headroom to rejoin.
+const REJOINING_LAG_FRACTION: f64 = 0.78;
 
-/// The range of pinned memory usage that counts as a backlog of 0 to [`DEADLINE`]. Most pinned
-/// memory is the index, which replay cannot free, so only a shortage counts.
-const SCARCE_MEMORY_USAGE: Range<f64> = 0.5..0.7;
+/// The pace exceeds the need by this factor, which sets the steady lag.
+const PACE_MARGIN: f64 = DUE_LAG_FRACTION / STEADY_LAG_FRACTION;
 
-/// The factor on the gain after a recent peak at [`DEADLINE`]. It frees headroom between slow pulses.
-const MAX_PEAK_FACTOR: f64 = 4.0;
+/// The predicted peak lags over which the pace for young pages rises from zero to its full value.
+const STARTING_LAG_FRACTIONS: Range<f64> = 0.78..STEADY_LAG_FRACTION;
 
-/// The ingest filter's time constant, as a fraction of the bound or of the maximum record age.
-const INGEST_FILTER_FRACTION: f64 = 0.125;
+/// The same for the memory of pending records. Eviction starts at 0.65.
+const STARTING_RECORD_MEMORY_USAGES: Range<f64> = 0.55..0.63;
+
+/// The predicted peak lag from which a backlog that fits in memory may limit writers.
+const LIMITING_LAG_FRACTION: f64 = 0.95;
+
+/// The pinned memory over which an additional pace rises from zero to unlimited. Most of it is the
+/// index, which replay cannot free, so only a shortage counts. Leases end at 0.7.
+const SCARCE_MEMORY_USAGES: Range<f64> = 0.5..0.66;
+
+/// The log of this time counts as lag, up to a fraction of the bound. It covers report delays.
+const SLACK_SECONDS: f64 = 0.05;
+const MAX_SLACK_FRACTION: f64 = 0.1;
 
 const COST_FILTER_SECONDS: f64 = 0.5;
 
-/// The CPU budget exceeds the predicted need by this factor, since cost varies along the log.
-const BUDGET_MARGIN: f64 = 1.5;
+/// Unused pace accumulates for this long. Beyond that, replay is at its capacity.
+const MAX_CREDIT_SECONDS: f64 = 0.2;
 
-/// The CPU budget allows replay to reach the cursor in this time.
-const CATCH_UP_SECONDS: f64 = 0.025;
+/// The store may start a whole stripe for one page of credit.
+const MIN_PAGE_CREDIT: f64 = -(surgepage_protocol::shard::STRIPE_PAGES as f64);
 
-/// The smallest budget while there is work. It lets replay measure its cost.
+/// The CPU budget exceeds the predicted need by this factor, since pages differ in cost.
+const BUDGET_MARGIN: f64 = 2.0;
+
+/// The smallest budget. It lets started pages finish, and replay measure its cost.
 const MIN_CPU_SHARE: f64 = 0.02;
 
 #[derive(Default)]
 pub(super) struct FeedbackPolicy {
     samples: SampleHistory,
-    ingest_rate: SmoothedRatio,
+    load: WriteLoad,
     /// The mean of replayed - applied, which hides the steps in which images become durable.
     undurable_bytes: SmoothedRatio,
-    cpu_seconds_per_byte: SmoothedRatio,
+    cpu_seconds_per_page: SmoothedRatio,
     age_limit: AgeLimit,
     read_guard: ReadGuard,
-    overload_limiter: OverloadLimiter,
-    /// The recent maximum of the backlog.
-    peak_backlog: f64,
-    cursor: Position,
+    write_limiter: WriteRateLimiter,
+    /// The pages that the pace has allowed and replay has not started.
+    page_credit: f64,
 }
 
 impl ReplayPolicy for FeedbackPolicy {
@@ -73,105 +83,103 @@ impl ReplayPolicy for FeedbackPolicy {
         &mut self,
         now: Duration,
         sample: &WorkerSample,
+        points: &[BacklogPoint],
         settings: &ReplaySettings,
     ) -> ReplayPlan {
         let delta = self.samples.compute_delta(now, sample);
-        let lag_bytes = sample.get_requested_log_end().bytes_since(sample.replayed) as f64
-            + self.undurable_bytes.get_ratio().unwrap_or(0.0);
-        let lag_fraction = lag_bytes / settings.max_apply_lag_bytes.max(1) as f64;
-        let backlog = lag_fraction
-            .max(sample.record_memory_usage)
-            .max(DEADLINE * normalize_to_range(sample.memory_usage, SCARCE_MEMORY_USAGE));
+        let bound_bytes = settings.max_apply_lag_bytes.max(1) as f64;
         self.update_estimates(&delta, sample, settings);
-        self.peak_backlog = self.peak_backlog.max(backlog.min(1.0));
-        self.read_guard.add_sample(&delta);
+        let ingest_rate = self.load.get_ingest_rate();
+        let slack_bytes = (ingest_rate * SLACK_SECONDS
+            + self.undurable_bytes.get_ratio().unwrap_or(0.0))
+        .min(MAX_SLACK_FRACTION * bound_bytes);
+        let log_end = sample.get_requested_log_end() + slack_bytes as u64;
+        let backlog = Backlog { points, replayed: sample.replayed, log_end, bound_bytes };
 
-        // A steady backlog is its own peak, so this factor does not oppose the read guard.
-        let swing = self.peak_backlog - backlog.max(SETPOINT);
-        let peak_factor =
-            1.0 + (MAX_PEAK_FACTOR - 1.0) * normalize_to_range(swing, 0.0..DEADLINE - SETPOINT);
-        let gain = peak_factor * self.read_guard.get_pace_factor() * compute_gain(backlog);
-        let age_pace = self.age_limit.compute_pace(now, sample, settings.max_record_age);
-        let disk_queue_delay = compute_disk_queue_delay(backlog, sample.write_buffer_usage);
-        let write_limit = self.overload_limiter.compute_limit(&delta, sample, settings);
-        if gain.is_infinite() || write_limit.is_some() {
-            self.cursor = sample.replayed;
-            return ReplayPlan { disk_queue_delay, write_limit, ..ReplayPlan::UNLIMITED };
-        }
-        let pace = (gain * self.ingest_rate.get_ratio().unwrap_or(0.0)).max(age_pace);
-        self.advance_cursor(sample, pace, delta.seconds);
-        ReplayPlan {
-            replay_up_to: self.cursor,
-            cpu_share: self.compute_cpu_share(sample, pace),
-            disk_queue_delay,
+        let peak_lag = backlog.predict_peak_lag();
+        // At 1, the burst cannot be absorbed.
+        let overrun = if self.load.exceeds_core() {
+            1.0
+        } else {
+            normalize_to_range(sample.record_memory_usage, STARTING_RECORD_MEMORY_USAGES)
+        };
+        let urgency = normalize_to_range(peak_lag, STARTING_LAG_FRACTIONS).max(overrun);
+        let page_rate = self.compute_page_rate(&backlog, urgency);
+        let shortage = normalize_to_range(sample.memory_usage, SCARCE_MEMORY_USAGES);
+        let memory_page_rate =
+            ingest_rate * backlog.get_mean_density() * shortage / (1.0 - shortage).max(1e-3);
+        let page_rate = page_rate.max(memory_page_rate);
+
+        let due_lag = if sample.is_in_sync { DUE_LAG_FRACTION } else { REJOINING_LAG_FRACTION };
+        let replay_up_to = backlog.get_position(due_lag).max(self.age_limit.get_due_position());
+        let is_saturated = self.add_page_credit(&delta, page_rate)
+            || sample.replayed < replay_up_to.min(sample.received);
+        let may_limit = is_saturated && (overrun >= 1.0 || peak_lag > LIMITING_LAG_FRACTION);
+        let write_limit = self.write_limiter.compute_limit(&delta, sample, &backlog, may_limit);
+        let plan = ReplayPlan {
+            disk_queue_delay: compute_disk_queue_delay(
+                backlog.get_lag(sample.replayed),
+                sample.write_buffer_usage,
+            ),
+            write_limit,
             ..ReplayPlan::UNLIMITED
+        };
+        if write_limit.is_some() || shortage >= 1.0 {
+            return plan;
+        }
+        let cost = self.cpu_seconds_per_page.get_ratio().unwrap_or(0.0);
+        // A cost estimate that is too low leaves credit unused, which raises the share.
+        let budget_rate = page_rate + self.page_credit.max(0.0) * 4.0 / MAX_CREDIT_SECONDS;
+        let cpu_share = if is_saturated { 1.0 } else { cost * budget_rate * BUDGET_MARGIN };
+        ReplayPlan {
+            replay_up_to,
+            max_oldest_replay_count: sample.oldest_replay_count + self.page_credit as u64,
+            cpu_share: cpu_share.clamp(MIN_CPU_SHARE, 1.0),
+            ..plan
         }
     }
 }
 
 impl FeedbackPolicy {
-    /// The cursor leads replay by at most this much of its pace, so no debt accumulates.
-    const MAX_CURSOR_LEAD_SECONDS: f64 = 0.2;
-
     fn update_estimates(
         &mut self,
         delta: &SampleDelta,
         sample: &WorkerSample,
         settings: &ReplaySettings,
     ) {
-        // Memory may hold less log than the lag bound allows.
-        let pending_bytes = sample.received.bytes_since(sample.applied).max(1) as f64;
-        let bound_bytes = (settings.max_apply_lag_bytes.max(1) as f64)
-            .min(pending_bytes / sample.record_memory_usage);
-        let age = (delta.received_bytes / bound_bytes)
-            .max(delta.seconds / settings.max_record_age.as_secs_f64());
-        self.peak_backlog *= (-age).exp();
-
-        let age = age / INGEST_FILTER_FRACTION;
-        self.ingest_rate.add_sample(delta.received_bytes, delta.seconds, age);
-
-        let age = age.max(delta.seconds / COST_FILTER_SECONDS);
+        self.load.add_sample(delta, sample, settings);
+        let age = delta.seconds / COST_FILTER_SECONDS;
         let undurable_bytes = sample.replayed.bytes_since(sample.applied) as f64;
         self.undurable_bytes.add_sample(undurable_bytes * delta.seconds, delta.seconds, age);
-        self.cpu_seconds_per_byte.add_sample(
-            delta.oldest_replay_seconds,
-            delta.replayed_bytes,
-            age,
-        );
-        if sample.applied == sample.received {
-            // A load that has ended, such as an import, predicts nothing about the next one.
-            (self.ingest_rate, self.peak_backlog) = Default::default();
+        if delta.oldest_replay_seconds > 0.0 {
+            let SampleDelta { oldest_replay_seconds, oldest_replay_count, .. } = *delta;
+            self.cpu_seconds_per_page.add_sample(oldest_replay_seconds, oldest_replay_count, age);
         }
+        self.age_limit.add_sample(delta.seconds, sample, settings.max_record_age);
+        self.read_guard.add_sample(delta);
     }
 
-    /// A cost estimate that is too low leaves replay behind the cursor, which raises the share.
-    fn compute_cpu_share(&self, sample: &WorkerSample, pace: f64) -> f64 {
-        let lead_bytes = self.cursor.bytes_since(sample.replayed) as f64;
-        let is_trailing = lead_bytes > 0.0 && lead_bytes >= pace * Self::MAX_CURSOR_LEAD_SECONDS;
-        let pace = pace.max(lead_bytes / CATCH_UP_SECONDS);
-        let cost = self.cpu_seconds_per_byte.get_ratio().filter(|_| !is_trailing);
-        cost.map_or(1.0, |cost| (cost * pace * BUDGET_MARGIN).clamp(MIN_CPU_SHARE, 1.0))
+    /// Returns the pages a second that meet every deadline. Young pages count with `urgency`.
+    fn compute_page_rate(&self, backlog: &Backlog, urgency: f64) -> f64 {
+        let (ingest_rate, recovery_rate) =
+            (self.load.get_ingest_rate(), self.load.get_recovery_rate());
+        let page_rates = backlog.points.iter().map(|&point @ (position, page_count)| {
+            let density = backlog.compute_density(point, DUE_LAG_FRACTION);
+            match self.age_limit.find_remaining_seconds(position) {
+                Some(seconds) => {
+                    (density * ingest_rate.max(recovery_rate)).max(page_count as f64 / seconds)
+                }
+                None => density * (ingest_rate * urgency).max(recovery_rate),
+            }
+        });
+        page_rates.fold(0.0, f64::max) * PACE_MARGIN * self.read_guard.get_pace_factor()
     }
 
-    fn advance_cursor(&mut self, sample: &WorkerSample, pace: f64, seconds: f64) {
-        let to_bytes = |seconds: f64| (pace * seconds).ceil() as u64;
-        let lead_limit = sample.replayed + to_bytes(seconds.max(Self::MAX_CURSOR_LEAD_SECONDS));
-        let cursor = self.cursor.max(sample.replayed) + to_bytes(seconds);
-        self.cursor = cursor.min(lead_limit).min(sample.received);
+    /// Returns whether replay cannot keep up with `page_rate`.
+    fn add_page_credit(&mut self, delta: &SampleDelta, page_rate: f64) -> bool {
+        let credit = self.page_credit - delta.oldest_replay_count;
+        let max_credit = 1.0 + page_rate * MAX_CREDIT_SECONDS.max(delta.seconds);
+        self.page_credit = (credit + page_rate * delta.seconds).clamp(MIN_PAGE_CREDIT, max_credit);
+        credit >= 1.0 && self.page_credit >= max_credit
     }
-}
-
-/// Returns the ratio of replay speed to ingest speed. It increases with `backlog`, and is infinite
-/// from [`DEADLINE`] on, so no factor on it can cause pushback.
-fn compute_gain(backlog: f64) -> f64 {
-    if backlog <= SETPOINT {
-        backlog / SETPOINT
-    } else {
-        (DEADLINE - SETPOINT) / (DEADLINE - backlog).max(0.0)
-    }
-}
-
-/// Maps `range` linearly to 0..1, and clamps values outside it.
-fn normalize_to_range(value: f64, range: Range<f64>) -> f64 {
-    ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
 }

@@ -11,8 +11,8 @@ const FILTER_SECONDS: f64 = 0.25;
 /// The fraction of delayed reads at which replay is slowed the most. It is what p99 allows.
 const SATURATING_WAIT_FRACTION: f64 = 0.01;
 
-/// It moves the lag from 50% to 58% of the bound, where more records share each image.
-const MIN_PACE_FACTOR: f64 = 0.7;
+/// It moves the lag from 85% to 90% of the bound, where more records share each image.
+const MIN_PACE_FACTOR: f64 = 0.8;
 
 #[derive(Default)]
 pub(super) struct ReadGuard {

@@ -1,0 +1,80 @@
+//! Slows writers early and evenly when replay at its capacity would miss a deadline.
+//!
+//! The first pages to fall due are the densest. The limit on the lag alone would admit everything
+//! until they are due, and then almost stop writers until they are replayed.
+//!
+//! The leader takes positions, not rates. So the limit is a token bucket, whose debt is reported as
+//! the usage of a resource.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use surgepage_protocol::control::progress::{Resource, ResourceLimit};
+
+use super::backlog::Backlog;
+use crate::filter::SmoothedRatio;
+use crate::replay::WorkerSample;
+use crate::replay::sample::SampleDelta;
+use crate::usage_limit::{compute_usage_limit, convert_delay_to_usage};
+
+/// The lag, as a fraction of the bound, that no page may pass at the admitted rate.
+const MAX_LAG_FRACTION: f64 = 0.94;
+
+const FILTER_SECONDS: f64 = 1.0;
+
+/// The admitted rate is at least this fraction of the recent one, so a stall lowers it gradually.
+const MIN_RATE_FACTOR: f64 = 0.5;
+
+/// The debt, in seconds at the admitted rate, from which writers are throttled and at which they stop.
+const THROTTLED_DEBT_SECONDS: Range<f64> = 0.0..0.5;
+
+/// Its rates cover only the time since replay reached its capacity.
+#[derive(Default)]
+pub(super) struct WriteRateLimiter {
+    ingest_rate: SmoothedRatio,
+    oldest_replay_rate: SmoothedRatio,
+    image_rate: SmoothedRatio,
+    debt_seconds: f64,
+}
+
+impl WriteRateLimiter {
+    /// Takes the next sample. A limit starts only if `may_start`, and lasts while writers exceed it.
+    pub fn compute_limit(
+        &mut self,
+        delta: &SampleDelta,
+        sample: &WorkerSample,
+        backlog: &Backlog,
+        may_start: bool,
+    ) -> Option<ResourceLimit> {
+        // Outside the in-sync set, the ingest rate is that of catching up.
+        if !sample.is_in_sync || !(may_start || self.debt_seconds > 0.0) {
+            *self = Self::default();
+            return None;
+        }
+        let age = delta.seconds / FILTER_SECONDS;
+        self.ingest_rate.add_sample(delta.received_bytes, delta.seconds, age);
+        self.oldest_replay_rate.add_sample(delta.oldest_replay_count, delta.seconds, age);
+        self.image_rate.add_sample(delta.image_count, delta.seconds, age);
+
+        let rate = self.compute_admitted_rate(backlog)?;
+        self.debt_seconds = (self.debt_seconds + delta.received_bytes / rate - delta.seconds)
+            .clamp(0.0, THROTTLED_DEBT_SECONDS.end);
+        let debt = Duration::from_secs_f64(self.debt_seconds);
+        let usage = convert_delay_to_usage(debt, THROTTLED_DEBT_SECONDS);
+        compute_usage_limit(Resource::ReplayCpu, usage, sample.received, rate)
+            .filter(|_| !debt.is_zero())
+    }
+
+    /// Divides the capacity in images by the images that a log byte needs. Long chains and eviction
+    /// count on both sides, because slower writers leave their share to oldest-first replay.
+    fn compute_admitted_rate(&self, backlog: &Backlog) -> Option<f64> {
+        let ingest_rate = self.ingest_rate.get_ratio()?.max(1.0);
+        let oldest_replay_rate = self.oldest_replay_rate.get_ratio()?;
+        let other_rate = (self.image_rate.get_ratio()? - oldest_replay_rate).max(0.0);
+        let densities =
+            backlog.points.iter().map(|&point| backlog.compute_density(point, MAX_LAG_FRACTION));
+        let required_rate = other_rate + ingest_rate * densities.fold(0.0, f64::max);
+        let factor = (other_rate + oldest_replay_rate) / required_rate.max(f64::EPSILON);
+        Some(ingest_rate * factor.clamp(MIN_RATE_FACTOR, 1.0 / MIN_RATE_FACTOR))
+    }
+}
