@@ -10,6 +10,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use crate::postgres::{self, Opaque};
 use crate::report::ErrorContext;
 
+const IO_WORKER_BACKEND: c_int = 12;
+
+/// `PGPROC`.
+#[repr(C)]
+struct Process {
+    _queue_and_transaction_ids: [u8; 68],
+    /// The process's number, and its local transaction id or 0.
+    virtual_transaction_id: [c_int; 2],
+}
+
 unsafe extern "C" {
     static mut CritSectionCount: u32;
     static mut InterruptHoldoffCount: u32;
@@ -19,7 +29,9 @@ unsafe extern "C" {
 
     fn IsTransactionState() -> bool;
     safe fn ProcessInterrupts();
+    fn ProcNumberGetProc(number: c_int) -> *const Process;
     fn geterrcode() -> c_int;
+    fn pgaio_io_get_owner(handle: Opaque) -> c_int;
 }
 
 static HAS_ABANDONED_READ: AtomicBool = AtomicBool::new(false);
@@ -30,6 +42,9 @@ pub fn try_abandon_read() -> bool {
     // SAFETY: the variables are private to this process. A commit or an abort, which holds off
     // interrupts and has left the transaction state, must not fail.
     unsafe {
+        if postgres::MyBackendType == IO_WORKER_BACKEND {
+            return has_owner_aborted();
+        }
         let is_abandoned =
             is_interrupt_pending() && (IsTransactionState() || InterruptHoldoffCount == 0);
         if is_abandoned {
@@ -37,6 +52,20 @@ pub fn try_abandon_read() -> bool {
             ErrorContext::push(&raw mut CONTEXT);
         }
         is_abandoned
+    }
+}
+
+/// Returns whether the transaction for which this I/O worker reads has ended. A process waits for its
+/// reads before it exits, and a cancelled parallel query waits for its processes.
+fn has_owner_aborted() -> bool {
+    // SAFETY: during a read, the argument of an I/O worker's error context is the read's handle.
+    // Entries of the process array are never freed.
+    unsafe {
+        let Some(handle) = ErrorContext::get_current_argument() else { return false };
+        let number = pgaio_io_get_owner(handle);
+        let process = ProcNumberGetProc(number);
+        !process.is_null()
+            && (&raw const (*process).virtual_transaction_id).read_volatile() == [number, 0]
     }
 }
 

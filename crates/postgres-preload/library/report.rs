@@ -58,6 +58,13 @@ impl ErrorContext {
         Self { previous: null_mut(), callback, argument: null_mut() }
     }
 
+    /// Returns the argument of the entry on top of the stack, unless that is null.
+    pub fn get_current_argument() -> Option<Opaque> {
+        // SAFETY: the stack is private to this process, and each of its entries is live.
+        let argument = unsafe { error_context_stack.as_ref() }?.argument;
+        (!argument.is_null()).then_some(argument)
+    }
+
     /// Puts `context` on the stack, unless it is there. It stays until the next error, or until
     /// PostgreSQL pops the entry below it.
     ///

@@ -6,7 +6,11 @@ use crate::harness::{Session, TestDatabase, assert_error_contains};
 
 #[test]
 fn statement_timeout_ends_a_read_from_paused_page_servers() -> Result<()> {
-    const QUERIES: [&str; 2] = ["select count(*) from t", "select n from t where n = 30000"];
+    const QUERIES: [&str; 3] = [
+        "set local debug_parallel_query = on; select count(*) from t",
+        "select count(*) from t",
+        "select n from t where n = 30000",
+    ];
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let primary = database.start_node(&["-cautovacuum=off"])?;
     primary.endpoint.run_sql(

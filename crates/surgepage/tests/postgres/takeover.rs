@@ -81,6 +81,11 @@ fn fixed_node_opens_and_answers_inside_open_transactions() -> Result<()> {
         .run_sql("checkpoint; select checkpoint_lsn from pg_control_checkpoint()")?;
     wait_until("the snapshot is published", || Ok(primary.read_log().contains(&checkpoint)))?;
     let after_checkpoint = mark_position()?;
+    // Inside a record, and in the padding and the next header after a segment switch.
+    let unaligned_lsns = primary.endpoint.run_sql(
+        "select unnest(array[lsn - 3, lsn + 20000, segment_end, segment_end + 40])
+         from pg_switch_wal() lsn, lateral (select lsn - (lsn - '0/0') % (1 << 24) + (1 << 24)) ends (segment_end)",
+    )?;
 
     // As a stock standby, a read node cannot open before that transaction ends.
     assert_error_contains(
@@ -89,8 +94,8 @@ fn fixed_node_opens_and_answers_inside_open_transactions() -> Result<()> {
     );
     session.run_sql("commit")?;
     primary.endpoint.run_sql("commit prepared 'a'; vacuum")?;
-    for lsn in [before_checkpoint, after_checkpoint] {
-        let node = database.start_node(&["--lsn", &lsn])?;
+    for lsn in [&*before_checkpoint, &after_checkpoint].into_iter().chain(unaligned_lsns.lines()) {
+        let node = database.start_node(&["--lsn", lsn])?;
         let counts = node.endpoint.run_sql(
             "set lock_timeout = '10s'; select count(*) from t; select count(*) from dropped, truncated",
         )?;
