@@ -13,7 +13,6 @@ use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 use uuid::Uuid;
 
 use crate::descriptors::check_descriptor;
@@ -23,7 +22,7 @@ use crate::preamble::{
 };
 use crate::stream::{Stream, configure_socket};
 use crate::tls::{TlsContext, find_role};
-use crate::tls_socket::TlsSocket;
+use crate::tls_session::TlsSession;
 use crate::{Connection, Endpoint, TransportError};
 
 /// Answers the handshakes that reach one node.
@@ -73,15 +72,16 @@ impl Acceptor {
     }
 
     /// A plaintext preamble to a node with TLS stays plaintext, to get a readable refusal.
-    async fn open_stream(&self, socket: TcpStream) -> io::Result<Stream> {
+    async fn open_stream(&self, mut socket: TcpStream) -> io::Result<Stream> {
         configure_socket(&socket)?;
         let mut first_byte = [0];
         socket.peek(&mut first_byte).await?;
         let Some(tls) = self.tls.as_ref().filter(|_| first_byte[0] != MAGIC[0]) else {
-            return Ok(Stream::Plain(socket));
+            return Ok(Stream::new(socket, None));
         };
-        let acceptor = TlsAcceptor::from(tls.get_settings().server_config.clone());
-        Ok(Stream::Tls(Box::new(acceptor.accept(TlsSocket::new(socket)).await?.into())))
+        let session =
+            TlsSession::accept(tls.get_settings().server_config.clone(), &mut socket).await?;
+        Ok(Stream::new(socket, Some(session)))
     }
 
     fn authenticate_peer(
@@ -92,10 +92,9 @@ impl Acceptor {
             return Ok(None);
         }
         let deny = |reason: &str| ServiceError::PermissionDenied { reason: reason.to_owned() };
-        let Stream::Tls(tls_stream) = stream else {
+        let Some(chain) = stream.peer_chain.take() else {
             return Err(deny("the node requires TLS with a client certificate"));
         };
-        let chain = tls_stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         let role = chain.first().and_then(|certificate| find_role(certificate, self.cluster_id));
         let role = role.ok_or_else(|| deny("the certificate has no role in this cluster"))?;
         let socket = stream.duplicate_socket().map_err(ServiceError::unavailable)?;

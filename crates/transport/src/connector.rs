@@ -9,13 +9,12 @@ use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::node::PeerKind;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
 use uuid::Uuid;
 
 use crate::preamble::{HANDSHAKE_TIMEOUT, encode_preamble};
 use crate::stream::{Stream, configure_socket, create_socket};
 use crate::tls::{TlsContext, build_server_name, classify_handshake_error};
-use crate::tls_socket::TlsSocket;
+use crate::tls_session::TlsSession;
 use crate::{Connection, Endpoint, TransportError, parse_reply};
 
 /// A connection fails when sent bytes stay unacknowledged for this long. A new connection then
@@ -61,13 +60,14 @@ impl Connector {
     }
 
     async fn open_stream(&self, address: &str, endpoint: Endpoint) -> io::Result<Stream> {
-        let socket = timeout(CONNECT_TIMEOUT, connect_socket(address)).await??;
+        let mut socket = timeout(CONNECT_TIMEOUT, connect_socket(address)).await??;
         configure_socket(&socket)?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
-        let Some(tls) = &self.tls else { return Ok(Stream::Plain(socket)) };
+        let Some(tls) = &self.tls else { return Ok(Stream::new(socket, None)) };
         let name = build_server_name(endpoint.get_node().to_label(), self.cluster_id);
-        let connector = TlsConnector::from(tls.get_settings().client_config.clone());
-        Ok(Stream::Tls(Box::new(connector.connect(name, TlsSocket::new(socket)).await?.into())))
+        let config = tls.get_settings().client_config.clone();
+        let session = TlsSession::connect(config, name, &mut socket).await?;
+        Ok(Stream::new(socket, Some(session)))
     }
 }
 

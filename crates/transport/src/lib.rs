@@ -6,6 +6,7 @@
 //! With TLS, a [`Listener`]'s connections deliver only the frames that the peer's role may send.
 
 mod acceptor;
+mod batch;
 mod connection;
 mod connector;
 mod descriptors;
@@ -19,7 +20,9 @@ mod receive_buffer;
 mod sender;
 mod stream;
 mod tls;
-mod tls_socket;
+mod tls_input;
+mod tls_session;
+mod write_half;
 
 pub use acceptor::IncomingConnection;
 pub use connection::{Connection, TransportError, parse_reply};

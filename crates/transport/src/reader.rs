@@ -8,6 +8,7 @@ use surgepage_protocol::DecodeError;
 use surgepage_protocol::control::Role;
 use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{Frame, MAX_BODY_BYTES, WHOLE_REQUEST, encode_error};
+use tokio::net::tcp::OwnedReadHalf;
 
 use crate::peers::PeerSlot;
 use crate::receive_buffer::ReceiveBuffer;
@@ -19,7 +20,7 @@ const MAX_QUEUED_REFUSAL_BYTES: usize = 512 << 10;
 
 /// Reads frames from a connection.
 pub struct FrameReader {
-    stream: ReadHalf,
+    stream: OwnedReadHalf,
     peer_kind: PeerKind,
     /// On the accepting side of TLS, the peer's role and the queue for refusals of its requests.
     peer: Option<(Role, Arc<SendQueue>)>,
@@ -32,19 +33,21 @@ pub struct FrameReader {
 
 impl FrameReader {
     pub(crate) fn new(
-        stream: ReadHalf,
+        (stream, mut buffer): ReadHalf,
         slot: Option<Arc<PeerSlot>>,
         queue: Arc<SendQueue>,
     ) -> Self {
         let role = slot.as_ref().and_then(|slot| slot.role);
+        let max_body_bytes = role.map_or(MAX_BODY_BYTES, Role::get_max_body_bytes);
+        buffer.set_max_body_bytes(max_body_bytes);
         Self {
             stream,
             peer_kind: queue.peer_kind,
             peer: role.map(|role| (role, queue)),
             _slot: slot,
             has_refused: false,
-            buffer: ReceiveBuffer::default(),
-            max_body_bytes: role.map_or(MAX_BODY_BYTES, Role::get_max_body_bytes),
+            buffer,
+            max_body_bytes,
         }
     }
 

@@ -11,11 +11,13 @@ use std::task::{Context, Poll};
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-const MIN_READ_BYTES: usize = 16 << 10;
+use crate::tls_input::TlsInput;
+use crate::tls_session::{MAX_RECORD_BYTES, RecordOpener};
+
+const MIN_READ_BYTES: usize = MAX_RECORD_BYTES;
 const MAX_READ_BYTES: usize = 512 << 10;
 const MIN_ALLOCATION_BYTES: usize = 60 << 10;
 
-/// A TLS connection uses one for ciphertext and one for frames.
 const MAX_SPARE_BUFFERS: usize = 2;
 
 thread_local! {
@@ -23,16 +25,29 @@ thread_local! {
     static SPARE_BUFFERS: RefCell<[Vec<BytesMut>; 2]> = const { RefCell::new([Vec::new(), Vec::new()]) };
 }
 
-#[derive(Default)]
 pub(crate) struct ReceiveBuffer {
     pub bytes: BytesMut,
     /// The size of the previous read, from which the space for the next one follows.
     last_read_bytes: usize,
     /// Whether every frame is small, so that a backlog of them must not make the buffer grow.
     stays_small: bool,
+    /// Whether `bytes` may have room for a read, as opposed to only its contents.
+    has_full_allocation: bool,
+    tls: Option<TlsInput>,
 }
 
 impl ReceiveBuffer {
+    pub fn new(opener: Option<RecordOpener>) -> Self {
+        let tls = opener.map(TlsInput::new);
+        Self {
+            bytes: BytesMut::new(),
+            last_read_bytes: 0,
+            stays_small: true,
+            has_full_allocation: false,
+            tls,
+        }
+    }
+
     pub fn set_max_body_bytes(&mut self, max_body_bytes: usize) {
         self.stays_small = max_body_bytes <= MIN_READ_BYTES;
     }
@@ -45,10 +60,12 @@ impl ReceiveBuffer {
         frame_length: Option<usize>,
         context: &mut Context<'_>,
     ) -> Poll<io::Result<usize>> {
-        if self.bytes.capacity() == 0 {
-            self.bytes = SPARE_BUFFERS
-                .with_borrow_mut(|pools| pools[usize::from(self.stays_small)].pop())
-                .unwrap_or_default();
+        if !self.has_full_allocation {
+            let spare =
+                SPARE_BUFFERS.with_borrow_mut(|pools| pools[usize::from(self.stays_small)].pop());
+            let unread_bytes = std::mem::replace(&mut self.bytes, spare.unwrap_or_default());
+            self.bytes.extend_from_slice(&unread_bytes);
+            self.has_full_allocation = true;
         }
         let read_bytes = (2 * self.last_read_bytes).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         // Growing the buffer copies the incomplete frame, so a large one gets its space at once.
@@ -58,19 +75,32 @@ impl ReceiveBuffer {
         } else if !self.bytes.try_reclaim(read_bytes) {
             self.bytes.reserve(read_bytes.max(MIN_ALLOCATION_BYTES));
         }
-        let result = pin!(stream.read_buf(&mut self.bytes)).poll(context);
+        let result = match &mut self.tls {
+            Some(tls) => tls.poll_read(stream, &mut self.bytes, context),
+            None => pin!(stream.read_buf(&mut self.bytes)).poll(context),
+        };
         match result {
             Poll::Ready(Ok(_)) if large_frame_length.is_some() || self.stays_small => {
                 self.last_read_bytes = 0
             }
             Poll::Ready(Ok(byte_count)) => self.last_read_bytes = byte_count,
-            Poll::Pending if self.bytes.is_empty() => SPARE_BUFFERS.with_borrow_mut(|pools| {
-                let buffers = &mut pools[usize::from(self.stays_small)];
-                buffers.truncate(MAX_SPARE_BUFFERS - 1);
-                buffers.push(std::mem::take(&mut self.bytes));
-            }),
+            Poll::Pending if frame_length <= Some(MIN_READ_BYTES) => self.shrink_to_fit(),
             _ => {}
         }
         result
+    }
+
+    /// Keeps a copy of the unread bytes, and leaves the allocation to other connections.
+    pub fn shrink_to_fit(&mut self) {
+        if std::mem::take(&mut self.has_full_allocation) {
+            let unread_bytes = BytesMut::from(&self.bytes[..]);
+            let mut spare = std::mem::replace(&mut self.bytes, unread_bytes);
+            spare.clear();
+            SPARE_BUFFERS.with_borrow_mut(|pools| {
+                let buffers = &mut pools[usize::from(self.stays_small)];
+                buffers.truncate(MAX_SPARE_BUFFERS - 1);
+                buffers.push(spare);
+            })
+        }
     }
 }

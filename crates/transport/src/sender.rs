@@ -2,21 +2,19 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::io::{self, IoSlice};
-use std::pin::pin;
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use surgepage_protocol::control::node::PeerKind;
-use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
 
+use crate::batch::Batch;
 use crate::fault;
 use crate::peers::PeerSlot;
-use crate::stream::WriteHalf;
+use crate::write_half::WriteHalf;
 
 /// How long queued frames may take to leave after the last sender is dropped.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -55,42 +53,6 @@ struct QueueState {
     idle_stream: Option<WriteHalf>,
 }
 
-/// Encoded frames: `parts`, followed by `buffer`.
-#[derive(Default)]
-struct Batch {
-    parts: VecDeque<Bytes>,
-    part_bytes: usize,
-    buffer: BytesMut,
-}
-
-impl Batch {
-    #[inline]
-    fn get_byte_count(&self) -> usize {
-        self.part_bytes + self.buffer.len()
-    }
-
-    /// Writes and removes `parts`. It is cancel-safe.
-    async fn write_parts(&mut self, stream: &mut WriteHalf) -> io::Result<()> {
-        const MAX_SLICES: usize = 64;
-        while self.part_bytes > 0 {
-            let slices: Vec<_> =
-                self.parts.iter().take(MAX_SLICES).map(|part| IoSlice::new(part)).collect();
-            let mut byte_count = stream.write_vectored(&slices).await?;
-            if byte_count == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
-            self.part_bytes -= byte_count;
-            while let Some(part) = self.parts.pop_front_if(|part| part.len() <= byte_count) {
-                byte_count -= part.len();
-            }
-            if let Some(part) = self.parts.front_mut() {
-                part.advance(byte_count);
-            }
-        }
-        Ok(())
-    }
-}
-
 impl FrameSender {
     /// Starts the task that writes to `stream`. It holds `slot` for as long as it can send.
     pub(crate) fn spawn(
@@ -126,10 +88,7 @@ impl FrameSender {
         if state.has_failed {
             return;
         }
-        for part in [state.batch.buffer.split().freeze()].into_iter().chain(parts) {
-            state.batch.part_bytes += part.len();
-            state.batch.parts.push_back(part);
-        }
+        state.batch.push_parts(parts);
         drop(state);
         self.queue.has_frames.notify_one();
     }
@@ -138,10 +97,18 @@ impl FrameSender {
     /// is idle. That saves a copy and a task switch, and leaves batching to the caller.
     pub fn send_now(&self, mut frames: &[u8]) {
         let mut state = self.queue.lock_state();
-        let is_sent = state.batch.get_byte_count() == 0
+        if !state.batch.has_remaining()
             && !fault::is_sending_delayed(self.queue.peer_kind)
-            && state.idle_stream.as_mut().is_some_and(|stream| try_write_all(stream, &mut frames));
-        if !is_sent && !state.has_failed {
+            && let Some(stream) = &mut state.idle_stream
+        {
+            if stream.try_write_all(&mut frames).is_ok() {
+                state.writing_bytes = 0;
+                return;
+            }
+            // The writer task takes over, and waits for the socket or meets an error too.
+            state.writing_bytes = stream.get_unsent_bytes();
+        }
+        if !state.has_failed {
             state.batch.buffer.extend_from_slice(frames);
             drop(state);
             self.queue.has_frames.notify_one();
@@ -171,25 +138,6 @@ impl FrameSender {
     }
 }
 
-/// Writes and flushes `bytes`, advancing past what was written. It is cancel-safe.
-async fn write_all(stream: &mut WriteHalf, bytes: &mut impl Buf) -> io::Result<()> {
-    // `write_all_buf` would use `writev`, which takes a longer path through the kernel than `send`.
-    while bytes.has_remaining() {
-        match stream.write(bytes.chunk()).await? {
-            0 => return Err(io::ErrorKind::WriteZero.into()),
-            byte_count => bytes.advance(byte_count),
-        }
-    }
-    stream.flush().await
-}
-
-/// Returns whether [`write_all`] succeeded without waiting. If not, the writer task takes over,
-/// and meets the same error or waits with its own waker.
-fn try_write_all(stream: &mut WriteHalf, bytes: &mut &[u8]) -> bool {
-    let mut context = Context::from_waker(Waker::noop());
-    matches!(pin!(write_all(stream, bytes)).poll(&mut context), Poll::Ready(Ok(())))
-}
-
 impl SendQueue {
     #[inline]
     pub fn push_frames(&self, encode: impl FnOnce(&mut BytesMut)) {
@@ -197,7 +145,7 @@ impl SendQueue {
         if state.has_failed {
             return;
         }
-        let was_empty = state.batch.get_byte_count() == 0;
+        let was_empty = state.batch.remaining() == 0;
         encode(&mut state.batch.buffer);
         drop(state);
         if was_empty {
@@ -207,7 +155,7 @@ impl SendQueue {
 
     fn get_queued_bytes(&self) -> usize {
         let state = self.lock_state();
-        state.batch.get_byte_count() + state.writing_bytes
+        state.batch.remaining() + state.writing_bytes
     }
 
     pub async fn wait_until_below(&self, max_queued_bytes: usize) {
@@ -239,7 +187,7 @@ impl SendQueue {
         }
         tokio::time::timeout(LINGER_TIMEOUT, async {
             self.write_queued_frames(&mut stream, &mut batch, &mut delayed).await?;
-            self.take_stream(&mut stream).shutdown().await
+            self.take_stream(&mut stream).shut_down().await
         })
         .await?
     }
@@ -254,7 +202,7 @@ impl SendQueue {
     async fn delay_batches(&self, delayed: &mut VecDeque<(Instant, Batch)>) {
         loop {
             let (batch, now) = (std::mem::take(&mut self.lock_state().batch), Instant::now());
-            if batch.get_byte_count() > 0 {
+            if batch.remaining() > 0 {
                 delayed.push_back((now + fault::get_network_delay().unwrap_or_default(), batch));
             }
             self.lock_state().writing_bytes = 0;
@@ -278,12 +226,9 @@ impl SendQueue {
     ) -> io::Result<()> {
         loop {
             fault::wait_until_connected(self.peer_kind).await;
-            batch.write_parts(self.take_stream(stream)).await?;
-            let capacity = batch.buffer.capacity();
-            write_all(self.take_stream(stream), &mut batch.buffer).await?;
-            if capacity > MAX_RETAINED_BYTES || !batch.buffer.try_reclaim(capacity) {
-                batch.buffer = BytesMut::new();
-            }
+            self.take_stream(stream).write_all(batch).await?;
+            // An idle connection holds no buffer.
+            *batch = Batch::default();
             if !delayed.is_empty() || fault::get_network_delay().is_some() {
                 self.delay_batches(delayed).await;
             }
@@ -293,11 +238,11 @@ impl SendQueue {
                     Some((_, due_batch)) => *batch = due_batch,
                     None => std::mem::swap(&mut state.batch, batch),
                 }
-                state.writing_bytes = batch.get_byte_count();
-                state.idle_stream = stream.take_if(|_| batch.get_byte_count() == 0);
+                state.writing_bytes = batch.remaining();
+                state.idle_stream = stream.take_if(|_| batch.remaining() == 0);
             }
             self.has_drained.notify_waiters();
-            if batch.get_byte_count() == 0 {
+            if batch.remaining() == 0 {
                 return Ok(());
             }
         }
@@ -312,20 +257,28 @@ mod tests {
 
     #[tokio::test]
     async fn every_way_of_sending_keeps_the_order_through_partial_writes() {
-        let (write_half, mut read_half) = tokio::io::duplex(7);
-        let sender =
-            FrameSender::spawn(WriteHalf::Right(Box::new(write_half)), None, PeerKind::Clients);
-        let expected_bytes = Bytes::from_iter(0..=255);
-        for (index, chunk) in expected_bytes.chunks(16).enumerate() {
-            match index % 3 {
-                0 => sender.send_parts(chunk.chunks(5).map(|part| expected_bytes.slice_ref(part))),
-                1 => sender.send_now(chunk),
-                _ => sender.send(|output| output.extend_from_slice(chunk)),
+        let (socket, mut peer) = crate::stream::create_socket_pair().await;
+        let write_half = WriteHalf::new(socket.into_split().1, None);
+        let sender = FrameSender::spawn(write_half, None, PeerKind::Clients);
+        let mut random = fastrand::Rng::with_seed(1);
+        // Each chunk is larger than the socket's buffers.
+        let (chunk_bytes, chunk_count) = (1 << 19, 4);
+        let expected_bytes =
+            Bytes::from_iter((0..chunk_bytes * chunk_count).map(|_| random.u8(..)));
+        for first_index in 0..3 {
+            for (index, chunk) in (first_index..).zip(expected_bytes.chunks(chunk_bytes)) {
+                let parts = chunk.chunks(999).map(|part| expected_bytes.slice_ref(part));
+                match index % 3 {
+                    0 => sender.send_parts(parts),
+                    1 => sender.send_now(chunk),
+                    _ => sender.send(|output| output.extend_from_slice(chunk)),
+                }
+                assert!(sender.get_queued_bytes() > 0);
             }
+            let mut received_bytes = vec![0; expected_bytes.len()];
+            peer.read_exact(&mut received_bytes).await.unwrap();
+            assert!(received_bytes == expected_bytes);
+            sender.wait_until_below(0).await;
         }
-        let mut received_bytes = [0; 256];
-        read_half.read_exact(&mut received_bytes).await.unwrap();
-        assert_eq!(received_bytes[..], expected_bytes);
-        sender.wait_until_below(0).await;
     }
 }

@@ -1,17 +1,19 @@
 //! A TCP socket with or without TLS.
 
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Buf;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_rustls::TlsStream;
-use tokio_util::either::Either;
+use tokio_rustls::rustls::pki_types::CertificateDer;
 
-use crate::tls_socket::TlsSocket;
+use crate::receive_buffer::ReceiveBuffer;
+use crate::tls_session::{RecordSealer, TlsSession};
+use crate::write_half::WriteHalf;
 
 /// Keepalive probes free the connections of a machine that lost power.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -19,16 +21,14 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_interval(Duration::from_secs(5))
     .with_retries(3);
 
-/// How much ciphertext rustls prepares for one system call.
-const TLS_WRITE_BUFFER_BYTES: usize = 256 << 10;
+pub(crate) type ReadHalf = (OwnedReadHalf, ReceiveBuffer);
 
-// A plaintext half is not boxed, which saves a cache miss for each message.
-pub(crate) type ReadHalf = Either<OwnedReadHalf, Box<dyn AsyncRead + Send + Sync + Unpin>>;
-pub(crate) type WriteHalf = Either<OwnedWriteHalf, Box<dyn AsyncWrite + Send + Unpin>>;
-
-pub(crate) enum Stream {
-    Plain(TcpStream),
-    Tls(Box<TlsStream<TlsSocket>>),
+pub(crate) struct Stream {
+    socket: TcpStream,
+    input: ReceiveBuffer,
+    sealer: Option<RecordSealer>,
+    /// With TLS, the peer's certificate and then its intermediates.
+    pub peer_chain: Option<Vec<CertificateDer<'static>>>,
 }
 
 /// Creates a socket for `address`. A listener's connections inherit its congestion control.
@@ -47,11 +47,15 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 }
 
 impl Stream {
+    pub fn new(socket: TcpStream, session: Option<TlsSession>) -> Self {
+        let (directions, peer_chain) =
+            session.map(|tls| ((tls.opener, tls.sealer), tls.peer_chain)).unzip();
+        let (opener, sealer) = directions.unzip();
+        Self { socket, input: ReceiveBuffer::new(opener), sealer, peer_chain }
+    }
+
     pub fn get_socket(&mut self) -> &mut TcpStream {
-        match self {
-            Self::Plain(socket) => socket,
-            Self::Tls(stream) => &mut stream.get_mut().0.socket,
-        }
+        &mut self.socket
     }
 
     /// Returns a second descriptor of the socket.
@@ -68,31 +72,33 @@ impl Stream {
         Ok(())
     }
 
-    pub async fn read_exact(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self {
-            Self::Plain(socket) => socket.read_exact(buffer).await,
-            Self::Tls(stream) => stream.read_exact(buffer).await,
+    pub async fn read_exact(&mut self, buffer: &mut [u8]) -> io::Result<()> {
+        while self.input.bytes.len() < buffer.len() {
+            if poll_fn(|context| self.input.poll_fill(&mut self.socket, None, context)).await? == 0
+            {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
         }
+        self.input.bytes.copy_to_slice(buffer);
+        self.input.shrink_to_fit();
+        Ok(())
     }
 
     pub fn into_halves(self) -> (ReadHalf, WriteHalf) {
-        match self {
-            Self::Plain(socket) => {
-                let (read_half, write_half) = socket.into_split();
-                (Either::Left(read_half), Either::Left(write_half))
-            }
-            Self::Tls(mut stream) => {
-                match &mut *stream {
-                    TlsStream::Client(stream) => {
-                        stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES))
-                    }
-                    TlsStream::Server(stream) => {
-                        stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES))
-                    }
-                }
-                let (read_half, write_half) = tokio::io::split(stream);
-                (Either::Right(Box::new(read_half)), Either::Right(Box::new(write_half)))
-            }
-        }
+        let (read_half, write_half) = self.socket.into_split();
+        ((read_half, self.input), WriteHalf::new(write_half, self.sealer))
     }
+}
+
+/// Returns both ends of a connection whose small buffers make large writes partial.
+#[cfg(test)]
+pub(crate) async fn create_socket_pair() -> (TcpStream, TcpStream) {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (server, _) = listener.accept().await.unwrap();
+    for socket in [&client, &server] {
+        configure_socket(socket).unwrap();
+        SockRef::from(socket).set_send_buffer_size(64 << 10).unwrap();
+    }
+    (client, server)
 }

@@ -111,6 +111,9 @@ fn build_settings(
     // A resumed session would skip the check of the certificate.
     client_config.resumption = Resumption::disabled();
     server_config.send_tls13_tickets = 0;
+    // `TlsSession` takes over the traffic keys.
+    client_config.enable_secret_extraction = true;
+    server_config.enable_secret_extraction = true;
     Ok(TlsSettings {
         client_config: client_config.into(),
         server_config: server_config.into(),

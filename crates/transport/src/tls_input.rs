@@ -1,0 +1,57 @@
+//! The receiving direction of a socket with TLS.
+
+use std::cell::RefCell;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::BytesMut;
+use tokio::io::{AsyncRead, ReadBuf};
+
+use crate::tls_session::{MAX_RECORD_BYTES, RecordOpener};
+
+const MAX_CIPHERTEXT_BYTES: usize = 256 << 10;
+
+thread_local! {
+    /// All connections of a thread receive into this buffer, so it stays in the CPU cache.
+    static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_CIPHERTEXT_BYTES]);
+}
+
+pub(crate) struct TlsInput {
+    opener: RecordOpener,
+    incomplete_record: Box<[u8]>,
+}
+
+impl TlsInput {
+    pub fn new(opener: RecordOpener) -> Self {
+        Self { opener, incomplete_record: Box::default() }
+    }
+
+    /// Appends decrypted bytes to `output` and returns their count, or 0 at the end of the stream.
+    /// `output` does not grow if it has room for [`MAX_RECORD_BYTES`].
+    pub fn poll_read(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        output: &mut BytesMut,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<usize>> {
+        let start = output.len();
+        let max_bytes = (output.capacity() - start).clamp(MAX_RECORD_BYTES, MAX_CIPHERTEXT_BYTES);
+        CIPHERTEXT.with_borrow_mut(|ciphertext| {
+            while output.len() == start && self.opener.is_open()? {
+                let (prefix, space) =
+                    ciphertext[..max_bytes].split_at_mut(self.incomplete_record.len());
+                let mut space = ReadBuf::new(space);
+                ready!(Pin::new(&mut *socket).poll_read(context, &mut space))?;
+                if space.filled().is_empty() {
+                    break;
+                }
+                prefix.copy_from_slice(&self.incomplete_record);
+                let length = prefix.len() + space.filled().len();
+                self.incomplete_record =
+                    self.opener.open_records(&ciphertext[..length], output).into();
+            }
+            Poll::Ready(Ok(output.len() - start))
+        })
+    }
+}
