@@ -2,6 +2,7 @@
 
 mod configuration;
 mod damage;
+mod random_ddl;
 mod shutdown;
 mod snapshots;
 
@@ -11,6 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
+use surgepage_postgres::Lsn;
 use surgepage_postgres_compute::local::NodeProcess;
 
 use crate::harness::{TestDatabase, wait_until};
@@ -27,11 +29,15 @@ fn promote_node(database: &TestDatabase, node: &NodeProcess) -> Result<()> {
     Ok(())
 }
 
-/// Runs a checkpoint, and waits until its snapshot is in the archive.
+/// Runs a checkpoint, and waits until its snapshot or a later one is in the archive.
 fn publish_snapshot(primary: &NodeProcess) -> Result<()> {
     let script = "checkpoint; select checkpoint_lsn from pg_control_checkpoint()";
-    let checkpoint = primary.endpoint.run_sql(script)?;
-    let is_published = |line: &str| line.contains("published") && line.contains(&checkpoint);
+    let parse_lsn = |text: &str| text.parse::<Lsn>().ok().map(|lsn| lsn.0);
+    let checkpoint = parse_lsn(&primary.endpoint.run_sql(script)?).context("the LSN is invalid")?;
+    let is_published = |line: &str| {
+        line.split_once("snapshot checkpoint=").and_then(|(_, text)| parse_lsn(text))
+            >= Some(checkpoint)
+    };
     wait_until("the snapshot is published", || Ok(primary.read_log().lines().any(is_published)))
 }
 
