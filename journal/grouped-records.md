@@ -43,6 +43,18 @@ month-end records, or 10 records of 6 KB.
 So the layout alone gains little CPU: replay and reads fall by a third, and indexing and the checkpoint's flush take
 part of that back.
 
+Prefetching each page's lists of runs and versions then took maintenance from 0.24 to 0.20 of the same run's file I/O.
+Kernel file calls are half of the total, and the rest is flat.
+
+A cache that admits by decaying use counts, kept for every page, was tried against the clock with a second-miss filter.
+With counts halved after 4, 8 and 16 uses for each frame, it read 38,816, 37,602 and 37,056 images a second, against
+38,038. That is at most 2.6%, for slower adaptation, so the clock stays.
+
+`measure_large_store` restarts 46 million pages, 20 million of them pending, in 13.2 and 13.4 s on an 8-core VM. Batched
+prefetching and huge pages halved the store's own part, to 6.5 s for 2.8 GB of journal. The other 6.6 s are the first
+touch of about 5 GB of memory, which that VM takes from its host. Reaching 5 s needs less memory for each pending page,
+for example by leaving checkpointed pages in their encoded form until they are used. That is not built.
+
 The migration was checked against 60 stores that 2a70dea wrote in random histories. One of them is the tests' fixture.
 
 ## Wrong guesses

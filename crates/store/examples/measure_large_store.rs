@@ -26,7 +26,10 @@ const SHARD_COUNT: u32 = 512;
 const PAGES_PER_FILE: u32 = 10_000_000;
 const RECORDS_PER_FRAME: u32 = 200;
 const RECORD_BYTES: u64 = 130;
+
+/// A page server commits about this often.
 const FRAMES_PER_COMMIT: u32 = 400;
+const MAINTENANCE_STEPS_PER_COMMIT: u32 = 4000;
 
 struct Files(BTreeMap<StoreFile, File>);
 
@@ -78,7 +81,13 @@ impl Driver {
     }
 
     fn run_background_work(&mut self, commits: bool) {
-        while self.time_step("maintenance", Store::run_maintenance_step) {}
+        let mut step_count = 0;
+        while self.time_step("maintenance", Store::run_maintenance_step) {
+            step_count += 1;
+            if step_count % MAINTENANCE_STEPS_PER_COMMIT == 0 {
+                self.time_step("commit", Store::start_commit);
+            }
+        }
         if commits {
             self.time_step("commit", Store::start_commit);
         }

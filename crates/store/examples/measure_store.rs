@@ -21,7 +21,9 @@ use surgepage_format::{PageId, Position, compute_checksum};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::simulated_disk::SimulatedDisk;
-use surgepage_store::{IoKind, ReadKind, ReadReply, ReadRequest, Store, StoreConfig, StoreFile};
+use surgepage_store::{
+    IoKind, ReadKind, ReadReply, ReadRequest, Store, StoreConfig, StoreCounters, StoreFile,
+};
 
 const PAGE_COUNT: u32 = 1_830_000;
 /// The store has the first shard.
@@ -33,10 +35,10 @@ const RECORDS_PER_TICK: u16 = 1346;
 const READS_PER_TICK: usize = 8;
 const TICKS_PER_COMMIT: u64 = 94;
 const LOG_BYTES_PER_SECOND: u64 = 350_000_000;
-const LAG_BYTES: u64 = LOG_BYTES_PER_SECOND * 7 / 10;
+const LAG_BYTES: u64 = LOG_BYTES_PER_SECOND * 5 / 4;
 const HISTORY_BYTES: u64 = LOG_BYTES_PER_SECOND * 11 / 2;
 
-const WARM_UP_SECONDS: u64 = 8;
+const WARM_UP_SECONDS: u64 = 14;
 const MEASURED_SECONDS: u64 = 12;
 
 struct Driver {
@@ -191,12 +193,12 @@ fn main() {
         Permutation::new(PAGE_COUNT, Random::new(2)),
     ];
     let mut fill_offsets = [0; 48];
-    let mut earlier_image_count = 0;
+    let mut earlier = StoreCounters::default();
     for tick in 0..(WARM_UP_SECONDS + MEASURED_SECONDS) * TICKS_PER_SECOND {
         if tick == WARM_UP_SECONDS * TICKS_PER_SECOND {
             eprintln!("Measuring {MEASURED_SECONDS} simulated seconds");
             driver.stage_times.clear();
-            earlier_image_count = driver.store.get_counters().images_written;
+            earlier = driver.store.get_counters().clone();
         }
         let writer_index = random.draw_below(48);
         let fill_offset = &mut fill_offsets[writer_index as usize];
@@ -224,8 +226,15 @@ fn main() {
         driver.read_pages(requests);
         driver.run_background_work(tick);
     }
-    let image_count = driver.store.get_counters().images_written - earlier_image_count;
-    println!("{} images a second. Milliseconds of CPU a second:", image_count / MEASURED_SECONDS);
+    let counters = driver.store.get_counters();
+    println!(
+        "Each second: {} images written, {} read, {} runs read, {} cache misses of clients, and these ms of CPU:",
+        (counters.images_written - earlier.images_written) / MEASURED_SECONDS,
+        (counters.images_read - earlier.images_read) / MEASURED_SECONDS,
+        (counters.runs_read - earlier.runs_read) / MEASURED_SECONDS,
+        (counters.cache_miss_reads - earlier.cache_miss_reads) / MEASURED_SECONDS,
+    );
+    eprintln!("{:?}", driver.store.get_usage());
     let total_time = driver.stage_times.values().sum();
     for (name, time) in driver.stage_times.into_iter().chain([("total", total_time)]) {
         println!("{name:>12} {:4}", time.as_millis() as u64 / MEASURED_SECONDS);

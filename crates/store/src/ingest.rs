@@ -14,7 +14,6 @@ use crate::IngestError;
 use crate::catalog::{Catalog, Content, Ordinal, SizeChange, Update, Version};
 use crate::memory::{Admission, MAX_BUFFER_BYTES};
 use crate::pages::Pages;
-use crate::prefetch::prefetch_bytes;
 use crate::record::Record;
 use crate::storage::{RunLifetime, Storage};
 
@@ -26,9 +25,6 @@ pub(crate) const MIN_FILLING_BUFFER_BYTES: usize = PAGE_SIZE / 2;
 
 /// The records whose pages are looked up together.
 const BATCH_RECORDS: usize = 64;
-
-/// The end of a buffer that is loaded ahead of an append, which may also move a short buffer.
-const PREFETCHED_BUFFER_BYTES: usize = 192;
 
 pub(crate) struct Ingest {
     pub shard_set_digest: u64,
@@ -186,16 +182,7 @@ fn look_up_pages(
 ) {
     let ordinals = &mut ordinals[..page_ids.len().min(BATCH_RECORDS)];
     pages.directory.find_pages(page_ids, ordinals);
-    let (table, ordinals) = (&pages.catalog.table, ordinals.iter().flatten().copied());
-    ordinals.clone().for_each(|ordinal| table.prefetch_stripe(ordinal));
-    table.prefetch_pages(ordinals.clone());
-    table.prefetch_unused_pages(
-        ordinals.clone().filter(|ordinal| !table.is_active(*ordinal)).count(),
-    );
-    for page in ordinals.filter_map(|ordinal| table.get_active(ordinal)) {
-        let records = pages.catalog.get_buffered_records(page);
-        prefetch_bytes(&records[records.len().saturating_sub(PREFETCHED_BUFFER_BYTES + 1)..]);
-    }
+    pages.catalog.prefetch_buffer_ends(ordinals.iter().flatten().copied());
 }
 
 /// Caches the latest image of a page that changes before that image is on disk, which spares its

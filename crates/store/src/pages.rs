@@ -215,6 +215,7 @@ impl Pages {
             self.cache.prefetch_frame(table.get_cache_handle(*ordinal), arena);
         }
         for page in ordinals.iter().filter_map(|ordinal| table.get_active(*ordinal)) {
+            page.prefetch_history();
             prefetch_bytes(self.catalog.get_buffered_records(page));
         }
     }

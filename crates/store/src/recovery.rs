@@ -12,16 +12,19 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 use crate::backlog::Backlog;
 use crate::catalog::{Catalog, PageChange, StripeDirectory, Update};
 use crate::maintenance::SweepPoint;
-use crate::memory::{Arena, PageCache};
+use crate::memory::PageCache;
 use crate::migration::migrate_store;
 use crate::pages::Pages;
 use crate::position_queue::PositionQueue;
 use crate::storage::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, Entry, ImageMarker, IoKind, JournalCursor,
-    MANIFEST_FILE_BYTES, Manifest, Storage, StoreFile, StoredManifest, get_slot_offset,
-    read_journal,
+    MANIFEST_FILE_BYTES, Manifest, Storage, StoreFile, StoredManifest, decode_stripe,
+    get_slot_offset, read_journal,
 };
 use crate::{OpenError, StoreConfig, StoreCounters};
+
+/// A smaller store would waste a large share of its last huge pages.
+const MIN_JOURNAL_BYTES_FOR_HUGE_PAGES: u64 = 128 << 20;
 
 pub(crate) type SweepMarks = VecDeque<(SweepPoint, JournalCursor)>;
 
@@ -70,12 +73,12 @@ pub(crate) fn recover_pages(
 ) -> Result<(Pages, SweepMarks), OpenError> {
     check_last_writes(manifest, disk)?;
     let journal_bytes = manifest.journal_end.address - manifest.journal_start.address;
-    let mut catalog = Catalog::new(
-        manifest.shard_count,
-        Arena::new(config.memory_limit_bytes.max(journal_bytes))?,
-    );
+    let mut catalog =
+        Catalog::new(manifest.shard_count, config.memory_limit_bytes.max(journal_bytes))?;
+    catalog.use_huge_pages(journal_bytes >= MIN_JOURNAL_BYTES_FOR_HUGE_PAGES);
     let mut storage = Storage::new(manifest, config.spare_slot_fraction);
     let marks = apply_journal(&mut catalog, &mut storage, manifest, disk)?;
+    catalog.use_huge_pages(false);
     let mut pages = Pages {
         format,
         received: manifest.received,
@@ -171,34 +174,34 @@ fn apply_journal(
     manifest: &Manifest,
     disk: &mut dyn BlockingIo,
 ) -> Result<SweepMarks, OpenError> {
-    let mut marks = SweepMarks::new();
+    let (mut marks, mut ordinals) = (SweepMarks::new(), Vec::new());
     // Changes to a stripe before its first snapshot are part of that snapshot.
     let mut known_stripes = Vec::new();
-    read_journal(&mut storage.journal, manifest.journal_end, disk, |chunk, entry| {
-        let is_known = |stripe_index: u32| known_stripes.get(stripe_index as usize) == Some(&true);
-        match entry {
-            Entry::Record(ordinal, _) | Entry::Update(Update::ChangePage(ordinal, _))
-                if !is_known(ordinal / STRIPE_PAGES) =>
-            {
-                return;
+    read_journal(&mut storage.journal, manifest.journal_end, disk, |chunk, entries| {
+        let is_known = |known_stripes: &[bool], ordinal| {
+            known_stripes.get((ordinal / STRIPE_PAGES) as usize) == Some(&true)
+        };
+        let records = entries.iter().filter(|entry| matches!(entry, Entry::Record(..)));
+        ordinals.clear();
+        ordinals.extend(
+            records
+                .filter_map(Entry::get_ordinal)
+                .filter(|ordinal| is_known(&known_stripes, *ordinal)),
+        );
+        catalog.prefetch_buffer_ends(ordinals.iter().copied());
+        for &entry in entries {
+            if entry.get_ordinal().is_none_or(|ordinal| is_known(&known_stripes, ordinal)) {
+                apply_entry(catalog, entry);
             }
-            Entry::Record(ordinal, record) => _ = catalog.add_record(ordinal, &record),
-            Entry::Update(update) => catalog.apply_update(update),
-            Entry::Stripe(stripe_index, first_page, contents) => {
-                catalog.reset_stripe(stripe_index, first_page, contents)
+            match entry {
+                Entry::Update(Update::MarkSweep(point)) => marks.push_back((point, chunk)),
+                Entry::Update(Update::ResetStripe { stripe_index, .. })
+                | Entry::Stripe(stripe_index, _) => {
+                    known_stripes.resize(catalog.table.get_stripe_count() as usize, false);
+                    known_stripes[stripe_index as usize] = true;
+                }
+                _ => {}
             }
-        }
-        match entry {
-            Entry::Update(Update::ChangePage(ordinal, PageChange::AddRun { run, .. })) => {
-                _ = catalog.trim_buffer(ordinal, run.end)
-            }
-            Entry::Update(Update::MarkSweep(point)) => marks.push_back((point, chunk)),
-            Entry::Update(Update::ResetStripe { stripe_index, .. })
-            | Entry::Stripe(stripe_index, ..) => {
-                known_stripes.resize(catalog.table.get_stripe_count() as usize, false);
-                known_stripes[stripe_index as usize] = true;
-            }
-            _ => {}
         }
     })?;
     match known_stripes.iter().position(|is_known| !is_known) {
@@ -206,6 +209,23 @@ fn apply_journal(
             Err(OpenError::Corrupt(format!("the journal has no snapshot of stripe {index}")))
         }
         None => Ok(marks),
+    }
+}
+
+#[inline]
+fn apply_entry(catalog: &mut Catalog, entry: Entry<'_>) {
+    match entry {
+        Entry::Record(ordinal, record) => _ = catalog.add_record(ordinal, &record),
+        Entry::Update(update) => {
+            catalog.apply_update(update);
+            if let Update::ChangePage(ordinal, PageChange::AddRun { run, .. }) = update {
+                catalog.trim_buffer(ordinal, run.end);
+            }
+        }
+        Entry::Stripe(stripe_index, body) => {
+            let (first_page, contents) = decode_stripe(body);
+            catalog.reset_stripe(stripe_index, first_page, &contents)
+        }
     }
 }
 
@@ -225,7 +245,12 @@ fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError>
     };
     claim_slot(manifest.image_marker.map(|marker| marker.slot))?;
     for ordinal in 0..catalog.table.get_stripe_count() * STRIPE_PAGES {
-        catalog.expire_page(ordinal, horizon);
+        if ordinal.is_multiple_of(STRIPE_PAGES) {
+            catalog.table.prefetch_pages(ordinal..ordinal + STRIPE_PAGES);
+        }
+        if catalog.table.is_active(ordinal) {
+            catalog.expire_page(ordinal, horizon);
+        }
         claim_slot(catalog.table.get_content(ordinal).get_slot())?;
         let Some(page) = catalog.table.get_active(ordinal) else { continue };
         page.older_versions

@@ -20,7 +20,8 @@ pub(crate) use table::{Ordinal, PageTable, list_ordinals};
 use truncations::UnfinishedTruncations;
 pub(crate) use update::{PageChange, Update};
 
-use crate::memory::{Arena, RecordBuffers};
+use crate::memory::{Arena, RecordBuffers, Reservation};
+use crate::prefetch::prefetch_bytes;
 use crate::record::{Record, get_first_position, split_records, sum_cost_nanos};
 use crate::storage::{RetiredSpace, Run};
 
@@ -98,17 +99,24 @@ pub(crate) struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(shard_count: u32, arena: Arena) -> Self {
-        Self {
+    /// Creates an empty catalog that can grow well past `expected_bytes` of memory.
+    pub fn new(shard_count: u32, expected_bytes: u64) -> std::io::Result<Self> {
+        Ok(Self {
             shard_states: vec![ShardState::Absent; shard_count as usize],
             file_sizes: FileSizes::default(),
             truncations: UnfinishedTruncations::default(),
-            table: PageTable::default(),
+            table: PageTable::new(expected_bytes)?,
             totals: PageTotals::default(),
             buffers: RecordBuffers::new(),
-            arena,
+            arena: Arena::new(Reservation::new(expected_bytes)?),
             retired: RetiredSpace::default(),
-        }
+        })
+    }
+
+    /// See [`Reservation::use_huge_pages`].
+    pub fn use_huge_pages(&self, uses_huge_pages: bool) {
+        self.table.use_huge_pages(uses_huge_pages);
+        self.arena.memory.use_huge_pages(uses_huge_pages);
     }
 
     pub fn list_shards(&self) -> ShardSet {
@@ -135,6 +143,23 @@ impl Catalog {
         }
         let first_buffered = get_first_position(self.get_buffered_records(page));
         page.get_runs_between(page.latest.position, Position(first_buffered.0 - 1))
+    }
+
+    /// Makes [`Self::add_record`] cheaper for the pages at `ordinals`, whose cache misses overlap here.
+    #[inline]
+    pub fn prefetch_buffer_ends(&self, ordinals: impl Iterator<Item = Ordinal> + Clone) {
+        /// An append may also move a buffer that is this short.
+        const PREFETCHED_BYTES: usize = 193;
+        let table = &self.table;
+        ordinals.clone().for_each(|ordinal| table.prefetch_stripe(ordinal));
+        table.prefetch_pages(ordinals.clone());
+        table.prefetch_unused_pages(
+            ordinals.clone().filter(|ordinal| !table.is_active(*ordinal)).count(),
+        );
+        for page in ordinals.filter_map(|ordinal| table.get_active(ordinal)) {
+            let records = self.get_buffered_records(page);
+            prefetch_bytes(&records[records.len().saturating_sub(PREFETCHED_BYTES)..]);
+        }
     }
 
     /// Appends `record` to the page's buffer, which must have room for it.

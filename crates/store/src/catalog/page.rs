@@ -8,6 +8,7 @@ use super::Ordinal;
 use crate::backlog::{QueueState, Urgency};
 use crate::memory::Buffer;
 use crate::position_queue::QueueHandle;
+use crate::prefetch::prefetch;
 use crate::storage::{RetiredSpace, Run};
 
 /// The state of a page in one version: a stored image, or one of the constants.
@@ -125,6 +126,13 @@ impl ActivePage {
         &runs[..runs.partition_point(|run| run.end <= end)]
     }
 
+    /// Starts to load the page's first runs and older versions into the CPU cache.
+    #[inline]
+    pub fn prefetch_history(&self) {
+        self.runs.first().inspect(|run| prefetch(*run));
+        self.older_versions.first().inspect(|version| prefetch(*version));
+    }
+
     pub fn get_oldest_version(&self) -> &Version {
         self.older_versions.first().unwrap_or(&self.latest)
     }
@@ -136,6 +144,9 @@ impl ActivePage {
     /// Removes the versions and the runs that no read at or after `horizon` needs.
     pub fn expire_history(&mut self, horizon: Position, retired: &mut RetiredSpace) {
         let versions = &self.older_versions;
+        if versions.is_empty() {
+            return;
+        }
         let expired_count = if self.latest.position <= horizon {
             versions.len()
         } else {

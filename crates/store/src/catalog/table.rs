@@ -7,7 +7,7 @@ use surgepage_format::PageId;
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use super::page::{ActivePage, Content};
-use crate::memory::CacheHandle;
+use crate::memory::{CacheHandle, MappedList, Reservation};
 use crate::prefetch::prefetch;
 
 /// A page's index in the table: its stripe's index times [`STRIPE_PAGES`], plus its offset.
@@ -42,22 +42,38 @@ struct Stripe {
     pending_count: u8,
 }
 
-#[derive(Default)]
 pub(crate) struct PageTable {
-    stripes: Vec<Stripe>,
-    entries: Vec<Entry>,
+    stripes: MappedList<Stripe>,
+    entries: MappedList<Entry>,
     /// Not a slab, whose lookup reads the element's tag and so cannot be prefetched.
-    active_pages: Vec<ActivePage>,
+    active_pages: MappedList<ActivePage>,
     active_count: usize,
     /// The elements of `active_pages` that belong to no page, and have the default value.
     /// Compaction leaves indexes that are past the end.
-    unused_active_indexes: Vec<u32>,
+    unused_active_indexes: MappedList<u32>,
 }
 
 impl PageTable {
     /// The memory of one stripe.
     pub const STRIPE_BYTES: usize =
         size_of::<Stripe>() + STRIPE_PAGES as usize * size_of::<Entry>();
+
+    /// Creates an empty table that can grow well past `expected_bytes`.
+    pub fn new(expected_bytes: u64) -> std::io::Result<Self> {
+        Ok(Self {
+            stripes: MappedList::new(Reservation::new(expected_bytes / 16)?),
+            entries: MappedList::new(Reservation::new(expected_bytes)?),
+            active_pages: MappedList::new(Reservation::new(expected_bytes)?),
+            active_count: 0,
+            unused_active_indexes: MappedList::new(Reservation::new(expected_bytes / 16)?),
+        })
+    }
+
+    pub fn use_huge_pages(&self, uses_huge_pages: bool) {
+        self.stripes.use_huge_pages(uses_huge_pages);
+        self.entries.use_huge_pages(uses_huge_pages);
+        self.active_pages.use_huge_pages(uses_huge_pages);
+    }
 
     pub fn get_stripe_count(&self) -> u32 {
         self.stripes.len() as u32
@@ -84,10 +100,10 @@ impl PageTable {
 
     /// Sets the first page of the stripe at `stripe_index`. A new stripe's pages are absent.
     pub fn set_first_page(&mut self, stripe_index: u32, first_page: PageId) {
-        if stripe_index >= self.get_stripe_count() {
+        while stripe_index >= self.get_stripe_count() {
             assert!(stripe_index < u32::MAX / STRIPE_PAGES, "a worker is limited to 2^32 pages");
-            self.stripes.resize(stripe_index as usize + 1, Default::default());
-            self.entries.resize(list_ordinals(stripe_index).end as usize, Entry::EMPTY);
+            self.stripes.push(Stripe::default());
+            (0..STRIPE_PAGES).for_each(|_| self.entries.push(Entry::EMPTY));
         }
         self.stripes[stripe_index as usize].first_page = first_page.to_bytes();
     }
@@ -187,7 +203,8 @@ impl PageTable {
                 *self.assign_active_element(ordinal) = page;
             }
         }
-        self.active_pages.shrink_to_fit();
+        self.active_pages.release_unused_memory();
+        self.unused_active_indexes.release_unused_memory();
         true
     }
 

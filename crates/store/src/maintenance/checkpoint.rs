@@ -181,7 +181,9 @@ fn copy_stripe(pages: &mut Pages, stripe_index: u32) -> bool {
     let active_ordinals: ArrayVec<_, { STRIPE_PAGES as usize }> =
         list_ordinals(stripe_index).filter(|ordinal| table.is_active(*ordinal)).collect();
     table.prefetch_pages(active_ordinals.iter().copied());
-    for page in active_ordinals.iter().filter_map(|ordinal| table.get_active(*ordinal)) {
+    let active_pages = active_ordinals.iter().filter_map(|ordinal| table.get_active(*ordinal));
+    active_pages.clone().for_each(|page| page.prefetch_history());
+    for page in active_pages {
         if page.runs.last().is_none_or(|run| run.end < page.newest) {
             prefetch_bytes(pages.catalog.get_buffered_records(page));
         }

@@ -14,7 +14,7 @@ pub(crate) use self::checkpoint::{Checkpointer, SweepPoint, write_stripe_snapsho
 use self::eviction::Evictor;
 pub(crate) use self::memory_limit::{MemoryLimit, get_index_bytes};
 use self::size_expiry::SizeExpiry;
-use crate::catalog::Update;
+use crate::catalog::{ActivePage, Update};
 use crate::pages::Pages;
 use crate::replay::Replay;
 
@@ -87,6 +87,10 @@ fn expire_history(pages: &mut Pages) -> bool {
     let ordinals: ArrayVec<_, EXPIRED_PAGES_PER_STEP> =
         entries.take(EXPIRED_PAGES_PER_STEP).map(|(_, ordinal)| ordinal).collect();
     pages.catalog.table.prefetch_pages(ordinals.iter().copied());
+    ordinals
+        .iter()
+        .filter_map(|ordinal| pages.catalog.table.get_active(*ordinal))
+        .for_each(ActivePage::prefetch_history);
     for &ordinal in &ordinals {
         pages.expire_page(ordinal);
         let table = &pages.catalog.table;

@@ -3,8 +3,7 @@
 //! Slabs move between the two without a system call, so a store at its memory limit takes no page
 //! faults.
 
-use memmap2::{Advice, MmapMut, MmapOptions, UncheckedAdvice};
-
+use super::Reservation;
 use crate::BLOCK_BYTES;
 
 pub(crate) const SLAB_BYTES: usize = 128 << 10;
@@ -23,8 +22,8 @@ impl Slab {
 }
 
 pub(crate) struct Arena {
-    /// Reserved address space. Only the slabs that are in use or idle occupy memory.
-    pub memory: MmapMut,
+    /// Only the slabs that are in use or idle occupy memory.
+    pub memory: Reservation,
     /// The slabs from this index on have never been used.
     created_count: usize,
     idle_slabs: Vec<Slab>,
@@ -35,21 +34,14 @@ pub(crate) struct Arena {
 }
 
 impl Arena {
-    /// Reserves the address space for well over `expected_bytes`.
-    pub fn new(expected_bytes: u64) -> std::io::Result<Self> {
-        let byte_count =
-            (4 * expected_bytes.min(1 << 40) as usize).next_multiple_of(1 << 30) + (1 << 30);
-        let memory = MmapOptions::new().len(byte_count).no_reserve_swap().map_anon()?;
-        // Small pages spread their faults over a slab's use. A kernel without transparent huge
-        // pages refuses the advice.
-        let _ = memory.advise(Advice::NoHugePage);
-        Ok(Self {
+    pub fn new(memory: Reservation) -> Self {
+        Self {
             memory,
             created_count: 0,
             idle_slabs: Vec::new(),
             released_slabs: Vec::new(),
             max_used_count: 0,
-        })
+        }
     }
 
     pub fn get_limit_bytes(&self) -> usize {
@@ -79,15 +71,7 @@ impl Arena {
     /// Gives an idle slab's memory to the kernel. Returns whether there was one.
     pub fn release_idle_slab(&mut self) -> bool {
         let Some(slab) = self.idle_slabs.pop() else { return false };
-        // SAFETY: the range becomes zeros, and `&mut self` excludes any reference to it.
-        let result = unsafe {
-            self.memory.unchecked_advise_range(
-                UncheckedAdvice::DontNeed,
-                slab.get_offset(),
-                SLAB_BYTES,
-            )
-        };
-        result.expect("the slab is inside an anonymous mapping");
+        self.memory.release_range(slab.get_offset()..slab.get_offset() + SLAB_BYTES);
         self.released_slabs.push(slab);
         true
     }
@@ -100,10 +84,9 @@ impl Arena {
         if end / SLAB_BYTES > max_slab_count.min(self.max_used_count) {
             return false;
         }
-        let _ = self.memory.advise_range(Advice::HugePage, start, end - start);
+        self.memory.use_huge_pages(true);
         self.memory[start..end].iter_mut().step_by(BLOCK_BYTES).for_each(|byte| *byte = 0);
-        // The kernel would otherwise fill released slabs again, to restore their huge page.
-        let _ = self.memory.advise_range(Advice::NoHugePage, start, end - start);
+        self.memory.use_huge_pages(false);
         self.idle_slabs
             .extend((self.created_count..end / SLAB_BYTES).map(|index| Slab(index as u32)));
         self.created_count = end / SLAB_BYTES;

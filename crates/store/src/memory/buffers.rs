@@ -280,7 +280,8 @@ mod tests {
 
     #[test]
     fn buffers_keep_their_bytes_through_growth_and_compaction() {
-        let (mut arena, mut allocator) = (Arena::new(0).unwrap(), RecordBuffers::new());
+        let (mut arena, mut allocator) =
+            (Arena::new(crate::memory::Reservation::new(0).unwrap()), RecordBuffers::new());
         let mut buffers = vec![(Buffer::default(), Vec::new()); 6000];
         let mut random = fastrand::Rng::with_seed(1);
         for kept_share in [0.9, 0.5, 0.1, 0.0] {

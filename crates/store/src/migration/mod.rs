@@ -17,7 +17,6 @@ use crate::catalog::{
     Catalog, Content, Ordinal, PageChange, SizeChange, Update, Version, list_ordinals,
 };
 use crate::maintenance::write_stripe_snapshot;
-use crate::memory::Arena;
 use crate::record::Record;
 use crate::recovery::{check_length, check_shard_count, read_bytes};
 use crate::storage::{
@@ -52,6 +51,7 @@ pub(crate) fn migrate_store(
     let has_history = old_manifest.history[1] > HISTORY_START;
     check_length(disk, StoreFile::ObsoleteHistory, has_history.into())?;
     let (header, mut stripes) = read_checkpoint(&old_manifest, disk)?;
+    let old_checkpoint_bytes = old_manifest.checkpoint_bytes as u64;
     let first_manifest = Manifest { sequence, ..Manifest::new(config) };
     let mut migration = Migration {
         old_manifest,
@@ -62,7 +62,7 @@ pub(crate) fn migrate_store(
             segment_bytes,
             config.memory_limit_bytes / 3 * 2,
         ),
-        catalog: Catalog::new(shard_count, Arena::new(0)?),
+        catalog: Catalog::new(shard_count, config.memory_limit_bytes.max(old_checkpoint_bytes))?,
         storage: Storage::new(&first_manifest, 0.0),
         committer: Committer::new(first_manifest),
     };

@@ -15,6 +15,7 @@
 
 use std::collections::VecDeque;
 
+use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 use surgepage_format::PageId;
 
@@ -38,6 +39,8 @@ const PREFIX_BYTES: usize = 5;
 const STRIPE_BODY_BYTES: usize = PageId::ENCODED_BYTES + size_of::<StripeContents>();
 const MAX_UPDATE_BYTES: usize = 64;
 
+const BATCH_ENTRIES: usize = 96;
+
 /// The start of a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct JournalCursor {
@@ -47,10 +50,34 @@ pub(crate) struct JournalCursor {
     pub previous_checksum: u32,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) enum Entry<'a> {
     Record(Ordinal, Record<'a>),
-    Stripe(u32, PageId, &'a StripeContents),
+    /// A stripe's index, and the input of [`decode_stripe`].
+    Stripe(u32, &'a [u8; STRIPE_BODY_BYTES]),
     Update(Update),
+}
+
+impl Entry<'_> {
+    /// Returns the page whose earlier state the entry changes.
+    #[inline]
+    pub fn get_ordinal(&self) -> Option<Ordinal> {
+        match self {
+            Self::Record(ordinal, _) | Self::Update(Update::ChangePage(ordinal, _)) => {
+                Some(*ordinal)
+            }
+            _ => None,
+        }
+    }
+}
+
+pub(crate) fn decode_stripe(body: &[u8; STRIPE_BODY_BYTES]) -> (PageId, StripeContents) {
+    let (page_id, fields) = body.split_first_chunk().expect("the body begins with a page id");
+    let contents = std::array::from_fn(|offset| {
+        let field = u64::from_le_bytes(fields.as_chunks().0[offset]);
+        Content { slot: field as u32, checksum: (field >> 32) as u32 }
+    });
+    (PageId::from_bytes(page_id), contents)
 }
 
 pub(crate) struct Journal {
@@ -199,12 +226,12 @@ impl Journal {
     }
 }
 
-/// Extends the empty `journal` to `end`, and passes each entry and its chunk to `apply`.
+/// Extends the empty `journal` to `end`, and passes each chunk's entries to `apply`, in batches.
 pub(crate) fn read_journal(
     journal: &mut Journal,
     end: JournalCursor,
     disk: &mut dyn BlockingIo,
-    mut apply: impl FnMut(JournalCursor, Entry<'_>),
+    mut apply: impl FnMut(JournalCursor, &[Entry<'_>]),
 ) -> Result<(), OpenError> {
     let segment_bytes = journal.space.segment_bytes;
     let (mut segment, mut loaded_offset) = (AlignedBuffer::new(segment_bytes as usize), None);
@@ -219,7 +246,7 @@ pub(crate) fn read_journal(
         let chunk = bytes.get(..CHUNK_HEADER_BYTES.max(length as usize)).filter(|chunk| {
             cursor.address < end.address
                 && chunk[..4] == compute_salted_checksum(chunk, cursor.previous_checksum.into())
-                && visit_entries(&chunk[CHUNK_HEADER_BYTES..], |entry| apply(cursor, entry))
+                && visit_entries(&chunk[CHUNK_HEADER_BYTES..], |batch| apply(cursor, batch))
                     .is_some()
         });
         journal.pass_chunk(chunk.ok_or_else(|| OpenError::from_mismatch(StoreFile::Journal))?);
@@ -229,25 +256,29 @@ pub(crate) fn read_journal(
 
 /// Returns `None` if `entries` is malformed.
 #[inline]
-fn visit_entries(mut entries: &[u8], mut visit: impl FnMut(Entry<'_>)) -> Option<()> {
-    while let Some(&tag) = entries.first() {
-        if tag < STRIPE {
-            let update;
-            (update, entries) = postcard::take_from_bytes(entries).ok()?;
-            visit(Entry::Update(update));
-            continue;
-        }
-        let index = u32::from_le_bytes(*entries.split_off(..PREFIX_BYTES)?.last_chunk()?);
-        if tag == RECORD {
-            visit(Entry::Record(index, Record::decode(&mut entries)?));
-        } else {
-            let (page_id, fields) = entries.split_off(..STRIPE_BODY_BYTES)?.split_first_chunk()?;
-            let contents = std::array::from_fn(|offset| {
-                let field = u64::from_le_bytes(fields.as_chunks().0[offset]);
-                Content { slot: field as u32, checksum: (field >> 32) as u32 }
-            });
-            visit(Entry::Stripe(index, PageId::from_bytes(page_id), &contents));
+fn visit_entries(mut entries: &[u8], mut visit: impl FnMut(&[Entry<'_>])) -> Option<()> {
+    let mut batch = ArrayVec::<_, BATCH_ENTRIES>::new();
+    while !entries.is_empty() {
+        batch.push(decode_entry(&mut entries)?);
+        if batch.is_full() || entries.is_empty() {
+            visit(&batch);
+            batch.clear();
         }
     }
     Some(())
+}
+
+#[inline(always)]
+fn decode_entry<'a>(entries: &mut &'a [u8]) -> Option<Entry<'a>> {
+    let tag = *entries.first()?;
+    if tag < STRIPE {
+        let update;
+        (update, *entries) = postcard::take_from_bytes(entries).ok()?;
+        return Some(Entry::Update(update));
+    }
+    let index = u32::from_le_bytes(*entries.split_off(..PREFIX_BYTES)?.last_chunk()?);
+    Some(match tag {
+        RECORD => Entry::Record(index, Record::decode(entries)?),
+        _ => Entry::Stripe(index, entries.split_off(..STRIPE_BODY_BYTES)?.first_chunk()?),
+    })
 }

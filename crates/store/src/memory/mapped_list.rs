@@ -1,0 +1,74 @@
+//! A list in reserved address space. Unlike a `Vec` of gigabytes, it never moves as it grows.
+
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+
+use super::Reservation;
+
+pub(crate) struct MappedList<T> {
+    /// Invariant: it begins with `length` initialized items.
+    memory: Reservation,
+    length: usize,
+    /// The largest `length` since the memory after the items was last released.
+    peak_length: usize,
+    items: PhantomData<T>,
+}
+
+impl<T> MappedList<T> {
+    pub fn new(memory: Reservation) -> Self {
+        assert!(memory.as_ptr().cast::<T>().is_aligned(), "a mapping is aligned to a page");
+        Self { memory, length: 0, peak_length: 0, items: PhantomData }
+    }
+
+    #[inline]
+    pub fn push(&mut self, item: T) {
+        let bytes = &mut self.memory[self.length * size_of::<T>()..][..size_of::<T>()];
+        // SAFETY: `bytes` is the aligned and unused space of the next item.
+        unsafe { bytes.as_mut_ptr().cast::<T>().write(item) };
+        self.length += 1;
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        self.peak_length = self.peak_length.max(self.length);
+        self.length = self.length.checked_sub(1)?;
+        // SAFETY: the item is initialized, and no longer part of the list.
+        Some(unsafe { self.memory.as_ptr().cast::<T>().add(self.length).read() })
+    }
+
+    /// Gives the memory of the removed items to the kernel.
+    pub fn release_unused_memory(&mut self) {
+        const MAX_PAGE_BYTES: usize = 64 << 10;
+        let get_offset = |length: usize| (length * size_of::<T>()).next_multiple_of(MAX_PAGE_BYTES);
+        let peak_length = std::mem::take(&mut self.peak_length).max(self.length);
+        self.memory.release_range(get_offset(self.length)..get_offset(peak_length));
+    }
+
+    pub fn use_huge_pages(&self, uses_huge_pages: bool) {
+        self.memory.use_huge_pages(uses_huge_pages);
+    }
+}
+
+impl<T> Deref for MappedList<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        // SAFETY: see the invariant of `memory`.
+        unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), self.length) }
+    }
+}
+
+impl<T> DerefMut for MappedList<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: see the invariant of `memory`.
+        unsafe { std::slice::from_raw_parts_mut(self.memory.as_mut_ptr().cast(), self.length) }
+    }
+}
+
+impl<T> Drop for MappedList<T> {
+    fn drop(&mut self) {
+        // SAFETY: the items are initialized, and are never used again.
+        unsafe { std::ptr::drop_in_place::<[T]>(&mut **self) }
+    }
+}

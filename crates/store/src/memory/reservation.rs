@@ -1,0 +1,50 @@
+//! Address space that occupies memory only where it has been written.
+
+use std::ops::{Deref, DerefMut, Range};
+
+use memmap2::{Advice, MmapMut, MmapOptions, UncheckedAdvice};
+
+pub(crate) struct Reservation(MmapMut);
+
+impl Reservation {
+    /// Reserves far more than `expected_bytes`.
+    pub fn new(expected_bytes: u64) -> std::io::Result<Self> {
+        let byte_count =
+            (8 * expected_bytes.min(1 << 38) as usize + (1 << 29)).next_multiple_of(1 << 30);
+        let reservation = Self(MmapOptions::new().len(byte_count).no_reserve_swap().map_anon()?);
+        reservation.use_huge_pages(false);
+        Ok(reservation)
+    }
+
+    /// Sets the size of later page faults. A huge page is faster to fill and to use, but its fault
+    /// can stall reads for milliseconds.
+    pub fn use_huge_pages(&self, uses_huge_pages: bool) {
+        // A kernel without transparent huge pages refuses the advice, which only costs speed.
+        let _ = self.0.advise(if uses_huge_pages { Advice::HugePage } else { Advice::NoHugePage });
+    }
+
+    /// Gives the memory of `range`, which is whole pages, to the kernel.
+    pub fn release_range(&mut self, range: Range<usize>) {
+        // SAFETY: the range becomes zeros, and `&mut self` excludes any reference to it.
+        let result = unsafe {
+            self.0.unchecked_advise_range(UncheckedAdvice::DontNeed, range.start, range.len())
+        };
+        result.expect("the range is inside an anonymous mapping");
+    }
+}
+
+impl Deref for Reservation {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl DerefMut for Reservation {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.0
+    }
+}
