@@ -7,7 +7,7 @@ between runs by more than the policies differ, so it showed each policy's best r
 |---|---|---|
 | In turn, on a real disk | About 40 minutes, estimated | Each policy meets a different host load |
 | Side by side, on one real disk | 5 minutes | Not run: 14 page servers would share one device, so `idle` would slow the others |
-| Side by side in memory, and one workload in turn on the disk | 5 minutes | Chosen. docs/controller.md has the result |
+| Side by side in memory, and one workload in turn on the disk | 5 minutes | Chosen. The result is at the end of this file |
 
 The slow disk needs the real device, because the inline engine of tmpfs has no background window.
 
@@ -157,3 +157,107 @@ rate and page server CPU are means over the run. In this table and the previous 
 - **Saved rate.** `feedback` saves all the offered log except on overload. Its best run there saves
   94% of the best baseline's.
 - **Images.** In the `normal` phase of month-end, `feedback` writes 7,000 and `idle` 55,000.
+
+## Results of the first release
+
+That `feedback` policy held the lag at half of the bound. `deadline-replay.md` has its successor.
+
+Times are in ms. No run had a wrong page or a lost record.
+
+### The default policy
+
+On a separate 32-core AMD EPYC VM with a virtual disk and the archive, one run each:
+
+```sh
+surgepage bench workloads/NAME.toml --scale 0.02 --time-scale 0.1 --page-servers 2 --cores-per-server 1 --output out
+```
+
+| Workload | Result |
+|---|---|
+| hot-page | Hot page read p99 is 3.8. **It does not hold:** 2 of 24 windows are above 4, the worst at 5.2. |
+| hot-page-cheap | Holds. Hot page read p99 is 1.1, and the worst window 1.7. |
+| overload | In the overload, read p99 is 2.5, and writers save 5.7 of 7 MB/s in equal shares with a `saved_rate_cv` of 0.05. The lag peaks at 89% of the bound, memory stays within 2%, and `after` has no pushback. 15 of 180 windows are above 4, most of them in the first 20 s, so `normal` has a p99 of 4.8. |
+| pulse | No pushback, and a read p99 of 1.2. **It does not hold:** 2 of 120 windows are above 4, the worst at 14. |
+
+On a contended host, pulse has a read p99 of 13 and 27 s of pushback, and the two hot page p99s are 8.3 and 4.8.
+
+With `pages = 90_000_000`, `--no-archive` and data in memory, on 12 CPUs of a busy VM:
+
+| Workload | Result |
+|---|---|
+| hot-page | Holds in both of two runs. Hot page read p99 is 1.2 and 1.4. |
+| pulse | One run has no pushback, and a read p99 of 0.8 and 1.5 in its two phases. 2 of 120 windows are above 4, the worst at 5.1, which is one too many to hold. |
+
+### All policies
+
+```sh
+surgepage bench workloads/NAME.toml --policy POLICY --scale 0.05 --time-scale 0.025 --data-scale 0.0005 \
+    --log-replicas 1 --no-archive --output /dev/shm/out
+```
+
+| Workload | Changes |
+|---|---|
+| hot-page | `--scale 0.02 --time-scale 0.1` |
+| overload | `--scale 0.02` |
+| pulse | `--scale 0.02 --data-scale 0.002`, and `pages = 90_000_000` |
+| month-end, slow disk | On the real disk, with `--scale 0.02 --time-scale 0.02 --data-scale 0.0004 --faults faults/slow-page-disks.toml` |
+| moving-hot-set | `--scale 0.025` |
+
+The seven policies ran at the same time on four CPUs each, except on the slow disk, where they ran in
+turn. Figures are medians of three runs on two VMs. p99 is that of the worst phase, and "failed" means
+that over 1% of its reads failed. Lag is a share of the bound, CPU is that of the page servers, and
+images are in thousands.
+
+| Workload | | `feedback` | `idle` | `age` | `lazy` | `eager` | `fixed:0.2` | `weighted` |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| hot-page | p99 (worst run) | 1.25 (2.8) | 1.89 (2.8) | 1.56 (2.6) | failed | 442 (610) | 1.44 (3.0) | 2.11 (3.0) |
+| | Worst window, peak lag | 5.2, 51% | 4.7, 4% | 4.8, 53% | failed, 92% | 518, 5% | 2.6, 80% | 6.9, 64% |
+| | CPU, images | 49%, 334 | 82%, 1140 | 48%, 317 | 72%, 202 | 82%, 1141 | 52%, 323 | 56%, 388 |
+| overload | p99 (worst run) | 1.47 (3.6) | 1.35 (3.6) | 1.36 (3.4) | 36 (45) | failed | 1.51 (4.2) | 5.31 (11) |
+| | Worst window, peak lag | 6.7, 77% | 4.5, 90% | 2.4, 90% | 336, 94% | failed, 37% | 3.1, 94% | 17, 91% |
+| | CPU, images | 91%, 925 | 94%, 1032 | 89%, 832 | 87%, 586 | 93%, 1191 | 52%, 416 | 86%, 773 |
+| | Saved MB/s | 5.32 | 5.49 | 5.28 | 4.59 | 4.61 | 2.90 | 5.06 |
+| pulse | p99 (worst run) | 0.76 (1.4) | 0.73 (1.6) | 0.78 (1.3) | 2.30 (2.9) | 264 (272) | 0.92 (1.4) | 1.17 (1.4) |
+| | Worst window, peak lag | 0.9, 51% | 1.0, 5% | 1.1, 55% | 3.5, 82% | 291, 5% | 2.1, 68% | 1.6, 48% |
+| | CPU, images | 55%, 408 | 60%, 1062 | 53%, 368 | 55%, 273 | 61%, 1098 | 57%, 456 | 57%, 436 |
+| month-end | p99 (worst run) | 1.34 (1.6) | 2.10 (6.3) | 1.41 (2.7) | 7.13 (12) | failed | 1.50 (1.6) | 2.65 (4.8) |
+| | Worst window, peak lag | 3.2, 53% | 17, 27% | 7.2, 54% | 17, 79% | failed, 89% | 5.3, 76% | 13, 41% |
+| | CPU, images | 49%, 1248 | 81%, 3280 | 49%, 1196 | 48%, 1027 | 91%, 1584 | 51%, 1363 | 53%, 1436 |
+| month-end, slow disk | p99 (worst run) | 3.73 (5.8) | 3.90 (8.2) | 3.79 (4.0) | 3.41 (8.4) | 4.08 (14) | 6.30 (8.1) | 5.05 (7.3) |
+| | Worst window, peak lag | 5.2, 59% | 5.8, 20% | 4.7, 53% | 5.1, 87% | 16, 28% | 17, 30% | 9.0, 45% |
+| | CPU, images | 37%, 381 | 44%, 1137 | 33%, 361 | 33%, 299 | 41%, 867 | 41%, 974 | 38%, 552 |
+| moving-hot-set | p99 (worst run) | 0.78 (0.8) | 0.62 (0.9) | 1.01 (6.4) | 1.83 (2.0) | 35 (455) | 0.97 (1.0) | 1.22 (1.2) |
+| | Worst window, peak lag | 1.0, 51% | 1.3, 3% | 1.9, 53% | 3.0, 82% | 87, 3% | 1.1, 88% | 1.3, 54% |
+| | CPU, images | 61%, 397 | 81%, 1836 | 61%, 374 | 63%, 292 | 79%, 1860 | 62%, 354 | 64%, 416 |
+| uniform-writes | p99 (worst run) | 0.86 (0.9) | 0.73 (1.4) | 0.86 (1.0) | 0.92 (1.9) | 16 (19) | 0.94 (1.1) | 0.98 (2.9) |
+| | Worst window, peak lag | 1.3, 51% | 1.1, 3% | 1.2, 53% | 1.2, 78% | 55, 3% | 2.3, 90% | 1.6, 62% |
+| | CPU, images | 51%, 933 | 74%, 2085 | 48%, 848 | 45%, 625 | 72%, 2090 | 49%, 717 | 53%, 907 |
+| image-heavy | p99 (worst run) | 1.25 (1.6) | 1.01 (2.1) | 1.12 (1.4) | 1.12 (1.9) | 12 (142) | 1.19 (1.3) | 1.25 (2.8) |
+| | Worst window, peak lag | 1.4, 53% | 1.3, 3% | 1.4, 53% | 2.5, 78% | 24, 3% | 1.6, 44% | 2.5, 32% |
+| | CPU, images | 43%, 443 | 58%, 1566 | 42%, 431 | 41%, 366 | 57%, 1577 | 46%, 643 | 46%, 569 |
+| scans | p99 (worst run) | 1.06 (1.2) | 0.92 (1.3) | 1.23 (1.3) | 1.15 (1.3) | 27 (67) | 1.18 (1.3) | 1.05 (1.1) |
+| | Worst window, peak lag | 1.4, 51% | 1.1, 3% | 1.6, 53% | 1.5, 78% | 127, 3% | 1.4, 48% | 1.2, 42% |
+| | CPU, images | 46%, 591 | 71%, 2420 | 45%, 569 | 45%, 477 | 66%, 2469 | 50%, 706 | 49%, 702 |
+
+- **Latency.** `feedback` is within 10% of the best baseline in five of the nine cases. In the last
+  four it is 16 to 24% above `idle`, which is at most 0.24 ms. There `idle` writes 2.2 to 4.6 times
+  the images and uses 15 to 25 points more CPU. Runs of one policy differ by about as much, and a
+  worst window includes pauses of the VM.
+- **Saved rate.** `feedback` has pushback only on overload, where it saves 97% of the best baseline's
+  rate. Elsewhere, `lazy` has pushback on hot-page and once on the slow disk, `eager` on month-end,
+  and `fixed:0.2` on uniform-writes.
+- **Images.** In the `normal` phase of month-end, `feedback` writes 10,000 and `idle` 91,000.
+
+### Pulse periods
+
+pulse-sweep.toml ran in the same way, with `pages = 90_000_000` and
+`--scale 0.035 --time-scale 0.1 --data-scale 0.002`. Each range covers three runs.
+
+| Period | | 100 ms | 200 ms | 420 ms | 1 s | 3 s | 10 s |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `feedback` | p99 | 0.7 | 0.7-0.8 | 0.8 | 0.7-0.8 | 0.7 | 0.8-0.9 |
+| | Worst window | 0.8-7.5 | 0.9-1.1 | 0.9-1.6 | 0.9-11 | 0.9-1.0 | 1.1-2.3 |
+| `weighted` | p99 | 0.9-1.0 | 1.0 | 1.2-1.3 | 1.2-1.9 | 1.3-2.8 | 13-30 |
+| | Worst window | 1.1-3.0 | 1.2-1.5 | 8.4-15 | 1.6-67 | 1.9-47 | 103-175 |
+
+Both have 3 to 5 s of pushback at the 10 s period, where one pulse is larger than the whole bound.

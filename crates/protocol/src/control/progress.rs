@@ -104,7 +104,7 @@ pub enum Resource {
     DiskSpace,
     /// A page that is written faster than it can be replayed.
     PageChain,
-    /// A worker's core, when redo alone needs all of it.
+    /// The core or the disk of a worker whose replay cannot meet its deadlines.
     ReplayCpu,
     /// A log replica's disk space.
     LogSpace,
@@ -151,7 +151,7 @@ impl fmt::Display for Resource {
             Self::Memory => "memory",
             Self::DiskSpace => "disk space",
             Self::PageChain => "hot page replay",
-            Self::ReplayCpu => "replay CPU",
+            Self::ReplayCpu => "replay capacity",
             Self::LogSpace => "log disk space",
             Self::ReceiveLag => "receive lag",
         })

@@ -35,6 +35,23 @@ fn a_backlog_larger_than_memory_costs_a_read_two_runs_beside_its_image() {
 }
 
 #[test]
+fn backlog_samples_count_the_pages_that_replay_must_start() {
+    // With 30,000 records nearly every stripe is dense, and is due with its first record.
+    for record_count in [2000, 30_000] {
+        let mut harness = create_loaded_harness(4, 64 << 20, 8000);
+        run_round(&mut harness, 8000, record_count, u64::MAX);
+        let earlier_count = harness.store.get_counters().oldest_replays;
+        let (position, expected_count) = harness.store.sample_backlog(32)[15];
+        harness.run_until_idle(position);
+        let page_count = harness.store.get_counters().oldest_replays - earlier_count;
+        assert!(
+            page_count.abs_diff(expected_count) < page_count / 3,
+            "{page_count} {expected_count}"
+        );
+    }
+}
+
+#[test]
 fn a_read_of_history_larger_than_memory_needs_one_round_trip() {
     let mut harness = Harness::new(9, 4 << 20);
     (1..=300).for_each(|round| run_round(&mut harness, round, 300, 500_000));
