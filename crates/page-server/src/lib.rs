@@ -1,16 +1,15 @@
-//! The page server process: sockets, disks and scheduling around [`surgepage_store`].
+//! The page server process: sockets, threads and disks around [`surgepage_worker`].
 //!
 //! Each worker is a thread that owns a store, a log subscription and its clients' connections, so
 //! the read path takes no shared lock. The main thread does what is rare or slow: it accepts
-//! connections, watches the cluster, and copies pages from other servers. It reaches a worker only
-//! through a `WorkerHandle`.
+//! connections, watches the cluster, and talks to other servers and the archive. It reaches a worker
+//! only with the messages of a `WorkerHandle`.
 
 mod cluster;
 mod error;
 mod inspect;
 mod layout;
 mod memory;
-mod reads;
 mod server;
 mod store_files;
 mod transfer;

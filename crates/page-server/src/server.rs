@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use crate::cluster::{self, ClusterView};
 use crate::layout::{ServerMetadata, open_data_directory};
 use crate::memory::{MemoryBudget, limit_heap_retention};
-use crate::worker::{Worker, WorkerHandle, spawn_worker};
+use crate::worker::{WorkerHandle, spawn_worker};
 use crate::{ServerError, transfer};
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,7 +28,7 @@ const BLOCKING_TASK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What all threads of a page server share.
 pub(crate) struct Server {
-    pub config: ClusterConfig,
+    pub config: Arc<ClusterConfig>,
     /// This server's table in `config`.
     pub own_config: PageServerConfig,
     pub format: Arc<dyn RecordFormat>,
@@ -76,7 +76,7 @@ pub fn run(
         client: Client::with_state_directory(&config, directory.get_path())?,
         cluster: ClusterView::default(),
         problems: ProblemSet::default(),
-        config,
+        config: Arc::new(config),
         own_config,
         format,
         directory,
@@ -84,11 +84,17 @@ pub fn run(
         workers,
     });
     let (failure_sender, mut failures) = mpsc::channel(1);
+    let mut transfer_queues = Vec::new();
     for mailbox in mailboxes {
-        spawn_worker(server.clone(), mailbox, failure_sender.clone())?;
+        let (transfer_sender, transfer_queue) = mpsc::unbounded_channel();
+        spawn_worker(server.clone(), mailbox, transfer_sender, failure_sender.clone())?;
+        transfer_queues.push(transfer_queue);
     }
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     let result = runtime.block_on(async {
+        for (worker, queue) in server.workers.iter().zip(transfer_queues) {
+            spawn_local(transfer::serve_transfer_calls(server.clone(), worker.clone(), queue));
+        }
         tokio::select! {
             result = serve_until_signal(server, metadata) => result,
             Some(error) = failures.recv() => Err(error),
@@ -106,7 +112,7 @@ async fn serve_until_signal(
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     // The port opens after the stores do. Until then, clients are refused without any delay.
-    join_all(server.workers.iter().map(|worker| worker.call(|_| ()))).await;
+    join_all(server.workers.iter().map(WorkerHandle::get_received_position)).await;
     let address = &server.own_config.address;
     let listener = Listener::bind(&server.config, NodeId::PageServer(server.own_config.id)).await?;
     tracing::info!(id = %server.own_config.id, address, engine = ?server.engine, "page server is listening");
@@ -117,9 +123,7 @@ async fn serve_until_signal(
     spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));
     spawn_local(transfer::write_due_chunks(server.clone()));
     for worker in &server.workers {
-        spawn_local(transfer::load_assigned_shards(server.clone(), client.clone(), worker.clone()));
         spawn_local(transfer::write_due_snapshots(server.clone(), worker.clone()));
-        spawn_local(transfer::repair_damaged_pages(server.clone(), worker.clone()));
     }
 
     tokio::select! {
@@ -127,17 +131,13 @@ async fn serve_until_signal(
         _ = interrupt.recv() => {}
     }
     tracing::info!("page server is stopping");
-    if timeout(SHUTDOWN_TIMEOUT, join_all(server.workers.iter().map(stop_worker))).await.is_err() {
+    if timeout(SHUTDOWN_TIMEOUT, join_all(server.workers.iter().map(WorkerHandle::shut_down)))
+        .await
+        .is_err()
+    {
         tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the final commit did not finish");
     }
     Ok(())
-}
-
-/// Refuses new reads, so that clients use the other copy, answers the others, and commits.
-async fn stop_worker(worker: &WorkerHandle) {
-    worker.call(Worker::start_shutdown).await;
-    worker.commit_store().await;
-    worker.wait_until(|worker| worker.reads.is_drained()).await;
 }
 
 async fn accept_connections(server: Arc<Server>, mut listener: Listener) {

@@ -4,11 +4,11 @@ mod identity;
 mod log_replicas;
 mod shard_map;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex};
 
 pub(crate) use identity::INCARNATION;
-pub(crate) use log_replicas::{ReplicaHealth, watch_log_replicas};
+pub(crate) use log_replicas::watch_log_replicas;
 pub(crate) use shard_map::follow_shard_map;
 use surgepage_protocol::shard::ShardMap;
 use tokio::sync::{Notify, watch};
@@ -22,5 +22,4 @@ pub(crate) struct ClusterView {
     map_is_stale: Notify,
     /// Whether the map's address for this server's id leads elsewhere.
     is_superseded: AtomicBool,
-    pub replica_health: Mutex<ReplicaHealth>,
 }

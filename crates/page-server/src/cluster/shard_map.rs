@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use surgepage_client::Client;
 use surgepage_protocol::shard::ShardMap;
+use surgepage_worker::AssignedShards;
 use tokio::time::{sleep, timeout};
 
 use super::ClusterView;
 use super::identity::watch_own_address;
 use crate::layout::{SHARD_MAP_FILE, ServerMetadata};
 use crate::server::Server;
-use crate::worker::AssignedShards;
 
 /// How often a server that gets no records frames asks for the map.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,11 +20,11 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 impl ClusterView {
     /// Takes the map `version` that a records frame names.
-    pub fn announce_map_version(&self, version: u64, is_newer: bool) {
+    pub fn announce_map_version(&self, version: u64) {
         // The load keeps the cache line shared between the workers.
         if self.announced_map_version.load(Relaxed) < version {
             self.announced_map_version.fetch_max(version, Relaxed);
-            if is_newer {
+            if version > self.shard_map.borrow().version {
                 self.map_is_stale.notify_one();
             }
         }
@@ -79,10 +79,10 @@ async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetada
     {
         tracing::warn!(%error, "cannot repair {SHARD_MAP_FILE}");
     }
+    let map = Arc::new(map);
     for worker in &server.workers {
-        let shards = AssignedShards::new(&map, worker.id);
-        worker.call(|worker| worker.assignment.set_shards(shards)).await;
+        worker.set_shards(AssignedShards::new(map.clone(), worker.id)).await;
     }
     tracing::info!(version = map.version, "following a new shard map");
-    server.cluster.shard_map.send_replace(Arc::new(map));
+    server.cluster.shard_map.send_replace(map);
 }

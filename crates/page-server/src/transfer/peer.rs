@@ -2,34 +2,19 @@
 
 use std::time::Duration;
 
-use surgepage_archive::StoredPage;
-use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::frame::FrameKind;
-use surgepage_protocol::lineage::ANY_EPOCH;
-use surgepage_protocol::message::{GetPages, REDO_FAILURE_BODY};
+use surgepage_protocol::message::GetPages;
 use surgepage_protocol::page_interval::PageInterval;
-use surgepage_protocol::shard::{ShardId, ShardMap};
+use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{DecodeError, ServiceError, WorkerId};
 use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
+use surgepage_worker::IntervalId;
 
 use super::TransferError;
-use super::target::IntervalId;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-
-pub(super) const PAGES_PER_REQUEST: usize = 32;
-
-/// Returns the workers other than `own_id` that should have `shard`.
-pub(crate) fn list_peers(
-    map: &ShardMap,
-    shard: ShardId,
-    own_id: WorkerId,
-) -> impl Iterator<Item = WorkerId> {
-    let copies = &map.shards[shard.0 as usize];
-    copies.serving.iter().chain(&copies.leaving).copied().filter(move |id| *id != own_id)
-}
 
 /// A connection with one request at a time. It is unusable after an error.
 pub(crate) struct Peer(Connection);
@@ -57,19 +42,8 @@ impl Peer {
         .await
     }
 
-    /// Returns the next part of a list that includes every page of `shard` at `position`.
-    pub async fn list_pages(
-        &mut self,
-        shard: ShardId,
-        position: Position,
-        epoch: u64,
-        cursor: u32,
-    ) -> Result<PageList, TransferError> {
-        run_with_timeout(
-            REQUEST_TIMEOUT,
-            self.0.call(&ListPages { shard, position, epoch, cursor }),
-        )
-        .await
+    pub async fn list_pages(&mut self, request: &ListPages) -> Result<PageList, TransferError> {
+        run_with_timeout(REQUEST_TIMEOUT, self.0.call(request)).await
     }
 
     /// Returns the reply for each of `ids`.
@@ -99,44 +73,6 @@ impl Peer {
                 });
             }
             Ok(replies.into_iter().flatten().collect())
-        })
-        .await
-    }
-
-    /// Returns those of at most 256 `page_ids` that exist at `position`, in id order.
-    pub async fn copy_pages(
-        &mut self,
-        page_ids: &[PageId],
-        position: Position,
-    ) -> Result<Vec<StoredPage>, TransferError> {
-        let encoded_ids: Vec<_> = page_ids.iter().map(|page_id| page_id.to_bytes()).collect();
-        let request = GetPages {
-            position,
-            epoch: ANY_EPOCH,
-            wait_timeout: REQUEST_TIMEOUT,
-            page_ids: &encoded_ids,
-        };
-        self.0.sender.send(|output| request.encode_as(FrameKind::CopyPages, output, 0));
-        let mut is_answered = vec![false; page_ids.len()];
-        run_with_timeout(REQUEST_TIMEOUT, async {
-            let mut pages = Vec::with_capacity(page_ids.len());
-            for _ in page_ids {
-                let frame = self.0.reader.read_frame().await?;
-                if frame.kind != FrameKind::Page {
-                    return Err(frame.parse_json::<ServiceError>()?.into());
-                }
-                let index = usize::from(frame.item_index);
-                let to_error = || DecodeError(format!("the reply for item {index} is invalid"));
-                *is_answered.get_mut(index).filter(|flag| !**flag).ok_or_else(to_error)? = true;
-                let image = match &frame.body[..] {
-                    [] => continue,
-                    REDO_FAILURE_BODY => None,
-                    body => Some(body.to_vec().try_into().map_err(|_| to_error())?),
-                };
-                pages.push(StoredPage { page_id: page_ids[index], image });
-            }
-            pages.sort_by_key(|page| page.page_id);
-            Ok(pages)
         })
         .await
     }

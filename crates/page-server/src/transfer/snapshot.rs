@@ -7,23 +7,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use surgepage_archive::SnapshotWriter;
+use surgepage_archive::{SnapshotWriter, StoredPage};
 use surgepage_format::{PAGE_SIZE, Position, mix_bits};
 use surgepage_protocol::WorkerId;
-use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::shard::{ShardId, ShardMap, ShardSet};
+use surgepage_worker::SnapshotPages;
 use tokio::time::sleep;
 
 use super::TransferError;
 use super::archive_access::{
     is_large_cluster, open_archive, report_result, report_stall, wait_until_archived,
 };
-use super::peer::{PAGES_PER_REQUEST, Peer};
 use crate::server::Server;
-use crate::worker::{Worker, WorkerHandle};
+use crate::worker::WorkerHandle;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+const PAGES_PER_READ: usize = 32;
 const PACING_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The rate of a snapshot while the log is idle.
@@ -46,7 +46,7 @@ struct Snapshotter {
 pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandle) {
     let Some(config) = &server.config.archive else { return };
     let min_distance_bytes = config.min_snapshot_distance.as_u64().max(1);
-    let has_old_pages = worker.call(|worker| worker.store.get_usage().stored_page_count > 0).await;
+    let has_old_pages = worker.get_status().await.stored_page_count > 0;
     let mut snapshotter = Snapshotter {
         server,
         worker,
@@ -95,12 +95,11 @@ impl Snapshotter {
             map.shards.iter().filter(|copies| copies.serving.first() == Some(&self.worker.id));
         let log_share = first_copies.count() as f64 / map.shards.len() as f64;
         while shards.peek().is_some() {
-            let mut peer = Peer::connect(&self.server.connector, &map, self.worker.id).await?;
             let start = self.worker.get_received_position().await;
             let mut writer = SnapshotWriter::new(archive.clone(), start);
             let mut written_shards = Vec::new();
             while let Some(shard) = shards.next_if(|_| !writer.is_full()) {
-                self.write_shard(&mut peer, &mut writer, shard, log_share).await?;
+                self.write_shard(&mut writer, shard, log_share).await?;
                 written_shards.push(shard);
             }
             let end = self.worker.get_received_position().await;
@@ -116,7 +115,7 @@ impl Snapshotter {
 
     /// Returns the shards that need a snapshot, the one with the oldest snapshot first.
     async fn list_due_shards(&self, map: &ShardMap) -> Vec<ShardId> {
-        let status = self.worker.call(Worker::get_status).await;
+        let status = self.worker.get_status().await;
         if !status.is_serving {
             return Vec::new();
         }
@@ -149,20 +148,22 @@ impl Snapshotter {
 
     async fn write_shard(
         &self,
-        peer: &mut Peer,
         writer: &mut SnapshotWriter,
         shard: ShardId,
         log_share: f64,
     ) -> Result<(), TransferError> {
         let mut next_cursor = Some(0);
         while let Some(cursor) = next_cursor {
-            let position = self.worker.get_received_position().await;
-            let list = peer.list_pages(shard, position, ANY_EPOCH, cursor).await?;
+            let (position, list) = self.worker.list_pages(shard, cursor).await?;
             writer.write_pages(shard, position, &[]).await?;
-            for page_ids in list.iter_pages().collect::<Vec<_>>().chunks(PAGES_PER_REQUEST) {
+            for page_ids in list.iter_pages().collect::<Vec<_>>().chunks(PAGES_PER_READ) {
                 self.wait_for_budget(page_ids.len(), log_share).await;
-                let position = self.worker.get_received_position().await;
-                let pages = peer.copy_pages(page_ids, position).await?;
+                let SnapshotPages { position, pages } =
+                    self.worker.read_snapshot_pages(page_ids).await?;
+                let pages: Vec<_> = pages
+                    .into_iter()
+                    .map(|(page_id, image)| StoredPage { page_id, image })
+                    .collect();
                 report_stall(&self.server, writer.write_pages(shard, position, &pages)).await?;
             }
             next_cursor = list.next_cursor;
@@ -176,10 +177,7 @@ impl Snapshotter {
     async fn wait_for_budget(&self, page_count: usize, log_share: f64) {
         let byte_count = page_count * PAGE_SIZE;
         let (start_time, start) = (Instant::now(), self.worker.get_received_position().await);
-        sleep(
-            self.worker.call(move |worker| worker.compute_snapshot_pause(page_count as u32)).await,
-        )
-        .await;
+        sleep(self.worker.compute_snapshot_pause(page_count as u32).await).await;
         let max_delay = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
         while let Some(delay) = max_delay.checked_sub(start_time.elapsed())
             && self.worker.get_received_position().await.bytes_since(start) as f64 * log_share
@@ -187,7 +185,7 @@ impl Snapshotter {
         {
             sleep(delay.min(PACING_INTERVAL)).await;
         }
-        while !self.worker.call(|worker| worker.can_run_snapshot()).await {
+        while !self.worker.can_run_snapshot().await {
             sleep(10 * PACING_INTERVAL).await;
         }
     }

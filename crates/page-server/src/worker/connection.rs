@@ -7,20 +7,17 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error};
-use surgepage_protocol::message::GetPages;
+use bytes::BytesMut;
+use surgepage_protocol::frame::{Frame, WHOLE_REQUEST, encode_error};
 use surgepage_protocol::{DecodeError, ServiceError};
-use surgepage_store::ReadKind;
-use surgepage_transport::{
-    Connection, FrameReader, FrameSender, IncomingConnection, TransportError,
-};
+use surgepage_transport::{Connection, FrameSender, IncomingConnection, TransportError};
+use surgepage_worker::{ClientId, ReplySink};
 use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::timeout;
 
+use super::cell::WorkerCell;
 use super::control::answer_control_request;
-use super::{Worker, WorkerCell};
-use crate::reads::{ClientId, PageRequest};
 
 /// No valid request is larger.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
@@ -32,25 +29,57 @@ const MAX_CONTROL_REQUESTS_IN_FLIGHT: usize = 256;
 const MIN_BATCHING_QUEUE_DELAY: Duration = Duration::from_millis(4);
 const MAX_BATCHING_PAUSE: Duration = Duration::from_millis(10);
 
+struct SocketSink {
+    sender: FrameSender,
+    output_is_full: Rc<Notify>,
+}
+
+impl ReplySink for SocketSink {
+    fn send_frames(&self, frames: &[u8]) {
+        self.sender.send_now(frames);
+    }
+
+    fn queue_frames(&self, encode: &mut dyn FnMut(&mut BytesMut)) {
+        self.sender.send(encode);
+    }
+
+    fn get_queued_bytes(&self) -> usize {
+        self.sender.get_queued_bytes()
+    }
+
+    fn request_drain_notification(&self) {
+        self.output_is_full.notify_one();
+    }
+}
+
+struct RequestReader {
+    cell: Rc<WorkerCell>,
+    client: ClientId,
+    connection: Connection,
+    /// The server's control requests may wait, so each has a task of its own.
+    control_tasks: JoinSet<()>,
+}
+
 pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: IncomingConnection) {
-    let Connection { mut reader, sender, .. } = match incoming.finish_handshake().await {
+    let mut connection = match incoming.finish_handshake().await {
         Ok(connection) => connection,
         Err(error) => return tracing::debug!(%error, "a handshake failed"),
     };
-    reader.set_max_body_bytes(MAX_REQUEST_BYTES);
-    let output_is_full = Rc::new(Notify::new());
-    let client = cell.update_state(|worker| {
-        worker.last_client_activity = Instant::now();
-        worker.reads.add_client(sender.clone(), output_is_full.clone())
-    });
-    let drain_task =
-        spawn_local(resume_after_drain(cell.clone(), client, sender.clone(), output_is_full));
-    let Err(error) = read_requests(&cell, client, &mut reader, &sender).await;
+    connection.reader.set_max_body_bytes(MAX_REQUEST_BYTES);
+    let (sender, output_is_full) = (connection.sender.clone(), Rc::new(Notify::new()));
+    let sink = SocketSink { sender: sender.clone(), output_is_full: output_is_full.clone() };
+    let client = cell.borrow_for_input().handle_connect(Instant::now(), Box::new(sink));
+    let drain_task = spawn_local(resume_after_drain(cell.clone(), client, sender, output_is_full));
+    let mut reader = RequestReader { cell, client, connection, control_tasks: JoinSet::new() };
+    let Err(error) = reader.read_requests().await;
     drain_task.abort();
-    cell.update_state(|worker| worker.reads.remove_client(client));
+    reader.cell.borrow_for_input().handle_disconnect(client);
     if let TransportError::Decode(error) = error {
         tracing::debug!(%error, "closing a connection after an invalid frame");
-        sender.send(|output| encode_error(output, 0, WHOLE_REQUEST, &error.into()));
+        reader
+            .connection
+            .sender
+            .send(|output| encode_error(output, 0, WHOLE_REQUEST, &error.into()));
     }
 }
 
@@ -64,114 +93,67 @@ async fn resume_after_drain(
     loop {
         output_is_full.notified().await;
         sender.wait_until_below(0).await;
-        cell.update_state(|worker| worker.reads.schedule_client(client));
+        cell.borrow_for_input().handle_drain(client);
     }
 }
 
-async fn read_requests(
-    cell: &Rc<WorkerCell>,
-    client: ClientId,
-    reader: &mut FrameReader,
-    sender: &FrameSender,
-) -> Result<Infallible, TransportError> {
-    let mut control_tasks = JoinSet::new();
-    loop {
-        let mut next_frame = Some(reader.read_frame().await?);
-        let now = Instant::now();
-        let can_accept_more = cell.update_state(|worker| {
-            while let Some(frame) = next_frame {
-                let request_id = frame.request_id;
-                let result = match frame.kind {
-                    FrameKind::GetPages => {
-                        worker.accept_read(client, &frame, ReadKind::Client, now)
-                    }
-                    FrameKind::CopyPages => {
-                        worker.accept_read(client, &frame, ReadKind::Background, now)
-                    }
-                    FrameKind::CopyHistory => {
-                        worker.accept_read(client, &frame, ReadKind::History, now)
-                    }
-                    FrameKind::Control => {
-                        spawn_control_task(&mut control_tasks, cell, client, sender, frame)
-                    }
-                    kind => {
-                        Err(ServiceError::invalid(format!("a page server takes no {kind:?} frame")))
+impl RequestReader {
+    async fn read_requests(&mut self) -> Result<Infallible, TransportError> {
+        let (cell, client) = (self.cell.clone(), self.client);
+        loop {
+            let frame = self.connection.reader.read_frame().await?;
+            let now = Instant::now();
+            if !self.pass_buffered_requests(frame, now)? {
+                while !cell.borrow_worker().has_short_queue(client) {
+                    cell.turn_finished.notified().await;
+                }
+                let max_reply_bytes = cell.borrow_worker().get_max_reply_bytes();
+                self.connection.sender.wait_until_below(max_reply_bytes).await;
+            }
+            let get_queue_delay = || cell.borrow_worker().get_queue_delay(now, client);
+            if let Some(delay) = get_queue_delay().filter(|delay| *delay > MIN_BATCHING_QUEUE_DELAY)
+            {
+                let queue_is_empty = async {
+                    while get_queue_delay().is_some() {
+                        cell.turn_finished.notified().await;
                     }
                 };
-                if let Err(error) = result {
-                    worker.reads.refuse_request(client, request_id, &error);
-                }
-                if !worker.reads.can_accept_request(client) {
-                    return Ok(false);
-                }
-                next_frame = reader.take_buffered_frame()?;
+                let _ = timeout((delay / 4).min(MAX_BATCHING_PAUSE), queue_is_empty).await;
             }
-            Ok::<_, DecodeError>(true)
-        })?;
-        if cell.read_state(|worker| worker.reads.get_next_deadline().is_some()) {
-            cell.has_waiting_read.notify_one();
-        }
-        if !can_accept_more {
-            cell.wait_until(|worker| worker.reads.has_short_queue(client)).await;
-            sender
-                .wait_until_below(cell.read_state(|worker| worker.reads.get_max_reply_bytes()))
-                .await;
-        }
-        let get_queue_delay = |worker: &Worker| worker.reads.get_queue_delay(client, now);
-        if let Some(delay) = cell.read_state(get_queue_delay)
-            && delay > MIN_BATCHING_QUEUE_DELAY
-        {
-            let queue_is_empty = cell.wait_until(|worker| get_queue_delay(worker).is_none());
-            let _ = timeout((delay / 4).min(MAX_BATCHING_PAUSE), queue_is_empty).await;
         }
     }
-}
 
-/// Control requests may wait, so each has a task of its own.
-fn spawn_control_task(
-    tasks: &mut JoinSet<()>,
-    cell: &Rc<WorkerCell>,
-    client: ClientId,
-    sender: &FrameSender,
-    frame: Frame,
-) -> Result<(), ServiceError> {
-    while tasks.try_join_next().is_some() {}
-    if tasks.len() >= MAX_CONTROL_REQUESTS_IN_FLIGHT {
-        return Err(ServiceError::unavailable(format!(
-            "the connection has {MAX_CONTROL_REQUESTS_IN_FLIGHT} control requests in flight"
-        )));
-    }
-    let call = frame.parse_json()?;
-    tasks.spawn_local(answer_control_request(
-        cell.clone(),
-        client,
-        sender.clone(),
-        frame.request_id,
-        call,
-    ));
-    Ok(())
-}
-
-impl Worker {
-    fn accept_read(
+    /// Gives the worker `first_frame` and those received with it. Returns whether it accepts more.
+    fn pass_buffered_requests(
         &mut self,
-        client: ClientId,
-        frame: &Frame,
-        kind: ReadKind,
+        first_frame: Frame,
         now: Instant,
-    ) -> Result<(), ServiceError> {
-        let message = GetPages::decode(&frame.body)?;
-        if kind == ReadKind::Client {
-            self.last_client_activity = now;
+    ) -> Result<bool, DecodeError> {
+        let (mut worker, mut next_frame) = (self.cell.borrow_for_input(), Some(first_frame));
+        while let Some(frame) = next_frame {
+            if let Some(call) = worker.handle_request(now, self.client, &frame) {
+                while self.control_tasks.try_join_next().is_some() {}
+                if self.control_tasks.len() < MAX_CONTROL_REQUESTS_IN_FLIGHT {
+                    let (server, sender) =
+                        (self.cell.server.clone(), self.connection.sender.clone());
+                    self.control_tasks.spawn_local(answer_control_request(
+                        server,
+                        sender,
+                        frame.request_id,
+                        *call,
+                    ));
+                } else {
+                    let error = ServiceError::unavailable(format!(
+                        "the connection has {MAX_CONTROL_REQUESTS_IN_FLIGHT} control requests in flight"
+                    ));
+                    worker.refuse_request(self.client, frame.request_id, &error);
+                }
+            }
+            if !worker.can_accept_request(self.client) {
+                return Ok(false);
+            }
+            next_frame = self.connection.reader.take_buffered_frame()?;
         }
-        self.check_readiness(now)?;
-        self.check_epoch(message.epoch, message.position)?;
-        let request = PageRequest::new(frame.request_id, &message, kind, now);
-        let received = self.store.get_positions().received;
-        if message.position <= received {
-            return self.reads.push_ready_request(client, request);
-        }
-        let deadline = now + message.wait_timeout.min(self.server.config.position_wait_timeout);
-        self.reads.push_waiting_request(client, request, received, deadline)
+        Ok(true)
     }
 }

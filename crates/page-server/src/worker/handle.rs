@@ -1,55 +1,29 @@
-//! The two ways to reach a worker: [`WorkerCell`] from its own tasks, and [`WorkerHandle`] from
-//! other threads.
+//! The messages with which other threads reach a worker.
 
-use std::cell::RefCell;
 use std::time::Duration;
 
-use surgepage_protocol::WorkerId;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::control::page_server::{PageList, WorkerStatus};
+use surgepage_protocol::shard::ShardId;
+use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
 use surgepage_transport::IncomingConnection;
-use tokio::sync::{Notify, mpsc, oneshot};
-
-use super::Worker;
+use surgepage_worker::{AssignedShards, CallError, CallId, CallReply, SnapshotPages, SourceClass};
+use tokio::sync::{mpsc, oneshot};
 
 const MAILBOX_CAPACITY: usize = 64;
-const CONDITION_POLL_INTERVAL: Duration = Duration::from_millis(1);
-
-/// A worker's state, shared by the tasks of its thread. No borrow lasts across an `await`.
-pub(crate) struct WorkerCell {
-    pub(super) state: RefCell<Worker>,
-    /// Wakes the scheduler.
-    pub(super) has_work: Notify,
-    /// Notified after each turn of the scheduler.
-    pub(super) has_changed: Notify,
-    /// Notified when requests have arrived and some read waits for its position.
-    pub(super) has_waiting_read: Notify,
-}
-
-impl WorkerCell {
-    pub(super) fn new(worker: Worker) -> Self {
-        let (has_work, has_changed, has_waiting_read) = Default::default();
-        Self { state: RefCell::new(worker), has_work, has_changed, has_waiting_read }
-    }
-
-    pub fn read_state<T>(&self, read: impl FnOnce(&Worker) -> T) -> T {
-        read(&self.state.borrow())
-    }
-
-    /// Runs `update`, and has the scheduler take a turn afterwards.
-    pub fn update_state<T>(&self, update: impl FnOnce(&mut Worker) -> T) -> T {
-        self.has_work.notify_one();
-        update(&mut self.state.borrow_mut())
-    }
-
-    pub async fn wait_until(&self, condition: impl Fn(&Worker) -> bool) {
-        while !self.read_state(&condition) {
-            self.has_changed.notified().await;
-        }
-    }
-}
 
 pub(super) enum Message {
     Connection(Box<IncomingConnection>),
-    Call(Box<dyn FnOnce(&mut Worker) + Send>),
+    CallResult(CallId, Result<CallReply, CallError>),
+    SetReplicaClass(ReplicaId, SourceClass),
+    SetShards(AssignedShards, oneshot::Sender<()>),
+    GetStatus(oneshot::Sender<WorkerStatus>),
+    GetReceivedPosition(oneshot::Sender<Position>),
+    CanRunSnapshot(oneshot::Sender<bool>),
+    ComputeSnapshotPause(u32, oneshot::Sender<Duration>),
+    ListPages(ShardId, u32, oneshot::Sender<Result<(Position, PageList), ServiceError>>),
+    ReadSnapshotPages(Vec<PageId>, oneshot::Sender<Result<SnapshotPages, ServiceError>>),
+    ShutDown(oneshot::Sender<()>),
 }
 
 /// The receiving end of a [`WorkerHandle`].
@@ -58,8 +32,8 @@ pub(crate) struct Mailbox {
     pub(super) messages: mpsc::Receiver<Message>,
 }
 
-/// Sends work to a worker's thread. If the worker has failed, calls never return: the main thread
-/// is then about to end the process.
+/// Calls the methods of a [`surgepage_worker::Worker`] on its thread. If the worker has failed,
+/// queries never return: the main thread is then about to end the process.
 #[derive(Clone)]
 pub(crate) struct WorkerHandle {
     pub id: WorkerId,
@@ -73,35 +47,69 @@ impl WorkerHandle {
     }
 
     pub async fn send_connection(&self, incoming: IncomingConnection) {
-        let _ = self.messages.send(Message::Connection(Box::new(incoming))).await;
+        self.send_message(Message::Connection(Box::new(incoming))).await
     }
 
-    /// Runs `function` on the worker's thread. Reads wait for it, so it must be brief.
-    pub async fn call<T: Send + 'static>(
+    pub async fn send_call_result(&self, id: CallId, result: Result<CallReply, impl ToString>) {
+        let result = result.map_err(|error| CallError(error.to_string()));
+        self.send_message(Message::CallResult(id, result)).await
+    }
+
+    pub async fn set_replica_class(&self, replica: ReplicaId, class: SourceClass) {
+        self.send_message(Message::SetReplicaClass(replica, class)).await
+    }
+
+    pub async fn set_shards(&self, shards: AssignedShards) {
+        self.send_query(|reply| Message::SetShards(shards, reply)).await
+    }
+
+    pub async fn get_status(&self) -> WorkerStatus {
+        self.send_query(Message::GetStatus).await
+    }
+
+    pub async fn get_received_position(&self) -> Position {
+        self.send_query(Message::GetReceivedPosition).await
+    }
+
+    pub async fn can_run_snapshot(&self) -> bool {
+        self.send_query(Message::CanRunSnapshot).await
+    }
+
+    pub async fn compute_snapshot_pause(&self, page_count: u32) -> Duration {
+        self.send_query(|reply| Message::ComputeSnapshotPause(page_count, reply)).await
+    }
+
+    pub async fn list_pages(
         &self,
-        function: impl FnOnce(&mut Worker) -> T + Send + 'static,
-    ) -> T {
-        let (sender, result) = oneshot::channel();
-        let call = Box::new(move |worker: &mut Worker| drop(sender.send(function(worker))));
-        let _ = self.messages.send(Message::Call(call)).await;
-        match result.await {
+        shard: ShardId,
+        cursor: u32,
+    ) -> Result<(Position, PageList), ServiceError> {
+        self.send_query(|reply| Message::ListPages(shard, cursor, reply)).await
+    }
+
+    /// A worker takes only one such read at a time.
+    pub async fn read_snapshot_pages(
+        &self,
+        page_ids: &[PageId],
+    ) -> Result<SnapshotPages, ServiceError> {
+        self.send_query(|reply| Message::ReadSnapshotPages(page_ids.to_vec(), reply)).await
+    }
+
+    /// Returns once the worker refuses new reads, has answered the others, and has committed.
+    pub async fn shut_down(&self) {
+        self.send_query(Message::ShutDown).await
+    }
+
+    async fn send_message(&self, message: Message) {
+        let _ = self.messages.send(message).await;
+    }
+
+    async fn send_query<T>(&self, build_message: impl FnOnce(oneshot::Sender<T>) -> Message) -> T {
+        let (sender, reply) = oneshot::channel();
+        self.send_message(build_message(sender)).await;
+        match reply.await {
             Ok(value) => value,
             Err(_) => std::future::pending().await,
         }
-    }
-
-    pub async fn wait_until(
-        &self,
-        condition: impl Fn(&mut Worker) -> bool + Copy + Send + 'static,
-    ) {
-        while !self.call(condition).await {
-            tokio::time::sleep(CONDITION_POLL_INTERVAL).await;
-        }
-    }
-
-    /// Returns once the store's current state is durable.
-    pub async fn commit_store(&self) {
-        let ticket = self.call(|worker| worker.commits.request_commit()).await;
-        self.wait_until(move |worker| worker.commits.has_finished(ticket)).await;
     }
 }

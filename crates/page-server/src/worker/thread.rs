@@ -6,49 +6,47 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use rustix::thread::{CpuSet, sched_setaffinity};
-use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_store::{StoreConfig, StoreOwner};
+use surgepage_worker::{INDEX_STEP_BYTES, OpenedStore, Worker, WorkerSettings};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
-use tokio::task::{JoinSet, spawn_local};
+use tokio::task::spawn_local;
 
-use super::commits::CommitPacer;
-use super::connection::serve_connection;
-use super::disk_space::DiskSpaceMonitor;
-use super::handle::{Mailbox, Message};
-use super::lineage::{drop_shards_without_origin, recover_lineage};
-use super::progress::report_progress;
-use super::readiness::Readiness;
-use super::replay::ReplayDriver;
+use super::cell::WorkerCell;
+use super::handle::Mailbox;
+use super::host::MachineHost;
+use super::lineage_file::load_lineage;
+use super::messages::receive_messages;
+use super::outputs::OutputDispatcher;
 use super::scheduler::run_scheduler;
-use super::scrub::Scrubber;
-use super::store_io::StoreIo;
-use super::subscription::follow_log;
-use super::{Assignment, LogState, Worker, WorkerCell};
 use crate::ServerError;
 use crate::layout::get_store_path;
-use crate::memory::MemoryGovernor;
-use crate::reads::ReadQueue;
 use crate::server::Server;
 use crate::store_files::open_store;
+use crate::transfer::TransferRequest;
 
 /// Starts the worker of `mailbox`. It runs until the process ends, or sends `failures` its error.
 pub(crate) fn spawn_worker(
     server: Arc<Server>,
     mailbox: Mailbox,
+    transfers: mpsc::UnboundedSender<TransferRequest>,
     failures: mpsc::Sender<ServerError>,
 ) -> io::Result<()> {
     let builder = std::thread::Builder::new().name(format!("worker-{}", mailbox.id.index));
     builder.spawn(move || {
-        if let Err(error) = run_worker(server, mailbox) {
+        if let Err(error) = run_worker(server, mailbox, transfers) {
             let _ = failures.try_send(error);
         }
     })?;
     Ok(())
 }
 
-fn run_worker(server: Arc<Server>, mailbox: Mailbox) -> Result<(), ServerError> {
+fn run_worker(
+    server: Arc<Server>,
+    mailbox: Mailbox,
+    transfers: mpsc::UnboundedSender<TransferRequest>,
+) -> Result<(), ServerError> {
     if let Some(&cpu) = server.own_config.cpus.get(usize::from(mailbox.id.index)) {
         pin_thread(cpu).map_err(|error| {
             ServerError::Config(format!("cannot pin {} to CPU {cpu}: {error}", mailbox.id))
@@ -56,15 +54,11 @@ fn run_worker(server: Arc<Server>, mailbox: Mailbox) -> Result<(), ServerError> 
     }
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     runtime.block_on(async {
-        let client = server.client.create_sibling();
-        let cell = Rc::new(WorkerCell::new(open_worker(server, mailbox.id)?));
-        let mut tasks = JoinSet::new();
-        tasks.spawn_local(follow_log(cell.clone()));
-        tasks.spawn_local(report_progress(cell.clone(), client));
-        tasks.spawn_local(receive_messages(cell.clone(), mailbox));
+        let cell = Rc::new(WorkerCell::new(open_worker(&server, mailbox.id)?, mailbox.id, server));
+        let dispatcher = OutputDispatcher::new(cell.clone(), transfers);
         tokio::select! {
-            result = spawn_local(run_scheduler(cell)) => result.map_err(io::Error::from)?,
-            Some(result) = tasks.join_next() => Ok(result.map_err(io::Error::from)?),
+            result = spawn_local(run_scheduler(cell.clone(), dispatcher)) => result.map_err(io::Error::from)?,
+            result = spawn_local(receive_messages(cell, mailbox)) => Ok(result.map_err(io::Error::from)?),
         }
     })
 }
@@ -78,7 +72,7 @@ fn pin_thread(cpu: usize) -> io::Result<()> {
     Ok(sched_setaffinity(None, &cpus)?)
 }
 
-fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError> {
+fn open_worker(server: &Arc<Server>, id: WorkerId) -> Result<Worker<MachineHost>, ServerError> {
     let config = &server.config;
     let path = get_store_path(server.directory.get_path(), id.index);
     let store_config = StoreConfig {
@@ -90,51 +84,19 @@ fn open_worker(server: Arc<Server>, id: WorkerId) -> Result<Worker, ServerError>
     let start = Instant::now();
     let (mut store, files, rebuild_reason) = open_store(&path, store_config, &server.format)
         .map_err(|error| ServerError::Open { path, error })?;
-    let (now, positions) = (Instant::now(), store.get_positions());
-    tracing::info!(worker = id.index, %positions.received, %positions.applied, elapsed = ?now - start, "opened the store");
-    drop_shards_without_origin(&server, &mut store);
-    let mut assignment = Assignment::default();
-    assignment.rebuild_reason = rebuild_reason;
-    assignment.record_durable_shards(&store);
-    // A shard becomes ready only after a subscription.
-    let is_lineage_current = assignment.get_ready_count() > 0;
-    let lineage = is_lineage_current.then(|| recover_lineage(&server, id.index, &store));
-    Ok(Worker {
+    let positions = store.get_positions();
+    tracing::info!(worker = id.index, %positions.received, %positions.applied, elapsed = ?start.elapsed(), "opened the store");
+    let lineage = load_lineage(server, id.index, &mut store)?;
+    let settings = WorkerSettings {
         id,
-        store,
-        reads: ReadQueue::new(server.format.clone(), server.memory.reply_bytes),
-        assignment,
-        log: LogState {
-            saved: positions.received,
-            lineage: lineage.transpose()?.unwrap_or_default(),
-            is_lineage_current,
-            progress: Default::default(),
-            last_frame_time: now,
-            standby_bytes: 0,
-            shard_epoch: 0,
-            max_horizon: Position::MAX,
-            is_paused: false,
-        },
-        io: StoreIo::new(server.engine, files)?,
-        disk_space: DiskSpaceMonitor::new(now),
-        replay: ReplayDriver::new(config, now)?,
-        commits: CommitPacer::new(config.max_apply_lag.as_u64(), now),
-        readiness: Readiness::CatchingUp,
-        scrubber: Scrubber::new(config.shard_count, now),
-        memory_governor: MemoryGovernor::new(&server.own_config, now)?,
-        last_client_activity: now,
-        server,
-    })
-}
-
-async fn receive_messages(cell: Rc<WorkerCell>, mut mailbox: Mailbox) {
-    while let Some(message) = mailbox.messages.recv().await {
-        match message {
-            Message::Connection(incoming) => {
-                drop(spawn_local(serve_connection(cell.clone(), *incoming)))
-            }
-            Message::Call(function) => cell.update_state(function),
-        }
-        tokio::task::yield_now().await;
-    }
+        config: config.clone(),
+        format: server.format.clone(),
+        data_directory: server.directory.get_path().to_owned(),
+        worker_count: server.own_config.worker_count,
+        reply_bytes: server.memory.reply_bytes,
+        index_step_bytes: INDEX_STEP_BYTES,
+        seed: fastrand::u64(..),
+    };
+    let host = MachineHost::new(server.clone(), files)?;
+    Ok(Worker::new(settings, OpenedStore { store, lineage, rebuild_reason }, host)?)
 }

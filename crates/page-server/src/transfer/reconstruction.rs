@@ -1,0 +1,72 @@
+//! Reconstructs shards from the archive for a worker, which reads the result part by part.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use surgepage_archive::ReconstructOptions;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_worker::{CallId, CallReply, PageHistories};
+use tokio::sync::mpsc;
+use tokio::task::spawn_local;
+
+use super::TransferError;
+use super::archive_access::{open_archive, run_on_new_thread, wait_until_archived};
+use crate::server::Server;
+use crate::worker::WorkerHandle;
+
+/// Dropping it ends the reconstruction's thread and deletes its scratch files.
+pub(super) struct ReconstructionHandle(mpsc::UnboundedSender<(CallId, ShardId, PageId)>);
+
+impl ReconstructionHandle {
+    /// Reconstructs the history in `range` of `shards`, and then answers the call `start_id`.
+    pub fn start(
+        server: Arc<Server>,
+        worker: WorkerHandle,
+        start_id: CallId,
+        shards: ShardSet,
+        range: RangeInclusive<Position>,
+    ) -> Self {
+        let (sender, mut reads) = mpsc::unbounded_channel();
+        let caller = worker.clone();
+        let serve_reads = async move {
+            let archive = open_archive(&server).await?;
+            wait_until_archived(&server, &archive, *range.end()).await?;
+            let options = build_reconstruct_options(&server);
+            run_on_new_thread(async move || {
+                let reconstruction = archive.reconstruct_history(&shards, range, options).await?;
+                worker
+                    .send_call_result(start_id, Ok::<_, TransferError>(CallReply::Done(())))
+                    .await;
+                while let Some((id, shard, first_page)) = reads.recv().await {
+                    let result = reconstruction.read_histories(shard, first_page).await;
+                    let result =
+                        result.map(|(pages, next_page)| PageHistories { pages, next_page });
+                    worker.send_call_result(id, result.map(CallReply::Histories)).await;
+                }
+                Ok(())
+            })
+            .await
+        };
+        spawn_local(async move {
+            if let Err(error) = serve_reads.await {
+                caller.send_call_result(start_id, Err(error)).await;
+            }
+        });
+        Self(sender)
+    }
+
+    /// Answers the call `id` with the part of `shard` from `first_page`.
+    pub fn read_histories(&self, id: CallId, shard: ShardId, first_page: PageId) {
+        self.0.send((id, shard, first_page)).expect("the reconstruction has succeeded");
+    }
+}
+
+fn build_reconstruct_options(server: &Server) -> ReconstructOptions {
+    ReconstructOptions {
+        format: server.format.clone(),
+        scratch_directory: server.directory.get_path().to_owned(),
+        // A store that lacks shards has that much of its cache unused.
+        memory_limit_bytes: server.memory.store_bytes as usize / 8,
+    }
+}

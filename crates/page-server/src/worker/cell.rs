@@ -1,0 +1,42 @@
+//! Shares a worker among the tasks of its thread.
+
+use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::sync::Arc;
+
+use surgepage_protocol::{ServiceError, WorkerId};
+use surgepage_worker::{SnapshotPages, Worker};
+use tokio::sync::{Notify, oneshot};
+
+use super::host::MachineHost;
+use crate::server::Server;
+
+/// No borrow lasts across an `await`.
+pub(super) struct WorkerCell {
+    pub id: WorkerId,
+    pub server: Arc<Server>,
+    /// Only the scheduler borrows it directly.
+    pub worker: RefCell<Worker<MachineHost>>,
+    /// Wakes the scheduler.
+    pub has_input: Notify,
+    /// Notified after each turn.
+    pub turn_finished: Notify,
+    /// Takes the result of the snapshot read in flight.
+    pub snapshot_reply: Cell<Option<oneshot::Sender<Result<SnapshotPages, ServiceError>>>>,
+}
+
+impl WorkerCell {
+    pub fn new(worker: Worker<MachineHost>, id: WorkerId, server: Arc<Server>) -> Self {
+        let (has_input, turn_finished, snapshot_reply) = Default::default();
+        Self { id, server, worker: RefCell::new(worker), has_input, turn_finished, snapshot_reply }
+    }
+
+    pub fn borrow_worker(&self) -> Ref<'_, Worker<MachineHost>> {
+        self.worker.borrow()
+    }
+
+    /// Borrows the worker to give it input. The scheduler takes a turn afterwards.
+    pub fn borrow_for_input(&self) -> RefMut<'_, Worker<MachineHost>> {
+        self.has_input.notify_one();
+        self.worker.borrow_mut()
+    }
+}

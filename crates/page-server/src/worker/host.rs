@@ -1,0 +1,138 @@
+//! A worker's real clock, disk and memory.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use surgepage_disk::{Completion, Disk, DiskStatistics, Operation, Priority, Request};
+use surgepage_store::{IoPriority, IoRequest, StoreFile};
+use surgepage_transport::fault::{get_disk_delay, is_disk_full, is_sync_failing};
+use surgepage_worker::{DiskCounters, DiskSpace, Host};
+
+use crate::memory::MemoryGovernor;
+use crate::server::Server;
+use crate::store_files::{StoreFiles, convert_io_kind};
+
+/// A store's request, which the disk queue carries as its buffer.
+struct RequestBuffer(IoRequest);
+
+impl AsRef<[u8]> for RequestBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.buffer
+    }
+}
+
+impl AsMut<[u8]> for RequestBuffer {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.0.buffer
+    }
+}
+
+pub(super) struct MachineHost {
+    server: Arc<Server>,
+    disk: Disk<RequestBuffer>,
+    files: StoreFiles,
+    reserve_file: Option<File>,
+    memory_governor: MemoryGovernor,
+}
+
+impl MachineHost {
+    pub fn new(server: Arc<Server>, files: StoreFiles) -> io::Result<Self> {
+        Ok(Self {
+            disk: Disk::new(server.engine, get_disk_delay)?,
+            files,
+            reserve_file: None,
+            memory_governor: MemoryGovernor::new(&server.own_config, Instant::now())?,
+            server,
+        })
+    }
+
+    pub fn poll_io_completion(&mut self, context: &mut Context) -> Poll<()> {
+        self.disk.poll_completion(context)
+    }
+}
+
+impl Host for MachineHost {
+    #[inline]
+    fn read_clock(&self) -> Instant {
+        Instant::now()
+    }
+
+    #[inline]
+    fn push_io(&mut self, request: IoRequest) {
+        let request = Request {
+            file: self.files.get_file(request.file).clone(),
+            operation: convert_io_kind(request.kind),
+            offset: request.offset,
+            priority: match request.priority {
+                IoPriority::Foreground => Priority::Foreground,
+                IoPriority::Background => Priority::Background,
+            },
+            buffer: RequestBuffer(request),
+        };
+        match request.operation {
+            Operation::Write if is_disk_full() => {
+                self.disk.fail_request(request, ErrorKind::StorageFull.into())
+            }
+            Operation::Sync if is_sync_failing() => {
+                self.disk.fail_request(request, io::Error::other("injected fault"))
+            }
+            _ => self.disk.push_request(request),
+        }
+    }
+
+    fn submit_io(&mut self) {
+        self.disk.submit_requests();
+    }
+
+    #[inline]
+    fn take_io_completion(&mut self) -> Option<(IoRequest, io::Result<()>)> {
+        let Completion { request, result } = self.disk.take_completion()?;
+        Some((request.buffer.0, result))
+    }
+
+    fn get_background_backlog(&self) -> usize {
+        self.disk.get_background_backlog()
+    }
+
+    fn set_target_queue_delay(&mut self, delay: Duration) {
+        self.disk.set_target_queue_delay(delay);
+    }
+
+    fn get_disk_counters(&self) -> DiskCounters {
+        let DiskStatistics {
+            read_bytes,
+            written_bytes,
+            read_count,
+            write_count,
+            background_busy_time,
+            ..
+        } = self.disk.get_statistics();
+        DiskCounters { read_bytes, written_bytes, read_count, write_count, background_busy_time }
+    }
+
+    fn measure_disk_space(&self) -> io::Result<DiskSpace> {
+        let space = self.server.directory.get_disk_space()?;
+        Ok(DiskSpace { free_bytes: space.free_bytes, total_bytes: space.total_bytes })
+    }
+
+    fn reserve_space(&mut self, byte_count: u64) -> io::Result<()> {
+        self.reserve_file = Some(self.server.directory.reserve_space(byte_count)?);
+        Ok(())
+    }
+
+    fn release_reserved_space(&mut self) {
+        self.reserve_file = None;
+    }
+
+    fn punch_hole(&mut self, file: StoreFile, range: Range<u64>) -> io::Result<()> {
+        self.files.get_file(file).punch_hole(range)
+    }
+
+    fn update_evictable_limit(&mut self, evictable_bytes: u64, now: Instant) -> u64 {
+        self.memory_governor.update_limit(evictable_bytes, now)
+    }
+}

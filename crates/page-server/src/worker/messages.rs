@@ -1,0 +1,78 @@
+//! The task that passes other threads' messages to the worker.
+
+use std::rc::Rc;
+use std::time::Instant;
+
+use surgepage_protocol::control::page_server::WorkerStatus;
+use tokio::sync::oneshot;
+use tokio::task::{spawn_local, yield_now};
+
+use super::cell::WorkerCell;
+use super::connection::serve_connection;
+use super::handle::{Mailbox, Message};
+use super::polling::get_polling_time;
+use crate::cluster::INCARNATION;
+
+pub(super) async fn receive_messages(cell: Rc<WorkerCell>, mut mailbox: Mailbox) {
+    while let Some(message) = mailbox.messages.recv().await {
+        handle_message(&cell, message, Instant::now());
+        yield_now().await;
+    }
+}
+
+fn handle_message(cell: &Rc<WorkerCell>, message: Message, now: Instant) {
+    match message {
+        Message::Connection(incoming) => {
+            drop(spawn_local(serve_connection(cell.clone(), *incoming)))
+        }
+        Message::CallResult(id, result) => {
+            cell.borrow_for_input().handle_call_result(now, id, result)
+        }
+        Message::SetReplicaClass(replica, class) => {
+            cell.borrow_for_input().handle_replica_class(replica, class)
+        }
+        Message::SetShards(shards, reply) => {
+            cell.borrow_for_input().handle_shard_map(shards);
+            send_reply(reply, ())
+        }
+        Message::GetStatus(reply) => send_reply(reply, get_status(cell)),
+        Message::GetReceivedPosition(reply) => {
+            send_reply(reply, cell.borrow_worker().get_store().get_positions().received)
+        }
+        Message::CanRunSnapshot(reply) => {
+            send_reply(reply, cell.borrow_worker().can_run_snapshot())
+        }
+        Message::ComputeSnapshotPause(page_count, reply) => {
+            send_reply(reply, cell.borrow_worker().compute_snapshot_pause(page_count))
+        }
+        Message::ListPages(shard, cursor, reply) => {
+            send_reply(reply, cell.borrow_worker().list_pages(now, shard, cursor))
+        }
+        Message::ReadSnapshotPages(page_ids, reply) => {
+            cell.snapshot_reply.set(Some(reply));
+            cell.borrow_for_input().start_snapshot_read(now, &page_ids);
+        }
+        Message::ShutDown(reply) => drop(spawn_local(shut_down(cell.clone(), reply))),
+    }
+}
+
+/// The sender of the message may have stopped waiting.
+fn send_reply<T>(reply: oneshot::Sender<T>, value: T) {
+    let _ = reply.send(value);
+}
+
+fn get_status(cell: &WorkerCell) -> WorkerStatus {
+    let mut status = cell.borrow_worker().get_status();
+    status.incarnation = Some(*INCARNATION);
+    status.polling_seconds = get_polling_time().as_secs_f64();
+    status.problems.splice(..0, cell.server.find_identity_problem());
+    status
+}
+
+async fn shut_down(cell: Rc<WorkerCell>, reply: oneshot::Sender<()>) {
+    cell.borrow_for_input().start_shutdown();
+    while !cell.borrow_worker().has_shut_down() {
+        cell.turn_finished.notified().await;
+    }
+    send_reply(reply, ());
+}

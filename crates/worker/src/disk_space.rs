@@ -1,0 +1,108 @@
+//! Keeps a worker able to free disk space while its disk is nearly full.
+//!
+//! Only a commit frees space, and it first waits for every earlier write. So a worker stops adding
+//! data before the disk is full, and holds a reserve in case another process fills the disk.
+
+use std::time::{Duration, Instant};
+
+use crate::host::{DiskSpace, Host};
+
+/// Free space is measured after this time, or after this many written bytes.
+const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
+const MEASUREMENT_INTERVAL_BYTES: u64 = 1 << 20;
+
+/// Covers one worker's unfinished writes and a commit.
+const RESERVE_BYTES: u64 = 16 << 20;
+
+/// The disk usage that the controller takes for the start of a shortage.
+const SCARCE_USAGE: f64 = 0.95;
+
+/// What the free space allows.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DiskBudget {
+    /// The used fraction of the disk. At 1, writers, ingest and shard transfers stop.
+    pub usage: f64,
+    /// Replay stops last, because it frees the journal.
+    pub is_replay_stopped: bool,
+    reserve_bytes: u64,
+}
+
+impl DiskBudget {
+    fn compute(space: DiskSpace, worker_count: u64, has_reserve: bool) -> Self {
+        let DiskSpace { free_bytes, total_bytes } = space;
+        let margin_bytes = (RESERVE_BYTES * worker_count).min(total_bytes / 8).max(1);
+        let missing_reserve_bytes = if has_reserve { 0 } else { margin_bytes };
+        let usable_bytes = free_bytes.saturating_sub(margin_bytes + missing_reserve_bytes) as f64;
+        // A small disk's last 5% would be gone before the leader could react.
+        let shortage_fraction = usable_bytes / (4 * margin_bytes) as f64;
+        let mut free_fraction = usable_bytes / total_bytes.max(1) as f64;
+        if shortage_fraction < 1.0 {
+            free_fraction = free_fraction.min(shortage_fraction * (1.0 - SCARCE_USAGE));
+        }
+        Self {
+            usage: 1.0 - free_fraction,
+            is_replay_stopped: free_bytes < margin_bytes / 4 + missing_reserve_bytes / 2,
+            reserve_bytes: margin_bytes.div_ceil(worker_count),
+        }
+    }
+
+    /// Returns whether the worker should spend time on freeing space.
+    pub fn is_scarce(&self) -> bool {
+        self.usage > SCARCE_USAGE
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.usage >= 1.0
+    }
+}
+
+pub(crate) struct DiskSpaceMonitor {
+    pub budget: DiskBudget,
+    /// The workers that share the disk.
+    worker_count: u64,
+    has_reserve: bool,
+    next_measurement_time: Instant,
+    next_measurement_written_bytes: u64,
+}
+
+impl DiskSpaceMonitor {
+    pub fn new(worker_count: u16, now: Instant) -> Self {
+        Self {
+            budget: DiskBudget::default(),
+            worker_count: worker_count.into(),
+            has_reserve: false,
+            next_measurement_time: now,
+            next_measurement_written_bytes: 0,
+        }
+    }
+
+    /// `has_refused_writes` tells whether a recent write found the disk full.
+    #[inline]
+    pub fn measure_space_if_due(
+        &mut self,
+        host: &mut impl Host,
+        has_refused_writes: bool,
+        now: Instant,
+    ) {
+        let written_bytes = host.get_disk_counters().written_bytes;
+        if now >= self.next_measurement_time || written_bytes >= self.next_measurement_written_bytes
+        {
+            self.next_measurement_time = now + MEASUREMENT_INTERVAL;
+            self.next_measurement_written_bytes = written_bytes + MEASUREMENT_INTERVAL_BYTES;
+            self.measure_space(host, has_refused_writes);
+        }
+    }
+
+    fn measure_space(&mut self, host: &mut dyn Host, has_refused_writes: bool) {
+        if has_refused_writes {
+            host.release_reserved_space();
+            self.has_reserve = false;
+        }
+        let Ok(space) = host.measure_disk_space() else { return };
+        self.budget = DiskBudget::compute(space, self.worker_count, self.has_reserve);
+        if !self.has_reserve && !self.budget.is_exhausted() && !has_refused_writes {
+            // After a failure, the next measurement tries again.
+            self.has_reserve = host.reserve_space(self.budget.reserve_bytes).is_ok();
+        }
+    }
+}

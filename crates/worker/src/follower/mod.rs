@@ -1,0 +1,312 @@
+//! Feeds a worker's store from the log replicas.
+//!
+//! The primary source always has a subscription. The standby has one only while the primary is
+//! behind a waiting read or the leader, and then each record is indexed from the source that
+//! delivers it first.
+//!
+//! Every subscription starts at the store's received position, and the store checks each frame's
+//! range and shards, so no change of source can skip or repeat a record. Only the primary changes
+//! the worker's lineage, and the standby's frames count only while its lineage is the same.
+
+mod event;
+mod health;
+mod hedging;
+mod indexing;
+mod selection;
+mod source;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use surgepage_format::Position;
+use surgepage_protocol::lineage::Lineage;
+use surgepage_protocol::records::RecordsHeader;
+use surgepage_protocol::{ReplicaId, ServiceError};
+
+pub use self::event::{LogEvent, SubscriptionMessage};
+pub use self::health::SourceClass;
+use self::hedging::HedgePolicy;
+pub use self::indexing::INDEX_STEP_BYTES;
+use self::indexing::Indexer;
+pub(crate) use self::indexing::IndexingLimits;
+use self::selection::{SourceRole, Sources};
+use self::source::{Source, SourceError};
+use crate::output::{Call, PendingCall, SourceId, SubscriptionId};
+use crate::readiness::Readiness;
+use crate::reads::ReadQueue;
+use crate::state::SharedState;
+
+/// How often the sources are checked. Timeouts count checks, so a pause of this process is no timeout.
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(crate) struct LogFollower {
+    sources: Sources,
+    hedge_policy: HedgePolicy,
+    indexer: Indexer,
+    /// The unfinished messages, in the order of their arrival.
+    messages: VecDeque<(SubscriptionId, SubscriptionMessage)>,
+    /// A lineage that the worker adopts once it is durable. Every message waits for that.
+    unsaved_lineage: Option<(Lineage, PendingCall<()>)>,
+    /// Whether messages may have waited for this worker before the turn. A source then seems slower
+    /// than it is, so it is neither hedged nor replaced.
+    is_backlogged: bool,
+    next_check_time: Instant,
+    /// The log bytes that the standby source delivered before the primary.
+    pub standby_bytes: u64,
+}
+
+impl LogFollower {
+    pub fn new(index_step_bytes: usize, now: Instant) -> Self {
+        Self {
+            sources: Sources::default(),
+            hedge_policy: HedgePolicy::new(now),
+            indexer: Indexer::new(index_step_bytes),
+            messages: VecDeque::new(),
+            unsaved_lineage: None,
+            is_backlogged: false,
+            next_check_time: now,
+            standby_bytes: 0,
+        }
+    }
+
+    pub fn set_replica_class(&mut self, replica: ReplicaId, class: SourceClass) {
+        self.sources.health.0.insert(replica, class);
+    }
+
+    #[inline]
+    pub fn can_accept_message(&self) -> bool {
+        self.messages.is_empty() && !self.indexer.is_quantum_exhausted()
+    }
+
+    pub fn handle_event(
+        &mut self,
+        source: SourceId,
+        event: LogEvent,
+        state: &mut SharedState,
+        limits: IndexingLimits,
+    ) {
+        let Some((role, source)) = self.sources.find_source(source) else { return };
+        match event {
+            LogEvent::Connected => {
+                tracing::debug!(replica = %source.replica, "connected to a log source");
+                self.sources.finish_connecting(state, limits.host.read_clock());
+            }
+            LogEvent::Failed(reason) => self.sources.replace_source(
+                role,
+                &SourceError::Io(reason),
+                state,
+                limits.host.read_clock(),
+            ),
+            LogEvent::Message(subscription, message) => {
+                source.record_message();
+                self.messages.push_back((subscription, message));
+                self.process_messages(state, limits);
+            }
+        }
+    }
+
+    /// Uses the rest of the indexing quantum, and keeps the subscriptions current. Returns whether
+    /// the next turn should follow at once.
+    pub fn run_turn(
+        &mut self,
+        state: &mut SharedState,
+        reads: &ReadQueue,
+        limits: IndexingLimits,
+        now: Instant,
+    ) -> bool {
+        self.is_backlogged = !self.can_accept_message();
+        let previous_received = state.get_received_position();
+        let has_worked = self.is_backlogged && {
+            self.process_messages(state, limits);
+            self.messages.is_empty()
+                || self.indexer.is_quantum_exhausted()
+                || state.get_received_position() > previous_received
+        };
+        self.indexer.start_quantum();
+        if now >= self.next_check_time {
+            self.next_check_time = now + CHECK_INTERVAL;
+            self.check_sources(state, now);
+        }
+        self.update_subscriptions(state);
+        if self.find_hedge_time(reads).is_some_and(|time| time <= now) {
+            self.start_hedge(state, now);
+        }
+        has_worked
+    }
+
+    pub fn get_deadline(&self, reads: &ReadQueue) -> Instant {
+        self.find_hedge_time(reads)
+            .map_or(self.next_check_time, |time| time.min(self.next_check_time))
+    }
+
+    /// Returns, once, that the store can never catch up because the log is trimmed past it.
+    pub fn take_trimmed_majority(&mut self, replica_count: usize) -> bool {
+        self.sources.take_trimmed_majority(replica_count)
+    }
+
+    fn update_subscriptions(&mut self, state: &mut SharedState) {
+        let Some(primary) = &mut self.sources.primary else { return };
+        let generation = state.log.subscription_generation;
+        if primary.subscription.as_ref().is_some_and(|own| own.generation == generation) {
+            return;
+        }
+        if let Some(standby) = &mut self.sources.standby {
+            standby.cancel_subscription(&mut state.outbox);
+        }
+        if state.log.is_paused {
+            primary.cancel_subscription(&mut state.outbox);
+        } else {
+            primary.start_subscription(state);
+        }
+    }
+
+    fn process_messages(&mut self, state: &mut SharedState, limits: IndexingLimits) {
+        if let Some((lineage, call)) = &mut self.unsaved_lineage {
+            match call.take_result() {
+                None => return,
+                Some(Ok(())) => state.log.lineage = std::mem::take(lineage),
+                Some(Err(error)) => {
+                    let (error, now) = (SourceError::Io(error.0), limits.host.read_clock());
+                    self.sources.replace_source(SourceRole::Primary, &error, state, now);
+                }
+            }
+            self.unsaved_lineage = None;
+        }
+        while let Some((id, mut message)) = self.messages.pop_front() {
+            let generation = state.log.subscription_generation;
+            let Some((role, source)) = self.sources.find_subscriber(id, generation) else {
+                continue;
+            };
+            let subscription = source.subscription.as_mut().expect("the source was found by it");
+            let is_finished = match &mut message {
+                SubscriptionMessage::Reply(Ok(lineage))
+                    if role == SourceRole::Primary && *lineage != state.log.lineage =>
+                {
+                    let call = state.outbox.start_call(Call::SaveLineage(lineage.clone()));
+                    self.unsaved_lineage = Some((lineage.clone(), call));
+                    Ok(false)
+                }
+                SubscriptionMessage::Reply(Ok(lineage)) => {
+                    state.log.is_lineage_current |= role == SourceRole::Primary;
+                    subscription.lineage = Some(std::mem::take(lineage));
+                    Ok(true)
+                }
+                SubscriptionMessage::Reply(Err(error)) => {
+                    if let (SourceRole::Primary, ServiceError::Fenced { reason }) = (role, &*error)
+                    {
+                        mark_as_diverged(state, reason);
+                    }
+                    Err(error.clone().into())
+                }
+                SubscriptionMessage::Records(header, entries) => {
+                    (source.saved, subscription.position) = (header.saved, header.end);
+                    if role == SourceRole::Primary {
+                        self.indexer.index_frame(header, entries, state, limits)
+                    } else {
+                        self.index_standby_frame(header, entries, state, limits)
+                    }
+                }
+            };
+            match is_finished {
+                Ok(true) => {}
+                Ok(false) => return self.messages.push_front((id, message)),
+                Err(error) => {
+                    self.sources.replace_source(role, &error, state, limits.host.read_clock())
+                }
+            }
+        }
+    }
+
+    fn index_standby_frame(
+        &mut self,
+        header: &mut RecordsHeader,
+        entries: &mut Bytes,
+        state: &mut SharedState,
+        limits: IndexingLimits,
+    ) -> Result<bool, SourceError> {
+        let standby = self.sources.standby.as_mut().expect("it yielded the frame");
+        let primary_lineage = self.sources.primary.as_ref().and_then(Source::get_lineage);
+        if primary_lineage.is_none() || standby.get_lineage() != primary_lineage {
+            standby.cancel_subscription(&mut state.outbox);
+            self.hedge_policy.record_hedge_end(limits.host.read_clock());
+            return Ok(true);
+        }
+        let previous_received = state.get_received_position();
+        let is_finished = self.indexer.index_frame(header, entries, state, limits)?;
+        let byte_count = state.get_received_position().bytes_since(previous_received);
+        if byte_count > 0 {
+            self.hedge_policy.record_delivery();
+            self.standby_bytes += byte_count;
+        }
+        Ok(is_finished)
+    }
+
+    fn check_sources(&mut self, state: &mut SharedState, now: Instant) {
+        self.sources.update_selection(state, now);
+        self.update_hedge(state, now);
+        let failure_count = self.sources.get_failure_count();
+        let standby_position =
+            self.sources.standby.as_ref().map_or(Position(0), Source::get_delivered_position);
+        if let Some(primary) = &mut self.sources.primary
+            && primary.subscription.is_some()
+            && !self.is_backlogged
+            && let Err(error) =
+                primary.check_progress(state.log.saved, standby_position, failure_count)
+        {
+            self.sources.replace_source(SourceRole::Primary, &error, state, now);
+        }
+    }
+
+    /// Returns the position after which a waiting read starts a hedge, if one can start. Up to
+    /// there the primary has the log, and a second stream of it would only add load.
+    fn get_min_hedged_position(&self) -> Option<Position> {
+        let (primary, standby) = (self.sources.primary.as_ref()?, self.sources.standby.as_ref()?);
+        (primary.get_lineage().is_some() && standby.subscription.is_none() && !self.is_backlogged)
+            .then_some(primary.saved)
+    }
+
+    /// Returns when a waiting read starts a hedge, if one will.
+    fn find_hedge_time(&self, reads: &ReadQueue) -> Option<Instant> {
+        let wait_start = reads.find_wait_start(self.get_min_hedged_position()?)?;
+        Some(self.hedge_policy.get_start_time(wait_start))
+    }
+
+    /// Starts a hedge if the primary is behind the leader, and ends one once it has caught up.
+    fn update_hedge(&mut self, state: &mut SharedState, now: Instant) {
+        let received = state.get_received_position();
+        let can_start = self.hedge_policy.can_start_hedge(now)
+            && self.get_min_hedged_position().is_some_and(|position| position <= received);
+        let Sources { primary: Some(primary), standby: Some(standby), .. } = &mut self.sources
+        else {
+            return;
+        };
+        // A hedge that ended before its reply would be repeated, each time with the same log.
+        let can_end = standby.get_lineage().is_some() && self.hedge_policy.can_end_hedge(now);
+        if can_start && primary.is_behind_leader() {
+            self.start_hedge(state, now);
+        } else if can_end && self.hedge_policy.is_hedge_overdue(now) && primary.is_behind_leader() {
+            // Closing the connection also discards the frames that the replica has queued.
+            self.sources.close_source(SourceRole::Standby, &mut state.outbox);
+            self.hedge_policy.record_overdue_hedge(now);
+        } else if can_end && primary.get_delivered_position() >= received {
+            standby.cancel_subscription(&mut state.outbox);
+            self.hedge_policy.record_hedge_end(now);
+        }
+    }
+
+    fn start_hedge(&mut self, state: &mut SharedState, now: Instant) {
+        self.sources.standby.as_mut().expect("a hedge needs a standby").start_subscription(state);
+        self.hedge_policy.record_hedge_start(now);
+    }
+}
+
+fn mark_as_diverged(state: &mut SharedState, reason: &str) {
+    if std::mem::replace(&mut state.readiness, Readiness::Diverged) != Readiness::Diverged {
+        tracing::error!(
+            worker = state.id.index,
+            reason,
+            "refusing all reads; restart this page server on an empty directory"
+        );
+    }
+}

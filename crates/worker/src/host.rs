@@ -1,0 +1,72 @@
+//! What a worker needs from its machine during a call. No method waits for a device or a peer.
+
+use std::io;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use surgepage_store::{IoRequest, StoreFile};
+
+/// The clock, the disk queue and the memory measurement of one worker.
+pub trait Host {
+    /// Returns the time, by which quanta end.
+    fn read_clock(&self) -> Instant;
+    /// Queues `request`. It may wait for [`Self::submit_io`].
+    fn push_io(&mut self, request: IoRequest);
+    /// Starts the queued requests.
+    fn submit_io(&mut self);
+    /// Takes a finished request.
+    fn take_io_completion(&mut self) -> Option<(IoRequest, io::Result<()>)>;
+    /// Returns how many background requests wait for the device.
+    fn get_background_backlog(&self) -> usize;
+    /// Sets the queueing that background requests may add at the device.
+    fn set_target_queue_delay(&mut self, delay: Duration);
+    /// Returns the disk queue's totals.
+    fn get_disk_counters(&self) -> DiskCounters;
+    /// Measures the file system of the store.
+    fn measure_disk_space(&self) -> io::Result<DiskSpace>;
+    /// Allocates `byte_count` bytes of the file system, until [`Self::release_reserved_space`].
+    fn reserve_space(&mut self, byte_count: u64) -> io::Result<()>;
+    /// Frees the reserved bytes, if there are any.
+    fn release_reserved_space(&mut self);
+    /// Deallocates `range` of `file`.
+    fn punch_hole(&mut self, file: StoreFile, range: Range<u64>) -> io::Result<()>;
+    /// Takes the store's `evictable_bytes`, and returns how many it may have.
+    fn update_evictable_limit(&mut self, evictable_bytes: u64, now: Instant) -> u64;
+}
+
+/// The sending half of a client's connection.
+pub trait ReplySink {
+    /// Sends `frames` after the queued ones, during the call if possible.
+    fn send_frames(&self, frames: &[u8]);
+    /// Queues the frames that `encode` appends. It is called at most once.
+    fn queue_frames(&self, encode: &mut dyn FnMut(&mut BytesMut));
+    /// Returns the bytes that the socket has not accepted yet.
+    fn get_queued_bytes(&self) -> usize;
+    /// Asks for [`crate::Worker::handle_drain`] once no bytes are queued.
+    fn request_drain_notification(&self);
+}
+
+/// The totals of a disk queue since its process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskCounters {
+    /// The bytes read.
+    pub read_bytes: u64,
+    /// The bytes written.
+    pub written_bytes: u64,
+    /// The read operations.
+    pub read_count: u64,
+    /// The write operations.
+    pub write_count: u64,
+    /// The time during which background requests were in flight.
+    pub background_busy_time: Duration,
+}
+
+/// The size of a store's file system.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    /// The bytes that can still be allocated.
+    pub free_bytes: u64,
+    /// The capacity.
+    pub total_bytes: u64,
+}

@@ -1,0 +1,39 @@
+//! A page server's worker without I/O or clocks: a seeded simulator steps the same code that the
+//! page server runs.
+//!
+//! The caller passes each input to a `handle_*` method of [`Worker`], and then calls
+//! [`Worker::run_turn`] and [`Worker::poll_output`]. After a turn without work it may sleep until
+//! the next input, a disk completion or [`Worker::get_deadline`].
+//!
+//! Infrequent effects leave as [`Output`] values. Those of the read path go through two traits, so
+//! that they need no copy: [`ReplySink`] for replies, and [`Host`] for the disk queue and the clock.
+
+mod assignment;
+mod commits;
+mod disk_space;
+mod follower;
+mod host;
+mod hot_pages;
+mod log_state;
+mod output;
+mod progress;
+mod readiness;
+mod reads;
+mod replay;
+mod scrub;
+mod state;
+mod store_io;
+mod transfer;
+mod worker;
+
+pub use assignment::AssignedShards;
+pub use follower::{INDEX_STEP_BYTES, LogEvent, SourceClass, SubscriptionMessage};
+pub use host::{DiskCounters, DiskSpace, Host, ReplySink};
+pub use log_state::recover_lineage;
+pub use output::{
+    Call, CallError, CallId, CallReply, IntervalId, LogCommand, Output, PageHistories,
+    SnapshotPages, SourceId, SubscriptionId,
+};
+pub use reads::ClientId;
+pub use store_io::DiskFailure;
+pub use worker::{OpenedStore, Worker, WorkerSettings};

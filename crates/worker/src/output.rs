@@ -1,0 +1,192 @@
+//! The effects that a worker asks its caller for, and the replies to them.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, VecDeque};
+use std::marker::PhantomData;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+
+use surgepage_format::{Page, PageId, Position};
+use surgepage_protocol::control::log::{ReplicaStatus, Subscribe};
+use surgepage_protocol::control::page_server::{ListPages, PageList};
+use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
+use surgepage_protocol::control::statistics::LatencyHistogram;
+use surgepage_protocol::lineage::Lineage;
+use surgepage_protocol::page_interval::PageInterval;
+use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
+
+/// An effect that the caller performs.
+#[derive(Debug)]
+pub enum Output {
+    /// A command for a log source. Its outcome goes to [`crate::Worker::handle_log_event`].
+    Log(SourceId, LogCommand),
+    /// A request that needs exactly one [`crate::Worker::handle_call_result`].
+    Call(CallId, Call),
+    /// The result of [`Call::StartReconstruction`] is no longer needed.
+    EndReconstruction,
+    /// The result of [`crate::Worker::start_snapshot_read`].
+    SnapshotPages(Result<SnapshotPages, ServiceError>),
+}
+
+/// Identifies one connection to a log replica. It is not reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SourceId(pub u64);
+
+/// Identifies one subscription. It is not reused, and is never 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SubscriptionId(pub u64);
+
+/// What to do with a log source.
+#[derive(Clone, Debug)]
+pub enum LogCommand {
+    /// Opens it, or fails after a timeout.
+    Connect(ReplicaId),
+    /// Starts a subscription, which replaces the source's previous one.
+    Subscribe(SubscriptionId, Subscribe),
+    /// Ends its subscription.
+    Unsubscribe,
+    /// Closes it.
+    Disconnect,
+}
+
+/// Identifies a [`Call`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallId(pub u64);
+
+/// A request to another node, the archive or the data directory. The caller applies timeouts.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant's description names its fields")]
+pub enum Call {
+    /// Sends a report to the log leader, for [`CallReply::Progress`].
+    ReportProgress(ReportProgress),
+    /// Durably replaces the worker's lineage file, for [`CallReply::Done`].
+    SaveLineage(Lineage),
+    /// Asks for [`CallReply::LeaderStatus`], with a saved position that a quorum has confirmed.
+    GetLeaderStatus,
+    /// Sends `request` to `peer`, for [`CallReply::PageList`].
+    ListPages { peer: WorkerId, request: ListPages },
+    /// Asks `peer` for the intervals `ids` in log `epoch`, for [`CallReply::Intervals`].
+    CopyIntervals { peer: WorkerId, ids: Vec<IntervalId>, epoch: u64 },
+    /// Asks a worker for its [`CallReply::ReadLatency`].
+    GetReadLatency(WorkerId),
+    /// Asks how far the archive holds this cluster's log, for [`CallReply::ArchiveEnd`].
+    FindArchiveEnd,
+    /// Waits until the archive holds `range`, and reconstructs that history of `shards`, for
+    /// [`CallReply::Done`].
+    StartReconstruction { shards: ShardSet, range: RangeInclusive<Position> },
+    /// Reads the reconstructed `shard` from `first_page`, for [`CallReply::Histories`].
+    ReadHistories { shard: ShardId, first_page: PageId },
+}
+
+/// Defines [`CallReply`], and the conversion to each variant's value.
+macro_rules! define_replies {
+    ($($variant:ident($value:ty)),* $(,)?) => {
+        /// The result of a successful [`Call`].
+        #[derive(Clone, Debug)]
+        #[allow(missing_docs, reason = "each call names its reply")]
+        pub enum CallReply {
+            $($variant($value)),*
+        }
+
+        $(impl ReplyValue for $value {
+            fn from_reply(reply: CallReply) -> Self {
+                match reply {
+                    CallReply::$variant(value) => value,
+                    other => panic!("expected a {} reply, but got {other:?}", stringify!($variant)),
+                }
+            }
+        })*
+    };
+}
+
+define_replies! {
+    Done(()),
+    Progress(ProgressReply),
+    LeaderStatus(Box<ReplicaStatus>),
+    PageList(PageList),
+    Intervals(Vec<Result<PageInterval, ServiceError>>),
+    ReadLatency(LatencyHistogram),
+    ArchiveEnd(Position),
+    Histories(PageHistories),
+}
+
+pub(crate) trait ReplyValue {
+    fn from_reply(reply: CallReply) -> Self;
+}
+
+/// Why a [`Call`] failed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct CallError(pub String);
+
+/// Names the interval of a page that ends at a position.
+#[derive(Clone, Copy, Debug)]
+pub struct IntervalId {
+    /// The page.
+    pub page_id: PageId,
+    /// The interval's last position.
+    pub end: Position,
+}
+
+/// One part of a reconstructed shard.
+#[derive(Clone, Debug, Default)]
+pub struct PageHistories {
+    /// Each page with its intervals, oldest first.
+    pub pages: Vec<(PageId, Vec<PageInterval>)>,
+    /// The first page of the next part, if there is one.
+    pub next_page: Option<PageId>,
+}
+
+/// Stored pages for a snapshot.
+#[derive(Debug)]
+pub struct SnapshotPages {
+    /// The position at which they were read.
+    pub position: Position,
+    /// The requested pages that exist there, in id order. A page whose redo failed has no image.
+    pub pages: Vec<(PageId, Option<Box<Page>>)>,
+}
+
+type ResultSlot = Rc<Cell<Option<Result<CallReply, CallError>>>>;
+
+/// A call whose reply has the type `T`. Dropping it discards the reply.
+pub(crate) struct PendingCall<T>(ResultSlot, PhantomData<T>);
+
+impl<T: ReplyValue> PendingCall<T> {
+    pub fn take_result(&self) -> Option<Result<T, CallError>> {
+        Some(self.0.take()?.map(T::from_reply))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    outputs: VecDeque<Output>,
+    calls: BTreeMap<CallId, ResultSlot>,
+    last_id: u64,
+}
+
+impl Outbox {
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn push_output(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    #[inline]
+    pub fn pop_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn start_call<T: ReplyValue>(&mut self, call: Call) -> PendingCall<T> {
+        let id = CallId(self.allocate_id());
+        self.push_output(Output::Call(id, call));
+        PendingCall(self.calls.entry(id).or_default().clone(), PhantomData)
+    }
+
+    pub fn finish_call(&mut self, id: CallId, result: Result<CallReply, CallError>) {
+        self.calls.remove(&id).expect("a call has one result").set(Some(result));
+    }
+}

@@ -1,0 +1,306 @@
+//! The requests of one worker's clients, from their arrival to their replies.
+//!
+//! A request waits for its position, then in its client's queue. Clients take turns, so a deep
+//! pipeline delays only its owner, and a read that waits for a position or the disk blocks no
+//! other read. Every accepted page gets exactly one reply, unless its connection closes.
+
+mod clients;
+mod internal;
+mod metadata;
+mod replies;
+mod request;
+#[cfg(test)]
+mod tests;
+mod waiting;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use smallvec::SmallVec;
+use surgepage_format::{PageId, Position, RecordFormat};
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
+use surgepage_protocol::control::{ControlCall, ControlRequest};
+use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error};
+use surgepage_protocol::message::GetPages;
+use surgepage_store::{ReadKind, ReadRequest, Store};
+
+pub use self::clients::ClientId;
+use self::clients::{ClientTable, PAGES_PER_TURN};
+use self::internal::INTERNAL_TOKEN;
+pub(crate) use self::internal::InternalReads;
+use self::metadata::encode_query_reply;
+pub(crate) use self::metadata::list_pages;
+use self::replies::{PageRead, ReadCounters, ReadTimes, ReplyContext, ReplyEncoder};
+use self::request::{Request, Target};
+use self::waiting::WaitingRequests;
+use crate::state::SharedState;
+
+/// A client whose oldest ready request has waited this long gets its new requests refused.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+
+/// The same for a client whose queue is full of single reads. More of them would wait in the socket,
+/// where their age is unknown, and be served after their timeouts.
+const MAX_FULL_QUEUE_DELAY: Duration = Duration::from_millis(10);
+
+/// The queue length at which a request whose position arrives is refused.
+const MAX_RELEASED_REQUESTS: usize = 1024;
+
+/// About as many single reads as one quantum serves.
+const MAX_PREFETCHED_PAGES: usize = 16;
+
+pub(crate) struct ReadQueue {
+    pub clients: ClientTable,
+    pub internal: InternalReads,
+    /// When a client last connected or read.
+    pub last_client_activity: Instant,
+    waiting: WaitingRequests,
+    encoder: ReplyEncoder,
+    /// How many of the next pages to start have been prefetched.
+    prefetched_count: usize,
+}
+
+impl ReadQueue {
+    pub fn new(format: Arc<dyn RecordFormat>, reply_bytes: usize, now: Instant) -> Self {
+        Self {
+            clients: ClientTable::new(reply_bytes),
+            internal: InternalReads::default(),
+            last_client_activity: now,
+            waiting: WaitingRequests::default(),
+            encoder: ReplyEncoder::new(format),
+            prefetched_count: 0,
+        }
+    }
+
+    pub fn set_load(&mut self, load: WorkerLoad) {
+        self.encoder.load = load;
+    }
+
+    pub fn get_counters(&self) -> &ReadCounters {
+        &self.encoder.counters
+    }
+
+    /// Returns when the next wait for a position times out.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.waiting.get_next_deadline()
+    }
+
+    /// Returns the arrival time of the request that waits for the lowest position after `position`.
+    pub fn find_wait_start(&self, position: Position) -> Option<Instant> {
+        self.waiting.find_request_after(position).map(|request| request.arrival_time)
+    }
+
+    /// Returns how long the client's oldest ready request has waited, if there is one.
+    pub fn get_queue_delay(&self, client: ClientId, now: Instant) -> Option<Duration> {
+        Some(now - self.clients.get_client(client)?.requests.front()?.ready_time)
+    }
+
+    /// Accepts the request in `frame`. Returns a control call whose method is not a worker's.
+    pub fn accept_frame(
+        &mut self,
+        state: &SharedState,
+        client: ClientId,
+        frame: &Frame,
+        now: Instant,
+    ) -> Result<Option<Box<ControlCall>>, ServiceError> {
+        let kind = match frame.kind {
+            FrameKind::GetPages => {
+                self.last_client_activity = now;
+                ReadKind::Client
+            }
+            FrameKind::CopyPages => ReadKind::Background,
+            FrameKind::CopyHistory => ReadKind::History,
+            FrameKind::Control => return self.accept_control_call(state, client, frame, now),
+            kind => {
+                return Err(ServiceError::invalid(format!(
+                    "a page server takes no {kind:?} frame"
+                )));
+            }
+        };
+        let message = GetPages::decode(&frame.body)?;
+        let request = Request::for_pages(frame.request_id, &message, kind, now);
+        self.accept_request(state, client, request, message.wait_timeout).map(|()| None)
+    }
+
+    fn accept_control_call(
+        &mut self,
+        state: &SharedState,
+        client: ClientId,
+        frame: &Frame,
+        now: Instant,
+    ) -> Result<Option<Box<ControlCall>>, ServiceError> {
+        let (call, request_id): (Box<ControlCall>, _) = (frame.parse_json()?, frame.request_id);
+        if let Some(request) = Request::for_metadata(request_id, &call, now)? {
+            self.accept_request(state, client, request, Duration::MAX)?;
+        } else if call.method == WatchLoad::METHOD {
+            let (WatchLoad {}, load) = (call.parse_params()?, self.encoder.load);
+            let connection = self.clients.get_client_mut(client).expect("the connection is open");
+            connection.load_watch = Some((request_id, load));
+            connection
+                .sink
+                .queue_frames(&mut |output| WatchLoad::encode_reply(output, request_id, &Ok(load)));
+        } else {
+            return Ok(Some(call));
+        }
+        Ok(None)
+    }
+
+    /// Queues `request`, or holds it until its position is received or `wait_timeout` has passed.
+    #[inline]
+    fn accept_request(
+        &mut self,
+        state: &SharedState,
+        client: ClientId,
+        request: Request,
+        wait_timeout: Duration,
+    ) -> Result<(), ServiceError> {
+        state.check_readiness(request.arrival_time)?;
+        state.check_epoch(request.epoch, request.position)?;
+        let received = state.get_received_position();
+        if request.position <= received {
+            return self.push_ready_request(client, request);
+        }
+        let wait_timeout = wait_timeout.min(state.config.position_wait_timeout);
+        let connection = self.clients.get_client_mut(client).expect("the connection is open");
+        if wait_timeout.is_zero() || !self.waiting.has_room(connection.waiting_page_count) {
+            return Err(ServiceError::NotYetReceived { requested: request.position, received });
+        }
+        connection.waiting_page_count += request.get_page_count();
+        let deadline = request.arrival_time + wait_timeout;
+        self.waiting.insert_request(client, request, deadline);
+        Ok(())
+    }
+
+    /// Queues a request whose position is received.
+    fn push_ready_request(
+        &mut self,
+        client: ClientId,
+        request: Request,
+    ) -> Result<(), ServiceError> {
+        let max_delay = if self.clients.is_full_of_requests(client) {
+            MAX_FULL_QUEUE_DELAY
+        } else {
+            MAX_QUEUE_DELAY
+        };
+        if matches!(request.target, Target::Pages { kind: ReadKind::Client, .. })
+            && self.get_queue_delay(client, request.ready_time) > Some(max_delay)
+        {
+            return Err(ServiceError::unavailable(format_args!(
+                "the worker is overloaded: queued reads have waited over {max_delay:?}"
+            )));
+        }
+        self.clients.push_request(client, request);
+        Ok(())
+    }
+
+    /// Queues the waiting requests whose positions are received, and refuses those that have timed out.
+    pub fn release_waiting_requests(&mut self, state: &SharedState, now: Instant) {
+        let received = state.get_received_position();
+        while let Some((client, mut request)) = self.waiting.pop_due_request(received, now) {
+            let Some(connection) = self.clients.get_client_mut(client) else { continue };
+            connection.waiting_page_count -= request.get_page_count();
+            let error = if request.position > received {
+                ServiceError::NotYetReceived { requested: request.position, received }
+            } else if let Err(error) = state.check_epoch(request.epoch, request.position) {
+                // The position came from an epoch that began during the wait.
+                error
+            } else if connection.requests.len() >= MAX_RELEASED_REQUESTS {
+                ServiceError::unavailable(
+                    "the worker is overloaded: the connection's queue is full",
+                )
+            } else {
+                request.ready_time = now;
+                self.clients.push_request(client, request);
+                continue;
+            };
+            self.refuse_request(client, request.id, &error);
+        }
+    }
+
+    #[cold]
+    pub fn refuse_request(&mut self, client: ClientId, request_id: u64, error: &ServiceError) {
+        self.encoder.counters.requests_refused += 1;
+        if let Some(connection) = self.clients.get_client(client) {
+            connection
+                .sink
+                .queue_frames(&mut |output| encode_error(output, request_id, WHOLE_REQUEST, error));
+        }
+    }
+
+    /// Continues started reads, and gives one client its turn. Returns whether there was work.
+    pub fn run_step(&mut self, state: &mut SharedState, now: Instant) -> bool {
+        let context =
+            ReplyContext { shards: &state.assignment.shards, horizon: state.log.horizon, now };
+        // Started reads go first, but a long chain does not hold up new ones.
+        let mut has_continued = false;
+        for _ in 0..PAGES_PER_TURN {
+            let mut has_finished = false;
+            has_continued |= state.store.run_read_step(|reply| {
+                has_finished = true;
+                if reply.request.token == INTERNAL_TOKEN {
+                    self.internal.handle_reply(reply, &mut state.outbox)
+                } else {
+                    self.encoder.send_reply(&mut self.clients, reply, &context)
+                }
+            });
+            if !has_finished {
+                break;
+            }
+        }
+        self.clients.flush_replies();
+        self.prefetch_next_pages(&state.store);
+        self.serve_next_client(state, now) || has_continued
+    }
+
+    /// Prefetches the next batch of pages once the previous one has started. A lone page gains nothing.
+    fn prefetch_next_pages(&mut self, store: &Store) {
+        if self.prefetched_count == 0 {
+            let page_ids: SmallVec<[PageId; MAX_PREFETCHED_PAGES]> =
+                self.clients.list_next_pages().take(MAX_PREFETCHED_PAGES).collect();
+            self.prefetched_count = page_ids.len();
+            if page_ids.len() > 1 {
+                store.prefetch_reads(page_ids);
+            }
+        }
+    }
+
+    fn serve_next_client(&mut self, state: &mut SharedState, now: Instant) -> bool {
+        let Some((client, max_page_count)) = self.clients.start_turn() else { return false };
+        let context =
+            ReplyContext { shards: &state.assignment.shards, horizon: state.log.horizon, now };
+        for _ in 0..max_page_count.min(PAGES_PER_TURN) {
+            let connection = self.clients.get_client_mut(client).expect("the client has the turn");
+            let Some(request) = connection.requests.front_mut() else { break };
+            connection.queued_page_count -= 1;
+            let (page_id, item_index, kind) = match &mut request.target {
+                Target::Pages { page_ids, started_count, kind } => {
+                    let item_index = std::mem::replace(started_count, *started_count + 1);
+                    (page_ids[usize::from(item_index)], item_index, *kind)
+                }
+                &mut Target::Metadata(query) => {
+                    connection.sink.queue_frames(&mut |output| {
+                        encode_query_reply(output, state, request, query)
+                    });
+                    connection.requests.pop_front();
+                    break;
+                }
+            };
+            let Request { id: request_id, position, .. } = *request;
+            let times =
+                ReadTimes { arrival: request.arrival_time, ready: request.ready_time, start: now };
+            if request.get_unstarted_pages().is_empty() {
+                connection.requests.pop_front();
+            }
+            self.prefetched_count = self.prefetched_count.saturating_sub(1);
+            connection.started_page_count += 1;
+            let read = PageRead { client, request_id, item_index, times };
+            let token = self.encoder.started_reads.insert(read) as u64;
+            state.store.start_read(ReadRequest { token, page_id, position, kind }, |reply| {
+                self.encoder.send_reply(&mut self.clients, reply, &context)
+            });
+        }
+        self.clients.flush_replies();
+        self.clients.finish_turn(client, max_page_count > 0);
+        true
+    }
+}

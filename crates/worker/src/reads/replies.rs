@@ -1,0 +1,181 @@
+//! Turns the store's answers into frames, and counts the reads that waited.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::{BufMut, BytesMut};
+use surgepage_controller::replay::{ReadWaitCounts, SLOW_READ_THRESHOLD};
+use surgepage_format::{Position, RecordFormat};
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
+use surgepage_protocol::control::statistics::ReadStatistics;
+use surgepage_protocol::frame::{FrameKind, encode_error, encode_frame};
+use surgepage_protocol::message::REDO_FAILURE_BODY;
+use surgepage_store::{ReadError, ReadKind, ReadReply, ReadRequest, WaitCause};
+
+use super::clients::{ClientId, ClientTable};
+use crate::assignment::AssignedShards;
+
+/// Where the reply to a started read goes.
+pub(super) struct PageRead {
+    pub client: ClientId,
+    pub request_id: u64,
+    pub item_index: u16,
+    pub times: ReadTimes,
+}
+
+pub(super) struct ReadTimes {
+    pub arrival: Instant,
+    /// When the position was received.
+    pub ready: Instant,
+    /// When the store got the read.
+    pub start: Instant,
+}
+
+impl ReadTimes {
+    /// Counts a slow read under the cause of its longest wait.
+    fn count_wait(&self, end: Instant, cause: Option<WaitCause>, counts: &mut ReadWaitCounts) {
+        if end - self.arrival <= SLOW_READ_THRESHOLD {
+            return;
+        }
+        let store_count =
+            if cause == Some(WaitCause::Disk) { &mut counts.disk } else { &mut counts.chain };
+        let waits = [
+            (self.ready - self.arrival, &mut counts.position),
+            (self.start - self.ready, &mut counts.cpu),
+            (end - self.start, store_count),
+        ];
+        if let Some((_, count)) = waits.into_iter().max_by_key(|(duration, _)| *duration) {
+            *count += 1;
+        }
+    }
+}
+
+/// Totals since the worker started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadCounters {
+    pub pages_served: u64,
+    pub requests_refused: u64,
+    pub statistics: ReadStatistics,
+}
+
+/// What a reply depends on, beside the store's answer.
+#[derive(Clone, Copy)]
+pub(super) struct ReplyContext<'a> {
+    pub shards: &'a AssignedShards,
+    /// The cluster's horizon.
+    pub horizon: Position,
+    pub now: Instant,
+}
+
+pub(super) struct ReplyEncoder {
+    format: Arc<dyn RecordFormat>,
+    /// The clients' reads that the store has yet to answer, by token.
+    pub started_reads: slab::Slab<PageRead>,
+    pub load: WorkerLoad,
+    pub counters: ReadCounters,
+}
+
+impl ReplyEncoder {
+    pub fn new(format: Arc<dyn RecordFormat>) -> Self {
+        let (started_reads, load, counters) = Default::default();
+        Self { format, started_reads, load, counters }
+    }
+
+    pub fn send_reply(
+        &mut self,
+        clients: &mut ClientTable,
+        reply: ReadReply,
+        context: &ReplyContext,
+    ) {
+        let ReadRequest { token, page_id, kind, .. } = reply.request;
+        let ReplyContext { shards, horizon, now } = *context;
+        let PageRead { client, request_id, item_index, times } =
+            self.started_reads.remove(token as usize);
+        if kind == ReadKind::Client && reply.result.is_ok() {
+            self.counters.pages_served += 1;
+            self.counters.statistics.latency.record_latency(now - times.arrival, 1);
+            times.count_wait(now, reply.wait_cause, &mut self.counters.statistics.waits);
+        }
+        let Some(state) = clients.get_client_mut(client) else { return };
+        state.started_page_count -= 1;
+        if let Some((watch_id, reported_load)) = &mut state.load_watch
+            && std::mem::replace(reported_load, self.load) != self.load
+        {
+            state.sink.queue_frames(&mut |output| {
+                WatchLoad::encode_reply(output, *watch_id, &Ok(self.load))
+            });
+        }
+        let mut encode_reply = |output: &mut BytesMut| match reply.result.clone() {
+            Ok(page) => encode_frame(output, FrameKind::Page, request_id, item_index, |body| {
+                let Some(page) = page else {
+                    return reply.interval.map_or((), |interval| interval.encode(body));
+                };
+                body.put_slice(page);
+                if kind == ReadKind::Client {
+                    let copy = body.last_chunk_mut().expect("the body ends with the page");
+                    self.format.finish_page(page_id, copy);
+                }
+            }),
+            Err(ReadError::RedoFailed) if kind == ReadKind::Background => {
+                encode_frame(output, FrameKind::Page, request_id, item_index, |body| {
+                    body.put_slice(REDO_FAILURE_BODY)
+                })
+            }
+            Err(error) => {
+                let error = convert_page_error(error, &reply.request, shards, horizon);
+                encode_error(output, request_id, item_index, &error)
+            }
+        };
+        if reply.wait_cause.is_some() && state.started_page_count > 0 {
+            // Disk reads complete in any order. Queued, the client's replies of this turn share a send.
+            state.sink.queue_frames(&mut encode_reply);
+        } else {
+            encode_reply(clients.get_reply_buffer(client));
+        }
+        clients.schedule_client(client);
+    }
+}
+
+#[cold]
+fn convert_page_error(
+    error: ReadError,
+    request: &ReadRequest,
+    shards: &AssignedShards,
+    horizon: Position,
+) -> ServiceError {
+    match error {
+        ReadError::ShardAbsent if shards.excludes_page(request.page_id) => {
+            ServiceError::WrongServer { shard_map_version: shards.map.version }
+        }
+        ReadError::Damaged | ReadError::RedoFailed => {
+            ServiceError::Corrupt { reason: format!("page {}: {error}", request.page_id) }
+        }
+        error => convert_read_error(error, request.position, horizon),
+    }
+}
+
+pub(super) fn convert_read_error(
+    error: ReadError,
+    requested: Position,
+    horizon: Position,
+) -> ServiceError {
+    match error {
+        ReadError::NotYetReceived { received } => {
+            ServiceError::NotYetReceived { requested, received }
+        }
+        ReadError::TooOld { oldest_readable } if requested >= horizon => ServiceError::unavailable(
+            format!("this copy's history starts at position {oldest_readable}, after {requested}"),
+        ),
+        ReadError::TooOld { oldest_readable } => {
+            ServiceError::TooOld { requested, oldest_readable }
+        }
+        ReadError::ShardAbsent | ReadError::ShardLoading => {
+            ServiceError::unavailable("the worker has not loaded the shard")
+        }
+        ReadError::Damaged | ReadError::RedoFailed => {
+            ServiceError::Corrupt { reason: error.to_string() }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Carries a store's requests to the disk queue, and decides which disk errors are fatal.
+//!
+//! A failed read counts as damage, which is repaired. A write to a full disk is retried until
+//! there is room. Any other failed write, and any failed sync, stops the server.
+
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
+
+use surgepage_store::{IoKind, IoRequest, Store, StoreFile};
+
+use crate::host::Host;
+
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long one call may punch holes, and the pause after a pass over all files.
+const PUNCH_QUANTUM: Duration = Duration::from_millis(2);
+const PUNCH_PASS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A failed write or sync, after which the state of its file is unknown. The process must stop.
+#[derive(Debug)]
+pub struct DiskFailure {
+    /// The operation.
+    pub kind: IoKind,
+    /// Its file.
+    pub file: StoreFile,
+    /// The cause.
+    pub error: io::Error,
+}
+
+pub(crate) struct StoreIo<H> {
+    pub host: H,
+    worker_index: u16,
+    /// The writes that found the disk full. The store bounds its unfinished writes.
+    refused_writes: Vec<IoRequest>,
+    last_refusal: Option<Instant>,
+    /// The index in [`StoreFile::ALL`] and the offset at which punching continues.
+    punch_cursor: (usize, u64),
+    next_punch_time: Instant,
+    /// The first fatal error. The store never sees its request complete.
+    failure: Option<DiskFailure>,
+}
+
+impl<H: Host> StoreIo<H> {
+    pub fn new(host: H, worker_index: u16, now: Instant) -> Self {
+        Self {
+            host,
+            worker_index,
+            refused_writes: Vec::new(),
+            last_refusal: None,
+            punch_cursor: (0, 0),
+            next_punch_time: now,
+            failure: None,
+        }
+    }
+
+    pub fn has_refused_writes(&self) -> bool {
+        self.last_refusal.is_some()
+    }
+
+    /// Submits the store's new requests.
+    pub fn submit_requests(&mut self, store: &mut Store) {
+        self.queue_requests(store);
+        self.host.submit_io();
+    }
+
+    /// Queues the store's new requests, and gives it those that have finished. It submits nothing,
+    /// so it is cheap enough to follow every step.
+    pub fn exchange_requests(&mut self, store: &mut Store) {
+        self.queue_requests(store);
+        self.deliver_completions(store);
+    }
+
+    pub fn check_failure(&mut self) -> Result<(), DiskFailure> {
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn queue_requests(&mut self, store: &mut Store) {
+        while let Some(request) = store.poll_io() {
+            self.host.push_io(request);
+        }
+    }
+
+    /// Gives the store its finished requests. Returns whether there were any.
+    pub fn deliver_completions(&mut self, store: &mut Store) -> bool {
+        let mut has_delivered = false;
+        while let Some((request, result)) = self.host.take_io_completion() {
+            has_delivered = true;
+            match result {
+                Ok(()) => store.complete_io(request.tag, request.buffer, true),
+                Err(error) => self.handle_failure(store, request, error),
+            }
+        }
+        has_delivered
+    }
+
+    #[cold]
+    fn handle_failure(&mut self, store: &mut Store, request: IoRequest, error: io::Error) {
+        let (worker, file) = (self.worker_index, request.file.get_name());
+        match (request.kind, error.kind()) {
+            (IoKind::Read, _) => {
+                tracing::warn!(worker, file, request.offset, %error, "a disk read failed");
+                store.complete_io(request.tag, request.buffer, false);
+            }
+            (IoKind::Write, ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                if self.refused_writes.is_empty()
+                    && self.last_refusal.replace(self.host.read_clock()).is_none()
+                {
+                    tracing::error!(worker, file, %error, "writes wait until the disk has room");
+                }
+                self.refused_writes.push(request);
+            }
+            (kind, _) => {
+                self.failure.get_or_insert(DiskFailure { kind, file: request.file, error });
+            }
+        }
+    }
+
+    /// Returns some of the store's free space to the file system, so that any file can use it.
+    pub fn punch_free_ranges(&mut self, store: &Store, now: Instant) {
+        let deadline = self.host.read_clock() + PUNCH_QUANTUM;
+        while now >= self.next_punch_time && self.host.read_clock() < deadline {
+            let (file_index, offset) = self.punch_cursor;
+            let Some(&file) = StoreFile::ALL.get(file_index) else {
+                (self.punch_cursor, self.next_punch_time) = ((0, 0), now + PUNCH_PASS_INTERVAL);
+                return;
+            };
+            self.punch_cursor = (file_index + 1, 0);
+            if let Some(range) = store.find_free_range(file, offset) {
+                match self.host.punch_hole(file, range.clone()) {
+                    Ok(()) => self.punch_cursor = (file_index, range.end),
+                    Err(error) => tracing::warn!(?file, %error, "cannot free disk space"),
+                }
+            }
+        }
+    }
+
+    pub fn retry_refused_writes(&mut self, now: Instant) {
+        let Some(elapsed) = self.last_refusal.map(|time| now - time) else { return };
+        if self.refused_writes.is_empty() && elapsed > 2 * WRITE_RETRY_INTERVAL {
+            tracing::info!("the disk has room again");
+            self.last_refusal = None;
+        } else if elapsed > WRITE_RETRY_INTERVAL {
+            self.refused_writes.drain(..).for_each(|request| self.host.push_io(request));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Installs shards that the caller reconstructs from the archive.
+
+use std::ops::RangeInclusive;
+
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_store::{InstallError, Store};
+
+use super::step::{Progress, StepContext, TransferError};
+use crate::output::{Call, Outbox, PageHistories, PendingCall};
+
+pub(super) struct ArchiveLoad {
+    /// The unfinished shards. The first one is being installed.
+    shards: ShardSet,
+    range: RangeInclusive<Position>,
+    start_call: Option<PendingCall<()>>,
+    read_call: Option<PendingCall<PageHistories>>,
+    /// The rest of the current part, next page last.
+    histories: PageHistories,
+    /// The end of the current page's next interval, once its newest one is installed.
+    next_end: Option<Position>,
+}
+
+impl ArchiveLoad {
+    /// Starts to load the history in `range` of `shards`, which are loading.
+    pub fn start(shards: &[ShardId], range: RangeInclusive<Position>, outbox: &mut Outbox) -> Self {
+        let shards = ShardSet(shards.iter().copied().collect());
+        let call = Call::StartReconstruction { shards: shards.clone(), range: range.clone() };
+        Self {
+            shards,
+            range,
+            start_call: Some(outbox.start_call(call)),
+            read_call: None,
+            histories: PageHistories { pages: Vec::new(), next_page: Some(PageId::default()) },
+            next_end: None,
+        }
+    }
+
+    pub fn run_step(&mut self, context: &mut StepContext) -> Result<Progress, TransferError> {
+        let state = &mut *context.state;
+        let Some(&shard) = self.shards.0.first() else { return Ok(Progress::Finished) };
+        if let Some(call) = &self.start_call {
+            let Some(()) = call.take_result().transpose()? else { return Ok(Progress::Blocked) };
+            self.start_call = None;
+        } else if let Some(call) = &self.read_call {
+            let Some(histories) = call.take_result().transpose()? else {
+                return Ok(Progress::Blocked);
+            };
+            (self.histories, self.read_call) = (histories, None);
+            self.histories.pages.reverse();
+        } else if !self.histories.pages.is_empty() {
+            if !context.can_install_pages {
+                return Ok(Progress::Blocked);
+            }
+            self.install_interval(&mut state.store)?;
+        } else if let Some(first_page) = self.histories.next_page {
+            self.read_call =
+                Some(state.outbox.start_call(Call::ReadHistories { shard, first_page }));
+        } else {
+            state.store.finish_loading(shard, *self.range.start());
+            self.shards.0.remove(&shard);
+            self.histories.next_page = Some(PageId::default());
+        }
+        Ok(Progress::Advanced)
+    }
+
+    fn install_interval(&mut self, store: &mut Store) -> Result<(), InstallError> {
+        let (page_id, intervals) = self.histories.pages.last_mut().expect("the part has pages");
+        self.next_end = match (intervals.pop(), self.next_end) {
+            (Some(interval), None) => store.install_page(*page_id, *self.range.end(), &interval)?,
+            (Some(interval), Some(end)) => store.prepend_interval(*page_id, end, &interval)?,
+            (None, _) => None,
+        };
+        if self.next_end.is_none() {
+            self.histories.pages.pop();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,201 @@
+//! Copies pages and their retained history from one peer, with one request at a time.
+//!
+//! The newest interval of every page comes first. From then on the store can replay the shard's
+//! records, so a long history does not hold the applied position back.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_protocol::control::page_server::{ListPages, PageList};
+use surgepage_protocol::page_interval::{PageContent, PageInterval};
+use surgepage_protocol::shard::ShardId;
+use surgepage_protocol::{ServiceError, WorkerId};
+use surgepage_store::Store;
+
+use super::pacer::TransferPacer;
+use super::step::{Progress, StepContext, TransferError};
+use crate::output::{Call, IntervalId, PendingCall};
+use crate::state::SharedState;
+
+const PAGES_PER_REQUEST: usize = 32;
+
+type IntervalReplies = Vec<Result<PageInterval, ServiceError>>;
+
+enum Wait {
+    List(PendingCall<PageList>),
+    /// The pacer allows the next request for intervals at this time.
+    Pacer(Instant),
+    Intervals(Vec<IntervalId>, PendingCall<IntervalReplies>),
+}
+
+#[derive(Default)]
+pub(super) struct PageCopier {
+    peer: WorkerId,
+    /// Whether a page that is damaged on the peer is marked as damaged, instead of failing the copy.
+    copies_damage: bool,
+    /// The shards that lack newest intervals, each with the cursor of its next list if it has one.
+    unlisted_shards: VecDeque<(ShardId, Option<u32>)>,
+    /// The shards that lack only history.
+    backfilling_shards: Vec<ShardId>,
+    /// The pages whose newest intervals have not been requested.
+    listed_pages: VecDeque<PageId>,
+    /// The next interval of each copied page whose history is incomplete.
+    missing_intervals: Vec<IntervalId>,
+    /// The last reply's intervals that are not installed yet.
+    received_intervals: VecDeque<(IntervalId, PageInterval)>,
+    /// Whether the last request was for newest intervals.
+    is_copying_newest: bool,
+    /// The newest position before which the peer has turned out to retain nothing.
+    complete_from: Position,
+    wait: Option<Wait>,
+}
+
+impl PageCopier {
+    /// Creates a copier of `shards`, which are loading. It makes them readable at its end.
+    pub fn for_shards(peer: WorkerId, shards: &[ShardId], copies_damage: bool) -> Self {
+        let unlisted_shards = shards.iter().map(|&shard| (shard, Some(0))).collect();
+        Self { peer, copies_damage, unlisted_shards, ..Self::default() }
+    }
+
+    pub fn for_page(peer: WorkerId, page_id: PageId) -> Self {
+        Self { peer, listed_pages: [page_id].into(), ..Self::default() }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        if let Some(Wait::Pacer(time)) = self.wait { Some(time) } else { None }
+    }
+
+    pub fn run_step(
+        &mut self,
+        context: &mut StepContext,
+        pacer: &mut TransferPacer,
+    ) -> Result<Progress, TransferError> {
+        let (state, now) = (&mut *context.state, context.now);
+        // Requests name the epoch of the worker's records, which only a subscription tells.
+        if !state.log.is_lineage_current {
+            return Ok(Progress::Blocked);
+        }
+        match &mut self.wait {
+            Some(Wait::List(call)) => {
+                let Some(list) = call.take_result().transpose()? else {
+                    return Ok(Progress::Blocked);
+                };
+                self.complete_from = self.complete_from.max(list.oldest_readable);
+                self.listed_pages.extend(list.iter_pages());
+                (self.unlisted_shards[0].1, self.wait) = (list.next_cursor, None);
+            }
+            Some(Wait::Pacer(time)) if now < *time => return Ok(Progress::Blocked),
+            Some(Wait::Pacer(_)) => self.request_intervals(state),
+            Some(Wait::Intervals(ids, call)) => {
+                let Some(replies) = call.take_result().transpose()? else {
+                    return Ok(Progress::Blocked);
+                };
+                for (id, reply) in std::mem::take(ids).into_iter().zip(replies) {
+                    self.accept_reply(id, reply)?;
+                }
+                let sizes =
+                    self.received_intervals.iter().map(|(_, interval)| interval.get_record_bytes());
+                pacer.reserve_pages(sizes.sum::<usize>() / PAGE_SIZE, now);
+                self.wait = None;
+            }
+            None if self.received_intervals.is_empty() => {
+                return Ok(self.plan_next_request(state, pacer, now));
+            }
+            None if context.can_install_pages => self.install_interval(&mut state.store)?,
+            None => return Ok(Progress::Blocked),
+        }
+        Ok(Progress::Advanced)
+    }
+
+    fn plan_next_request(
+        &mut self,
+        state: &mut SharedState,
+        pacer: &mut TransferPacer,
+        now: Instant,
+    ) -> Progress {
+        let mut reserve_pages = |count: usize| {
+            Some(Wait::Pacer(pacer.reserve_pages(count.min(PAGES_PER_REQUEST), now)))
+        };
+        if !self.listed_pages.is_empty() {
+            self.wait = reserve_pages(self.listed_pages.len());
+        } else if let Some(&(shard, Some(cursor))) = self.unlisted_shards.front() {
+            let (position, epoch) = (state.get_received_position(), state.log.lineage.get_epoch());
+            let request = ListPages { shard, position, epoch, cursor };
+            self.wait = Some(Wait::List(
+                state.outbox.start_call(Call::ListPages { peer: self.peer, request }),
+            ));
+        } else if let Some((shard, _)) = self.unlisted_shards.pop_front() {
+            state.store.start_backfill(shard);
+            self.backfilling_shards.push(shard);
+        } else if !self.missing_intervals.is_empty() {
+            self.wait = reserve_pages(self.missing_intervals.len());
+        } else if let Some(shard) = self.backfilling_shards.pop() {
+            state.store.finish_loading(shard, self.complete_from);
+        } else {
+            return Progress::Finished;
+        }
+        Progress::Advanced
+    }
+
+    /// A newest interval ends at the worker's own received position, which is never older than the
+    /// shard's first record here.
+    fn request_intervals(&mut self, state: &mut SharedState) {
+        self.is_copying_newest = !self.listed_pages.is_empty();
+        let ids = if self.is_copying_newest {
+            let end = state.get_received_position();
+            let page_ids =
+                self.listed_pages.drain(..self.listed_pages.len().min(PAGES_PER_REQUEST));
+            page_ids.map(|page_id| IntervalId { page_id, end }).collect()
+        } else {
+            self.missing_intervals
+                .split_off(self.missing_intervals.len().saturating_sub(PAGES_PER_REQUEST))
+        };
+        let call = Call::CopyIntervals {
+            peer: self.peer,
+            ids: ids.clone(),
+            epoch: state.log.lineage.get_epoch(),
+        };
+        self.wait = Some(Wait::Intervals(ids, state.outbox.start_call(call)));
+    }
+
+    fn accept_reply(
+        &mut self,
+        id: IntervalId,
+        reply: Result<PageInterval, ServiceError>,
+    ) -> Result<(), TransferError> {
+        match reply {
+            Ok(interval) => {
+                if interval.is_oldest {
+                    self.complete_from = self.complete_from.max(interval.start);
+                }
+                self.received_intervals.push_back((id, interval));
+            }
+            Err(ServiceError::TooOld { .. }) if !self.is_copying_newest => {
+                self.complete_from = self.complete_from.max(id.end + 1)
+            }
+            Err(ServiceError::Corrupt { .. }) => {
+                tracing::error!(page_id = %id.page_id, position = %id.end, "the peer's copy of a page is damaged");
+                if !self.copies_damage {
+                    return Err(TransferError::DamagedPage(id.page_id));
+                }
+                if self.is_copying_newest {
+                    let marker = PageInterval::new(id.end, false, PageContent::Damaged);
+                    self.received_intervals.push_back((id, marker));
+                }
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    fn install_interval(&mut self, store: &mut Store) -> Result<(), TransferError> {
+        let install =
+            if self.is_copying_newest { Store::install_page } else { Store::prepend_interval };
+        if let Some((IntervalId { page_id, end }, interval)) = self.received_intervals.pop_front() {
+            let previous_end = install(store, page_id, end, &interval)?;
+            self.missing_intervals.extend(previous_end.map(|end| IntervalId { page_id, end }));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,361 @@
+//! Makes a worker's shards match the shard map: a new or wiped store, and every later move.
+//!
+//! The store indexes a shard's records from the start of its load, so a page may come from any
+//! later position. Shards are copied in batches of a fraction of a second, because the records of a
+//! loading shard cannot be replayed and so hold the worker's applied position back.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use surgepage_format::Position;
+use surgepage_protocol::WorkerId;
+use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::control::page_server::{ListPages, PageList};
+use surgepage_protocol::control::statistics::LatencyHistogram;
+use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::shard::ShardId;
+use surgepage_store::ShardState;
+
+use super::archive_load::ArchiveLoad;
+use super::batch::{BatchCopy, COPIERS_PER_BATCH};
+use super::pacer::TransferPacer;
+use super::step::{Progress, StepContext, TransferError};
+use crate::commits::CommitTicket;
+use crate::output::{Call, Output, PendingCall};
+use crate::readiness::Readiness;
+use crate::state::SharedState;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// How long one step may drop shards, and the pause in which the subscription then recovers.
+const DROP_QUANTUM: Duration = Duration::from_micros(500);
+const DROP_INTERVAL: Duration = Duration::from_millis(50);
+
+enum Phase {
+    /// The store has exactly the assigned shards.
+    Idle,
+    /// Waits for `next_plan_time` to compare the store with the map.
+    Planning,
+    AskingLeader(PendingCall<Box<ReplicaStatus>>),
+    /// Checks that a peer can answer at the saved position, before the store is changed.
+    CheckingPeer(WorkerId, PendingCall<PageList>),
+    CopyingFromPeer(BatchCopy),
+    CheckingArchive(PendingCall<Position>),
+    LoadingFromArchive(ArchiveLoad),
+    /// Makes shards readable that are empty at the start of the log.
+    CreatingEmptyShards,
+    /// Waits until the finished shards are durable.
+    Committing(CommitTicket),
+}
+
+pub(crate) struct ShardLoader {
+    phase: Phase,
+    /// The shards of the current load.
+    shards: Vec<ShardId>,
+    /// The leader's status before the current load.
+    leader: Box<ReplicaStatus>,
+    next_plan_time: Instant,
+    retry_delay: Duration,
+    batch_shard_count: usize,
+    pacer: TransferPacer,
+    random: fastrand::Rng,
+    /// The peers that have failed their checks since the last retry or new map.
+    failed_peers: BTreeSet<WorkerId>,
+    /// Since when no peer has provided the missing shards.
+    peer_outage_start: Option<Instant>,
+    /// The peers' shards that have a damaged page.
+    damaged_copies: BTreeSet<(ShardId, WorkerId)>,
+    /// Since when shards are missing, and how many were at that time.
+    shortfall: Option<(Instant, u32)>,
+    /// Why the last load from the archive failed, while shards are missing.
+    pub archive_failure: Option<String>,
+}
+
+impl ShardLoader {
+    pub fn new(state: &mut SharedState, random: fastrand::Rng, now: Instant) -> Self {
+        Self {
+            // A load that a crash interrupted starts over.
+            phase: end_load(state),
+            shards: Vec::new(),
+            leader: Box::default(),
+            next_plan_time: now,
+            retry_delay: MIN_RETRY_DELAY,
+            batch_shard_count: COPIERS_PER_BATCH,
+            pacer: TransferPacer::new(now),
+            random,
+            failed_peers: BTreeSet::new(),
+            peer_outage_start: None,
+            damaged_copies: BTreeSet::new(),
+            shortfall: None,
+            archive_failure: None,
+        }
+    }
+
+    pub fn handle_new_map(&mut self) {
+        self.failed_peers.clear();
+        if matches!(self.phase, Phase::Idle) {
+            self.phase = Phase::Planning;
+        }
+    }
+
+    /// Empties a store that can never catch up, and fills it again.
+    pub fn discard_stale_shards(&mut self, state: &mut SharedState) {
+        let received = state.get_received_position();
+        tracing::warn!(worker = state.id.index, %received, "the log is trimmed past the store, which will be rebuilt");
+        state.store.drop_shards(state.store.list_shards().0);
+        state.assignment.record_durable_shards(&state.store);
+        state.log.invalidate_subscriptions();
+        if state.readiness != Readiness::Stopping {
+            state.readiness = Readiness::CatchingUp;
+        }
+        self.finish_load(state);
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        match &self.phase {
+            Phase::Planning => Some(self.next_plan_time),
+            Phase::CopyingFromPeer(batch) => batch.get_deadline(),
+            _ => None,
+        }
+    }
+
+    /// Returns whether there was work. `own_latency` is the total read latency of this worker.
+    #[inline]
+    pub fn run_step(&mut self, context: &mut StepContext, own_latency: &LatencyHistogram) -> bool {
+        if matches!(self.phase, Phase::Idle) {
+            return false;
+        }
+        let result = match self.advance_phase(context, own_latency) {
+            Ok(Progress::Blocked) => return false,
+            Ok(Progress::Advanced) => return true,
+            result => result,
+        };
+        if let Phase::CopyingFromPeer(batch) = &self.phase {
+            self.batch_shard_count = batch.compute_next_shard_count(context.now);
+        }
+        if let Err(error) = result {
+            self.record_failure(&error, context);
+        }
+        self.finish_load(context.state);
+        true
+    }
+
+    fn advance_phase(
+        &mut self,
+        context: &mut StepContext,
+        own_latency: &LatencyHistogram,
+    ) -> Result<Progress, TransferError> {
+        let (state, now) = (&mut *context.state, context.now);
+        self.phase = match &mut self.phase {
+            Phase::Planning if now >= self.next_plan_time => self.plan_next_change(context),
+            Phase::AskingLeader(call) => {
+                let Some(result) = call.take_result() else { return Ok(Progress::Blocked) };
+                self.leader = result?;
+                self.choose_source(state, now)?
+            }
+            Phase::CheckingPeer(peer, call) => match call.take_result() {
+                None => return Ok(Progress::Blocked),
+                Some(Err(error)) => {
+                    tracing::info!(%peer, %error, "a peer cannot provide shards");
+                    self.failed_peers.insert(*peer);
+                    Phase::Planning
+                }
+                Some(Ok(_)) => {
+                    self.peer_outage_start = None;
+                    start_load(state, &self.shards, self.leader.saved, self.leader.horizon, false);
+                    // Without an archive the page is lost, and must not cost its shard the second copy.
+                    let copies_damage = state.config.archive.is_none();
+                    Phase::CopyingFromPeer(BatchCopy::new(*peer, &self.shards, copies_damage, now))
+                }
+            },
+            Phase::CopyingFromPeer(batch) => {
+                return batch.run_step(context, &mut self.pacer, own_latency);
+            }
+            Phase::CheckingArchive(call) => {
+                let Some(archive_end) = call.take_result() else { return Ok(Progress::Blocked) };
+                // An empty store replays its history from the log, so it need not wait for the archive.
+                let (horizon, shard_count) = (self.leader.horizon, self.shards.len());
+                let position =
+                    start_load(state, &self.shards, horizon.min(archive_end?), horizon, true);
+                tracing::info!(worker = state.id.index, shard_count, %position, "loading from the archive");
+                let range = horizon.min(position)..=position;
+                Phase::LoadingFromArchive(ArchiveLoad::start(
+                    &self.shards,
+                    range,
+                    &mut state.outbox,
+                ))
+            }
+            Phase::LoadingFromArchive(load) => return load.run_step(context),
+            Phase::CreatingEmptyShards => {
+                let Some(shard) = self.shards.pop() else { return Ok(Progress::Finished) };
+                state.store.finish_loading(shard, state.config.start_position);
+                Phase::CreatingEmptyShards
+            }
+            Phase::Committing(ticket) if state.commits.has_finished(*ticket) => {
+                state.assignment.record_durable_shards(&state.store);
+                Phase::Planning
+            }
+            Phase::Idle | Phase::Planning | Phase::Committing(_) => return Ok(Progress::Blocked),
+        };
+        Ok(Progress::Advanced)
+    }
+
+    /// Drops unassigned shards, or else prepares to load missing ones.
+    fn plan_next_change(
+        &mut self,
+        StepContext { state, host, now, .. }: &mut StepContext,
+    ) -> Phase {
+        let assignment = &mut state.assignment;
+        let unassigned_shards = &state.store.list_shards().0 - &assignment.shards.held;
+        if assignment.shards.map.version > 0 && !unassigned_shards.is_empty() {
+            let mut deadline = None;
+            let timely_shards = unassigned_shards.into_iter().take_while(|_| {
+                let time = host.read_clock();
+                time < *deadline.get_or_insert(time + DROP_QUANTUM)
+            });
+            state.store.drop_shards(
+                timely_shards.inspect(|shard| assignment.remove_durable_shard(*shard)),
+            );
+            state.log.invalidate_subscriptions();
+            pause_log_if_empty(state);
+            self.next_plan_time = *now + DROP_INTERVAL;
+            return Phase::Planning;
+        }
+        if assignment.loading_count > 0 {
+            self.shortfall.get_or_insert((*now, assignment.loading_count));
+            return Phase::AskingLeader(state.outbox.start_call(Call::GetLeaderStatus));
+        }
+        if let Some((start, shard_count)) = self.shortfall.take() {
+            tracing::info!(worker = state.id.index, shard_count, elapsed = ?*now - start, "loaded shards");
+        }
+        (self.peer_outage_start, self.archive_failure, self.retry_delay) =
+            (None, None, MIN_RETRY_DELAY);
+        self.failed_peers.clear();
+        self.damaged_copies.clear();
+        Phase::Idle
+    }
+
+    fn choose_source(
+        &mut self,
+        state: &mut SharedState,
+        now: Instant,
+    ) -> Result<Phase, TransferError> {
+        let (assigned, leader) = (&state.assignment.shards, &self.leader);
+        self.shards = Vec::from_iter(&assigned.held - &state.store.list_shards().0);
+        if self.shards.is_empty() {
+            return Ok(Phase::Planning);
+        }
+        // The order is random, so that a shard that cannot be copied does not block the others.
+        self.random.shuffle(&mut self.shards);
+        let log_start = state.config.start_position;
+        let can_replay_whole_log = leader.trimmed.max(state.get_received_position()) <= log_start;
+        // A new store of a new cluster replays the log, which needs no peer to be ready.
+        let is_new_cluster = can_replay_whole_log && leader.horizon <= log_start;
+        let find_peer = |shard: &ShardId| {
+            assigned.list_peers(*shard, state.id).find(|peer| {
+                !self.failed_peers.contains(peer) && !self.damaged_copies.contains(&(*shard, *peer))
+            })
+        };
+        if let Some(peer) = self.shards.iter().find_map(find_peer).filter(|_| !is_new_cluster) {
+            self.shards.retain(|shard| find_peer(shard) == Some(peer));
+            self.shards.truncate(self.batch_shard_count);
+            let request = ListPages {
+                shard: self.shards[0],
+                position: leader.saved,
+                epoch: ANY_EPOCH,
+                cursor: u32::MAX,
+            };
+            return Ok(Phase::CheckingPeer(
+                peer,
+                state.outbox.start_call(Call::ListPages { peer, request }),
+            ));
+        }
+        if state.config.archive.is_none() {
+            if !can_replay_whole_log {
+                return Err(TransferError::NoSource);
+            }
+            start_load(state, &self.shards, log_start, log_start, true);
+            return Ok(Phase::CreatingEmptyShards);
+        }
+        // A load from the archive holds back the applied position of the store's other shards for much
+        // longer than a copy does. So a store that has shards first waits for its peers to return.
+        if !is_new_cluster
+            && now - *self.peer_outage_start.get_or_insert(now) < state.config.rereplication_timeout
+            && state.assignment.get_ready_count() > 0
+        {
+            return Err(TransferError::NoPeer);
+        }
+        Ok(Phase::CheckingArchive(state.outbox.start_call(Call::FindArchiveEnd)))
+    }
+
+    fn record_failure(
+        &mut self,
+        error: &TransferError,
+        StepContext { state, now, .. }: &StepContext,
+    ) {
+        tracing::warn!(worker = state.id.index, %error, "cannot load shards yet");
+        match (&self.phase, error) {
+            (Phase::CopyingFromPeer(batch), TransferError::DamagedPage(page_id)) => {
+                let shard = ShardId::for_page(*page_id, state.config.shard_count);
+                self.damaged_copies.insert((shard, batch.peer));
+            }
+            (Phase::CheckingArchive(_) | Phase::LoadingFromArchive(_), _) => {
+                self.archive_failure = Some(error.to_string())
+            }
+            _ => {}
+        }
+        self.failed_peers.clear();
+        self.next_plan_time = *now + self.retry_delay;
+        self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
+    }
+
+    fn finish_load(&mut self, state: &mut SharedState) {
+        if matches!(self.phase, Phase::LoadingFromArchive(_)) {
+            state.outbox.push_output(Output::EndReconstruction);
+        }
+        self.phase = end_load(state);
+    }
+}
+
+/// Adds `shards` to the store, and returns the position from which it indexes their records.
+/// Images from that position can be installed until [`end_load`].
+///
+/// A store without shards first skips to `empty_store_position`. With `is_paused`, such a store
+/// stays there during the load, and then gets its shards' history from the log.
+fn start_load(
+    state: &mut SharedState,
+    shards: &[ShardId],
+    empty_store_position: Position,
+    horizon: Position,
+    is_paused: bool,
+) -> Position {
+    if state.store.list_shards().0.is_empty() {
+        state.store.skip_to_position(empty_store_position, horizon);
+        state.log.is_paused = is_paused;
+        state.log.is_lineage_current = false;
+    }
+    state.store.add_shards(shards.iter().copied());
+    state.log.invalidate_subscriptions();
+    state.log.max_horizon = state.get_received_position();
+    state.log.max_horizon
+}
+
+/// Drops the unfinished shards, whose records would hold the applied position back, and starts to
+/// make the finished ones durable.
+fn end_load(state: &mut SharedState) -> Phase {
+    let mut shards = state.store.list_shards().0;
+    shards.retain(|shard| !matches!(state.store.get_shard_state(*shard), ShardState::Ready { .. }));
+    if !shards.is_empty() {
+        state.store.drop_shards(shards);
+        state.log.invalidate_subscriptions();
+    }
+    state.log.max_horizon = Position::MAX;
+    pause_log_if_empty(state);
+    Phase::Committing(state.commits.request_commit())
+}
+
+/// A store without shards keeps its position, from which the next load may start.
+fn pause_log_if_empty(state: &mut SharedState) {
+    state.log.is_paused = state.store.list_shards().0.is_empty();
+}

@@ -1,0 +1,85 @@
+//! Replaces pages that failed their checksums with another copy's, history included.
+//!
+//! A page that cannot be repaired now is reported again by its next read or scrub.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use surgepage_format::PageId;
+use surgepage_protocol::WorkerId;
+use surgepage_protocol::shard::ShardId;
+
+use super::copy::PageCopier;
+use super::pacer::TransferPacer;
+use super::step::{Progress, StepContext};
+
+/// The pause after a page that no peer provided.
+const FAILURE_PAUSE: Duration = Duration::from_millis(200);
+
+pub(crate) struct PageRepairer {
+    /// The current page, and its copy from the first of `peers`.
+    repair: Option<(PageId, PageCopier)>,
+    /// The peers that have not failed for the current page.
+    peers: VecDeque<WorkerId>,
+    pacer: TransferPacer,
+    next_repair_time: Instant,
+    pub repaired_count: u64,
+}
+
+impl PageRepairer {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            repair: None,
+            peers: VecDeque::new(),
+            pacer: TransferPacer::new(now),
+            next_repair_time: now,
+            repaired_count: 0,
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.repair.as_ref()?.1.get_deadline()
+    }
+
+    /// Returns whether there was work.
+    pub fn run_step(&mut self, context: &mut StepContext) -> bool {
+        let Some((page_id, copier)) = &mut self.repair else { return self.start_repair(context) };
+        let (page_id, peer) = (*page_id, self.peers[0]);
+        match copier.run_step(context, &mut self.pacer) {
+            Ok(Progress::Blocked) => return false,
+            Ok(Progress::Advanced) => {}
+            Ok(Progress::Finished) => {
+                tracing::warn!(%page_id, %peer, "repaired a page that failed its checksum");
+                self.repaired_count += 1;
+                self.repair = None;
+            }
+            Err(error) => {
+                tracing::warn!(%page_id, %peer, %error, "cannot copy a page");
+                self.peers.pop_front();
+                self.start_copy(page_id, context.now);
+            }
+        }
+        true
+    }
+
+    fn start_repair(&mut self, StepContext { state, now, .. }: &mut StepContext) -> bool {
+        let shards = &state.assignment.shards;
+        if *now < self.next_repair_time || shards.map.version == 0 {
+            return false;
+        }
+        let Some(page_id) = state.store.poll_damaged_page() else { return false };
+        let shard = ShardId::for_page(page_id, state.config.shard_count);
+        self.peers = shards.list_peers(shard, state.id).collect();
+        self.start_copy(page_id, *now);
+        true
+    }
+
+    fn start_copy(&mut self, page_id: PageId, now: Instant) {
+        self.repair =
+            self.peers.front().map(|&peer| (page_id, PageCopier::for_page(peer, page_id)));
+        if self.repair.is_none() {
+            tracing::error!(%page_id, "a page failed its checksum, and no other copy provides it");
+            self.next_repair_time = now + FAILURE_PAUSE;
+        }
+    }
+}

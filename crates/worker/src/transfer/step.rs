@@ -1,0 +1,44 @@
+//! The input and the outcome of one bounded step of a transfer.
+
+use std::time::Instant;
+
+use surgepage_format::PageId;
+use surgepage_protocol::ServiceError;
+use surgepage_store::InstallError;
+
+use crate::host::Host;
+use crate::output::CallError;
+use crate::state::SharedState;
+
+pub(crate) struct StepContext<'a> {
+    pub state: &'a mut SharedState,
+    pub host: &'a dyn Host,
+    /// Whether the disk keeps up. Waiting for it paces the transfer.
+    pub can_install_pages: bool,
+    pub now: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Progress {
+    /// Nothing can be done until a reply, a disk completion or a deadline.
+    Blocked,
+    Advanced,
+    Finished,
+}
+
+/// A failed attempt to copy pages. It is retried.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum TransferError {
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error(transparent)]
+    Refused(#[from] ServiceError),
+    #[error(transparent)]
+    Install(#[from] InstallError),
+    #[error("the peer's copy of page {0} is damaged")]
+    DamagedPage(PageId),
+    #[error("no other copy answers; the archive is used after rereplication_timeout")]
+    NoPeer,
+    #[error("no other copy answers, and the log no longer starts at start_position")]
+    NoSource,
+}

@@ -1,0 +1,131 @@
+//! What a worker says about itself: progress reports, its status and its problems.
+
+use std::time::Instant;
+
+use surgepage_format::Position;
+use surgepage_protocol::control::page_server::WorkerStatus;
+use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::control::progress::ReportProgress;
+use surgepage_store::Store;
+
+use super::Worker;
+use crate::host::Host;
+use crate::readiness::Readiness;
+
+impl<H: Host> Worker<H> {
+    /// Returns the store, for its positions and measurements.
+    pub fn get_store(&self) -> &Store {
+        &self.state.store
+    }
+
+    /// Returns when the last step of indexing started.
+    pub fn get_last_frame_time(&self) -> Instant {
+        self.state.log.last_frame_time
+    }
+
+    pub(super) fn build_report(&mut self) -> ReportProgress {
+        let state = &self.state;
+        self.replay.update_sample(state, &self.reads, &self.io);
+        let positions = state.store.get_positions();
+        ReportProgress {
+            worker: state.id,
+            is_serving: state.is_serving(),
+            received: positions.received,
+            checkpointed: positions.checkpointed,
+            applied: positions.applied,
+            limits: self.replay.compute_limits(),
+            scarce_resource: self.replay.get_sample().find_scarce_resource(state.is_serving()),
+            shard_map_version: state.assignment.shards.map.version,
+            loading_shard_count: state.assignment.loading_count,
+            oldest_readable: self.get_oldest_readable(),
+            saved: state.log.saved,
+            epoch: state.log.lineage.get_epoch(),
+            is_diverged: state.readiness == Readiness::Diverged,
+            superseded_address: None,
+        }
+    }
+
+    fn get_oldest_readable(&self) -> Position {
+        self.state.store.get_positions().horizon.max(self.state.assignment.complete_from)
+    }
+
+    /// Returns the status, without the fields that describe the process or the thread.
+    pub fn get_status(&self) -> WorkerStatus {
+        let state = &self.state;
+        let (positions, usage) = (state.store.get_positions(), state.store.get_usage());
+        let (counters, disk) = (state.store.get_counters(), self.io.host.get_disk_counters());
+        WorkerStatus {
+            incarnation: None,
+            is_serving: state.is_serving(),
+            // The leader does not track a worker without shards, which cannot be behind.
+            is_in_sync: state.log.progress.is_in_sync
+                || (state.is_serving() && state.assignment.shards.held.is_empty()),
+            ready_shard_count: state.assignment.get_ready_count(),
+            loading_shard_count: state.assignment.loading_count,
+            // A store without shards skips ahead, which is not lag.
+            received: if state.assignment.get_ready_count() == 0 {
+                positions.checkpointed
+            } else {
+                positions.received
+            },
+            received_origin: state.find_received_origin(),
+            checkpointed: positions.checkpointed,
+            applied: positions.applied,
+            oldest_readable: self.get_oldest_readable(),
+            stored_page_count: usage.stored_page_count,
+            replay_budget: self.replay.get_plan().cpu_share,
+            pages_served: self.reads.get_counters().pages_served,
+            images_written: counters.images_written,
+            disk_read_bytes: disk.read_bytes,
+            disk_written_bytes: disk.written_bytes,
+            disk_read_count: disk.read_count,
+            disk_write_count: disk.write_count,
+            is_disk_full: self.is_disk_full(),
+            busy_seconds: self.replay.get_busy_time().as_secs_f64(),
+            polling_seconds: 0.0,
+            cache_miss_reads: counters.cache_miss_reads,
+            pending_page_count: usage.pending_page_count,
+            disk_bytes: usage.disk_bytes,
+            standby_log_bytes: self.follower.standby_bytes,
+            records_indexed: counters.records_indexed,
+            requests_refused: self.reads.get_counters().requests_refused,
+            index_bytes: usage.index_bytes,
+            cached_page_count: usage.cached_page_count,
+            checksum_failures: counters.checksum_failures,
+            redo_failures: counters.redo_failures,
+            pages_scrubbed: self.scrubber.scrubbed_count,
+            reads: self.reads.get_counters().statistics,
+            replay: self.replay.get_statistics(),
+            pages_repaired: self.repairer.repaired_count,
+            problems: self.list_problems(),
+        }
+    }
+
+    /// Returns whether the worker has stopped adding data, or has writes that the disk refused.
+    fn is_disk_full(&self) -> bool {
+        self.state.disk_space.budget.is_exhausted() || self.io.has_refused_writes()
+    }
+
+    fn list_problems(&self) -> Vec<Problem> {
+        let mut problems = Vec::new();
+        if self.state.readiness == Readiness::Diverged {
+            let cause = "its records are not part of this log; restart it on an empty directory";
+            problems.push(Problem::new("store_diverged", Impact::Diverged, cause));
+        }
+        if let Some(reason) = &self.state.assignment.rebuild_reason {
+            let cause = format!("its store must be rebuilt from a peer or the archive: {reason}");
+            problems.push(Problem::new("store_corrupt", Impact::NodeUnavailable, cause));
+        }
+        if let Some(cause) = &self.loader.archive_failure {
+            problems.push(Problem::new("rebuild_failing", Impact::Degraded, cause));
+        }
+        if self.is_disk_full() {
+            let cause = format!(
+                "the disk of {} is full; free space, shorten `history` or add page servers",
+                self.data_directory.display()
+            );
+            problems.push(Problem::new("page_disk_full", Impact::NodeUnavailable, cause));
+        }
+        problems
+    }
+}
