@@ -106,7 +106,7 @@ async fn lagging_worker_reports_its_pressure_ahead_of_the_next_page() {
     let frame = connection.reader.read_frame().await.unwrap();
     assert_eq!(frame.parse_json(), Ok(WorkerLoad { pressure: 0 }));
 
-    scenario.append_records(MAX_APPLY_LAG_BYTES * 65 / 100).await;
+    scenario.append_records(MAX_APPLY_LAG_BYTES * 88 / 100).await;
     let load: WorkerLoad = wait_until("the pressure is reported", async || {
         scenario.send_request(&connection, FrameKind::GetPages, 0, 1);
         let frame = connection.reader.read_frame().await.unwrap();
