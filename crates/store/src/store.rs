@@ -297,6 +297,12 @@ impl Store {
             | self.maintenance.run_step(&mut self.pages, &mut self.replay)
     }
 
+    /// Has maintenance free a journal that is much longer than the catalog. Otherwise only new
+    /// records advance the checkpoint, and a full disk admits none.
+    pub fn shorten_journal(&mut self) {
+        self.maintenance.checkpointer.request_cycle(&self.pages);
+    }
+
     /// Sets whether pending records may leave memory without being replayed, which is the default.
     /// Each spill costs the reads of its page one more disk read, beside that of the image.
     pub fn allow_spilling(&mut self, allows_spilling: bool) {

@@ -112,14 +112,19 @@ impl Checkpointer {
         true
     }
 
+    /// See [`crate::Store::shorten_journal`].
+    pub fn request_cycle(&mut self, pages: &Pages) {
+        let (journal, catalog_bytes) =
+            (&pages.storage.journal, estimate_catalog_bytes(&pages.catalog));
+        let min_journal_bytes = 4 * catalog_bytes + 2 * journal.space.segment_bytes;
+        if journal.get_end_address() - journal.start.address > min_journal_bytes {
+            self.due_bytes = self.due_bytes.max(catalog_bytes as f64);
+        }
+    }
+
     /// Returns the bytes that the sweep writes for each other byte of the journal.
     fn compute_pace(&self, catalog: &Catalog) -> f64 {
-        let catalog_bytes = (catalog.table.get_stripe_count() as usize * BYTES_PER_STRIPE
-            + catalog.table.get_active_count() * BYTES_PER_ACTIVE_PAGE
-            + (catalog.file_sizes.get_change_count() + catalog.shard_states.len())
-                * BYTES_PER_SIZE_CHANGE) as u64
-            + catalog.totals.heap_bytes / 2
-            + 4 * MIN_BYTES_PER_STEP;
+        let catalog_bytes = estimate_catalog_bytes(catalog);
         let cycle_bytes = (CYCLE_BYTES_PER_CATALOG_BYTE * catalog_bytes)
             .max(CYCLE_BYTES_PER_BUFFERED_BYTE * catalog.buffers.get_used_bytes() as u64)
             .max(self.min_cycle_bytes)
@@ -136,6 +141,16 @@ impl Checkpointer {
             self.marks.push_back((self.point, pages.storage.journal.end));
         }
     }
+}
+
+/// Returns about how much journal one cycle writes.
+fn estimate_catalog_bytes(catalog: &Catalog) -> u64 {
+    (catalog.table.get_stripe_count() as usize * BYTES_PER_STRIPE
+        + catalog.table.get_active_count() * BYTES_PER_ACTIVE_PAGE
+        + (catalog.file_sizes.get_change_count() + catalog.shard_states.len())
+            * BYTES_PER_SIZE_CHANGE) as u64
+        + catalog.totals.heap_bytes / 2
+        + 4 * MIN_BYTES_PER_STEP
 }
 
 fn copy_shard_states(pages: &mut Pages, first_index: u32) -> Item {

@@ -24,7 +24,7 @@ const TRUNCATED_STRIPES_PER_STEP: usize = 4;
 pub(crate) struct Maintenance {
     pub memory_limit: MemoryLimit,
     pub evictor: Evictor,
-    checkpointer: Checkpointer,
+    pub checkpointer: Checkpointer,
     size_expiry: SizeExpiry,
     /// A truncation, and the block from which it has removed every page.
     truncation_progress: Option<((Position, PageId), u32)>,
