@@ -11,7 +11,7 @@ use surgepage_format::Position;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::discovery::GetLogView;
-use surgepage_protocol::control::log::GetSavedPosition;
+use surgepage_protocol::control::log::{GetSavedPosition, ShardMapUpdate};
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
@@ -156,6 +156,24 @@ impl Client {
         let router = &self.shared.router;
         self.call_with_discovery(|| retry_until_timeout(self.timeout, || router.fetch_shard_map()))
             .await
+    }
+
+    /// Like [`Self::get_shard_map`], but fetches only the changes since `base` if it is recent.
+    /// Returns `None` if there are none.
+    pub async fn update_shard_map(&self, base: &ShardMap) -> Result<Option<ShardMap>, ClientError> {
+        if base.version == 0 {
+            return self.get_shard_map().await.map(Some);
+        }
+        let fetch_update = || self.shared.router.fetch_update(base.get_id());
+        match self.call_with_discovery(|| retry_until_timeout(self.timeout, fetch_update)).await? {
+            ShardMapUpdate::Whole(map) => Ok((map.get_id() != base.get_id()).then_some(map)),
+            ShardMapUpdate::Delta { delta } if delta.target == delta.base => Ok(None),
+            ShardMapUpdate::Delta { delta } => {
+                let map = base.apply_delta(&delta).map_err(ServiceError::from)?;
+                self.shared.router.install_map(&map).await?;
+                Ok(Some(map))
+            }
+        }
     }
 
     /// Sends `request` to the log leader. It follows leader changes and repeats the request after

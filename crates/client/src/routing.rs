@@ -11,8 +11,12 @@ use smallvec::SmallVec;
 use surgepage_format::PageId;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
-use surgepage_protocol::control::log::{GetShardMap, GetShardMapVersion};
-use surgepage_protocol::shard::{ShardId, ShardMap, hash_stripe};
+use surgepage_protocol::control::log::{
+    GetShardMap, GetShardMapUpdate, GetShardMapVersion, ShardMapUpdate,
+};
+use surgepage_protocol::shard::{
+    ServerEntry, ShardId, ShardMap, ShardMapDelta, ShardMapId, hash_stripe,
+};
 use surgepage_protocol::{ServerId, ServiceError, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
 use tokio::sync::watch;
@@ -32,8 +36,12 @@ const MAX_PRECONNECTED_WORKERS: usize = 256;
 /// The reads that stay with a worker under pressure carry the news of its recovery.
 const MAX_MOVED_PERCENT: u8 = 80;
 
+/// Building routes lets reads run after this many shards.
+const SHARDS_PER_STEP: usize = 4096;
+
 /// One worker of a page server. It keeps its connection and health across shard map versions.
 pub(crate) struct Worker {
+    pub id: WorkerId,
     pub channel: Arc<Channel>,
     /// Reads try a suspect worker last, until it returns a page again.
     is_suspect: AtomicBool,
@@ -57,6 +65,8 @@ impl Worker {
 /// The serving copies of a shard. Every client prefers the first, so that the copies' caches hold
 /// different pages.
 pub(crate) type CopySet = SmallVec<[Arc<Worker>; 2]>;
+
+type WorkerIds = SmallVec<[WorkerId; 2]>;
 
 /// Returns `copy_set` in order of preference for `page_id`.
 ///
@@ -96,20 +106,44 @@ pub(crate) struct Routes {
 }
 
 impl Routes {
-    fn build(map: &ShardMap, workers: &BTreeMap<WorkerId, Arc<Worker>>) -> Self {
-        let mut copy_sets = Vec::new();
-        let mut known_indexes = HashMap::new();
-        let copy_set_indexes = map.shards.iter().map(|copies| {
-            *known_indexes.entry(&copies.serving).or_insert_with(|| {
-                let copy_set = copies.serving.iter().filter_map(|id| workers.get(id).cloned());
-                copy_sets.push(copy_set.collect());
-                (copy_sets.len() - 1) as u16
-            })
-        });
-        let copy_set_indexes = copy_set_indexes.collect();
-        let serving_ids = known_indexes.into_keys().flatten();
-        let workers = serving_ids.filter_map(|id| Some((*id, workers.get(id)?.clone()))).collect();
-        Self { version: map.version, epoch: map.epoch, workers, copy_sets, copy_set_indexes }
+    async fn build(
+        ShardMapId { version, epoch }: ShardMapId,
+        serving_lists: Vec<WorkerIds>,
+        known_workers: &BTreeMap<WorkerId, Arc<Worker>>,
+    ) -> Self {
+        let (mut copy_sets, mut copy_set_indexes) = (Vec::new(), Vec::new());
+        let (mut workers, mut known_indexes) = (BTreeMap::new(), HashMap::new());
+        for (step_index, lists) in serving_lists.chunks(SHARDS_PER_STEP).enumerate() {
+            if step_index > 0 {
+                tokio::task::yield_now().await;
+            }
+            copy_set_indexes.extend(lists.iter().map(|ids| {
+                *known_indexes.entry(ids).or_insert_with(|| {
+                    let copy_set: CopySet =
+                        ids.iter().filter_map(|id| known_workers.get(id).cloned()).collect();
+                    workers.extend(copy_set.iter().map(|worker| (worker.id, worker.clone())));
+                    copy_sets.push(copy_set);
+                    (copy_sets.len() - 1) as u16
+                })
+            }));
+        }
+        Self { version, epoch, workers, copy_sets, copy_set_indexes }
+    }
+
+    fn get_id(&self) -> ShardMapId {
+        ShardMapId { version: self.version, epoch: self.epoch }
+    }
+
+    /// Returns each shard's serving copies after `delta`, if it applies to these routes.
+    fn apply_delta(&self, delta: &ShardMapDelta) -> Option<Vec<WorkerIds>> {
+        let copy_sets =
+            self.copy_set_indexes.iter().map(|&index| &self.copy_sets[usize::from(index)]);
+        let mut lists: Vec<WorkerIds> =
+            copy_sets.map(|set| set.iter().map(|worker| worker.id).collect()).collect();
+        for (shard, copies) in delta.iterate_shards() {
+            *lists.get_mut(shard.0 as usize)? = copies.serving.into();
+        }
+        (delta.base == self.get_id()).then_some(lists)
     }
 
     /// Returns the workers to which a reader connects in advance.
@@ -131,6 +165,7 @@ pub(crate) struct Router {
     refresh_time: Arc<tokio::sync::Mutex<Instant>>,
 }
 
+#[derive(Clone)]
 struct RouterState {
     connector: Connector,
     /// The workers of the configuration file and of every shard map so far.
@@ -152,6 +187,7 @@ impl RouterState {
                     address: watch::channel(address.to_owned()).1,
                 });
                 let worker = Worker {
+                    id,
                     channel,
                     is_suspect: false.into(),
                     is_probed: false.into(),
@@ -244,9 +280,25 @@ impl Router {
     async fn fetch_newer_shard_map(&self) -> Result<(), ClientError> {
         let version = self.call_any_replica(&GetShardMapVersion {}).await?;
         if self.is_newer_map(self.log_service.knowledge.epoch.get_epoch(), version) {
-            self.fetch_shard_map().await?;
+            match self.get_cached_routes() {
+                Some(routes) => drop(self.fetch_update(routes.get_id()).await?),
+                None => drop(self.fetch_shard_map().await?),
+            }
         }
         Ok(())
+    }
+
+    /// Fetches the changes since the map `base`, and routes by them if they apply.
+    pub async fn fetch_update(&self, base: ShardMapId) -> Result<ShardMapUpdate, ClientError> {
+        let update = self.call_any_replica(&GetShardMapUpdate { base: Some(base) }).await?;
+        match &update {
+            ShardMapUpdate::Whole(map) => self.install_map(map).await?,
+            ShardMapUpdate::Delta { delta } => {
+                let list_copies = |routes: Option<&Routes>| routes?.apply_delta(delta);
+                self.install_routes(delta.target, &delta.servers, list_copies).await
+            }
+        }
+        Ok(update)
     }
 
     async fn call_any_replica<Request: ControlRequest>(
@@ -260,17 +312,41 @@ impl Router {
     /// Fetches a replica's shard map, and routes by it if it is newer than the cached one.
     pub async fn fetch_shard_map(&self) -> Result<ShardMap, ClientError> {
         let map = self.call_any_replica(&GetShardMap {}).await?;
+        self.install_map(&map).await?;
+        Ok(map)
+    }
+
+    pub async fn install_map(&self, map: &ShardMap) -> Result<(), ClientError> {
         if map.shards.is_empty() {
             return Err(ServiceError::unavailable("the shard map has no shards").into());
         }
         self.log_service.knowledge.epoch.initialize_epoch(map.epoch);
-        let mut state = self.state.write().expect("building routes does not panic");
-        if self.is_outdated(&state, map.epoch, map.version) {
-            for server in &map.servers {
-                state.register_server(server.id, &server.address, server.worker_count);
-            }
-            state.routes = Some(Arc::new(Routes::build(&map, &state.workers)));
+        let list_copies = |_: Option<&Routes>| {
+            Some(map.shards.iter().map(|copies| copies.serving[..].into()).collect())
+        };
+        self.install_routes(map.get_id(), &map.servers, list_copies).await;
+        Ok(())
+    }
+
+    /// Builds the routes of the map `id` without blocking reads. `list_copies` gets the old routes.
+    async fn install_routes(
+        &self,
+        id: ShardMapId,
+        changed_servers: &[ServerEntry],
+        list_copies: impl FnOnce(Option<&Routes>) -> Option<Vec<WorkerIds>>,
+    ) {
+        if !self.is_newer_map(id.epoch, id.version) {
+            return;
         }
-        Ok(map)
+        let mut new_state = self.read_state().clone();
+        let Some(serving_lists) = list_copies(new_state.routes.as_deref()) else { return };
+        for server in changed_servers {
+            new_state.register_server(server.id, &server.address, server.worker_count);
+        }
+        new_state.routes = Some(Routes::build(id, serving_lists, &new_state.workers).await.into());
+        let mut state = self.state.write().expect("building routes does not panic");
+        if self.is_outdated(&state, id.epoch, id.version) {
+            std::mem::swap(&mut *state, &mut new_state);
+        }
     }
 }

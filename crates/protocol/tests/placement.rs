@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
 use surgepage_protocol::control::archive::ChangeServers;
-use surgepage_protocol::placement::{PlannerInput, plan_next_map};
+use surgepage_protocol::placement::{PlannerInput, choose_shard_count, plan_next_map};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ServerId, WorkerId};
 
@@ -199,4 +199,61 @@ fn shard_without_a_live_copy_moves_only_with_an_archive() {
             .find(|copies| copies.serving.iter().all(|worker| worker.server < ServerId(2)));
         assert_eq!(lost_copies.unwrap().loading.len(), usize::from(has_archive));
     }
+}
+
+/// Asserts that every worker's copies and first copies are within 10% of the mean.
+fn assert_within_ten_percent(map: &ShardMap, worker_count: usize) {
+    for copy_count in [2, 1] {
+        let mut counts = BTreeMap::<WorkerId, usize>::new();
+        let workers = map.shards.iter().flat_map(|copies| &copies.serving[..copy_count]);
+        workers.for_each(|worker| *counts.entry(*worker).or_default() += 1);
+        let mean = (map.shards.len() * copy_count) as f64 / worker_count as f64;
+        let distinct_counts: BTreeSet<usize> = counts.values().copied().collect();
+        println!("{distinct_counts:?} around {mean}");
+        assert_eq!(counts.len(), worker_count);
+        assert!(distinct_counts.iter().all(|&count| (count as f64 / mean - 1.0).abs() <= 0.1));
+    }
+}
+
+fn build_map_with_chosen_shard_count(server_count: u32) -> ShardMap {
+    let page_servers = (0..server_count).map(|id| build_server(id, 4, 3)).collect();
+    let config = ClusterConfig { page_servers, ..ClusterConfig::default() };
+    ShardMap::build_initial(&ClusterConfig { shard_count: choose_shard_count(&config), ..config })
+}
+
+#[test]
+fn load_of_4000_workers_is_balanced_after_creation_growth_and_loss() {
+    assert_eq!(build_map_with_chosen_shard_count(4).shards.len(), 4096);
+    assert_within_ten_percent(&build_map_with_chosen_shard_count(1000), 4000);
+    let mut map = build_map_with_chosen_shard_count(150);
+    map.servers.extend((150..1000).map(|id| (&build_server(id, 4, 3)).into()));
+    run_planner(&mut map, &[]);
+    assert_within_ten_percent(&map, 4000);
+    run_planner(&mut map, &[7]);
+    assert_within_ten_percent(&map, 3996);
+}
+
+#[test]
+fn delta_reproduces_each_later_map() {
+    let mut maps = vec![build_map(&[2; 5], 2)];
+    let mut map = maps[0].clone();
+    let mut moved_server = map.servers[1].clone();
+    moved_server.address = "elsewhere:1".to_owned();
+    for change in [
+        ChangeServers::Add((&build_server(9, 2, 2)).into()),
+        ChangeServers::Add(moved_server),
+        ChangeServers::Drain(ServerId(2)),
+        ChangeServers::Remove(ServerId(2)),
+    ] {
+        apply_change(&mut map, change);
+        maps.extend(plan_next_map(&map, &build_input(&[])));
+        run_planner(&mut map, &[]);
+        maps.push(map.clone());
+    }
+    for (index, base) in maps.iter().enumerate() {
+        for target in &maps[index..] {
+            assert_eq!(base.apply_delta(&target.compute_delta(base).unwrap()).as_ref(), Ok(target));
+        }
+    }
+    assert!(maps[1].apply_delta(&map.compute_delta(&maps[0]).unwrap()).is_err());
 }

@@ -1,5 +1,7 @@
 //! The size of a file, which is the maximum over workers that together hold every shard.
+//! Fewer will not do: a file can be sparse, so its last page can be in any shard.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -12,7 +14,7 @@ use tokio::time::{Instant, timeout};
 use super::RoundFailure;
 use super::round::REPLY_TIMEOUT;
 use crate::client::retry_until_timeout;
-use crate::routing::{CopySet, Routes};
+use crate::routing::Routes;
 use crate::{Client, ClientError};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,16 +54,16 @@ async fn query_workers(
 ) -> Result<u64, ClientError> {
     let mut replies = FuturesUnordered::new();
     for worker in routes.workers.values() {
-        let channel = &worker.channel;
-        replies.push(async move { (channel.target.endpoint, channel.call(&request).await) });
+        replies.push(async move { (worker.id, worker.channel.call(&request).await) });
     }
-    let mut unanswered_sets: Vec<&CopySet> = routes.copy_sets.iter().collect();
+    let mut unanswered_sets = routes.copy_sets.iter().peekable();
+    let mut answered_workers = HashSet::new();
     let mut failure = RoundFailure { error: None, is_retryable: false };
     let mut block_count = 0;
     loop {
         // A worker that failed is asked again, instead of waiting for a silent copy of its shards.
         let limit = if failure.error.is_some() { reply_timeout } else { Duration::MAX };
-        let (endpoint, reply) = match timeout(limit, replies.next()).await {
+        let (worker_id, reply) = match timeout(limit, replies.next()).await {
             Ok(Some(reply)) => reply,
             Ok(None) => break,
             Err(_) => return Err(ClientError::Timeout { timeout: limit }),
@@ -83,9 +85,12 @@ async fn query_workers(
                 continue;
             }
         }
-        unanswered_sets
-            .retain(|set| set.iter().all(|worker| worker.channel.target.endpoint != endpoint));
-        if unanswered_sets.is_empty() {
+        answered_workers.insert(worker_id);
+        while unanswered_sets
+            .next_if(|set| set.iter().any(|worker| answered_workers.contains(&worker.id)))
+            .is_some()
+        {}
+        if unanswered_sets.peek().is_none() {
             return Ok(block_count);
         }
     }

@@ -4,34 +4,36 @@
 //! worker leaves it, so one failure never stops writers. Only the limit on receive lag ignores
 //! membership: it follows whichever copy of a shard can answer the newest reads.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::{ReportProgress, Resource, ResourceLimit};
 use surgepage_protocol::planted_bug::PlantedBug;
-use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::shard::ServingTopology;
 
 use super::get_headroom;
 use super::receive_lag::{MIN_THROTTLED_LAG, ReceiveLagEstimator};
-
-const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(20);
-
-/// The leader asks for at most one report in this time, from all workers together.
-const REPORT_SPACING: Duration = Duration::from_micros(500);
-
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
-const SILENCE_TIMEOUT_INTERVALS: u32 = 4;
+use super::report_pacing::{
+    MIN_REPORT_INTERVAL, compute_report_interval, compute_silence_timeout, is_urgent,
+};
+use super::reported_limits::{Shortages, widen_limit};
 
 /// The lag headroom for an early rejoin. Overload leaves more.
 const MIN_REJOIN_HEADROOM: f64 = 0.25;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct WorkerState {
     is_in_sync: bool,
     is_serving: bool,
     report_time: Duration,
+    /// The end of the saved log at `report_time`.
+    report_saved: Position,
+    report_interval: Duration,
+    silence_time: Duration,
+    /// Whether it is among the workers that report more often.
+    is_urgent: bool,
     /// Whether it has not reported since the term began or since it left for silence.
     is_silent: bool,
     /// Whether it throttled writers in its last report as a member.
@@ -39,8 +41,25 @@ struct WorkerState {
     limits: Vec<ResourceLimit>,
     receive_lag: ReceiveLagEstimator,
     receive_limit: Option<ResourceLimit>,
-    /// The distinct lists of serving copies of the worker's shards.
-    copy_groups: BTreeSet<Vec<WorkerId>>,
+    shortages: Shortages,
+}
+
+impl WorkerState {
+    /// Returns whether the worker serves reads and is not silent.
+    fn is_available(&self, now: Duration) -> bool {
+        self.is_serving && now <= self.silence_time
+    }
+
+    /// Between slow reports, the worker is assumed to keep receiving.
+    fn predict_receive_limit(&self, now: Duration) -> Option<ResourceLimit> {
+        let mut limit = self.receive_limit?;
+        if self.report_interval > MIN_REPORT_INTERVAL {
+            let age = now.min(self.silence_time).saturating_sub(self.report_time);
+            let byte_count = self.receive_lag.get_capacity() * age.as_secs_f64();
+            limit.position_limit = limit.position_limit + byte_count as u64;
+        }
+        Some(limit)
+    }
 }
 
 #[derive(Debug)]
@@ -48,9 +67,13 @@ pub(super) struct InSyncSet {
     max_apply_lag_bytes: u64,
     /// The applied position of a worker that has not reported.
     assumed_applied: Position,
-    workers: BTreeMap<WorkerId, WorkerState>,
-    /// The limits in force, lowest first.
+    topology: ServingTopology,
+    /// In the order of `topology`.
+    workers: Vec<WorkerState>,
+    urgent_count: usize,
+    /// The reported limits in force, lowest first.
     limits: BTreeMap<Resource, BTreeMap<(Position, WorkerId), ResourceLimit>>,
+    lowest_receive_limit: Option<(WorkerId, ResourceLimit)>,
     next_scan_time: Duration,
 }
 
@@ -59,24 +82,30 @@ impl InSyncSet {
         Self {
             assumed_applied: applied,
             max_apply_lag_bytes,
-            workers: BTreeMap::new(),
+            topology: ServingTopology::default(),
+            workers: Vec::new(),
+            urgent_count: 0,
             limits: BTreeMap::new(),
+            lowest_receive_limit: None,
             next_scan_time: Duration::ZERO,
         }
     }
 
     pub fn contains(&self, worker: WorkerId) -> bool {
-        self.workers.get(&worker).is_some_and(|state| state.is_in_sync)
+        self.topology.find_worker_index(worker).is_some_and(|index| self.workers[index].is_in_sync)
     }
 
+    /// Returns the report interval of a worker that does not limit writers.
     pub fn get_report_interval(&self) -> Duration {
-        MIN_REPORT_INTERVAL.max(REPORT_SPACING * self.workers.len() as u32)
+        compute_report_interval(self.workers.len())
     }
 
     /// Returns the lowest limit of each resource.
     pub fn list_lowest_limits(&self) -> impl Iterator<Item = (WorkerId, ResourceLimit)> {
         let lowest_entries = self.limits.values().filter_map(BTreeMap::first_key_value);
-        lowest_entries.map(|(&(_, worker), &limit)| (worker, limit))
+        lowest_entries
+            .map(|(&(_, worker), &limit)| (worker, limit))
+            .chain(self.lowest_receive_limit)
     }
 
     /// Returns the lowest applied position in the set.
@@ -87,139 +116,196 @@ impl InSyncSet {
         })
     }
 
-    /// Tracks exactly the workers that serve a shard. Until it reports, a new one is assumed to be
-    /// at the lowest applied position, so writers neither wait for reports nor gain any headroom.
-    pub fn set_shard_map(&mut self, now: Duration, map: &ShardMap) {
+    /// Tracks exactly the workers that serve a shard.
+    pub fn set_topology(&mut self, now: Duration, topology: ServingTopology) {
+        if topology.get_workers() != self.topology.get_workers() {
+            self.replace_workers(now, &topology);
+            self.update_lowest_receive_limit(now);
+        }
+        self.topology = topology.clone();
+        let mut membership = Vec::from_iter(self.workers.iter().map(|state| state.is_in_sync));
+        for copy_set in topology.iterate_copy_sets() {
+            if !copy_set.iter().any(|&index| membership[index as usize]) {
+                for &index in copy_set {
+                    membership[index as usize] = true;
+                    self.set_membership(index as usize, true);
+                }
+            }
+        }
+    }
+
+    /// Until it reports, a new worker is assumed to be at the lowest applied position, so writers
+    /// neither wait for reports nor gain any headroom.
+    fn replace_workers(&mut self, now: Duration, topology: &ServingTopology) {
         self.assumed_applied = self.get_applied_position();
         let assumed_limit = ResourceLimit {
             resource: Resource::ApplyLag,
             position_limit: self.assumed_applied + self.max_apply_lag_bytes,
             window_bytes: self.max_apply_lag_bytes,
         };
-        let groups: BTreeSet<_> = map.shards.iter().map(|copies| &copies.serving).collect();
-        let mut groups_by_worker = BTreeMap::<_, BTreeSet<_>>::new();
-        for &group in &groups {
-            for &worker in group {
-                groups_by_worker.entry(worker).or_default().insert(group.clone());
+        let new_indexes = Vec::from_iter(
+            self.topology.get_workers().iter().map(|&id| topology.find_worker_index(id)),
+        );
+        let mut states = Vec::from_iter(topology.get_workers().iter().map(|_| None));
+        for (index, new_index) in new_indexes.into_iter().enumerate() {
+            if let Some(new_index) = new_index {
+                states[new_index] = Some(std::mem::take(&mut self.workers[index]));
+            } else {
+                self.set_membership(index, false);
+                self.set_urgency(index, false);
             }
         }
-        let mut previous_workers = std::mem::take(&mut self.workers);
-        self.limits.clear();
-        for (worker, copy_groups) in groups_by_worker {
-            let state = match previous_workers.remove(&worker) {
-                Some(state) => WorkerState { copy_groups, ..state },
-                None => WorkerState {
-                    is_in_sync: true,
-                    is_serving: true,
-                    report_time: now,
-                    is_silent: true,
-                    was_throttling: false,
-                    limits: vec![assumed_limit],
-                    receive_lag: ReceiveLagEstimator::default(),
-                    receive_limit: None,
-                    copy_groups,
-                },
-            };
-            let WorkerState { is_in_sync, receive_limit, .. } = state;
-            self.workers.insert(worker, state);
-            self.set_membership(worker, is_in_sync);
-            self.set_receive_limit(worker, receive_limit);
-        }
-        for group in groups {
-            if !group.iter().any(|&worker| self.contains(worker)) {
-                group.iter().for_each(|&worker| self.set_membership(worker, true));
+        self.topology = topology.clone();
+        self.workers.clear();
+        let silence_time = now + compute_silence_timeout(compute_report_interval(states.len()));
+        for (index, state) in states.into_iter().enumerate() {
+            let is_new = state.is_none();
+            self.workers.push(state.unwrap_or_else(|| WorkerState {
+                is_serving: true,
+                report_time: now,
+                report_saved: Position::MAX,
+                silence_time,
+                is_silent: true,
+                limits: vec![assumed_limit],
+                ..WorkerState::default()
+            }));
+            if is_new {
+                self.set_membership(index, true);
             }
         }
     }
 
-    pub fn handle_report(&mut self, now: Duration, saved: Position, report: &ReportProgress) {
-        let worker = report.worker;
-        let Some(state) = self.workers.get(&worker) else { return };
+    /// Returns when the worker should report again.
+    pub fn handle_report(
+        &mut self,
+        now: Duration,
+        saved: Position,
+        report: &ReportProgress,
+    ) -> Duration {
+        let Some(index) = self.topology.find_worker_index(report.worker) else {
+            return self.get_report_interval();
+        };
+        let limits = if self.get_report_interval() > MIN_REPORT_INTERVAL {
+            self.workers[index].shortages.select_limits(now, report)
+        } else {
+            report.limits.clone()
+        };
+        let state = &self.workers[index];
         let is_eligible = if state.is_silent || (state.was_throttling && !state.is_in_sync) {
             // A short absence must not cost the slowest copy its membership during an overload.
             // Outside the set it would only lose more headroom.
-            let mut limits =
-                report.limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);
+            let mut limits = limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);
             limits.all(|limit| get_headroom(limit, saved) >= MIN_REJOIN_HEADROOM)
         } else {
-            state.is_in_sync || self.has_headroom_to_join(saved, &report.limits)
+            state.is_in_sync || self.has_headroom_to_join(saved, &limits)
         };
-        let is_in_sync = (report.is_serving && is_eligible) || self.is_last_copy(worker);
-        self.set_membership(worker, false);
-        self.workers.entry(worker).and_modify(|state| {
-            state.is_serving = report.is_serving;
-            state.report_time = now;
-            state.is_silent = false;
-            if is_in_sync && report.is_serving {
-                let is_throttling = |limit: &ResourceLimit| get_headroom(limit, saved) < 1.0;
-                state.was_throttling = report.limits.iter().any(is_throttling);
-            }
-            state.limits.clone_from(&report.limits);
-            if report.is_serving {
-                state.receive_lag.add_report(now, report.saved, report.received);
-            } else {
-                state.receive_lag = ReceiveLagEstimator::default();
-            }
-        });
-        self.set_membership(worker, is_in_sync);
-        let lag = self.find_longest_shard_lag(now, worker);
-        let limit = self
-            .workers
-            .get_mut(&worker)
-            .and_then(|state| state.receive_lag.update_limit(lag, saved));
-        self.set_receive_limit(worker, limit);
+        let is_in_sync = (report.is_serving && is_eligible) || self.is_last_copy(index);
+        self.set_membership(index, false);
+        let state = &mut self.workers[index];
+        let elapsed = now.saturating_sub(state.report_time).max(MIN_REPORT_INTERVAL);
+        let log_rate = saved.bytes_since(state.report_saved) as f64 / elapsed.as_secs_f64();
+        (state.is_serving, state.is_silent) = (report.is_serving, false);
+        (state.report_time, state.silence_time, state.report_saved) = (now, now, saved);
+        if is_in_sync && report.is_serving {
+            state.was_throttling = limits.iter().any(|limit| get_headroom(limit, saved) < 1.0);
+        }
+        state.limits = limits;
+        if report.is_serving {
+            state.receive_lag.add_report(now, report.saved, report.received, state.report_interval);
+        } else {
+            state.receive_lag = ReceiveLagEstimator::default();
+        }
+        let lag = self.find_longest_shard_lag(now, index);
+        let state = &mut self.workers[index];
+        let receive_limit = state.receive_lag.update_limit(lag, saved);
+        let is_urgent = receive_limit.is_some()
+            || state.receive_lag.has_backlog()
+            || (is_in_sync && state.limits.iter().any(|limit| is_urgent(limit, saved, log_rate)));
+        let interval = self.schedule_report(now, index, is_urgent);
+        for limit in &mut self.workers[index].limits {
+            widen_limit(limit, report.received, interval);
+        }
+        self.set_membership(index, is_in_sync);
+        self.set_receive_limit(now, index, receive_limit);
+        interval
     }
 
-    /// Removes silent and recovering workers. It scans the set once in each report interval.
-    pub fn remove_failed_workers(&mut self, now: Duration) {
-        if now < self.next_scan_time {
-            return;
+    fn schedule_report(&mut self, now: Duration, index: usize, is_urgent: bool) -> Duration {
+        self.set_urgency(index, is_urgent);
+        let interval =
+            compute_report_interval(if is_urgent { self.urgent_count } else { self.workers.len() });
+        let state = &mut self.workers[index];
+        // If the reply is lost, the worker keeps its previous interval.
+        state.silence_time = now + compute_silence_timeout(interval.max(state.report_interval));
+        state.report_interval = interval;
+        interval
+    }
+
+    fn set_urgency(&mut self, index: usize, is_urgent: bool) {
+        let was_urgent = std::mem::replace(&mut self.workers[index].is_urgent, is_urgent);
+        self.urgent_count = self.urgent_count + usize::from(is_urgent) - usize::from(was_urgent);
+    }
+
+    pub fn handle_tick(&mut self, now: Duration) {
+        if now >= self.next_scan_time {
+            self.next_scan_time = now + MIN_REPORT_INTERVAL;
+            self.remove_failed_workers(now);
         }
-        self.next_scan_time = now + self.get_report_interval();
-        let failed_entries = self.workers.iter().filter(|(_, state)| {
-            (state.is_in_sync || state.receive_limit.is_some()) && !self.is_available(now, state)
-        });
+        if self.lowest_receive_limit.is_some() {
+            self.update_lowest_receive_limit(now);
+        }
+    }
+
+    /// Removes silent and recovering workers.
+    fn remove_failed_workers(&mut self, now: Duration) {
+        let failed_entries =
+            self.workers.iter().enumerate().filter(|(_, state)| {
+                (state.is_in_sync || state.is_urgent) && !state.is_available(now)
+            });
         // The longest silent go first, so that a shard keeps the copy that reported last.
-        let failed_workers: BTreeSet<_> =
-            failed_entries.map(|(&worker, state)| (state.report_time, worker)).collect();
-        for (_, worker) in failed_workers {
-            if !self.is_last_copy(worker) {
-                self.workers.entry(worker).and_modify(|state| state.is_silent = state.is_serving);
-                self.set_membership(worker, false);
-                self.set_receive_limit(worker, None);
+        let mut failed_workers: Vec<_> =
+            failed_entries.map(|(index, state)| (state.report_time, index)).collect();
+        failed_workers.sort_unstable();
+        for (_, index) in failed_workers {
+            if !self.is_last_copy(index) {
+                self.workers[index].is_silent = self.workers[index].is_serving;
+                self.set_membership(index, false);
+                self.workers[index].receive_limit = None;
+                self.set_urgency(index, false);
             }
         }
     }
 
-    /// Returns whether the worker serves reads and is not silent.
-    fn is_available(&self, now: Duration, state: &WorkerState) -> bool {
-        let timeout =
-            MIN_SILENCE_TIMEOUT.max(self.get_report_interval() * SILENCE_TIMEOUT_INTERVALS);
-        state.is_serving && now <= state.report_time + timeout
-    }
-
-    /// Returns the longest lag among the shards of `worker`, each at its most current copy, or zero
+    /// Returns the longest lag among the worker's shards, each at its most current copy, or zero
     /// if none can be long enough to throttle writers.
-    fn find_longest_shard_lag(&self, now: Duration, worker: WorkerId) -> Duration {
-        let WorkerState { receive_lag, copy_groups, .. } = &self.workers[&worker];
-        if receive_lag.get_lag() < MIN_THROTTLED_LAG {
+    fn find_longest_shard_lag(&self, now: Duration, index: usize) -> Duration {
+        if self.workers[index].receive_lag.get_lag() < MIN_THROTTLED_LAG {
             return Duration::ZERO;
         }
-        let shard_lags = copy_groups.iter().filter_map(|group| {
-            let copies = group.iter().map(|id| &self.workers[id]);
-            let available_copies = copies.filter(|state| self.is_available(now, state));
+        let shard_lags = self.topology.iterate_worker_copy_sets(index).filter_map(|copy_set| {
+            let copies = copy_set.iter().map(|&index| &self.workers[index as usize]);
+            let available_copies = copies.filter(|state| state.is_available(now));
             available_copies.map(|state| state.receive_lag.get_lag()).min()
         });
         shard_lags.max().unwrap_or_default()
     }
 
-    fn set_receive_limit(&mut self, worker: WorkerId, limit: Option<ResourceLimit>) {
-        let Some(state) = self.workers.get_mut(&worker) else { return };
-        let ordered_limits = self.limits.entry(Resource::ReceiveLag).or_default();
-        if let Some(previous_limit) = std::mem::replace(&mut state.receive_limit, limit) {
-            ordered_limits.remove(&(previous_limit.position_limit, worker));
+    fn set_receive_limit(&mut self, now: Duration, index: usize, limit: Option<ResourceLimit>) {
+        self.workers[index].receive_limit = limit;
+        let worker = self.topology.get_workers()[index];
+        if self.lowest_receive_limit.is_some_and(|(lowest_worker, _)| lowest_worker == worker) {
+            return self.update_lowest_receive_limit(now);
         }
-        ordered_limits.extend(limit.map(|limit| ((limit.position_limit, worker), limit)));
+        let entries =
+            self.lowest_receive_limit.into_iter().chain(limit.map(|limit| (worker, limit)));
+        self.lowest_receive_limit = entries.min_by_key(|(_, limit)| limit.position_limit);
+    }
+
+    fn update_lowest_receive_limit(&mut self, now: Duration) {
+        let entries = self.topology.get_workers().iter().zip(&self.workers);
+        self.lowest_receive_limit = entries
+            .filter_map(|(&worker, state)| Some((worker, state.predict_receive_limit(now)?)))
+            .min_by_key(|(_, limit)| limit.position_limit);
     }
 
     /// A worker joins once that would not cut the write rate abruptly.
@@ -231,15 +317,16 @@ impl InSyncSet {
         })
     }
 
-    fn is_last_copy(&self, worker: WorkerId) -> bool {
-        let has_other_copy =
-            |group: &Vec<WorkerId>| group.iter().any(|&id| id != worker && self.contains(id));
-        !self.workers[&worker].copy_groups.iter().all(has_other_copy)
+    fn is_last_copy(&self, index: usize) -> bool {
+        let is_other_member =
+            |&other: &u32| other as usize != index && self.workers[other as usize].is_in_sync;
+        let mut copy_sets = self.topology.iterate_worker_copy_sets(index);
+        !copy_sets.all(|copy_set| copy_set.iter().any(is_other_member))
             && !PlantedBug::IgnoreLastCopy.is_active()
     }
 
-    fn set_membership(&mut self, worker: WorkerId, is_in_sync: bool) {
-        let Some(state) = self.workers.get_mut(&worker) else { return };
+    fn set_membership(&mut self, index: usize, is_in_sync: bool) {
+        let (worker, state) = (self.topology.get_workers()[index], &mut self.workers[index]);
         state.is_in_sync = is_in_sync;
         for limit in &state.limits {
             let ordered_limits = self.limits.entry(limit.resource).or_default();

@@ -9,6 +9,8 @@
 mod fair_queue;
 mod in_sync;
 mod receive_lag;
+mod report_pacing;
+mod reported_limits;
 mod stall;
 mod truncation;
 
@@ -19,7 +21,7 @@ use surgepage_format::Position;
 use surgepage_protocol::control::progress::{
     ProgressReply, PushbackStatus, ReportProgress, Resource, ResourceLimit,
 };
-use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::shard::ServingTopology;
 use surgepage_protocol::{ServiceError, WorkerId, WriterId};
 
 use self::fair_queue::FairQueue;
@@ -85,10 +87,10 @@ impl<T> WriteLimiter<T> {
         now: Duration,
         unapplied_log: Range<Position>,
         max_apply_lag_bytes: u64,
-        map: &ShardMap,
+        map: impl Into<ServingTopology>,
     ) -> Self {
         let mut workers = InSyncSet::new(max_apply_lag_bytes, unapplied_log.start);
-        workers.set_shard_map(now, map);
+        workers.set_topology(now, map.into());
         Self {
             workers,
             log_space_limit: None,
@@ -106,8 +108,8 @@ impl<T> WriteLimiter<T> {
     }
 
     /// Takes a new shard map.
-    pub fn set_shard_map(&mut self, now: Duration, map: &ShardMap) {
-        self.workers.set_shard_map(now, map);
+    pub fn set_shard_map(&mut self, now: Duration, map: impl Into<ServingTopology>) {
+        self.workers.set_topology(now, map.into());
     }
 
     /// Returns a position up to which some copy of every shard has applied the log.
@@ -127,8 +129,12 @@ impl<T> WriteLimiter<T> {
         saved: Position,
         report: &ReportProgress,
     ) -> ProgressReply {
-        self.workers.handle_report(now, saved, report);
-        ProgressReply { is_in_sync: self.is_in_sync(report.worker), ..self.build_reply(saved) }
+        let report_interval = self.workers.handle_report(now, saved, report);
+        ProgressReply {
+            is_in_sync: self.is_in_sync(report.worker),
+            report_interval_micros: report_interval.as_micros() as u64,
+            ..self.build_reply(saved)
+        }
     }
 
     /// Returns the reply to a worker that is not in sync.
@@ -149,7 +155,7 @@ impl<T> WriteLimiter<T> {
     /// Updates the rate estimate, the in-sync set and the status. Call it about every 10 ms.
     pub fn handle_tick(&mut self, now: Duration, log_end: Position) {
         let elapsed = now.saturating_sub(self.tick_time);
-        self.workers.remove_failed_workers(now);
+        self.workers.handle_tick(now);
         if let Some((_, limit)) = self.find_tightest_limit(log_end) {
             // The estimate ages with log bytes, so its time constant scales with bound / rate.
             let byte_count = log_end.bytes_since(self.tick_log_end) as f64;

@@ -9,15 +9,14 @@ use std::time::Duration;
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{Resource, ResourceLimit};
 
+use super::report_pacing::MIN_REPORT_INTERVAL;
+use super::reported_limits::LIMIT_HOLD_DURATION;
 use crate::filter::SmoothedRatio;
 use crate::usage_limit::{compute_usage_limit, convert_delay_to_usage};
 
 /// The receive lag from which writers are throttled, and at which they stop.
 const THROTTLED_SECONDS: Range<f64> = MIN_THROTTLED_LAG.as_secs_f64()..0.75;
 pub(super) const MIN_THROTTLED_LAG: Duration = Duration::from_millis(250);
-
-/// How long the limit outlasts the lag. Without it, every delayed append would be admitted at once.
-const LIMIT_HOLD_DURATION: Duration = Duration::from_secs(2);
 
 const RATE_FILTER_SECONDS: f64 = 0.5;
 
@@ -36,15 +35,30 @@ pub(super) struct ReceiveLagEstimator {
 }
 
 impl ReceiveLagEstimator {
-    pub fn add_report(&mut self, now: Duration, saved: Position, received: Position) {
+    pub fn add_report(
+        &mut self,
+        now: Duration,
+        saved: Position,
+        received: Position,
+        report_interval: Duration,
+    ) {
         let elapsed = now.saturating_sub(self.report_time);
         let (byte_count, seconds) = (received.bytes_since(self.received), elapsed.as_secs_f64());
         self.capacity.add_sample(byte_count as f64, seconds, seconds / RATE_FILTER_SECONDS);
-        self.backlog_start = (received < self.saved).then(|| self.backlog_start.unwrap_or(now));
+        // A backlog can be shorter than the time since the previous report, if that was long ago.
+        let may_interpolate = self.has_backlog() || report_interval > MIN_REPORT_INTERVAL;
+        let fraction =
+            if may_interpolate { 1.0 - MIN_REPORT_INTERVAL.div_duration_f64(elapsed) } else { 0.0 };
+        let earlier_saved = self.saved + (saved.bytes_since(self.saved) as f64 * fraction) as u64;
+        self.backlog_start = (received < earlier_saved).then(|| self.backlog_start.unwrap_or(now));
         if self.backlog_start.is_none() && now >= self.limit_expiry_time {
             self.capacity = SmoothedRatio::default();
         }
         (self.report_time, self.saved, self.received) = (now, saved, received);
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.backlog_start.is_some()
     }
 
     /// Returns the time that the worker needs for the saved log that it lacks. A backlog that has
@@ -70,7 +84,7 @@ impl ReceiveLagEstimator {
             .filter(|_| self.report_time < self.limit_expiry_time)
     }
 
-    fn get_capacity(&self) -> f64 {
+    pub fn get_capacity(&self) -> f64 {
         self.capacity.get_ratio().unwrap_or(0.0)
     }
 }

@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 use super::archive::{ArchiveStatus, PlacementStatus};
-use super::define_method;
 use super::node::ProcessUsage;
 use super::overrides::TimedOverride;
 use super::problem::Problem;
 use super::progress::PushbackStatus;
+use super::{ControlRequest, define_method};
 use crate::lineage::{Lineage, Origin};
-use crate::shard::{ShardMap, ShardSet};
+use crate::shard::{ShardMap, ShardMapDelta, ShardMapId, ShardSet};
 use crate::{LeaseId, ReplicaId, WriterId};
 
 /// Opens a writer session.
@@ -60,6 +60,31 @@ pub struct SavedPosition {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetShardMap {}
 define_method!(GetShardMap, "get_shard_map", Reader, ShardMap);
+
+/// [`GetShardMap`] from a caller that has a map. A version-1 replica ignores `base`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetShardMapUpdate {
+    /// The caller's map.
+    pub base: Option<ShardMapId>,
+}
+
+impl ControlRequest for GetShardMapUpdate {
+    const METHOD: &'static str = GetShardMap::METHOD;
+    type Response = ShardMapUpdate;
+}
+
+/// The reply to [`GetShardMapUpdate`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum ShardMapUpdate {
+    /// The replica still knows the caller's map.
+    Delta {
+        /// The changes since that map.
+        delta: ShardMapDelta,
+    },
+    /// It does not.
+    Whole(ShardMap),
+}
 
 /// Asks any replica for the version of its newest shard map, which is far cheaper than the map.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

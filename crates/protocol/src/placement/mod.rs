@@ -1,5 +1,6 @@
 //! Decides which workers hold each shard. Every function here is deterministic.
 
+mod first_copies;
 mod load;
 mod membership;
 mod planner;
@@ -12,6 +13,17 @@ pub use planner::{PlannerInput, plan_next_map};
 use crate::WorkerId;
 use crate::config::{ClusterConfig, PageServerConfig};
 use crate::shard::{ServerEntry, ShardCopies, ShardMap};
+
+/// Load is within 10% from about 16 shards for each worker, so a cluster can grow fourfold.
+const SHARDS_PER_WORKER: u64 = 64;
+
+/// Returns the `shard_count` for a new cluster with the page servers of `config`.
+pub fn choose_shard_count(config: &ClusterConfig) -> u32 {
+    let worker_count: u64 =
+        config.page_servers.iter().map(|server| u64::from(server.worker_count)).sum();
+    let shard_count = (worker_count * SHARDS_PER_WORKER).next_power_of_two().min(1 << 16);
+    ClusterConfig::default().shard_count.max(shard_count as u32)
+}
 
 impl From<&PageServerConfig> for ServerEntry {
     fn from(server: &PageServerConfig) -> Self {
@@ -52,6 +64,7 @@ impl ShardMap {
             }
             map.shards.push(ShardCopies { serving, ..ShardCopies::default() });
         }
+        first_copies::balance_first_copies(&mut map.shards);
         map
     }
 }

@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::first_copies::balance_first_copies;
 use super::load::LoadTable;
 use crate::shard::{ShardCopies, ShardMap};
 use crate::{ServerId, WorkerId};
@@ -56,6 +57,13 @@ pub fn plan_next_map(current: &ShardMap, input: &PlannerInput) -> Option<ShardMa
     }
     if input.may_rebalance && input.silent_servers == input.failed_servers {
         planner.start_rebalancing(&mut shards);
+        let is_settled = |copies: &ShardCopies| {
+            !copies.is_moving()
+                && copies.serving.iter().all(|copy| planner.loads.contains_server(copy.server))
+        };
+        if shards.iter().all(is_settled) {
+            balance_first_copies(&mut shards);
+        }
     }
     let is_changed = shards != current.shards;
     is_changed.then(|| ShardMap {

@@ -1,11 +1,16 @@
 //! Placement: pages form stripes, stripes hash to shards, and shards have copies on servers.
 
+mod delta;
+mod topology;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use surgepage_format::{PageId, mix_bits};
 
+pub use self::delta::{ShardMapDelta, ShardMapId};
+pub use self::topology::ServingTopology;
 use crate::{ServerId, WorkerId};
 
 /// How many consecutive blocks of a file stay on one shard.
@@ -125,6 +130,17 @@ impl ShardMap {
     /// Returns the copies of the shard that holds `page_id`.
     pub fn get_copies(&self, page_id: PageId) -> &ShardCopies {
         &self.shards[ShardId::for_page(page_id, self.shards.len() as u32).0 as usize]
+    }
+
+    /// Checks that the map has the configured `shard_count`. Another one would misroute records.
+    pub fn check_shard_count(&self, shard_count: u32) -> Result<(), String> {
+        if self.shards.len() == shard_count as usize {
+            return Ok(());
+        }
+        Err(format!(
+            "the shard map has {} shards, but shard_count is {shard_count}",
+            self.shards.len()
+        ))
     }
 
     /// Returns the entry of the server `id`.
