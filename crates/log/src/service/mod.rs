@@ -111,7 +111,7 @@ impl LeaderService {
         let map = consensus.log.get_state().get_shard_map();
         let applied = proposer.state.get_annotations().applied.max(config.start_position);
         let (log_end, bound) = (proposer.get_log_end(), config.max_apply_lag.as_u64());
-        let limiter = WriteLimiter::new(now, applied..log_end, bound, map);
+        let limiter = WriteLimiter::new(now, applied..log_end, bound, &**map);
         Self {
             term: consensus.get_vote().term,
             epoch,
@@ -261,7 +261,7 @@ impl LeaderService {
             self.reports.set_shard_map(map);
             self.diverged_workers.remove_absent_workers(consensus.get_time(), map);
             self.proposer.group_commit.set_worker_count(self.reports.get_worker_count());
-            self.admission.limiter.set_shard_map(consensus.get_time(), map);
+            self.admission.limiter.set_shard_map(consensus.get_time(), &**map);
         }
         if self.is_active(consensus) {
             self.admission.admit_appends(&mut self.proposer, consensus);
