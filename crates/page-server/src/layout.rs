@@ -16,6 +16,32 @@ const METADATA_FILE: &str = "server.toml";
 /// Holds the newest shard map, for a forced recovery of the log.
 pub(crate) const SHARD_MAP_FILE: &str = "shard-map.toml";
 
+/// The contents of [`SHARD_MAP_FILE`].
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum StoredShardMap {
+    Json {
+        json: String,
+    },
+    /// The form of version 1, which takes far more time and memory for a large map.
+    Tables(ShardMap),
+}
+
+pub(crate) fn save_shard_map(directory: &DataDirectory, map: &ShardMap) -> io::Result<()> {
+    directory
+        .write_metadata(SHARD_MAP_FILE, &StoredShardMap::Json { json: serde_json::to_string(map)? })
+}
+
+pub(crate) fn load_shard_map(directory: &DataDirectory) -> Result<Option<ShardMap>, String> {
+    match directory.read_metadata(SHARD_MAP_FILE).map_err(|error| error.to_string())? {
+        None => Ok(None),
+        Some(StoredShardMap::Tables(map)) => Ok(Some(map)),
+        Some(StoredShardMap::Json { json }) => {
+            serde_json::from_str(&json).map_err(|error| format!("{SHARD_MAP_FILE}: {error}"))
+        }
+    }
+}
+
 /// The contents of `server.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ServerMetadata {
@@ -62,7 +88,7 @@ pub(crate) fn open_data_directory(
     }
     let mut stored = ServerMetadata::load(&directory)?;
     // Either file may be outdated. An unreadable map is replaced by the next one from the log.
-    if let Ok(Some(map)) = directory.read_metadata::<ShardMap>(SHARD_MAP_FILE) {
+    if let Ok(Some(map)) = load_shard_map(&directory) {
         stored.shard_map_version = stored.shard_map_version.max(map.version);
     }
     for (key, stored, expected) in [

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::ClusterView;
 use super::identity::watch_own_address;
-use crate::layout::{SHARD_MAP_FILE, ServerMetadata};
+use crate::layout::{SHARD_MAP_FILE, ServerMetadata, load_shard_map, save_shard_map};
 use crate::server::Server;
 
 /// How often a server that gets no records frames asks for the map.
@@ -40,16 +40,19 @@ pub(crate) async fn follow_shard_map(
     let cluster = &server.cluster;
     let mut retry_delay = MIN_RETRY_DELAY;
     loop {
-        let version = cluster.shard_map.borrow().version;
+        let base = cluster.shard_map.borrow().clone();
+        let version = base.version;
         let announced_version = cluster.announced_map_version.swap(0, Relaxed);
         if !(1..=version).contains(&announced_version) {
-            match client.get_shard_map().await {
-                Ok(map) if map.version < metadata.shard_map_version => tracing::warn!(
+            match client.update_shard_map(&base).await {
+                Ok(Some(map)) if map.version < metadata.shard_map_version => tracing::warn!(
                     map.version,
                     metadata.shard_map_version,
                     "ignoring a shard map that is older than the one in server.toml"
                 ),
-                Ok(map) if map.version > version => install_map(&server, map, &mut metadata).await,
+                Ok(Some(map)) if map.version > version => {
+                    install_map(&server, map, &mut metadata).await
+                }
                 Ok(_) => {}
                 Err(error) => tracing::warn!(%error, "cannot fetch the shard map"),
             }
@@ -65,8 +68,11 @@ pub(crate) async fn follow_shard_map(
 }
 
 async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetadata) {
+    if let Err(reason) = map.check_shard_count(server.config.shard_count) {
+        return tracing::error!("{reason}; correct it and empty the data directory");
+    }
     if map.version > metadata.shard_map_version {
-        if let Err(error) = server.directory.write_metadata(SHARD_MAP_FILE, &map) {
+        if let Err(error) = save_shard_map(&server.directory, &map) {
             return tracing::warn!(%error, "cannot store the shard map");
         }
         let new_metadata = ServerMetadata { shard_map_version: map.version, ..metadata.clone() };
@@ -74,8 +80,8 @@ async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetada
             return tracing::warn!(%error, "cannot store the shard map's version");
         }
         *metadata = new_metadata;
-    } else if server.directory.read_metadata(SHARD_MAP_FILE).ok().flatten().as_ref() != Some(&map)
-        && let Err(error) = server.directory.write_metadata(SHARD_MAP_FILE, &map)
+    } else if load_shard_map(&server.directory).ok().flatten().as_ref() != Some(&map)
+        && let Err(error) = save_shard_map(&server.directory, &map)
     {
         tracing::warn!(%error, "cannot repair {SHARD_MAP_FILE}");
     }

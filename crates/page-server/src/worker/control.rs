@@ -15,7 +15,7 @@ use surgepage_transport::FrameSender;
 use surgepage_transport::fault::inject_fault;
 
 use super::WorkerHandle;
-use crate::layout::SHARD_MAP_FILE;
+use crate::layout::load_shard_map;
 use crate::server::Server;
 
 struct Responder {
@@ -49,7 +49,7 @@ pub(super) async fn answer_control_request(
             responder.respond(async |GetServerStatus {}| Ok(server.get_status().await)).await
         }
         GetStoredShardMap::METHOD => {
-            let map = server.directory.read_metadata(SHARD_MAP_FILE);
+            let map = load_shard_map(&server.directory);
             responder
                 .respond(async |GetStoredShardMap {}| map.map_err(ServiceError::unavailable))
                 .await
