@@ -10,6 +10,7 @@ mod error;
 mod inspect;
 mod layout;
 mod memory;
+mod pinning;
 mod server;
 mod store_files;
 mod transfer;

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 use crate::cluster::{self, ClusterView};
 use crate::layout::{ServerMetadata, open_data_directory};
 use crate::memory::{MemoryBudget, limit_heap_retention};
+use crate::pinning::assign_cpus;
 use crate::worker::{WorkerHandle, spawn_worker};
 use crate::{ServerError, transfer};
 
@@ -61,9 +62,10 @@ pub fn run(
     id: ServerId,
     format: Arc<dyn RecordFormat>,
 ) -> Result<(), ServerError> {
-    let own_config = (config.page_servers.iter().find(|server| server.id == id).cloned())
+    let mut own_config = (config.page_servers.iter().find(|server| server.id == id).cloned())
         .ok_or_else(|| ServerError::Config(format!("no [[page_server]] table has id {id}")))?;
     check_server_config(&own_config)?;
+    assign_cpus(&config, &mut own_config)?;
     let worker_count = own_config.worker_count;
     limit_heap_retention();
     let memory = MemoryBudget::compute(&own_config)?;

@@ -15,7 +15,7 @@ use uuid::Uuid;
 pub use crate::archive_config::ArchiveConfig;
 use crate::duration::MAX_DURATION;
 use crate::node_config::validate_addresses;
-pub use crate::node_config::{NodeConfig, parse_host};
+pub use crate::node_config::{NodeConfig, is_loopback_host, parse_host};
 pub use crate::text_file::{PUBLIC_MODE, read_text, write_text};
 pub use crate::tls_config::{TlsConfig, format_certificate_name};
 use crate::{ReplicaId, ServerId};
@@ -173,6 +173,9 @@ pub struct PageServerConfig {
     /// The CPU to which each worker is pinned. Empty leaves them unpinned.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cpus: Vec<usize>,
+    /// Without `cpus`, pins each worker to a CPU of its own if the host has enough for its nodes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pin_workers: bool,
 }
 
 /// Writes the text form of `size`, or a byte count if that form is rounded.

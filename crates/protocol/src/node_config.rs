@@ -103,7 +103,8 @@ fn parse_ip_address(host: &str) -> Option<IpAddr> {
     host.trim_matches(['[', ']']).parse().ok()
 }
 
-fn is_loopback_host(host: &str) -> bool {
+/// Returns whether `host` names the machine on which it is resolved.
+pub fn is_loopback_host(host: &str) -> bool {
     parse_ip_address(host).map_or(host == "localhost", |ip| ip.is_loopback())
 }
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use surgepage_controller::replay::CHAIN_LIMIT;
+use surgepage_controller::replay::{CHAIN_LIMIT, STEADY_LAG_FRACTION};
 
+use super::PAGE_BYTES;
 use super::popularity::Popularity;
-use super::{LAG_FRACTION, PAGE_BYTES};
 use crate::{Phase, Workload};
 
 /// The fractions of `max_record_age` at which a record is replayed, and below which it can wait.
@@ -50,8 +50,10 @@ impl Backlog {
         max_record_age: Duration,
         load_factor: f64,
     ) -> Self {
-        let (lag_bytes, max_age) =
-            (LAG_FRACTION * workload.max_apply_lag.as_u64() as f64, max_record_age.as_secs_f64());
+        let (lag_bytes, max_age) = (
+            STEADY_LAG_FRACTION * workload.max_apply_lag.as_u64() as f64,
+            max_record_age.as_secs_f64(),
+        );
         let estimate_steady_state = |phase: &Phase| {
             let seconds =
                 (lag_bytes / (load_factor * phase.log_rate)).min(DUE_AGE_FRACTION * max_age);

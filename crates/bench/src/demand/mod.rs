@@ -7,6 +7,7 @@ mod reads;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use surgepage_controller::replay::STEADY_LAG_FRACTION;
 use surgepage_format::PAGE_SIZE;
 
 use self::backlog::{Backlog, get_chain_length};
@@ -14,9 +15,6 @@ use crate::load::compute_mean_record_count;
 use crate::{Phase, Workload};
 
 const PAGE_BYTES: f64 = PAGE_SIZE as f64;
-
-/// The lag, as a fraction of its bound, at which replay keeps a steady load.
-const LAG_FRACTION: f64 = 0.85;
 
 /// A store writes a record to its journal, and later to a run.
 const WRITES_PER_RECORD: f64 = 2.0;
@@ -82,7 +80,7 @@ impl Demand {
 
     /// Returns the `max_apply_lag` under which [`Self::estimate`] assumes a lag of `lag_bytes`.
     pub fn get_bound_for_lag(lag_bytes: f64) -> ByteSize {
-        ByteSize((lag_bytes / LAG_FRACTION) as u64)
+        ByteSize((lag_bytes / STEADY_LAG_FRACTION) as u64)
     }
 
     /// Returns the disk reads for clients and for replay.

@@ -43,6 +43,9 @@ pub struct Arguments {
     /// How many workers each page server runs
     #[arg(long, value_name = "N", default_value_t = 4)]
     cores_per_server: u16,
+    /// Leave the workers unpinned, for machines that also run other programs
+    #[arg(long)]
+    no_pinning: bool,
     /// The memory limit of each page server
     #[arg(long, value_name = "SIZE", default_value = "8GiB")]
     memory_limit: ByteSize,
@@ -166,6 +169,7 @@ impl Arguments {
                 data_directory: get_directory(NodeId::PageServer(id)),
                 zone: Some(zone.trim().to_owned()),
                 worker_count: self.cores_per_server,
+                pin_workers: !self.no_pinning,
                 memory_limit: self.memory_limit,
                 ..PageServerConfig::default()
             });

@@ -306,6 +306,7 @@ fn init_bench_scripts_run_a_checked_load_over_tls() {
     let mut cluster =
         LocalCluster::open(BINARY.as_ref(), directory.get_path("test").as_ref()).unwrap();
     remove_metrics_addresses(&mut cluster);
+    assert!(cluster.get_config().page_servers[0].pin_workers);
     let create_command = |script: &str| {
         let mut command =
             Command::new(directory.get_path(&format!("test/hosts/127.0.0.1/{script}")));
