@@ -12,6 +12,7 @@ use surgepage_protocol::control::log::{
     GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion, OfferShardMap, OpenWriter,
     ReleaseLease, SetReplicaAddress, Subscribe, Unsubscribe,
 };
+use surgepage_protocol::control::multiplexing::{AcknowledgeFrames, EnableMultiplexing};
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::overrides::ChangeOverrides;
 use surgepage_protocol::control::progress::ReportProgress;
@@ -22,7 +23,7 @@ use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::{Connection, FrameSender, Listener, TransportError, fault};
 
 use crate::driver::{Driver, Responder};
-use crate::subscription::{SubscriptionGuard, Subscriptions};
+use crate::subscription::{SubscriptionSession, Subscriptions};
 use crate::{epoch_gate, peer, placement, repair};
 
 /// Requests are not read while this much of the connection's output is unsent.
@@ -47,8 +48,13 @@ pub(crate) async fn accept_connections(mut listener: Listener, subscriptions: Su
 
 async fn serve_connection(connection: Connection, subscriptions: Subscriptions) -> TransportError {
     let Connection { mut reader, sender, .. } = connection;
-    let mut session =
-        Session { sender, subscriptions, subscription: None, peer: None, has_logged_epoch: false };
+    let mut session = Session {
+        sender,
+        subscriptions,
+        subscriber: SubscriptionSession::default(),
+        peer: None,
+        has_logged_epoch: false,
+    };
     let mut unyielded_bytes = 0;
     let error = loop {
         let frame = match reader.read_frame().await {
@@ -84,7 +90,7 @@ async fn serve_connection(connection: Connection, subscriptions: Subscriptions) 
 struct Session {
     sender: FrameSender,
     subscriptions: Subscriptions,
-    subscription: Option<SubscriptionGuard>,
+    subscriber: SubscriptionSession,
     /// The replica whose messages arrive on this connection, with its incarnation.
     peer: Option<(ReplicaId, u64)>,
     has_logged_epoch: bool,
@@ -138,18 +144,24 @@ impl Session {
         let handle = &self.subscriptions.handle;
         match call.method.as_str() {
             Subscribe::METHOD => {
-                self.subscription = None;
-                let subscription = self.subscriptions.start_subscription(
-                    &self.sender,
-                    request_id,
-                    call.parse_params()?,
-                );
-                self.subscription = Some(subscription.await?);
+                self.subscriber.end_subscription(request_id);
+                let (subscriptions, request) = (&self.subscriptions, call.parse_params()?);
+                self.subscriber
+                    .start_subscription(subscriptions, &self.sender, request_id, request)
+                    .await?;
             }
             Unsubscribe::METHOD => {
-                self.subscription = None;
+                self.subscriber.end_subscription(request_id);
                 self.answer_call(request_id, call, |Unsubscribe {}| Ok(()))
             }
+            EnableMultiplexing::METHOD => {
+                self.subscriber.enable_multiplexing();
+                self.answer_call(request_id, call, |EnableMultiplexing {}| Ok(()))
+            }
+            AcknowledgeFrames::METHOD => self.answer_call(request_id, call, |request| {
+                self.subscriber.acknowledge_frames(request);
+                Ok(())
+            }),
             GetShardMap::METHOD => {
                 let json = handle.inspect_replica(Replica::get_shard_map_json)?;
                 self.send_frame(FrameKind::ControlReply, request_id, |body| {

@@ -83,9 +83,7 @@ pub fn run_accepting_loss(
     format: Arc<dyn RecordFormat>,
     accepted_start: Option<Position>,
 ) -> Result<(), LogServerError> {
-    let worker_count: usize =
-        config.page_servers.iter().map(|server| usize::from(server.worker_count)).sum();
-    let thread_count = (BASE_NETWORK_THREADS + worker_count / WORKERS_PER_EXTRA_THREAD)
+    let thread_count = (BASE_NETWORK_THREADS + count_workers(&config) / WORKERS_PER_EXTRA_THREAD)
         .min(std::thread::available_parallelism()?.get());
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
@@ -95,6 +93,10 @@ pub fn run_accepting_loss(
     let result = runtime.block_on(serve_replica(Arc::new(config), id, format, accepted_start));
     runtime.shutdown_background();
     result
+}
+
+fn count_workers(config: &ClusterConfig) -> usize {
+    config.page_servers.iter().map(|server| usize::from(server.worker_count)).sum()
 }
 
 async fn serve_replica(
@@ -127,7 +129,7 @@ async fn serve_replica(
     tokio::spawn(epoch_gate::run_epoch_gate(handle.clone()));
     tokio::spawn(repair::run_scrub(handle.clone()));
     spawn_background_thread(handle.clone())?;
-    let subscriptions = subscription::Subscriptions::spawn(handle.clone());
+    let subscriptions = subscription::Subscriptions::spawn(handle.clone())?;
     tokio::spawn(connection::accept_connections(listener, subscriptions));
 
     tokio::select! {

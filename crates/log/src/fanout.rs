@@ -19,6 +19,14 @@ const FULL_FRAME_BYTES: usize = 256 << 10;
 pub trait FrameTarget {
     /// Takes the next frame.
     fn send_frame(&mut self, frame: &RecordsFrame<'_>);
+
+    /// Identifies the connection. Its targets get their frames consecutively.
+    fn get_connection_id(&self) -> u64 {
+        0
+    }
+
+    /// Writes the frames that the targets of this connection have buffered.
+    fn flush_frames(&mut self) {}
 }
 
 /// The fields that every subscriber's frames share.
@@ -69,6 +77,7 @@ impl<Target: FrameTarget> Subscriber<Target> {
         }
         if self.entries.len() >= FULL_FRAME_BYTES && position > self.last_entry_position {
             self.send_frame(self.last_entry_position, progress);
+            self.target.flush_frames();
         }
         self.last_entry_position = position;
         Some(&mut self.entries)
@@ -101,6 +110,7 @@ pub struct Fanout<Target> {
 struct Router<Target> {
     shard_count: u32,
     progress: LogProgress,
+    /// Sorted by connection id.
     subscribers: Vec<Subscriber<Target>>,
     /// For each shard, where its subscribers start in `routes`. Empty when it needs a rebuild.
     route_starts: Vec<u32>,
@@ -134,7 +144,10 @@ impl<Target: FrameTarget> Fanout<Target> {
     /// Adds a subscriber, which must not be behind [`Self::get_position`].
     pub fn add_subscriber(&mut self, subscriber: Subscriber<Target>) {
         assert!(subscriber.sent >= self.position, "the subscriber would miss records");
-        self.router.subscribers.push(subscriber);
+        let (subscribers, id) =
+            (&mut self.router.subscribers, subscriber.target.get_connection_id());
+        let index = subscribers.partition_point(|other| other.target.get_connection_id() <= id);
+        subscribers.insert(index, subscriber);
         self.router.route_starts.clear();
     }
 
@@ -198,10 +211,16 @@ impl<Target: FrameTarget> Fanout<Target> {
     /// Sends every subscriber that is behind a frame up to [`Self::get_position`]. With
     /// `is_heartbeat`, the others get an empty frame.
     pub fn send_frames(&mut self, is_heartbeat: bool) {
-        for subscriber in &mut self.router.subscribers {
-            if is_heartbeat || subscriber.sent < self.position {
+        let groups = self.router.subscribers.chunk_by_mut(|left, right| {
+            left.target.get_connection_id() == right.target.get_connection_id()
+        });
+        for group in groups {
+            for subscriber in
+                group.iter_mut().filter(|entry| is_heartbeat || entry.sent < self.position)
+            {
                 subscriber.send_frame(subscriber.sent.max(self.position), &self.router.progress);
             }
+            group[0].target.flush_frames();
         }
     }
 }

@@ -30,6 +30,11 @@ pub struct RecordsHeader {
     pub shard_set_digest: u64,
 }
 
+impl RecordsHeader {
+    /// The size of the header in a frame's body.
+    pub const ENCODED_BYTES: usize = 48;
+}
+
 /// A filtered range of the saved log. Without entries it only reports progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordsFrame<'a> {

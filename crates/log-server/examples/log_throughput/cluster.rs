@@ -25,7 +25,9 @@ impl Cluster {
         let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let directory = tempfile::tempdir_in(&options.data_directory)?;
-        let layout = ClusterLayout { page_server_count: options.subscribers, ..Default::default() };
+        let workers_per_server = options.get_workers_per_server()?;
+        let page_server_count = options.subscribers / u32::from(workers_per_server);
+        let layout = ClusterLayout { page_server_count, workers_per_server, ..Default::default() };
         let mut processes =
             LocalCluster::create(&std::env::current_exe()?, directory.path(), &layout, |config| {
                 config.no_archive = true;

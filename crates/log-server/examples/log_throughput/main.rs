@@ -3,6 +3,7 @@
 
 mod cluster;
 mod load;
+mod subscriber;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,13 +11,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use clap::Parser;
-use surgepage_client::Client;
+use surgepage_client::{Client, Multiplexer, should_multiplex};
 use surgepage_format::native::NativeFormat;
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
-use tokio::sync::watch;
+use surgepage_protocol::{NodeId, ReplicaId, WorkerId};
+use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
+
+/// The time from the end of the warm-up to the kill of a follower, and from there to the measurement.
+const RECOVERY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Parser)]
 struct Options {
@@ -33,6 +38,13 @@ struct Options {
     /// How many page server workers subscribe. Every record goes to two of them
     #[arg(long, default_value_t = 16)]
     subscribers: u32,
+    /// How many subscribers form a page server [default: 4 if that gives two or more whole servers,
+    /// otherwise 1]
+    #[arg(long)]
+    workers_per_server: Option<u16>,
+    /// Kills a follower one second before the measurement starts, at the offered rate
+    #[arg(long)]
+    kill_follower: bool,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
     /// How long the writers run flat out first, so that buffers and segment files exist
@@ -47,6 +59,23 @@ struct Options {
     cores_per_replica: usize,
     #[command(subcommand)]
     child: Option<ChildCommand>,
+}
+
+impl Options {
+    fn get_workers_per_server(&self) -> anyhow::Result<u16> {
+        let is_valid = |count: u16| {
+            count > 0
+                && self.subscribers.is_multiple_of(count.into())
+                && self.subscribers > count.into()
+        };
+        let count = self.workers_per_server.unwrap_or(if is_valid(4) { 4 } else { 1 });
+        ensure!(
+            is_valid(count),
+            "{} subscribers are not two or more servers of {count} workers",
+            self.subscribers
+        );
+        Ok(count)
+    }
 }
 
 #[derive(Clone, clap::Subcommand)]
@@ -67,44 +96,68 @@ fn main() -> anyhow::Result<()> {
         return Ok(surgepage_log_server::run(config, ReplicaId(id), format)?);
     }
     let cluster = cluster::Cluster::start(&options)?;
-    tokio::runtime::Runtime::new()?.block_on(run_load(&options, cluster.processes.get_config()))
+    tokio::runtime::Runtime::new()?.block_on(run_load(&options, &cluster))
 }
 
-async fn run_load(options: &Options, config: &ClusterConfig) -> anyhow::Result<()> {
+async fn run_load(options: &Options, cluster: &cluster::Cluster) -> anyhow::Result<()> {
+    let config = cluster.processes.get_config();
     let client = Client::new(config)?;
     client.get_saved_position().await?;
-    let statuses = fetch_statuses(&client).await?;
-    let followers: Vec<_> =
-        statuses.iter().filter(|status| status.leader != Some(status.id)).collect();
-    let (final_position, _) = watch::channel(None);
+    let mut replicas: Vec<_> = config.log_replicas.iter().map(|replica| replica.id).collect();
+    let statuses = fetch_statuses(&client, &replicas).await?;
+    let followers = statuses.iter().filter(|status| status.leader != Some(status.id));
+    let mut followers: Vec<_> = followers.map(|status| status.id).collect();
+    let final_position = Arc::new(SetOnce::new());
     let mut subscribers = JoinSet::new();
     let map = client.get_shard_map().await?;
     let mut report_client = client.clone();
-    for (server, follower) in map.servers.iter().zip(followers.iter().cycle()) {
-        // Subscribers share report connections only to stay within the file descriptor limit.
-        if server.id.0.is_multiple_of(options.subscribers.div_ceil(1000)) {
+    for server in &map.servers {
+        // Servers share report connections only to stay within the file descriptor limit.
+        if server.id.0.is_multiple_of(map.servers.len().div_ceil(1000) as u32) {
             report_client = Client::new(config)?;
         }
-        let subscriber =
-            load::Subscriber::connect(&report_client, &map, server.id, follower.id).await?;
-        let delay = Duration::from_secs_f64(
-            options.subscriber_delay_seconds * (1.0 + fastrand::f64()) / 2.0,
-        );
-        subscribers.spawn(subscriber.receive_records(delay, final_position.subscribe()));
+        let multiplexer = should_multiplex(server.worker_count, options.subscribers as usize)
+            .then(|| Multiplexer::new(Handle::current()));
+        let sources = &followers[..if options.kill_follower { 2 } else { 1 }];
+        for worker in (0..server.worker_count).map(|index| WorkerId { server: server.id, index }) {
+            let (multiplexer, shards) = (multiplexer.as_ref(), map.list_shards(worker));
+            let subscriber = subscriber::Subscriber::connect(
+                &report_client,
+                multiplexer,
+                worker,
+                shards,
+                sources,
+            )
+            .await?;
+            let delay = Duration::from_secs_f64(
+                options.subscriber_delay_seconds * (1.0 + fastrand::f64()) / 2.0,
+            );
+            subscribers.spawn(subscriber.receive_records(delay, final_position.clone()));
+        }
+        followers.rotate_left(1);
     }
 
-    let start_time = Instant::now() + Duration::from_secs(options.warmup_seconds);
-    let writers = (0..options.writers)
-        .map(|seed| load::run_writer(config.clone(), options.clone(), seed, start_time));
+    let warmup_end = Instant::now() + Duration::from_secs(options.warmup_seconds);
+    let start_time = warmup_end + 2 * RECOVERY_TIME * u32::from(options.kill_follower);
+    let writers = (0..options.writers).map(|seed| {
+        load::run_writer(config.clone(), options.clone(), seed, warmup_end, start_time)
+    });
     let writers = JoinSet::from_iter(writers);
+    if options.kill_follower {
+        tokio::time::sleep_until((start_time - RECOVERY_TIME).into()).await;
+        cluster.processes.kill(NodeId::LogReplica(followers[0]));
+        replicas.retain(|replica| *replica != followers[0]);
+    }
     tokio::time::sleep_until(start_time.into()).await;
-    let initial_statuses = fetch_statuses(&client).await?;
+    let initial_statuses = fetch_statuses(&client, &replicas).await?;
+    let initial_cpu_seconds = surgepage_disk::get_process_usage().cpu_seconds;
     let written = writers.join_all().await.into_iter();
     let written = written.collect::<anyhow::Result<Vec<_>>>()?;
     let seconds = start_time.elapsed().as_secs_f64();
-    let final_statuses = fetch_statuses(&client).await?;
+    let cpu_seconds = surgepage_disk::get_process_usage().cpu_seconds - initial_cpu_seconds;
+    let final_statuses = fetch_statuses(&client, &replicas).await?;
     let saved = client.get_saved_position().await?;
-    final_position.send_replace(Some(saved));
+    final_position.set(saved)?;
     let received = subscribers.join_all().await.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
 
     let written_digest = written.iter().fold(0, |sum, result| result.digest.wrapping_add(sum));
@@ -135,13 +188,17 @@ async fn run_load(options: &Options, config: &ClusterConfig) -> anyhow::Result<(
             last.term - initial.term
         );
     }
+    println!("writers and subscribers: {:.2} cores", cpu_seconds / seconds);
     Ok(())
 }
 
-async fn fetch_statuses(client: &Client) -> anyhow::Result<Vec<ReplicaStatus>> {
+async fn fetch_statuses(
+    client: &Client,
+    replicas: &[ReplicaId],
+) -> anyhow::Result<Vec<ReplicaStatus>> {
     let mut statuses = Vec::new();
-    for replica in &client.get_config().log_replicas {
-        statuses.push(client.call_replica(replica.id, &GetReplicaStatus {}).await?);
+    for &replica in replicas {
+        statuses.push(client.call_replica(replica, &GetReplicaStatus {}).await?);
     }
     Ok(statuses)
 }

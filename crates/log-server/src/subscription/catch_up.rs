@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::{self, JoinSet};
 
 use super::live::MAX_JOIN_GAP_BYTES;
+use super::partitions::LivePartitions;
 use super::read_ahead::SequentialReader;
 use super::{
     Subscribers, Target, convert_split_error, create_fanout, end_subscriptions, get_queue_limit,
@@ -36,7 +37,7 @@ const MAX_IDLE_READERS: usize = 4;
 
 pub(super) struct CatchUp {
     handle: LogHandle,
-    join_sender: mpsc::Sender<Subscribers>,
+    partitions: LivePartitions,
     waiting: Subscribers,
     steps: JoinSet<(Subscribers, SequentialReader)>,
     /// The readers that have read ahead for a waiting subscriber, newest first.
@@ -46,9 +47,9 @@ pub(super) struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(handle: LogHandle, join_sender: mpsc::Sender<Subscribers>) -> Self {
+    pub fn new(handle: LogHandle, partitions: LivePartitions) -> Self {
         let (waiting, steps, idle_readers, step_ranges) = Default::default();
-        Self { handle, join_sender, waiting, steps, idle_readers, step_ranges }
+        Self { handle, partitions, waiting, steps, idle_readers, step_ranges }
     }
 
     pub async fn feed_subscribers(mut self, mut receiver: mpsc::UnboundedReceiver<Subscribers>) {
@@ -69,10 +70,9 @@ impl CatchUp {
 
     fn start_steps(&mut self) {
         self.waiting.retain(|subscriber| !subscriber.target.is_closed());
-        let max_queued_bytes = get_queue_limit(&self.handle) / 2;
-        let ready = self.waiting.extract_if(.., |subscriber| {
-            subscriber.target.sender.get_queued_bytes() <= max_queued_bytes
-        });
+        let queue_limit = get_queue_limit(&self.handle);
+        let ready =
+            self.waiting.extract_if(.., |subscriber| subscriber.target.has_drained(queue_limit));
         for cohort in form_cohorts(ready.collect()) {
             let range =
                 cohort[0].get_sent_position()..=cohort[cohort.len() - 1].get_sent_position();
@@ -88,9 +88,9 @@ impl CatchUp {
                     |reader: &mut SequentialReader| reader.has_read_ahead(*range.start());
                 let mut reader =
                     self.idle_readers.extract_if(.., is_matching).next().unwrap_or_default();
-                let (handle, join_sender) = (self.handle.clone(), self.join_sender.clone());
+                let (handle, partitions) = (self.handle.clone(), self.partitions.clone());
                 let step = async move {
-                    (run_step(handle, cohort, &mut reader, join_sender).await, reader)
+                    (run_step(handle, cohort, &mut reader, partitions).await, reader)
                 };
                 self.step_ranges.insert(self.steps.spawn(step).id(), range);
             }
@@ -125,7 +125,7 @@ async fn run_step(
     handle: LogHandle,
     cohort: Subscribers,
     reader: &mut SequentialReader,
-    join_sender: mpsc::Sender<Subscribers>,
+    partitions: LivePartitions,
 ) -> Subscribers {
     let mut fanout = create_fanout(&handle, Position::MAX, cohort);
     let (start_time, saved) = (Instant::now(), handle.watch_saved_position());
@@ -136,8 +136,7 @@ async fn run_step(
         }
         let has_caught_up =
             saved.borrow().bytes_since(fanout.get_position()) < MAX_JOIN_GAP_BYTES / 4;
-        let has_full_queue =
-            fanout.iterate_targets().any(|target| target.sender.get_queued_bytes() > queue_limit);
+        let has_full_queue = fanout.iterate_targets().any(|target| target.is_full(queue_limit));
         if has_caught_up || has_full_queue || start_time.elapsed() >= STEP_DURATION {
             break has_caught_up;
         }
@@ -146,7 +145,7 @@ async fn run_step(
     fanout.send_frames(true);
     let mut subscribers = fanout.remove_subscribers(|_| true);
     if has_caught_up {
-        let _ = join_sender.send(std::mem::take(&mut subscribers)).await;
+        partitions.add_subscribers(std::mem::take(&mut subscribers)).await;
     }
     subscribers
 }

@@ -1,4 +1,4 @@
-//! The one fan-out of all subscribers at the end of the log. It never waits for a disk or a socket.
+//! One partition of the subscribers at the end of the log. It never waits for a disk or a socket.
 
 use surgepage_format::Position;
 use surgepage_log::Replica;
@@ -6,6 +6,7 @@ use surgepage_log::fanout::Fanout;
 use surgepage_log::storage::ReadStart;
 use surgepage_protocol::ServiceError;
 use tokio::sync::mpsc;
+use tokio::task::unconstrained;
 use tokio::time::MissedTickBehavior;
 
 use super::{
@@ -42,15 +43,23 @@ impl LiveFanout {
             let is_heartbeat = tokio::select! {
                 biased;
                 _ = heartbeats.tick(), if is_active => true,
-                _ = join_receiver.recv_many(&mut joining, usize::MAX) => {
-                    self.add_subscribers(joining.into_iter().flatten().collect());
-                    false
-                }
+                count = join_receiver.recv_many(&mut joining, usize::MAX) => match count {
+                    // The process is exiting.
+                    0 => return,
+                    _ => false,
+                },
                 _ = saved_position.wait_for(|saved| *saved > position), if is_active => false,
             };
-            if self.fanout.get_subscriber_count() > 0 {
-                self.run_round(is_heartbeat);
-            }
+            // Tokio's budget for one poll would defer every write after the 128th.
+            unconstrained(async {
+                if !joining.is_empty() {
+                    self.add_subscribers(joining.into_iter().flatten().collect());
+                }
+                if self.fanout.get_subscriber_count() > 0 {
+                    self.run_round(is_heartbeat);
+                }
+            })
+            .await;
             if self.fanout.get_position().bytes_since(position) >= ROUND_BYTES as u64 / 2 {
                 tokio::task::yield_now().await;
             }
@@ -62,7 +71,7 @@ impl LiveFanout {
         self.fanout.send_frames(is_heartbeat);
         let queue_limit = get_queue_limit(&self.handle);
         let lagging = self.fanout.remove_subscribers(|target| {
-            !is_cached || target.is_closed() || target.sender.get_queued_bytes() > queue_limit
+            !is_cached || target.is_closed() || target.is_full(queue_limit)
         });
         self.start_catch_up(lagging);
         if is_heartbeat && !self.handle.inspect_replica(Replica::is_current) {
@@ -81,6 +90,7 @@ impl LiveFanout {
             position.bytes_since(subscriber.get_sent_position()) > MAX_JOIN_GAP_BYTES
         });
         self.start_catch_up(distant.collect());
+        subscribers.iter_mut().for_each(|subscriber| subscriber.target.is_live = true);
         let mut joining = create_fanout(&self.handle, position, subscribers);
         push_cached_entries(&self.handle, &mut joining, 2 * MAX_JOIN_GAP_BYTES as usize);
         joining.send_frames(true);
@@ -91,7 +101,8 @@ impl LiveFanout {
         subscribers.into_iter().for_each(|subscriber| self.fanout.add_subscriber(subscriber));
     }
 
-    fn start_catch_up(&self, subscribers: Subscribers) {
+    fn start_catch_up(&self, mut subscribers: Subscribers) {
+        subscribers.iter_mut().for_each(|subscriber| subscriber.target.is_live = false);
         if !subscribers.is_empty() {
             let _ = self.catch_up_sender.send(subscribers);
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use surgepage_protocol::WriterId;
 
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_INTERVAL: Duration = Duration::from_millis(3);
 
 /// A frame costs its sender about 15 us, so each of two followers spends a quarter of a core on them.
 const INTERVAL_PER_WORKER: Duration = Duration::from_micros(30);

@@ -6,6 +6,7 @@ pub mod archive;
 pub mod discovery;
 pub mod holders;
 pub mod log;
+pub mod multiplexing;
 pub mod node;
 pub mod overrides;
 pub mod page_server;

@@ -34,6 +34,8 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
             return [None, Some(1)].map(build_request).into();
         }
         "release_lease" | "revoke_lease" => json!({"lease": 1}),
+        "acknowledge_frames" => json!({"subscription_id": 1, "byte_count": 1}),
+        "enable_multiplexing" => json!({}),
         "fetch_entry" => json!({"index": 1}),
         "set_replica_address" => json!({"replica": 1, "address": server.address}),
         "offer_shard_map" => json!({"map": map}),

@@ -1,0 +1,104 @@
+//! The link over which one worker of a page server subscribes to one log replica.
+
+use std::io;
+use std::sync::Arc;
+
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::{Subscribe, Unsubscribe};
+use surgepage_protocol::control::multiplexing::{
+    MAX_DIRECT_WORKER_COUNT, MAX_SUBSCRIPTIONS_PER_CONNECTION,
+};
+use surgepage_protocol::frame::Frame;
+use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
+
+use crate::multiplexer::{
+    IGNORED_REQUEST_ID, MultiplexedConnection, MultiplexedSubscription, Multiplexer,
+};
+
+/// Returns whether the workers of a page server share their connections. That saves the replicas a
+/// send for each worker and commit, and costs the server a thread switch (journal/fan-out.md).
+pub fn should_multiplex(server_worker_count: u16, cluster_worker_count: usize) -> bool {
+    (2..=MAX_SUBSCRIPTIONS_PER_CONNECTION).contains(&server_worker_count.into())
+        && cluster_worker_count > MAX_DIRECT_WORKER_COUNT
+}
+
+/// A link to a log replica, with at most one subscription.
+pub struct LogChannel(Link);
+
+enum Link {
+    Direct(Connection),
+    Multiplexed {
+        connection: Arc<MultiplexedConnection>,
+        /// With the caller's id for it.
+        subscription: Option<(u64, MultiplexedSubscription)>,
+    },
+}
+
+impl LogChannel {
+    /// Opens a channel to `replica` at `address`. It has its own connection if there is no
+    /// `multiplexer`, or if the replica's release cannot multiplex.
+    pub async fn open(
+        connector: &Connector,
+        multiplexer: Option<&Multiplexer>,
+        replica: ReplicaId,
+        address: &str,
+    ) -> Result<Self, TransportError> {
+        if let Some(multiplexer) = multiplexer {
+            match multiplexer.get_connection(connector, replica, address).await {
+                Err(TransportError::Service(ServiceError::Invalid { .. })) => {}
+                result => {
+                    return Ok(Self(Link::Multiplexed { connection: result?, subscription: None }));
+                }
+            }
+        }
+        let connection = connector.connect(address, Endpoint::LogReplica(replica)).await?;
+        Ok(Self(Link::Direct(connection)))
+    }
+
+    /// Replaces the subscription. Its frames have `subscription_id`, which must not be 0, as their
+    /// request id.
+    pub fn subscribe(&mut self, subscription_id: u64, request: &Subscribe) {
+        assert_ne!(subscription_id, IGNORED_REQUEST_ID);
+        match &mut self.0 {
+            Link::Direct(connection) => {
+                connection.sender.send(|output| request.encode(output, subscription_id))
+            }
+            Link::Multiplexed { connection, subscription } => {
+                *subscription = None;
+                *subscription = Some((subscription_id, connection.subscribe(request)));
+            }
+        }
+    }
+
+    /// Ends the subscription, if there is one.
+    pub fn unsubscribe(&mut self) {
+        match &mut self.0 {
+            Link::Direct(connection) => {
+                connection.sender.send(|output| Unsubscribe {}.encode(output, IGNORED_REQUEST_ID))
+            }
+            Link::Multiplexed { subscription, .. } => *subscription = None,
+        }
+    }
+
+    /// Waits for the next frame of the current or an earlier subscription, or for the connection to
+    /// fail. It is cancel-safe.
+    pub async fn read_frame(&mut self) -> Result<Frame, TransportError> {
+        match &mut self.0 {
+            Link::Direct(connection) => loop {
+                let frame = connection.reader.read_frame().await?;
+                if frame.request_id != IGNORED_REQUEST_ID {
+                    return Ok(frame);
+                }
+            },
+            Link::Multiplexed { connection, subscription } => {
+                if let Some((subscription_id, subscription)) = subscription
+                    && let Some(frame) = subscription.read_frame().await
+                {
+                    return Ok(Frame { request_id: *subscription_id, ..frame });
+                }
+                Err(io::Error::other(connection.wait_for_failure().await).into())
+            }
+        }
+    }
+}

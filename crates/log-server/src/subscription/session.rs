@@ -1,0 +1,111 @@
+//! The subscriptions of one connection, and the requests that change them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use surgepage_log::fanout::Subscriber;
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::Subscribe;
+use surgepage_protocol::control::multiplexing::{
+    AcknowledgeFrames, MAX_SUBSCRIPTIONS_PER_CONNECTION,
+};
+use surgepage_protocol::lineage::Origin;
+use surgepage_transport::FrameSender;
+
+use super::Subscriptions;
+use super::target::{SubscriberConnection, SubscriptionControl, Target};
+use crate::LogHandle;
+
+/// Ends a subscription when it is dropped.
+struct SubscriptionGuard {
+    handle: LogHandle,
+    connection: Arc<SubscriberConnection>,
+    control: Arc<SubscriptionControl>,
+}
+
+impl Drop for SubscriptionGuard {
+    fn drop(&mut self) {
+        self.control.is_cancelled.store(true, Relaxed);
+        self.connection.flush_frames();
+        self.handle.0.gauges.subscriber_count.fetch_sub(1, Relaxed);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SubscriptionSession {
+    /// Created by the first subscription.
+    connection: Option<Arc<SubscriberConnection>>,
+    /// By request id.
+    guards: HashMap<u64, SubscriptionGuard>,
+    is_multiplexed: bool,
+}
+
+impl SubscriptionSession {
+    pub fn enable_multiplexing(&mut self) {
+        self.is_multiplexed = true;
+    }
+
+    /// Ends the subscription of `request_id`, or any subscription without multiplexing.
+    pub fn end_subscription(&mut self, request_id: u64) {
+        if self.is_multiplexed {
+            self.guards.remove(&request_id);
+        } else {
+            self.guards.clear();
+        }
+    }
+
+    pub fn acknowledge_frames(&self, request: AcknowledgeFrames) {
+        if let Some(guard) = self.guards.get(&request.subscription_id) {
+            guard.control.acknowledged_bytes.fetch_max(request.byte_count, Relaxed);
+        }
+    }
+
+    /// Sends the successful reply to the request, and starts its frames.
+    pub async fn start_subscription(
+        &mut self,
+        subscriptions: &Subscriptions,
+        sender: &FrameSender,
+        request_id: u64,
+        Subscribe { start, shards, origin }: Subscribe,
+    ) -> Result<(), ServiceError> {
+        let handle = subscriptions.handle.clone();
+        let shard_count = handle.get_config().shard_count;
+        let last_shard = shards.as_ref().and_then(|shards| shards.0.last());
+        if let Some(shard) = last_shard.filter(|shard| shard.0 >= shard_count) {
+            let reason = format!("shard {} is not below shard_count {shard_count}", shard.0);
+            return Err(ServiceError::Invalid { reason });
+        } else if self.guards.len() == MAX_SUBSCRIPTIONS_PER_CONNECTION {
+            return Err(ServiceError::invalid(format!(
+                "a connection has at most {MAX_SUBSCRIPTIONS_PER_CONNECTION} subscriptions"
+            )));
+        }
+        let lineage =
+            handle.inspect_replica(|replica| replica.check_subscription(origin, start))?;
+        let connection = self.connection.get_or_insert_with(|| {
+            let id = subscriptions.connection_count.fetch_add(1, Relaxed);
+            Arc::new(SubscriberConnection::new(id, sender.clone()))
+        });
+        handle.0.gauges.subscriber_count.fetch_add(1, Relaxed);
+        let guard =
+            SubscriptionGuard { handle, connection: connection.clone(), control: Arc::default() };
+        let Origin { epoch, term } = lineage.get_newest_origin().unwrap_or_default();
+        let target = Target {
+            connection: connection.clone(),
+            control: guard.control.clone(),
+            request_id,
+            epoch,
+            term: term.into(),
+            sent_bytes: self.is_multiplexed.then_some(0),
+            is_live: false,
+        };
+        self.guards.insert(request_id, guard);
+        sender.send(|output| Subscribe::encode_reply(output, request_id, &Ok(lineage)));
+        subscriptions
+            .partitions
+            .add_subscribers(vec![Subscriber::new(target, start, shards)])
+            .await;
+        Ok(())
+    }
+}

@@ -1,0 +1,159 @@
+//! The sending end of one subscription, and the connection that it may share with others.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::BytesMut;
+use surgepage_log::fanout::FrameTarget;
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::Subscribe;
+use surgepage_protocol::control::multiplexing::WINDOW_BYTES;
+use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
+use surgepage_protocol::lineage::Origin;
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
+use surgepage_transport::FrameSender;
+
+use crate::LogHandle;
+
+/// A larger buffer is freed after its write.
+const MAX_SPARE_BUFFER_BYTES: usize = 1 << 20;
+
+thread_local! {
+    /// All connections of a thread encode into this allocation, so it stays in the CPU cache.
+    static SPARE_BUFFER: Cell<BytesMut> = Cell::default();
+}
+
+/// A connection with subscriptions.
+pub(super) struct SubscriberConnection {
+    /// Consecutive for the connections of a replica. It selects the live partition.
+    pub id: u64,
+    pub sender: FrameSender,
+    /// The live frames that leave with the next [`FrameTarget::flush_frames`].
+    pending_frames: Mutex<BytesMut>,
+}
+
+impl SubscriberConnection {
+    pub fn new(id: u64, sender: FrameSender) -> Self {
+        Self { id, sender, pending_frames: Mutex::default() }
+    }
+
+    fn lock_pending_frames(&self) -> MutexGuard<'_, BytesMut> {
+        self.pending_frames.lock().expect("frame encoders do not panic")
+    }
+
+    pub fn flush_frames(&self) {
+        let mut pending_frames = self.lock_pending_frames();
+        let mut buffer = std::mem::take(&mut *pending_frames);
+        if !buffer.is_empty() {
+            self.sender.send_now(&buffer);
+            if buffer.capacity() <= MAX_SPARE_BUFFER_BYTES {
+                buffer.clear();
+                SPARE_BUFFER.set(buffer);
+            }
+        }
+    }
+}
+
+/// The state of a subscription that its subscriber's requests change.
+#[derive(Default)]
+pub(super) struct SubscriptionControl {
+    pub is_cancelled: AtomicBool,
+    pub acknowledged_bytes: AtomicU64,
+}
+
+/// The connection and the request to which a subscription's frames belong.
+pub(super) struct Target {
+    pub connection: Arc<SubscriberConnection>,
+    pub control: Arc<SubscriptionControl>,
+    pub request_id: u64,
+    pub epoch: u64,
+    /// The newest term that the subscriber has been told of.
+    pub term: AtomicU64,
+    /// The total size of the frames' bodies, if the subscription is multiplexed.
+    pub sent_bytes: Option<u64>,
+    /// Whether the caller's thread writes the frames. A catch-up cohort instead queues them, since
+    /// one thread is too slow for the sockets of all partitions.
+    pub is_live: bool,
+}
+
+impl Target {
+    pub fn is_closed(&self) -> bool {
+        self.control.is_cancelled.load(Relaxed)
+    }
+
+    /// Returns whether the subscriber must get no more frames for now.
+    pub fn is_full(&self, queue_limit: usize) -> bool {
+        self.exceeds_limits(queue_limit, WINDOW_BYTES)
+    }
+
+    /// Returns whether the subscriber can take a substantial amount before it is full.
+    pub fn has_drained(&self, queue_limit: usize) -> bool {
+        !self.exceeds_limits(queue_limit / 2, WINDOW_BYTES / 2)
+    }
+
+    fn exceeds_limits(&self, max_queued_bytes: usize, max_unacknowledged_bytes: u64) -> bool {
+        let acknowledged_bytes = self.control.acknowledged_bytes.load(Relaxed);
+        self.sent_bytes.unwrap_or(0).saturating_sub(acknowledged_bytes) > max_unacknowledged_bytes
+            || self.connection.sender.get_queued_bytes() > max_queued_bytes
+    }
+
+    /// Sends the lineage again if `origin` has a new term. Returns whether the epoch is the same.
+    pub fn follow_origin(&self, handle: &LogHandle, origin: Origin) -> bool {
+        if self.term.swap(origin.term, Relaxed) == origin.term {
+            return origin.epoch == self.epoch;
+        }
+        let lineage =
+            handle.inspect_replica(|replica| replica.get_log().get_state().get_lineage().clone());
+        let is_same_epoch = lineage.get_epoch() == self.epoch;
+        if is_same_epoch {
+            self.queue_frame(|output| {
+                Subscribe::encode_reply(output, self.request_id, &Ok(lineage))
+            });
+        }
+        is_same_epoch
+    }
+
+    pub fn send_error(&self, error: &ServiceError) {
+        self.queue_frame(|output| encode_error(output, self.request_id, WHOLE_REQUEST, error));
+    }
+
+    fn queue_frame(&self, encode: impl FnOnce(&mut BytesMut)) {
+        // The check holds the queue's lock, so no frame follows the reply to a newer subscription.
+        self.connection.sender.send(|output| {
+            if !self.is_closed() {
+                encode(output);
+            }
+        });
+    }
+}
+
+impl FrameTarget for Target {
+    fn send_frame(&mut self, frame: &RecordsFrame<'_>) {
+        if let Some(sent_bytes) = &mut self.sent_bytes {
+            *sent_bytes += (RecordsHeader::ENCODED_BYTES + frame.entries.len()) as u64;
+        }
+        if !self.is_live {
+            return self.queue_frame(|output| frame.encode(output, self.request_id));
+        }
+        // A cancellation flushes under this lock, so here too no frame follows its reply.
+        let mut pending_frames = self.connection.lock_pending_frames();
+        if !self.is_closed() {
+            if pending_frames.is_empty() {
+                *pending_frames = SPARE_BUFFER.take();
+            }
+            frame.encode(&mut pending_frames, self.request_id);
+        }
+    }
+
+    fn get_connection_id(&self) -> u64 {
+        self.connection.id
+    }
+
+    fn flush_frames(&mut self) {
+        if self.is_live {
+            self.connection.flush_frames();
+        }
+    }
+}
