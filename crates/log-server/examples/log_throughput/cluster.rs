@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use surgepage_local_cluster::{ClusterLayout, LocalCluster, NodeId};
 use surgepage_protocol::ReplicaId;
 use tempfile::TempDir;
 
 use crate::Options;
+use crate::runtimes::{list_allowed_cpus, pin_thread};
 
 /// The time for the first election, and for every replica to get its proof.
 const STARTUP_DELAY: Duration = Duration::from_secs(1);
@@ -32,16 +32,15 @@ impl Cluster {
             LocalCluster::create(&std::env::current_exe()?, directory.path(), &layout, |config| {
                 config.no_archive = true;
             })?;
-        let mut cpu_set = sched_getaffinity(None)?;
-        let cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|cpu| cpu_set.is_set(*cpu)).collect();
+        let cpus = list_allowed_cpus()?;
         for (id, cpus) in (0..layout.log_replica_count).zip(cpus.chunks(options.cores_per_replica))
         {
             let node = NodeId::LogReplica(ReplicaId(id));
             processes.set_cpus(node, cpus.to_vec());
             processes.start(node)?;
-            cpus.iter().for_each(|cpu| cpu_set.unset(*cpu));
         }
-        sched_setaffinity(None, &cpu_set).context("no CPU is left for the load")?;
+        let load_cpus = cpus.get(layout.log_replica_count as usize * options.cores_per_replica..);
+        pin_thread(load_cpus.unwrap_or_default()).context("no CPU is left for the load")?;
         std::thread::sleep(STARTUP_DELAY);
         Ok(Self { processes, _directory: directory })
     }

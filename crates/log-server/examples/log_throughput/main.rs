@@ -3,6 +3,7 @@
 
 mod cluster;
 mod load;
+mod runtimes;
 mod subscriber;
 
 use std::path::PathBuf;
@@ -96,10 +97,15 @@ fn main() -> anyhow::Result<()> {
         return Ok(surgepage_log_server::run(config, ReplicaId(id), format)?);
     }
     let cluster = cluster::Cluster::start(&options)?;
-    tokio::runtime::Runtime::new()?.block_on(run_load(&options, &cluster))
+    let runtimes = runtimes::start_subscriber_runtimes()?;
+    tokio::runtime::Runtime::new()?.block_on(run_load(&options, &cluster, &runtimes))
 }
 
-async fn run_load(options: &Options, cluster: &cluster::Cluster) -> anyhow::Result<()> {
+async fn run_load(
+    options: &Options,
+    cluster: &cluster::Cluster,
+    runtimes: &[Handle],
+) -> anyhow::Result<()> {
     let config = cluster.processes.get_config();
     let client = Client::new(config)?;
     client.get_saved_position().await?;
@@ -107,38 +113,52 @@ async fn run_load(options: &Options, cluster: &cluster::Cluster) -> anyhow::Resu
     let statuses = fetch_statuses(&client, &replicas).await?;
     let followers = statuses.iter().filter(|status| status.leader != Some(status.id));
     let mut followers: Vec<_> = followers.map(|status| status.id).collect();
-    let final_position = Arc::new(SetOnce::new());
+    let (measurement_start, final_position) = (Arc::new(SetOnce::new()), Arc::new(SetOnce::new()));
     let mut subscribers = JoinSet::new();
     let map = client.get_shard_map().await?;
     let mut report_client = client.clone();
+    // Each client copies its configuration.
+    let mut report_config = config.clone();
+    report_config.page_servers.truncate(config.copies as usize);
     for server in &map.servers {
         // Servers share report connections only to stay within the file descriptor limit.
         if server.id.0.is_multiple_of(map.servers.len().div_ceil(1000) as u32) {
-            report_client = Client::new(config)?;
+            report_client = Client::new(&report_config)?;
         }
+        let server_runtime = &runtimes[server.id.0 as usize / followers.len() % runtimes.len()];
         let multiplexer = should_multiplex(server.worker_count, options.subscribers as usize)
-            .then(|| Multiplexer::new(Handle::current()));
-        let sources = &followers[..if options.kill_follower { 2 } else { 1 }];
+            .then(|| Arc::new(Multiplexer::new(server_runtime.clone())));
+        let sources = [followers[0], statuses[0].leader.unwrap()]
+            [..if options.kill_follower { 2 } else { 1 }]
+            .to_vec();
         for worker in (0..server.worker_count).map(|index| WorkerId { server: server.id, index }) {
-            let (multiplexer, shards) = (multiplexer.as_ref(), map.list_shards(worker));
-            let subscriber = subscriber::Subscriber::connect(
-                &report_client,
-                multiplexer,
+            let runtime = match multiplexer {
+                Some(_) => server_runtime,
+                None => &runtimes[subscribers.len() % runtimes.len()],
+            };
+            let connect = subscriber::Subscriber::connect(
+                report_client.clone(),
+                multiplexer.clone(),
                 worker,
-                shards,
-                sources,
-            )
-            .await?;
-            let delay = Duration::from_secs_f64(
-                options.subscriber_delay_seconds * (1.0 + fastrand::f64()) / 2.0,
+                map.list_shards(worker),
+                sources.clone(),
             );
-            subscribers.spawn(subscriber.receive_records(delay, final_position.clone()));
+            let subscriber = runtime.spawn(connect).await??;
+            subscribers.spawn_on(
+                subscriber.receive_records(
+                    options.clone(),
+                    measurement_start.clone(),
+                    final_position.clone(),
+                ),
+                runtime,
+            );
         }
         followers.rotate_left(1);
     }
 
     let warmup_end = Instant::now() + Duration::from_secs(options.warmup_seconds);
     let start_time = warmup_end + 2 * RECOVERY_TIME * u32::from(options.kill_follower);
+    measurement_start.set(start_time)?;
     let writers = (0..options.writers).map(|seed| {
         load::run_writer(config.clone(), options.clone(), seed, warmup_end, start_time)
     });
@@ -165,8 +185,7 @@ async fn run_load(options: &Options, cluster: &cluster::Cluster) -> anyhow::Resu
     ensure!(received_digest == written_digest.wrapping_mul(2), "the records received are wrong");
 
     let commits: Vec<_> = written.iter().flat_map(|result| &result.commits).collect();
-    let frames = received.iter().flat_map(|result| &result.frames);
-    let frame_count = frames.filter(|(_, time)| *time >= start_time).count();
+    let frame_count: usize = received.iter().map(|result| result.frames.len()).sum();
     println!(
         "saved {:.0} MB/s in {:.0} appends/s, {:.0} frames/s for each subscriber",
         (commits.len() * options.batch_records * load::RECORD_BYTES) as f64 / 1e6 / seconds,
@@ -176,7 +195,8 @@ async fn run_load(options: &Options, cluster: &cluster::Cluster) -> anyhow::Resu
     print_percentiles("commit", commits.iter().map(|commit| commit.latency).collect());
     let delivery_delays = commits.iter().zip(received.iter().cycle()).map(|(commit, result)| {
         let frame_index = result.frames.partition_point(|(end, _)| *end < commit.end);
-        result.frames[frame_index].1.saturating_duration_since(commit.time)
+        (start_time + Duration::from_nanos(result.frames[frame_index].1))
+            .saturating_duration_since(commit.time)
     });
     print_percentiles("acknowledgement to subscriber", delivery_delays.collect());
     for (initial, last) in initial_statuses.iter().zip(&final_statuses) {

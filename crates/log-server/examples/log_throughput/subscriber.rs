@@ -16,15 +16,17 @@ use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
 use surgepage_transport::Connector;
 use tokio::sync::SetOnce;
 
+use crate::Options;
 use crate::load::add_to_digest;
+
+const MAX_EXPECTED_FRAMES_PER_SECOND: u64 = 700;
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
-#[derive(Default)]
 pub struct SubscriberResult {
     pub digest: u64,
-    /// The end and the arrival time of each frame.
-    pub frames: Vec<(Position, Instant)>,
+    /// The end of each frame of the measurement, and its arrival in nanoseconds since the start.
+    pub frames: Vec<(Position, u64)>,
 }
 
 pub struct Subscriber {
@@ -39,17 +41,19 @@ pub struct Subscriber {
 impl Subscriber {
     /// Connects to `replicas`, and starts to report to the leader.
     pub async fn connect(
-        client: &Client,
-        multiplexer: Option<&Multiplexer>,
+        client: Client,
+        multiplexer: Option<Arc<Multiplexer>>,
         worker: WorkerId,
         shards: ShardSet,
-        replicas: &[ReplicaId],
+        replicas: Vec<ReplicaId>,
     ) -> anyhow::Result<Self> {
         let (config, mut channels) = (client.get_config(), Vec::new());
         let connector = Connector::new(config)?;
-        for &replica in replicas {
+        for replica in replicas {
             let address = &config.log_replicas[replica.0 as usize].address;
-            channels.push(LogChannel::open(&connector, multiplexer, replica, address).await?);
+            channels.push(
+                LogChannel::open(&connector, multiplexer.as_deref(), replica, address).await?,
+            );
         }
         let received = Arc::<AtomicU64>::default();
         tokio::spawn(report_progress(client.clone(), worker, received.clone()));
@@ -66,12 +70,19 @@ impl Subscriber {
     /// is behind counts as delivery delay.
     pub async fn receive_records(
         mut self,
-        delay: Duration,
+        options: Options,
+        start_time: Arc<SetOnce<Instant>>,
         final_position: Arc<SetOnce<Position>>,
     ) -> anyhow::Result<SubscriberResult> {
-        tokio::time::sleep(delay).await;
+        // Growing these buffers in all subscribers at once would stall the measurement.
+        let frame_capacity = (options.seconds + 1) * MAX_EXPECTED_FRAMES_PER_SECOND;
+        let mut frames = vec![(Position::MAX, 0); frame_capacity as usize];
+        std::hint::black_box(&mut frames).clear();
+        let delay_seconds = options.subscriber_delay_seconds * (1.0 + fastrand::f64()) / 2.0;
+        tokio::time::sleep(Duration::from_secs_f64(delay_seconds)).await;
         self.subscribe(Position(0));
-        let (mut result, mut received) = (SubscriberResult::default(), Position(0));
+        let (mut result, mut received) = (SubscriberResult { digest: 0, frames }, Position(0));
+        let shards = Vec::from_iter(self.shards.0.iter().copied());
         while final_position.get() != Some(&received) {
             let frame = match self.channels[0].read_frame().await {
                 Err(_) if self.channels.len() > 1 => {
@@ -92,11 +103,18 @@ impl Subscriber {
             }
             let RecordsFrame { header, mut entries } = RecordsFrame::decode(&frame.body)?;
             ensure!(header.start == received, "a frame starts at {}, not {received}", header.start);
-            result.frames.push((header.end, Instant::now()));
+            if let Some(elapsed) =
+                start_time.get().and_then(|start| Instant::now().checked_duration_since(*start))
+            {
+                result.frames.push((header.end, elapsed.as_nanos() as u64));
+            }
             while !entries.is_empty() {
                 if let (position, Change::Record(page_id, _)) = decode_entry(&mut entries)? {
                     let shard = ShardId::for_page(page_id, self.shard_count);
-                    ensure!(self.shards.0.contains(&shard), "page {page_id} is in another shard");
+                    ensure!(
+                        shards.binary_search(&shard).is_ok(),
+                        "page {page_id} is in another shard"
+                    );
                     add_to_digest(&mut result.digest, page_id.block, position);
                 }
             }
