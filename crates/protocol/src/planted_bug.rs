@@ -29,6 +29,24 @@ pub enum PlantedBug {
     ServeNewerCachedPage,
     /// A shard's last copy may leave the in-sync set.
     IgnoreLastCopy,
+    /// A worker keeps the saved position of the log that a forced recovery has lost.
+    KeepStaleSavedPosition,
+    /// A worker indexes the log beyond its lag bound.
+    IgnoreLagBound,
+    /// A read that has waited for its position gets it from a later epoch.
+    SkipEpochCheckAfterWait,
+    /// A worker reports shards as loaded before they are durable.
+    ReportUncommittedShards,
+    /// A copied shard becomes readable without its history.
+    SkipHistoryCopy,
+    /// A write that found the disk full is never retried.
+    ForgetRefusedWrites,
+    /// A client waits for a silent copy instead of asking the other one.
+    NeverHedge,
+    /// A client matches the replies of a partial retry with the pages of its first request.
+    ReuseItemIndexes,
+    /// A writer reports a batch as not saved although its reply was lost.
+    ForgetLostReplies,
 }
 
 #[cfg(debug_assertions)]

@@ -8,6 +8,7 @@ use std::time::Instant;
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::ProgressReply;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_store::{ShardState, Store};
 
 pub(crate) struct LogState {
@@ -52,7 +53,9 @@ impl LogState {
     pub fn apply_progress_reply(&mut self, reply: ProgressReply, store: &mut Store) {
         if ![ANY_EPOCH, reply.epoch].contains(&self.progress.epoch) {
             // A new epoch may be shorter, and the frames that are still buffered may be lost ones.
-            self.saved = store.get_positions().received;
+            if !PlantedBug::KeepStaleSavedPosition.is_active() {
+                self.saved = store.get_positions().received;
+            }
             self.invalidate_subscriptions();
         }
         (self.saved, self.progress) = (self.saved.max(reply.saved), reply);

@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_store::{IoKind, IoRequest, Store, StoreFile};
 
 use crate::host::Host;
@@ -139,7 +140,7 @@ impl<H: Host> StoreIo<H> {
         if self.refused_writes.is_empty() && elapsed > 2 * WRITE_RETRY_INTERVAL {
             tracing::info!("the disk has room again");
             self.last_refusal = None;
-        } else if elapsed > WRITE_RETRY_INTERVAL {
+        } else if elapsed > WRITE_RETRY_INTERVAL && !PlantedBug::ForgetRefusedWrites.is_active() {
             self.refused_writes.drain(..).for_each(|request| self.host.push_io(request));
         }
     }

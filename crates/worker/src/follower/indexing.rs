@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 use surgepage_format::Position;
 use surgepage_protocol::DecodeError;
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::records::{Change, RecordsFrame, RecordsHeader, decode_entry};
 
 use super::source::SourceError;
@@ -148,12 +149,21 @@ fn has_room_for_step(step: &RecordsFrame, state: &SharedState, fetch_limit: Posi
     // make more room.
     let is_within_bounds = step.header.end <= positions.received
         || positions.applied == positions.received
-        || (step.header.end <= fetch_limit && state.store.compute_memory_usage() < 1.0);
+        || PlantedBug::IgnoreLagBound.is_active()
+        || (step.header.end <= fetch_limit && has_memory(state));
     let mut changes = std::iter::from_fn(|| Some(decode_entry(&mut entries).ok()?.1));
     // Truncations free disk space, so they do not wait for it.
     is_within_bounds
         && (!state.disk_space.budget.is_exhausted()
             || changes.all(|change| matches!(change, Change::Truncation(_))))
+}
+
+/// Past the limit, a worker in sync has stopped the writers. It takes what they had already saved as
+/// fast as it replays, since reads wait for that and only history then grows.
+fn has_memory(state: &SharedState) -> bool {
+    state.store.compute_memory_usage() < 1.0
+        || (state.log.progress.is_in_sync
+            && state.store.get_replayed_position() == state.get_received_position())
 }
 
 #[cfg(test)]

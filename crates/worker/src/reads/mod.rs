@@ -23,6 +23,7 @@ use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error};
 use surgepage_protocol::message::GetPages;
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_store::{ReadKind, ReadRequest, Store};
 
 pub use self::clients::ClientId;
@@ -201,7 +202,9 @@ impl ReadQueue {
             connection.waiting_page_count -= request.get_page_count();
             let error = if request.position > received {
                 ServiceError::NotYetReceived { requested: request.position, received }
-            } else if let Err(error) = state.check_epoch(request.epoch, request.position) {
+            } else if let Err(error) = state.check_epoch(request.epoch, request.position)
+                && !PlantedBug::SkipEpochCheckAfterWait.is_active()
+            {
                 // The position came from an epoch that began during the wait.
                 error
             } else if connection.requests.len() >= MAX_RELEASED_REQUESTS {

@@ -9,6 +9,7 @@ use std::time::Instant;
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardId;
 use surgepage_protocol::{ServiceError, WorkerId};
 use surgepage_store::Store;
@@ -128,7 +129,7 @@ impl PageCopier {
         } else if let Some((shard, _)) = self.unlisted_shards.pop_front() {
             state.store.start_backfill(shard);
             self.backfilling_shards.push(shard);
-        } else if !self.missing_intervals.is_empty() {
+        } else if !self.missing_intervals.is_empty() && !PlantedBug::SkipHistoryCopy.is_active() {
             self.wait = reserve_pages(self.missing_intervals.len());
         } else if let Some(shard) = self.backfilling_shards.pop() {
             state.store.finish_loading(shard, self.complete_from);

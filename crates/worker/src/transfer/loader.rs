@@ -13,6 +13,7 @@ use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::control::statistics::LatencyHistogram;
 use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::ShardState;
 
@@ -192,7 +193,10 @@ impl ShardLoader {
                 state.store.finish_loading(shard, state.config.start_position);
                 Phase::CreatingEmptyShards
             }
-            Phase::Committing(ticket) if state.commits.has_finished(*ticket) => {
+            Phase::Committing(ticket)
+                if state.commits.has_finished(*ticket)
+                    || PlantedBug::ReportUncommittedShards.is_active() =>
+            {
                 state.assignment.record_durable_shards(&state.store);
                 Phase::Planning
             }

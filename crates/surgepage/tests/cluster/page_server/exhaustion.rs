@@ -181,3 +181,19 @@ async fn history_that_fills_memory_stops_writes_only_until_it_expires() {
     scenario.exhaust_and_free(Resource::Memory, &encode_versions()).await;
     scenario.assert_full_service(8 << 20).await;
 }
+
+#[tokio::test]
+async fn batch_over_600_000_pages_stays_within_the_memory_limit() {
+    let memory_limit = ByteSize::mib(168);
+    let mut scenario = start_with_memory(memory_limit, LONG_HISTORY).await;
+    let page_ids = (0..600_000).map(|block| PageId::new(2, block));
+    let batch: Vec<_> =
+        page_ids.clone().flat_map(|page_id| encode_write(page_id, 0, &[7])).collect();
+    scenario.append_batch(&batch).await;
+    for page_id in page_ids.rev().step_by(6_000) {
+        let page = scenario.client.get_page(page_id, scenario.history.end).await;
+        assert!(page.unwrap().expect("the page is written").contains(&7));
+    }
+    let status = scenario.client.call_worker(WORKER, &GetServerStatus {}).await.unwrap();
+    assert!(status.process.peak_memory_bytes <= memory_limit.as_u64(), "{:?}", status.process);
+}
