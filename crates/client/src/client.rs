@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::ClientError;
 use crate::channel::Channel;
 use crate::discovery::{LogKnowledge, Poller};
-use crate::hedging::HedgePolicy;
 use crate::log_service::{LogService, RETRY_DELAY};
+use crate::machines::HedgePolicy;
 use crate::routing::{Router, Routes};
 
 const ADDRESS_FILE_NAME: &str = "replica-addresses.json";
@@ -52,7 +52,7 @@ impl SharedState {
             config: config.clone(),
             router: Arc::new(Router::new(config, log_service.clone(), connector)),
             log_service,
-            hedge_policy: HedgePolicy::new(),
+            hedge_policy: HedgePolicy::default(),
             poller: Poller::default(),
         }
     }

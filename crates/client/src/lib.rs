@@ -12,11 +12,11 @@ mod cleanup;
 mod client;
 mod discovery;
 mod error;
-mod hedging;
-mod latency;
 mod lease;
 mod log_channel;
 mod log_service;
+#[doc(hidden)]
+pub mod machines;
 mod multiplexer;
 mod read;
 mod retry_budget;

@@ -3,7 +3,6 @@
 //! A stale map costs only time: a worker refuses a shard that it does not hold.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
@@ -14,9 +13,7 @@ use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::{
     GetShardMap, GetShardMapUpdate, GetShardMapVersion, ShardMapUpdate,
 };
-use surgepage_protocol::shard::{
-    ServerEntry, ShardId, ShardMap, ShardMapDelta, ShardMapId, hash_stripe,
-};
+use surgepage_protocol::shard::{ServerEntry, ShardId, ShardMap, ShardMapDelta, ShardMapId};
 use surgepage_protocol::{ServerId, ServiceError, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
 use tokio::sync::watch;
@@ -24,17 +21,14 @@ use tokio::time::{Instant, timeout};
 
 use crate::ClientError;
 use crate::channel::{Channel, Target};
-use crate::latency::LatencyEstimate;
 use crate::log_service::LogService;
+use crate::machines::{CopyHealth, ShardCopy};
 use crate::retry_budget::RetryBudget;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// With more workers than this, a connection opens only for a read.
 const MAX_PRECONNECTED_WORKERS: usize = 256;
-
-/// The reads that stay with a worker under pressure carry the news of its recovery.
-const MAX_MOVED_PERCENT: u8 = 80;
 
 /// Building routes lets reads run after this many shards.
 const SHARDS_PER_STEP: usize = 4096;
@@ -43,22 +37,18 @@ const SHARDS_PER_STEP: usize = 4096;
 pub(crate) struct Worker {
     pub id: WorkerId,
     pub channel: Arc<Channel>,
-    /// Reads try a suspect worker last, until it returns a page again.
-    is_suspect: AtomicBool,
-    /// Whether a probe of the worker is in flight or has just failed.
-    pub is_probed: AtomicBool,
-    pub latency: LatencyEstimate,
+    pub health: CopyHealth,
     /// For the reads of the shards whose first copy it holds.
     pub retry_budget: Arc<RetryBudget>,
 }
 
-impl Worker {
-    pub fn is_suspect(&self) -> bool {
-        self.is_suspect.load(Relaxed)
+impl ShardCopy for &Arc<Worker> {
+    fn get_health(&self) -> &CopyHealth {
+        &self.health
     }
 
-    pub fn set_suspect(&self, is_suspect: bool) {
-        self.is_suspect.store(is_suspect, Relaxed);
+    fn get_pressure(&self) -> u8 {
+        self.channel.get_pressure()
     }
 }
 
@@ -67,31 +57,6 @@ impl Worker {
 pub(crate) type CopySet = SmallVec<[Arc<Worker>; 2]>;
 
 type WorkerIds = SmallVec<[WorkerId; 2]>;
-
-/// Returns `copy_set` in order of preference for `page_id`.
-///
-/// A first copy under more pressure than another leaves that copy the difference, as a percentage
-/// of its reads. Every client moves the same stripes, so that the caches still hold different pages.
-/// A first copy that answers much more slowly also loses reads, but never to one under more pressure.
-pub(crate) fn rank_copies(copy_set: &CopySet, page_id: PageId) -> SmallVec<[&Arc<Worker>; 2]> {
-    let mut workers: SmallVec<[_; 2]> = copy_set.iter().collect();
-    let first_pressure = workers.first().map_or(0, |worker| worker.channel.get_pressure());
-    let pressures = workers.iter().map(|worker| worker.channel.get_pressure());
-    if first_pressure > 0
-        && let Some((min_pressure, rank)) = pressures.zip(0..).min()
-        && hash_stripe(page_id) % 100
-            < (first_pressure.saturating_sub(min_pressure)).min(MAX_MOVED_PERCENT).into()
-    {
-        workers.swap(0, rank);
-    } else if let [first, second, ..] = workers[..]
-        && !first.is_suspect()
-        && second.channel.get_pressure() <= first_pressure
-        && first.latency.try_divert_read(&second.latency)
-    {
-        workers.swap(0, 1);
-    }
-    workers
-}
 
 /// One version of the shard map, in the form that reads need.
 pub(crate) struct Routes {
@@ -189,9 +154,7 @@ impl RouterState {
                 let worker = Worker {
                     id,
                     channel,
-                    is_suspect: false.into(),
-                    is_probed: false.into(),
-                    latency: LatencyEstimate::default(),
+                    health: CopyHealth::default(),
                     retry_budget: RetryBudget::new().into(),
                 };
                 self.workers.insert(id, Arc::new(worker));

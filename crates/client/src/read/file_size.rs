@@ -11,9 +11,8 @@ use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::GetFileSize;
 use tokio::time::{Instant, timeout};
 
-use super::RoundFailure;
-use super::round::REPLY_TIMEOUT;
 use crate::client::retry_until_timeout;
+use crate::machines::{REPLY_TIMEOUT, RoundFailure};
 use crate::routing::Routes;
 use crate::{Client, ClientError};
 
@@ -58,7 +57,7 @@ async fn query_workers(
     }
     let mut unanswered_sets = routes.copy_sets.iter().peekable();
     let mut answered_workers = HashSet::new();
-    let mut failure = RoundFailure { error: None, is_retryable: false };
+    let mut failure = RoundFailure::default();
     let mut block_count = 0;
     loop {
         // A worker that failed is asked again, instead of waiting for a silent copy of its shards.

@@ -2,7 +2,7 @@
 
 mod file_size;
 mod probe;
-mod round;
+mod round_driver;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,8 @@ use surgepage_protocol::ServiceError;
 use surgepage_protocol::message::MAX_PAGES_PER_REQUEST;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use self::round::Round;
+use self::round_driver::RoundDriver;
+use crate::machines::{PageSlot, RoundFailure, RoundSettings};
 use crate::retry_budget::RetryBudget;
 use crate::{Client, ClientError};
 
@@ -35,21 +36,6 @@ pub struct ReadOptions {
     pub position_wait_timeout: Option<Duration>,
 }
 
-/// One requested page and its result.
-struct PageSlot {
-    page_id: PageId,
-    /// The page's index in the caller's list.
-    caller_index: usize,
-    /// The body of the page frame, once one has arrived.
-    body: Option<Bytes>,
-}
-
-impl PageSlot {
-    fn into_page(self) -> Option<Bytes> {
-        self.body.filter(|body| !body.is_empty())
-    }
-}
-
 /// What all requests of one call share.
 struct Read<'a> {
     client: &'a Client,
@@ -57,26 +43,6 @@ struct Read<'a> {
     position_wait_timeout: Option<Duration>,
     start_time: Instant,
     timeout: Duration,
-}
-
-/// Why a round ended without all its pages.
-struct RoundFailure {
-    /// The most informative error, if any copy gave one.
-    error: Option<ClientError>,
-    /// Whether some copy may still succeed later.
-    is_retryable: bool,
-}
-
-impl RoundFailure {
-    /// Keeps a refusal in preference to a connection failure, and a permanent refusal above all.
-    fn merge_error(&mut self, error: ClientError) {
-        let rank =
-            |error: &ClientError| (!error.is_retryable(), matches!(error, ClientError::Service(_)));
-        self.is_retryable |= error.is_retryable();
-        if self.error.as_ref().is_none_or(|known_error| rank(known_error) <= rank(&error)) {
-            self.error = Some(error);
-        }
-    }
 }
 
 impl Client {
@@ -156,6 +122,15 @@ impl<'a> Read<'a> {
         self.start_time + self.timeout
     }
 
+    fn build_round_settings(&self, start_time: Instant) -> RoundSettings {
+        RoundSettings {
+            start_time: start_time.into(),
+            deadline: self.get_deadline().into(),
+            position_wait_timeout: self.client.shared.config.position_wait_timeout,
+            is_position_wait_final: self.position_wait_timeout.is_some(),
+        }
+    }
+
     /// Runs rounds until each of at most [`MAX_PAGES_PER_REQUEST`] slots has a body.
     async fn fill_slots(&self, slots: &mut [PageSlot]) -> Result<(), ClientError> {
         let mut round_start = self.start_time;
@@ -165,7 +140,14 @@ impl<'a> Read<'a> {
         loop {
             let routes = self.client.wait_for_routes(self.timeout).await?;
             self.client.wait_for_epoch(self.start_time, self.timeout).await?;
-            let result = Round::new(self, &routes, slots).run(round_start).await;
+            let mut driver = RoundDriver {
+                client: self.client,
+                routes: &routes,
+                position: self.position,
+                // Half of the timeout leaves time for the refusal to arrive.
+                wait_timeout: self.position_wait_timeout.unwrap_or(self.timeout / 2),
+            };
+            let result = driver.run_round(slots, self.build_round_settings(round_start)).await;
             if let Some(budget) = retry_budget.take()
                 && !matches!(result, Err(RoundFailure { is_retryable: true, .. }))
             {

@@ -4,7 +4,6 @@
 //! at the readers' position. A worker has one probe at a time, and none while nobody reads from it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use surgepage_protocol::frame::FrameKind;
@@ -23,26 +22,17 @@ const PROBE_DELAY_MILLIS: std::ops::Range<u64> = 50..250;
 /// How often the shard map is checked while a worker is down, to find its replacement.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Clears the suspicion of `worker` if the request from `send_request` returns a page.
+/// Clears the suspicion of `worker` if `request` returns a page.
 #[cold]
-pub(super) fn start_probe(
-    client: &Client,
-    worker: &Arc<Worker>,
-    send_request: impl FnOnce() -> PendingRequest,
-) {
-    if worker.is_probed.swap(true, Relaxed) {
-        return;
-    }
-    let (request, worker) = (send_request(), worker.clone());
+pub(super) fn watch_probe(client: &Client, worker: Arc<Worker>, request: PendingRequest) {
     let router = client.shared.router.clone();
     tokio::spawn(async move {
-        match timeout(PROBE_TIMEOUT, request.receive_reply()).await {
-            Ok(Ok(frame)) if frame.kind == FrameKind::Page => worker.set_suspect(false),
-            _ => {
-                router.refresh_in_background(REFRESH_INTERVAL);
-                sleep(Duration::from_millis(fastrand::u64(PROBE_DELAY_MILLIS))).await;
-            }
+        let reply = timeout(PROBE_TIMEOUT, request.receive_reply()).await;
+        let has_returned_page = matches!(reply, Ok(Ok(frame)) if frame.kind == FrameKind::Page);
+        if !has_returned_page {
+            router.refresh_in_background(REFRESH_INTERVAL);
+            sleep(Duration::from_millis(fastrand::u64(PROBE_DELAY_MILLIS))).await;
         }
-        worker.is_probed.store(false, Relaxed);
+        worker.health.finish_probe(has_returned_page);
     });
 }

@@ -2,7 +2,6 @@
 
 mod open;
 mod session;
-mod window;
 
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use self::session::Session;
+use crate::machines::{Outcome, OutcomeSink, Submission};
 use crate::{Client, ClientError};
 
 /// A batch takes one slot of the window for each started unit of this size.
@@ -34,7 +34,7 @@ const WINDOW_SLOT_BYTES: usize = 1 << 20;
 pub struct Writer {
     opened: OpenedWriter,
     /// `window_slots` bounds its length.
-    submissions: mpsc::UnboundedSender<Submission>,
+    submissions: mpsc::UnboundedSender<Submission<OutcomeSender>>,
     window_slots: Arc<Semaphore>,
     state: Arc<SharedState>,
     task: JoinHandle<Result<(), ClientError>>,
@@ -68,18 +68,19 @@ impl SharedState {
     }
 }
 
-struct Submission {
-    batch: Bytes,
-    expected_start: Option<Position>,
-    observed_refusal_count: u64,
-    outcome: oneshot::Sender<Outcome>,
+/// The other end of a [`PendingAppend`].
+struct OutcomeSender {
+    sender: oneshot::Sender<Outcome>,
+    state: Arc<SharedState>,
     _window_slots: OwnedSemaphorePermit,
 }
 
-struct Outcome {
-    result: Result<Appended, ClientError>,
-    /// How many batches of the writer have been refused for good, including this one.
-    refusal_count: u64,
+impl OutcomeSink for OutcomeSender {
+    fn send_outcome(self, outcome: Outcome) {
+        if let Err(outcome) = self.sender.send(outcome) {
+            self.state.record_dropped_outcome(outcome);
+        }
+    }
 }
 
 impl Writer {
@@ -131,14 +132,17 @@ impl Writer {
         }
         let slot_count = batch.len().div_ceil(WINDOW_SLOT_BYTES) as u32;
         let window_slots = self.window_slots.clone().acquire_many_owned(slot_count).await;
-        let (outcome, receiver) = oneshot::channel();
-        // If the task is gone, the dropped `outcome` reports that.
+        let (sender, receiver) = oneshot::channel();
+        // If the task is gone, the dropped `sender` reports that.
         let _ = self.submissions.send(Submission {
             batch,
             expected_start,
             observed_refusal_count: self.state.observed_refusal_count.load(Relaxed),
-            outcome,
-            _window_slots: window_slots.expect("the semaphore is never closed"),
+            sink: OutcomeSender {
+                sender,
+                state: self.state.clone(),
+                _window_slots: window_slots.expect("the semaphore is never closed"),
+            },
         });
         Ok(PendingAppend { receiver, state: self.state.clone() })
     }

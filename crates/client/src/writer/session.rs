@@ -16,12 +16,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::window::Window;
-use super::{SharedState, Submission};
+use super::{OutcomeSender, SharedState};
 use crate::log_service::{LEADER_CHECK_INTERVAL, LogService};
+use crate::machines::{Submission, Window};
 use crate::{Client, ClientError};
-
-const MAX_PUSHBACK_DELAY: Duration = Duration::from_secs(1);
 
 /// How long appends may stay unanswered before the connection is replaced. It doubles with each
 /// replacement that gets no answer either, so that a large batch passes a slow link.
@@ -44,11 +42,9 @@ async fn send_renewals(client: Client, writer: WriterId) {
 pub(super) struct Session {
     client: Client,
     writer: WriterId,
-    submissions: mpsc::UnboundedReceiver<Submission>,
+    submissions: mpsc::UnboundedReceiver<Submission<OutcomeSender>>,
     state: Arc<SharedState>,
-    window: Window,
-    /// How long the leader asked the writer to wait before it resends.
-    resend_delay: Duration,
+    window: Window<OutcomeSender>,
     silence_timeout: Duration,
 }
 
@@ -56,19 +52,11 @@ impl Session {
     pub fn new(
         client: Client,
         writer: WriterId,
-        submissions: mpsc::UnboundedReceiver<Submission>,
+        submissions: mpsc::UnboundedReceiver<Submission<OutcomeSender>>,
         state: Arc<SharedState>,
     ) -> Self {
-        let window = Window::new(writer, state.clone());
-        Self {
-            client,
-            writer,
-            submissions,
-            state,
-            window,
-            resend_delay: Duration::ZERO,
-            silence_timeout: MIN_SILENCE_TIMEOUT,
-        }
+        let window = Window::new(writer);
+        Self { client, writer, submissions, state, window, silence_timeout: MIN_SILENCE_TIMEOUT }
     }
 
     /// Saves batches until the handle is gone, which `closed` signals, and then ends the session.
@@ -128,8 +116,7 @@ impl Session {
         let mut is_open = true;
         while is_open || !self.window.is_empty() {
             if self.window.needs_rewind() {
-                self.window.rewind();
-                sleep(std::mem::take(&mut self.resend_delay)).await;
+                sleep(self.window.rewind()).await;
                 continue;
             }
             while let Some(append) = self.window.take_next_append() {
@@ -175,19 +162,9 @@ impl Session {
             FrameKind::Appended => Ok(Appended::decode(&frame.body)?),
             _ => Err(frame.parse_json()?),
         };
-        match reply {
-            Err(error @ (ServiceError::NotLeader { .. } | ServiceError::Unavailable { .. })) => {
-                return Err(error.into());
-            }
-            Err(ServiceError::Pushback { retry_after_micros, .. }) => {
-                self.state.pushback_count.fetch_add(1, Relaxed);
-                if self.resend_delay.is_zero() {
-                    self.resend_delay =
-                        Duration::from_micros(retry_after_micros).min(MAX_PUSHBACK_DELAY);
-                }
-            }
-            _ => {}
+        if let Err(ServiceError::Pushback { .. }) = reply {
+            self.state.pushback_count.fetch_add(1, Relaxed);
         }
-        Ok(self.window.handle_reply(frame.request_id, reply)?)
+        self.window.handle_reply(frame.request_id, reply)
     }
 }

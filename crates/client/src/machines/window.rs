@@ -8,24 +8,55 @@
 //! Otherwise a delayed copy of the old batch could be saved in place of the new one.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
+use surgepage_format::Position;
 use surgepage_protocol::message::{Append, Appended, MAX_APPENDS_IN_FLIGHT};
+use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::{DecodeError, ServiceError, WriterId};
+use surgepage_transport::TransportError;
 
-use super::{Outcome, SharedState, Submission};
 use crate::ClientError;
 
-struct Entry {
-    submission: Submission,
+const MAX_PUSHBACK_DELAY: Duration = Duration::from_secs(1);
+
+/// A batch that waits to be saved.
+pub struct Submission<Sink> {
+    /// Its records.
+    pub batch: Bytes,
+    /// It is saved only if the log ends here.
+    pub expected_start: Option<Position>,
+    /// The highest [`Outcome::refusal_count`] that its submitter had seen.
+    pub observed_refusal_count: u64,
+    /// Takes its outcome.
+    pub sink: Sink,
+}
+
+/// What became of a [`Submission`].
+pub struct Outcome {
+    /// Its positions, or why it failed.
+    pub result: Result<Appended, ClientError>,
+    /// How many batches of the writer have been refused for good, including this one.
+    pub refusal_count: u64,
+}
+
+/// Takes the one outcome of a [`Submission`].
+pub trait OutcomeSink {
+    /// Passes `outcome` on, without waiting.
+    fn send_outcome(self, outcome: Outcome);
+}
+
+struct Entry<Sink> {
+    submission: Submission<Sink>,
     /// The reply to the entry's last transmission.
     reply: Option<Result<Appended, ServiceError>>,
 }
 
-pub(super) struct Window {
+/// The batches of one writer session that have no outcome yet.
+pub struct Window<Sink> {
     writer: WriterId,
-    state: Arc<SharedState>,
-    entries: VecDeque<Entry>,
+    entries: VecDeque<Entry<Sink>>,
     /// The sequence number of the first entry.
     first_sequence: u64,
     /// How many leading entries were sent on this connection since the last rewind.
@@ -35,6 +66,8 @@ pub(super) struct Window {
     /// a writer under pushback does not resend its whole window each time.
     send_limit: usize,
     has_error_reply: bool,
+    /// How long the leader asked the writer to wait before it resends.
+    resend_delay: Duration,
     /// An append with a sequence number up to this one may have been sent without a final reply.
     last_ambiguous_sequence: u64,
     refusal_count: u64,
@@ -43,17 +76,18 @@ pub(super) struct Window {
     terminal_error: Option<ServiceError>,
 }
 
-impl Window {
-    pub fn new(writer: WriterId, state: Arc<SharedState>) -> Self {
+impl<Sink: OutcomeSink> Window<Sink> {
+    /// Creates the window of the new session `writer`.
+    pub fn new(writer: WriterId) -> Self {
         Self {
             writer,
-            state,
             entries: VecDeque::new(),
             first_sequence: 1,
             sent_count: 0,
             unanswered_count: 0,
             send_limit: MAX_APPENDS_IN_FLIGHT,
             has_error_reply: false,
+            resend_delay: Duration::ZERO,
             last_ambiguous_sequence: 0,
             refusal_count: 0,
             last_refusal: None,
@@ -61,10 +95,12 @@ impl Window {
         }
     }
 
+    /// Returns whether every batch has its outcome.
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
 
+    /// Returns whether an append on this connection awaits its reply.
     pub fn has_unanswered_appends(&self) -> bool {
         self.unanswered_count > 0
     }
@@ -74,7 +110,8 @@ impl Window {
         self.has_error_reply && self.unanswered_count == 0
     }
 
-    pub fn push_submission(&mut self, submission: Submission) {
+    /// Queues `submission`, or fails it if it would overtake a refused batch.
+    pub fn push_submission(&mut self, submission: Submission<Sink>) {
         match (&self.terminal_error, &self.last_refusal) {
             (Some(error), _) => self.report_outcome(submission, Err(error.clone().into())),
             (_, Some(cause)) if submission.observed_refusal_count < self.refusal_count => {
@@ -101,17 +138,31 @@ impl Window {
         Some(append)
     }
 
-    /// Records a reply, and reports the saved batches at the start of the window.
+    /// Records a reply, and reports the saved batches at the start of the window. After an error,
+    /// the connection cannot serve the writer.
     pub fn handle_reply(
         &mut self,
         sequence: u64,
         reply: Result<Appended, ServiceError>,
-    ) -> Result<(), DecodeError> {
+    ) -> Result<(), TransportError> {
+        match reply {
+            Err(error @ (ServiceError::NotLeader { .. } | ServiceError::Unavailable { .. })) => {
+                return Err(error.into());
+            }
+            Err(ServiceError::Pushback { retry_after_micros, .. })
+                if self.resend_delay.is_zero() =>
+            {
+                self.resend_delay =
+                    Duration::from_micros(retry_after_micros).min(MAX_PUSHBACK_DELAY);
+            }
+            _ => {}
+        }
         let index = sequence.wrapping_sub(self.first_sequence) as usize;
         if index >= self.sent_count || self.entries[index].reply.is_some() {
             return Err(DecodeError(format!(
                 "request {sequence} is not in flight, but got {reply:?}"
-            )));
+            ))
+            .into());
         }
         self.unanswered_count -= 1;
         self.has_error_reply |= reply.is_err();
@@ -129,12 +180,15 @@ impl Window {
     /// Prepares to resend every batch on a new connection.
     pub fn handle_connection_loss(&mut self) {
         let last_sent_sequence = self.first_sequence + self.sent_count as u64 - 1;
-        self.last_ambiguous_sequence = self.last_ambiguous_sequence.max(last_sent_sequence);
+        if !PlantedBug::ForgetLostReplies.is_active() {
+            self.last_ambiguous_sequence = self.last_ambiguous_sequence.max(last_sent_sequence);
+        }
         self.rewind();
     }
 
     /// Fails every batch if the oldest was refused for good, and otherwise prepares to resend them.
-    pub fn rewind(&mut self) {
+    /// Returns how long to wait before that.
+    pub fn rewind(&mut self) -> Duration {
         if let Some(Entry { reply: Some(Err(error)), .. }) = self.entries.front()
             && !error.is_retryable()
         {
@@ -143,6 +197,7 @@ impl Window {
         self.entries.iter_mut().for_each(|entry| entry.reply = None);
         (self.sent_count, self.unanswered_count, self.send_limit) = (0, 0, 1);
         self.has_error_reply = false;
+        std::mem::take(&mut self.resend_delay)
     }
 
     fn fail_entries(&mut self, cause: ServiceError) {
@@ -178,11 +233,8 @@ impl Window {
         self.last_refusal = Some(cause);
     }
 
-    fn report_outcome(&self, submission: Submission, result: Result<Appended, ClientError>) {
-        let outcome = Outcome { result, refusal_count: self.refusal_count };
-        if let Err(outcome) = submission.outcome.send(outcome) {
-            self.state.record_dropped_outcome(outcome);
-        }
+    fn report_outcome(&self, submission: Submission<Sink>, result: Result<Appended, ClientError>) {
+        submission.sink.send_outcome(Outcome { result, refusal_count: self.refusal_count });
     }
 }
 

@@ -17,16 +17,19 @@ const DECREASE_DIVISOR: u32 = 768;
 const TOKENS_PER_HEDGE: u32 = 20;
 const MAX_TOKENS: u32 = 16 * TOKENS_PER_HEDGE;
 
-pub(crate) struct HedgePolicy {
+/// The hedge delay and the hedge budget of one client.
+pub struct HedgePolicy {
     delay_nanos: AtomicU32,
     token_count: AtomicU32,
 }
 
-impl HedgePolicy {
-    pub fn new() -> Self {
+impl Default for HedgePolicy {
+    fn default() -> Self {
         Self { delay_nanos: MIN_DELAY_NANOS.into(), token_count: MAX_TOKENS.into() }
     }
+}
 
+impl HedgePolicy {
     /// Returns how long a read waits before it asks another copy.
     pub fn get_delay(&self) -> Duration {
         Duration::from_nanos(self.delay_nanos.load(Relaxed).into())
@@ -57,7 +60,7 @@ mod tests {
 
     #[test]
     fn delay_settles_near_the_98th_percentile() {
-        let policy = HedgePolicy::new();
+        let policy = HedgePolicy::default();
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..100_000 {
             policy.record_latency(Duration::from_micros(random.u64(..10_000)));
@@ -67,7 +70,7 @@ mod tests {
 
     #[test]
     fn budget_allows_a_burst_and_then_one_read_in_twenty() {
-        let policy = HedgePolicy::new();
+        let policy = HedgePolicy::default();
         let hedge_count = (0..2000)
             .filter(|_| {
                 policy.record_latency(Duration::ZERO);

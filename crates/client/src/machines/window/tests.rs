@@ -1,16 +1,20 @@
 //! The window against a model of the log leader, on a network that loses and delays connections.
 
-use std::sync::Arc;
-
 use surgepage_format::Position;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use super::*;
+
+impl OutcomeSink for oneshot::Sender<Outcome> {
+    fn send_outcome(self, outcome: Outcome) {
+        assert!(self.send(outcome).is_ok(), "the receiver was dropped");
+    }
+}
 
 /// A batch is its index in `outcomes`, and takes one position.
 struct Simulation {
     random: fastrand::Rng,
-    window: Window,
+    window: Window<oneshot::Sender<Outcome>>,
     outcomes: Vec<oneshot::Receiver<Outcome>>,
     requests: VecDeque<Append>,
     replies: VecDeque<(u64, Result<Appended, ServiceError>)>,
@@ -21,14 +25,13 @@ struct Simulation {
 
 impl Simulation {
     fn submit_batch(&mut self) {
-        let (outcome, receiver) = oneshot::channel();
+        let (sink, receiver) = oneshot::channel();
         let expected_start = Position(self.log.len() as u64 + self.random.u64(..3));
         self.window.push_submission(Submission {
             batch: vec![self.outcomes.len() as u8].into(),
             expected_start: (self.random.u8(..8) == 0).then_some(expected_start),
             observed_refusal_count: self.window.refusal_count,
-            outcome,
-            _window_slots: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
+            sink,
         });
         self.outcomes.push(receiver);
     }
@@ -87,7 +90,7 @@ fn log_holds_exactly_the_batches_reported_as_saved_in_order() {
     for seed in 0..3000 {
         let mut simulation = Simulation {
             random: fastrand::Rng::with_seed(seed),
-            window: Window::new(WriterId(1), Arc::default()),
+            window: Window::new(WriterId(1)),
             outcomes: Vec::new(),
             requests: VecDeque::new(),
             replies: VecDeque::new(),

@@ -1,0 +1,375 @@
+//! One round of a read, which asks each copy of a shard at most once.
+//!
+//! The round starts at the first copy that is not suspect. An error moves it to the next copy at
+//! once. A slow reply adds a request to the next copy (a hedge), within the client's budget. A copy
+//! that loses to a hedge is suspect until it answers, so later reads do not wait for it.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use surgepage_format::{PAGE_SIZE, PageId};
+use surgepage_protocol::frame::{Frame, FrameKind};
+use surgepage_protocol::planted_bug::PlantedBug;
+use surgepage_protocol::{DecodeError, ServiceError};
+
+use super::copies::{ShardCopy, rank_copies};
+use super::hedging::HedgePolicy;
+use crate::ClientError;
+
+/// A worker that answers nothing for this many hedge delays is bypassed even without budget.
+const SILENCE_FACTOR: u32 = 2;
+
+/// How long a round lasts beyond the server's wait for the position. The next round may use a
+/// newer shard map.
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How often the shard map is fetched while workers report a newer one.
+const STALE_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
+
+type SlotIndexes = SmallVec<[u16; 8]>;
+
+/// One version of the shard map, and the connections to its workers. No method waits.
+pub trait RoundIo {
+    /// A worker.
+    type Copy: ShardCopy;
+    /// A request in flight. Dropping it discards its replies.
+    type Request;
+
+    /// Returns the map's version.
+    fn get_map_version(&self) -> u64;
+    /// Returns a number that is the same for pages with the same copies.
+    fn get_copy_set_index(&self, page_id: PageId) -> usize;
+    /// Returns those copies in the map's order.
+    fn list_copies(&self, copy_set_index: usize) -> impl Iterator<Item = Self::Copy>;
+    /// Starts to fetch the shard map, unless that ended less than `max_age` ago.
+    fn refresh_map(&mut self, max_age: Duration);
+    /// Returns whether a newer map has arrived.
+    fn has_newer_map(&self) -> bool;
+    /// Asks `copy` for `page_ids` at the read's position.
+    fn send_request(
+        &mut self,
+        copy: Self::Copy,
+        page_ids: &[[u8; PageId::ENCODED_BYTES]],
+    ) -> Self::Request;
+    /// Returns whether the worker has answered no request at all since `request` was sent.
+    fn is_worker_silent(&self, request: &Self::Request) -> bool;
+    /// Takes over `request`, and later passes its outcome to [`super::CopyHealth::finish_probe`].
+    fn watch_probe(&mut self, copy: Self::Copy, request: Self::Request);
+    /// Describes an invalid reply of `copy`.
+    fn convert_error(&self, copy: Self::Copy, error: DecodeError) -> ClientError;
+}
+
+/// One requested page and its result.
+pub struct PageSlot {
+    /// The page.
+    pub page_id: PageId,
+    /// The page's index in the caller's list.
+    pub caller_index: usize,
+    /// The body of the page frame, once one has arrived.
+    pub body: Option<Bytes>,
+}
+
+impl PageSlot {
+    /// Returns the page, unless it is absent at the position or has not arrived.
+    pub fn into_page(self) -> Option<Bytes> {
+        self.body.filter(|body| !body.is_empty())
+    }
+}
+
+/// The limits of one round.
+#[derive(Clone, Copy)]
+pub struct RoundSettings {
+    /// When it starts.
+    pub start_time: Instant,
+    /// When the whole read times out.
+    pub deadline: Instant,
+    /// The cluster's `position_wait_timeout`.
+    pub position_wait_timeout: Duration,
+    /// Whether the first `NotYetReceived` error ends the read.
+    pub is_position_wait_final: bool,
+}
+
+/// Why a round ended without all its pages.
+#[derive(Default)]
+pub struct RoundFailure {
+    /// The most informative error, if any copy gave one.
+    pub error: Option<ClientError>,
+    /// Whether some copy may still succeed later.
+    pub is_retryable: bool,
+}
+
+impl RoundFailure {
+    /// Keeps a refusal in preference to a connection failure, and a permanent refusal above all.
+    pub(crate) fn merge_error(&mut self, error: ClientError) {
+        let rank =
+            |error: &ClientError| (!error.is_retryable(), matches!(error, ClientError::Service(_)));
+        self.is_retryable |= error.is_retryable();
+        if self.error.as_ref().is_none_or(|known_error| rank(known_error) <= rank(&error)) {
+            self.error = Some(error);
+        }
+    }
+}
+
+/// A request to one copy.
+struct Attempt<C, R> {
+    copy: C,
+    request: R,
+    /// The slot of each item of the request.
+    slot_indexes: SlotIndexes,
+    unanswered_count: usize,
+}
+
+/// One round with the copies `C` and the requests `R` of a [`RoundIo`]. Each method takes the same
+/// slots and the same map.
+pub struct Round<C, R> {
+    settings: RoundSettings,
+    hedge_delay: Duration,
+    timer: Instant,
+    /// The slots that the round is for. They have the same copies.
+    slot_indexes: SlotIndexes,
+    missing_count: usize,
+    /// In order of preference.
+    untried_copies: SmallVec<[C; 2]>,
+    /// The copy that was asked first.
+    first_copy: Option<C>,
+    /// The requests in flight, oldest first.
+    attempts: SmallVec<[Attempt<C, R>; 1]>,
+    failure: RoundFailure,
+}
+
+impl<C: ShardCopy, R> Round<C, R> {
+    /// Creates a round for the first empty slot, and for the other empty slots with its copies.
+    pub fn new(
+        io: &impl RoundIo<Copy = C, Request = R>,
+        slots: &[PageSlot],
+        settings: RoundSettings,
+        hedge_policy: &HedgePolicy,
+    ) -> Self {
+        let mut copy_set_index = None;
+        let mut slot_indexes = SlotIndexes::new();
+        for (slot_index, slot) in (0..).zip(slots).filter(|(_, slot)| slot.body.is_none()) {
+            let index = io.get_copy_set_index(slot.page_id);
+            if *copy_set_index.get_or_insert(index) == index {
+                slot_indexes.push(slot_index);
+            }
+        }
+        let mut untried_copies: SmallVec<[C; 2]> =
+            io.list_copies(copy_set_index.expect("a round has an empty slot")).collect();
+        rank_copies(&mut untried_copies, slots[usize::from(slot_indexes[0])].page_id);
+        let hedge_delay = hedge_policy.get_delay();
+        Self {
+            settings,
+            hedge_delay,
+            timer: settings.deadline.min(settings.start_time + hedge_delay),
+            missing_count: slot_indexes.len(),
+            slot_indexes,
+            untried_copies,
+            first_copy: None,
+            attempts: SmallVec::new(),
+            failure: RoundFailure::default(),
+        }
+    }
+
+    /// Returns when [`Self::handle_timer`] is due.
+    pub fn get_timer(&self) -> Instant {
+        self.timer
+    }
+
+    /// Handles the replies that `take_reply` returns, and asks the next copy if no request is in
+    /// flight. Returns whether the round is over.
+    pub fn handle_replies(
+        &mut self,
+        io: &mut impl RoundIo<Copy = C, Request = R>,
+        slots: &mut [PageSlot],
+        mut take_reply: impl FnMut(&R) -> Option<Result<Frame, ClientError>>,
+    ) -> bool {
+        let mut attempt_index = 0;
+        while self.missing_count > 0 {
+            if self.attempts.is_empty() {
+                if self.untried_copies.is_empty() {
+                    return true;
+                }
+                self.start_attempt(io, slots);
+                attempt_index = 0;
+            }
+            let Some(attempt) = self.attempts.get(attempt_index) else { return false };
+            match take_reply(&attempt.request) {
+                Some(reply) => self.handle_reply(io, slots, attempt_index, reply),
+                None => attempt_index += 1,
+            }
+        }
+        // The older attempts lost to a hedge. Their requests become probes.
+        for Attempt { copy, request, .. } in self.attempts.drain(..attempt_index) {
+            copy.get_health().set_suspect(true);
+            if copy.get_health().try_start_probe() {
+                io.watch_probe(copy, request);
+            }
+        }
+        true
+    }
+
+    /// Hedges a slow request. Returns whether the round is over.
+    pub fn handle_timer(
+        &mut self,
+        io: &mut impl RoundIo<Copy = C, Request = R>,
+        slots: &[PageSlot],
+        hedge_policy: &HedgePolicy,
+        now: Instant,
+    ) -> bool {
+        let RoundSettings { start_time, deadline, position_wait_timeout, .. } = self.settings;
+        let (elapsed, mut is_over) = (now - start_time, now >= deadline);
+        if !is_over && elapsed >= position_wait_timeout + REPLY_TIMEOUT {
+            io.refresh_map(REPLY_TIMEOUT);
+            is_over = io.has_newer_map();
+        }
+        if !is_over
+            && self.should_hedge(io, hedge_policy, elapsed)
+            && !PlantedBug::NeverHedge.is_active()
+        {
+            self.start_attempt(io, slots);
+        }
+        self.timer = deadline.min(now + (elapsed / 2).min(REPLY_TIMEOUT));
+        self.failure.is_retryable |= is_over;
+        is_over
+    }
+
+    /// Ends a round that is over, and records its latency if it has all its pages.
+    pub fn take_result(
+        &mut self,
+        hedge_policy: &HedgePolicy,
+        now: Instant,
+    ) -> Result<(), RoundFailure> {
+        if self.missing_count > 0 {
+            return Err(std::mem::take(&mut self.failure));
+        }
+        let latency = now - self.settings.start_time;
+        hedge_policy.record_latency(latency);
+        // The latency of a batch, or of a long wait for a position, says little about the worker.
+        if let Some(copy) = self.first_copy.take_if(|_| self.slot_indexes.len() == 1) {
+            copy.get_health()
+                .latency
+                .record_latency(latency.min(SILENCE_FACTOR * self.hedge_delay));
+        }
+        Ok(())
+    }
+
+    fn should_hedge(
+        &self,
+        io: &impl RoundIo<Copy = C, Request = R>,
+        hedge_policy: &HedgePolicy,
+        elapsed: Duration,
+    ) -> bool {
+        let Some(Attempt { copy, request, .. }) = self.attempts.last() else { return false };
+        let is_overdue = elapsed >= SILENCE_FACTOR * self.hedge_delay;
+        let has_healthy_copy =
+            self.untried_copies.iter().any(|copy| !copy.get_health().is_suspect());
+        let is_unresponsive = (is_overdue || copy.get_health().is_suspect() && has_healthy_copy)
+            && io.is_worker_silent(request);
+        !self.untried_copies.is_empty() && (is_unresponsive || hedge_policy.try_spend_budget())
+    }
+
+    /// Asks the best untried copy for the missing pages, and probes the suspect copies before it.
+    fn start_attempt(&mut self, io: &mut impl RoundIo<Copy = C, Request = R>, slots: &[PageSlot]) {
+        let mut slot_indexes = self.slot_indexes.clone();
+        slot_indexes.retain(|index| slots[usize::from(*index)].body.is_none());
+        let page_ids: SmallVec<[_; 32]> = slot_indexes
+            .iter()
+            .map(|index| slots[usize::from(*index)].page_id.to_bytes())
+            .collect();
+        let rank = self
+            .untried_copies
+            .iter()
+            .position(|copy| !copy.get_health().is_suspect())
+            .unwrap_or(0);
+        for copy in &self.untried_copies[..rank] {
+            if copy.get_health().try_start_probe() {
+                let request = io.send_request(copy.clone(), &page_ids[..1]);
+                io.watch_probe(copy.clone(), request);
+            }
+        }
+        let copy = self.untried_copies.remove(rank);
+        self.first_copy.get_or_insert(copy.clone());
+        let (request, unanswered_count) =
+            (io.send_request(copy.clone(), &page_ids), slot_indexes.len());
+        if PlantedBug::ReuseItemIndexes.is_active() {
+            slot_indexes.clone_from(&self.slot_indexes);
+        }
+        self.attempts.push(Attempt { copy, request, slot_indexes, unanswered_count });
+    }
+
+    fn handle_reply(
+        &mut self,
+        io: &mut impl RoundIo<Copy = C, Request = R>,
+        slots: &mut [PageSlot],
+        attempt_index: usize,
+        reply: Result<Frame, ClientError>,
+    ) {
+        let attempt = &mut self.attempts[attempt_index];
+        let copy = attempt.copy.clone();
+        let item_index = reply.as_ref().ok().map(|frame| usize::from(frame.item_index));
+        let slot_index = item_index.and_then(|index| attempt.slot_indexes.get(index).copied());
+        attempt.unanswered_count -= 1;
+        if attempt.unanswered_count == 0 || slot_index.is_none() {
+            self.attempts.remove(attempt_index);
+        }
+        let error = match (reply, slot_index) {
+            (Ok(Frame { kind: FrameKind::Page, body, .. }), Some(slot_index))
+                if matches!(body.len(), 0 | PAGE_SIZE) =>
+            {
+                if slots[usize::from(slot_index)].body.replace(body).is_none() {
+                    self.missing_count -= 1;
+                }
+                if copy.get_health().is_suspect() {
+                    copy.get_health().set_suspect(false);
+                }
+                return;
+            }
+            (Ok(frame), _) => parse_error(&frame)
+                .map_or_else(|error| io.convert_error(copy.clone(), error), ClientError::Service),
+            (Err(error), _) => error,
+        };
+        self.handle_error(io, copy, error);
+    }
+
+    #[cold]
+    fn handle_error(&mut self, io: &mut impl RoundIo, copy: C, error: ClientError) {
+        match error {
+            ClientError::Service(ServiceError::NotYetReceived { .. })
+                if self.settings.is_position_wait_final =>
+            {
+                self.attempts.clear();
+                self.untried_copies.clear();
+                self.failure = RoundFailure { error: Some(error), is_retryable: false };
+                return;
+            }
+            ClientError::Service(ServiceError::WrongServer { shard_map_version })
+                if shard_map_version > io.get_map_version() =>
+            {
+                io.refresh_map(STALE_REFRESH_INTERVAL);
+            }
+            ClientError::Service(ServiceError::Unavailable { .. })
+            | ClientError::Connection { .. } => copy.get_health().set_suspect(true),
+            // Another node may have taken the address of a server that moved.
+            ClientError::Handshake { .. } => {
+                copy.get_health().set_suspect(true);
+                self.failure.is_retryable = true;
+                io.refresh_map(REPLY_TIMEOUT);
+            }
+            _ => {}
+        }
+        self.failure.merge_error(error);
+    }
+}
+
+/// Parses a reply that is not a valid page frame.
+fn parse_error(frame: &Frame) -> Result<ServiceError, DecodeError> {
+    match frame.kind {
+        FrameKind::Error => frame.parse_json(),
+        kind => Err(DecodeError(format!(
+            "expected a page, but got a {kind:?} frame of {} bytes for item {}",
+            frame.body.len(),
+            frame.item_index
+        ))),
+    }
+}

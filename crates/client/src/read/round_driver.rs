@@ -1,0 +1,107 @@
+//! Runs one [`Round`] on the client's channels and on tokio's clock.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::DecodeError;
+use surgepage_protocol::frame::Frame;
+use surgepage_protocol::message::GetPages;
+use tokio::time::{Instant, sleep_until};
+
+use super::probe::watch_probe;
+use crate::channel::PendingRequest;
+use crate::machines::{PageSlot, Round, RoundFailure, RoundIo, RoundSettings};
+use crate::routing::{Routes, Worker};
+use crate::{Client, ClientError};
+
+pub(super) struct RoundDriver<'a> {
+    pub client: &'a Client,
+    pub routes: &'a Routes,
+    pub position: Position,
+    /// How long each worker may wait for `position`.
+    pub wait_timeout: Duration,
+}
+
+impl RoundDriver<'_> {
+    pub async fn run_round(
+        &mut self,
+        slots: &mut [PageSlot],
+        settings: RoundSettings,
+    ) -> Result<(), RoundFailure> {
+        let hedge_policy = &self.client.shared.hedge_policy;
+        let mut round = Round::new(self, slots, settings, hedge_policy);
+        let mut timer = pin!(sleep_until(round.get_timer().into()));
+        poll_fn(|context| {
+            while !round.handle_replies(self, slots, |request| take_reply(request, context)) {
+                ready!(timer.as_mut().poll(context));
+                if round.handle_timer(self, slots, hedge_policy, Instant::now().into()) {
+                    break;
+                }
+                timer.as_mut().reset(round.get_timer().into());
+            }
+            Poll::Ready(())
+        })
+        .await;
+        round.take_result(hedge_policy, Instant::now().into())
+    }
+}
+
+fn take_reply(request: &PendingRequest, context: &Context) -> Option<Result<Frame, ClientError>> {
+    match request.poll_reply(context) {
+        Poll::Ready(reply) => Some(reply),
+        Poll::Pending => None,
+    }
+}
+
+impl<'a> RoundIo for RoundDriver<'a> {
+    type Copy = &'a Arc<Worker>;
+    type Request = PendingRequest;
+
+    fn get_map_version(&self) -> u64 {
+        self.routes.version
+    }
+
+    fn get_copy_set_index(&self, page_id: PageId) -> usize {
+        self.routes.get_copy_set_index(page_id)
+    }
+
+    fn list_copies(&self, copy_set_index: usize) -> impl Iterator<Item = Self::Copy> {
+        self.routes.copy_sets[copy_set_index].iter()
+    }
+
+    fn refresh_map(&mut self, max_age: Duration) {
+        self.client.shared.router.refresh_in_background(max_age);
+    }
+
+    fn has_newer_map(&self) -> bool {
+        let routes = self.client.shared.router.get_cached_routes();
+        routes.is_some_and(|routes| !std::ptr::eq(&*routes, self.routes))
+    }
+
+    fn send_request(
+        &mut self,
+        worker: Self::Copy,
+        page_ids: &[[u8; PageId::ENCODED_BYTES]],
+    ) -> PendingRequest {
+        let epoch = self.client.shared.log_service.knowledge.epoch.get_epoch();
+        let message =
+            GetPages { position: self.position, epoch, wait_timeout: self.wait_timeout, page_ids };
+        worker.channel.send(|output, request_id| message.encode(output, request_id))
+    }
+
+    fn is_worker_silent(&self, request: &PendingRequest) -> bool {
+        request.is_endpoint_silent()
+    }
+
+    fn watch_probe(&mut self, worker: Self::Copy, request: PendingRequest) {
+        watch_probe(self.client, worker.clone(), request);
+    }
+
+    fn convert_error(&self, worker: Self::Copy, error: DecodeError) -> ClientError {
+        worker.channel.target.convert_error(error)
+    }
+}
