@@ -41,8 +41,10 @@ static TOTAL_EVICTABLE_BYTES: AtomicU64 = AtomicU64::new(0);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MemoryBudget {
     pub store_bytes: u64,
-    /// The replies that all connections together may have unsent.
+    /// The replies that active connections together may have unsent.
     pub reply_bytes: usize,
+    /// The buffers of stalled connections, beyond which some are closed.
+    pub backlog_bytes: usize,
 }
 
 impl MemoryBudget {
@@ -64,6 +66,7 @@ impl MemoryBudget {
         Ok(Self {
             store_bytes: worker_bytes - network_bytes - SNAPSHOT_BYTES,
             reply_bytes: network_bytes as usize / 6,
+            backlog_bytes: network_bytes as usize / 2,
         })
     }
 }

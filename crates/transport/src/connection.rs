@@ -3,14 +3,19 @@
 use std::io;
 use std::sync::Arc;
 
+use socket2::SockRef;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::{DecodeError, ServiceError};
 
+use crate::backlog::{BacklogLimit, BacklogShare};
 use crate::peers::PeerSlot;
 use crate::stream::Stream;
 use crate::{FrameReader, FrameSender};
+
+/// With a backlog limit, the kernel holds this much beyond the peer's window, instead of megabytes.
+const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 
 /// The failure of a connection or of a request on it.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +46,13 @@ impl Connection {
         let slot = slot.map(Arc::new);
         let sender = FrameSender::spawn(write_half, slot.clone(), peer_kind);
         Self { reader: FrameReader::new(read_half, slot, sender.queue.clone()), sender }
+    }
+
+    /// Counts the connection's buffers towards `limit`, which may close it.
+    pub fn limit_backlog(&self, limit: Arc<BacklogLimit>) -> io::Result<()> {
+        let queue = &self.sender.queue;
+        queue.set_share(BacklogShare::new(limit, Arc::downgrade(queue)));
+        SockRef::from(self.reader.stream.as_ref()).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)
     }
 
     /// Sends `request` and waits for its reply. No other request may be in flight.

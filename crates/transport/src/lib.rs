@@ -6,6 +6,7 @@
 //! With TLS, a [`Listener`]'s connections deliver only the frames that the peer's role may send.
 
 mod acceptor;
+mod backlog;
 mod batch;
 mod connection;
 mod connector;
@@ -17,6 +18,7 @@ mod peers;
 mod preamble;
 mod reader;
 mod receive_buffer;
+mod send_queue;
 mod sender;
 mod stream;
 mod tls;
@@ -25,6 +27,7 @@ mod tls_session;
 mod write_half;
 
 pub use acceptor::IncomingConnection;
+pub use backlog::BacklogLimit;
 pub use connection::{Connection, TransportError, parse_reply};
 pub use connector::Connector;
 pub use descriptors::{SocketTasks, request_reserved_connections};

@@ -12,7 +12,7 @@ use tokio::net::tcp::OwnedReadHalf;
 
 use crate::peers::PeerSlot;
 use crate::receive_buffer::ReceiveBuffer;
-use crate::sender::SendQueue;
+use crate::send_queue::SendQueue;
 use crate::stream::ReadHalf;
 use crate::{TransportError, fault};
 
@@ -20,10 +20,13 @@ const MAX_QUEUED_REFUSAL_BYTES: usize = 512 << 10;
 
 /// Reads frames from a connection.
 pub struct FrameReader {
-    stream: OwnedReadHalf,
+    pub(crate) stream: OwnedReadHalf,
     peer_kind: PeerKind,
-    /// On the accepting side of TLS, the peer's role and the queue for refusals of its requests.
-    peer: Option<(Role, Arc<SendQueue>)>,
+    /// On the accepting side of TLS, the peer's role.
+    role: Option<Role>,
+    queue: Arc<SendQueue>,
+    /// The buffered bytes that the connection's backlog limit knows of.
+    reported_bytes: usize,
     _slot: Option<Arc<PeerSlot>>,
     /// Whether refusals may be queued. They leave before more requests are read.
     has_refused: bool,
@@ -43,7 +46,9 @@ impl FrameReader {
         Self {
             stream,
             peer_kind: queue.peer_kind,
-            peer: role.map(|role| (role, queue)),
+            role,
+            queue,
+            reported_bytes: 0,
             _slot: slot,
             has_refused: false,
             buffer,
@@ -64,15 +69,20 @@ impl FrameReader {
             if let Some(frame) = self.take_buffered_frame()? {
                 return Ok(frame);
             }
-            if self.has_refused
-                && let Some((_, queue)) = &self.peer
-            {
-                queue.wait_until_below(MAX_QUEUED_REFUSAL_BYTES).await;
+            if self.has_refused {
+                self.queue.wait_until_below(MAX_QUEUED_REFUSAL_BYTES).await;
                 self.has_refused = false;
             }
             let frame_length = Frame::peek_length(&self.buffer.bytes);
-            let read =
-                poll_fn(|context| self.buffer.poll_fill(&mut self.stream, frame_length, context));
+            let read = poll_fn(|context| {
+                let result = self.buffer.poll_fill(&mut self.stream, frame_length, context);
+                self.report_input(if result.is_pending() {
+                    self.buffer.get_buffered_bytes()
+                } else {
+                    0
+                });
+                result
+            });
             if read.await? == 0 {
                 return Err(io::Error::new(
                     io::ErrorKind::UnexpectedEof,
@@ -83,13 +93,35 @@ impl FrameReader {
         }
     }
 
+    /// Waits for `resumption` without holding a receive buffer. It fails once the connection
+    /// can no longer send.
+    pub async fn pause_until(&mut self, resumption: impl Future) -> Result<(), TransportError> {
+        self.buffer.shrink_to_fit();
+        self.report_input(self.buffer.get_buffered_bytes());
+        tokio::select! {
+            biased;
+            () = self.queue.wait_until_failed() => {
+                return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into());
+            }
+            _ = resumption => self.report_input(0),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn report_input(&mut self, byte_count: usize) {
+        if std::mem::replace(&mut self.reported_bytes, byte_count) != byte_count {
+            self.queue.update_share(|share| share.input_bytes = byte_count);
+        }
+    }
+
     /// Returns the next frame if an earlier socket read already completed it.
     pub fn take_buffered_frame(&mut self) -> Result<Option<Frame>, DecodeError> {
         while let Some(frame) = Frame::decode(&mut self.buffer.bytes, self.max_body_bytes)? {
-            if let Some((role, queue)) = &self.peer
+            if let Some(role) = self.role
                 && let Err(error) = role.authorize_frame(&frame)
             {
-                queue.push_frames(|output| {
+                self.queue.push_frames(|output| {
                     encode_error(output, frame.request_id, WHOLE_REQUEST, &error)
                 });
                 self.has_refused = true;

@@ -8,7 +8,7 @@ use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll};
 
-use bytes::BytesMut;
+use bytes::{BufMut, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::tls_input::TlsInput;
@@ -17,6 +17,9 @@ use crate::tls_session::{MAX_RECORD_BYTES, RecordOpener};
 const MIN_READ_BYTES: usize = MAX_RECORD_BYTES;
 const MAX_READ_BYTES: usize = 512 << 10;
 const MIN_ALLOCATION_BYTES: usize = 60 << 10;
+
+/// The size of a read of small frames. A longer backlog of them stays in the socket.
+const SMALL_READ_BYTES: usize = 4 << 10;
 
 const MAX_SPARE_BUFFERS: usize = 2;
 
@@ -75,9 +78,13 @@ impl ReceiveBuffer {
         } else if !self.bytes.try_reclaim(read_bytes) {
             self.bytes.reserve(read_bytes.max(MIN_ALLOCATION_BYTES));
         }
+        let max_bytes = match self.stays_small {
+            true => SMALL_READ_BYTES,
+            false => self.bytes.capacity() - self.bytes.len(),
+        };
         let result = match &mut self.tls {
-            Some(tls) => tls.poll_read(stream, &mut self.bytes, context),
-            None => pin!(stream.read_buf(&mut self.bytes)).poll(context),
+            Some(tls) => tls.poll_read(stream, &mut self.bytes, max_bytes, context),
+            None => pin!(stream.read_buf(&mut (&mut self.bytes).limit(max_bytes))).poll(context),
         };
         match result {
             Poll::Ready(Ok(_)) if large_frame_length.is_some() || self.stays_small => {
@@ -88,6 +95,11 @@ impl ReceiveBuffer {
             _ => {}
         }
         result
+    }
+
+    /// Returns the bytes that were received and not consumed.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.bytes.len() + self.tls.as_ref().map_or(0, TlsInput::get_buffered_bytes)
     }
 
     /// Keeps a copy of the unread bytes, and leaves the allocation to other connections.

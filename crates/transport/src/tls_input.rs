@@ -27,16 +27,21 @@ impl TlsInput {
         Self { opener, incomplete_record: Box::default() }
     }
 
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.incomplete_record.len()
+    }
+
     /// Appends decrypted bytes to `output` and returns their count, or 0 at the end of the stream.
-    /// `output` does not grow if it has room for [`MAX_RECORD_BYTES`].
+    /// It appends at most `max_bytes`, or one record.
     pub fn poll_read(
         &mut self,
         socket: &mut (impl AsyncRead + Unpin),
         output: &mut BytesMut,
+        max_bytes: usize,
         context: &mut Context<'_>,
     ) -> Poll<io::Result<usize>> {
         let start = output.len();
-        let max_bytes = (output.capacity() - start).clamp(MAX_RECORD_BYTES, MAX_CIPHERTEXT_BYTES);
+        let max_bytes = max_bytes.clamp(MAX_RECORD_BYTES, MAX_CIPHERTEXT_BYTES);
         CIPHERTEXT.with_borrow_mut(|ciphertext| {
             while output.len() == start && self.opener.is_open()? {
                 let (prefix, space) =

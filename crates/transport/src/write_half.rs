@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::io::{self, IoSlice};
 
 use bytes::{Buf, Bytes};
-use rustix::net::{SendFlags, send, sendmsg};
+use rustix::net::{SendFlags, Shutdown, send, sendmsg, shutdown};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
@@ -53,6 +53,13 @@ impl WriteHalf {
     pub async fn write_all(&mut self, bytes: &mut impl Buf) -> io::Result<()> {
         let socket = self.socket.as_ref();
         socket.async_io(Interest::WRITABLE, || send_plaintext(socket, &mut self.tls, bytes)).await
+    }
+
+    /// Ends both directions, and makes the kernel discard its buffers once the socket is closed.
+    pub fn reset_connection(&self) {
+        // The connection may have ended already.
+        let _ = self.socket.as_ref().set_zero_linger();
+        let _ = shutdown(self.socket.as_ref(), Shutdown::Both);
     }
 
     /// Ends the stream. The previous write must have finished.

@@ -5,7 +5,7 @@ use surgepage_certificates::CertificateAuthority;
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::config::{ClusterConfig, LogReplicaConfig, TlsConfig};
 use surgepage_protocol::frame::{FrameKind, encode_frame};
-use surgepage_transport::{Connection, Connector, Endpoint, FrameSender, Listener};
+use surgepage_transport::{BacklogLimit, Connection, Connector, Endpoint, FrameSender, Listener};
 use tokio::task::JoinSet;
 
 const ENDPOINT: Endpoint = Endpoint::LogReplica(ReplicaId(0));
@@ -54,7 +54,8 @@ async fn check_echoes(Connection { mut reader, sender }: Connection, seed: u64) 
     assert!(sent == received, "seed {seed}");
 }
 
-async fn check_connections(tls: Option<TlsConfig>) {
+/// Returns a listener, its address and a connector.
+async fn bind_listener(tls: Option<TlsConfig>) -> (Listener, String, Connector) {
     let replica = LogReplicaConfig { address: "127.0.0.1:0".to_owned(), ..Default::default() };
     let config = ClusterConfig { log_replicas: vec![replica], tls, ..Default::default() };
     if config.tls.is_some() {
@@ -62,8 +63,13 @@ async fn check_connections(tls: Option<TlsConfig>) {
     }
     let listener = Listener::bind(&config, ENDPOINT.get_node()).await.unwrap();
     let address = listener.get_local_address().unwrap().to_string();
+    (listener, address, Connector::new(&config).unwrap())
+}
+
+async fn check_connections(tls: Option<TlsConfig>) {
+    let (listener, address, connector) = bind_listener(tls).await;
     tokio::spawn(echo_frames(listener));
-    let (connector, mut tasks) = (Connector::new(&config).unwrap(), JoinSet::new());
+    let mut tasks = JoinSet::new();
     for seed in 0..6 {
         tasks.spawn(check_echoes(connector.connect(&address, ENDPOINT).await.unwrap(), seed));
     }
@@ -80,4 +86,36 @@ async fn tls_frames_arrive_intact() {
     let directory = tempfile::tempdir().unwrap();
     let credential = ENDPOINT.get_node().to_label();
     check_connections(Some(TlsConfig { directory: directory.path().into(), credential })).await;
+}
+
+#[tokio::test]
+async fn backlog_limit_closes_only_the_connections_that_have_stalled_longest() {
+    const BODY_BYTES: usize = 8 << 20;
+    let directory = tempfile::tempdir().unwrap();
+    let credential = ENDPOINT.get_node().to_label();
+    for tls in [None, Some(TlsConfig { directory: directory.path().into(), credential })] {
+        let (mut listener, address, connector) = bind_listener(tls).await;
+        let (limit, mut pairs) = (BacklogLimit::new(2 * BODY_BYTES), Vec::new());
+        for index in 0..5 {
+            let accept = async { listener.accept().await.finish_handshake().await };
+            let (client, server) =
+                tokio::try_join!(connector.connect(&address, ENDPOINT), accept).unwrap();
+            server.limit_backlog(limit.clone()).unwrap();
+            send_frame(&server.sender, index.into(), &vec![index; BODY_BYTES]);
+            while server.sender.get_send_window() > 0 {
+                tokio::task::yield_now().await;
+            }
+            pairs.push((index, client, server));
+        }
+        for (index, mut client, mut server) in pairs {
+            if index < 3 {
+                assert!(server.reader.pause_until(std::future::pending::<()>()).await.is_err());
+                assert!(client.reader.read_frame().await.is_err());
+            } else {
+                assert!(client.reader.read_frame().await.unwrap().body == vec![index; BODY_BYTES]);
+                assert!(server.sender.get_send_window() > 0);
+            }
+            assert_eq!(server.sender.get_queued_bytes(), 0);
+        }
+    }
 }

@@ -43,6 +43,11 @@ pub trait ReplySink {
     fn queue_frames(&self, encode: &mut dyn FnMut(&mut BytesMut));
     /// Returns the bytes that the socket has not accepted yet.
     fn get_queued_bytes(&self) -> usize;
+    /// Returns how many bytes of replies may be started or unsent, as far as the connection is
+    /// concerned. It is 0 only while the socket is full.
+    fn get_send_window(&self) -> usize {
+        usize::MAX
+    }
     /// Asks for [`crate::Worker::handle_drain`] once no bytes are queued.
     fn request_drain_notification(&self);
 }

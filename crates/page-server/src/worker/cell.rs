@@ -4,6 +4,7 @@ use std::cell::{Cell, Ref, RefCell, RefMut};
 use std::sync::Arc;
 
 use surgepage_protocol::{ServiceError, WorkerId};
+use surgepage_transport::BacklogLimit;
 use surgepage_worker::{SnapshotPages, Worker};
 use tokio::sync::{Notify, oneshot};
 
@@ -16,6 +17,7 @@ pub(super) struct WorkerCell {
     pub server: Arc<Server>,
     /// Only the scheduler borrows it directly.
     pub worker: RefCell<Worker<MachineHost>>,
+    pub backlog_limit: Arc<BacklogLimit>,
     /// Wakes the scheduler.
     pub has_input: Notify,
     /// Notified after each turn.
@@ -27,7 +29,16 @@ pub(super) struct WorkerCell {
 impl WorkerCell {
     pub fn new(worker: Worker<MachineHost>, id: WorkerId, server: Arc<Server>) -> Self {
         let (has_input, turn_finished, snapshot_reply) = Default::default();
-        Self { id, server, worker: RefCell::new(worker), has_input, turn_finished, snapshot_reply }
+        let backlog_limit = BacklogLimit::new(server.memory.backlog_bytes);
+        Self {
+            id,
+            server,
+            worker: RefCell::new(worker),
+            backlog_limit,
+            has_input,
+            turn_finished,
+            snapshot_reply,
+        }
     }
 
     pub fn borrow_worker(&self) -> Ref<'_, Worker<MachineHost>> {

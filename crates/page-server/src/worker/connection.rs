@@ -1,10 +1,13 @@
 //! The task that reads one client's requests.
 //!
 //! It stops reading while the client's requests or replies are at their limit, so a slow client
-//! costs a bounded amount of memory and delays only itself.
+//! costs a bounded amount of memory and delays only itself. A paused task wakes only after a turn
+//! of its own client.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
@@ -28,6 +31,9 @@ const MAX_CONTROL_REQUESTS_IN_FLIGHT: usize = 256;
 /// requests would wait anyway, and now share their receive calls and the sends of their refusals.
 const MIN_BATCHING_QUEUE_DELAY: Duration = Duration::from_millis(4);
 const MAX_BATCHING_PAUSE: Duration = Duration::from_millis(10);
+
+/// A smaller queue is part of a connection's fixed cost.
+const MIN_REPORTED_REQUEST_BYTES: usize = 1 << 10;
 
 struct SocketSink {
     sender: FrameSender,
@@ -58,19 +64,25 @@ struct RequestReader {
     connection: Connection,
     /// The server's control requests may wait, so each has a task of its own.
     control_tasks: JoinSet<()>,
+    reported_request_bytes: usize,
 }
 
-pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: IncomingConnection) {
-    let mut connection = match incoming.finish_handshake().await {
+pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: Box<IncomingConnection>) {
+    let connection = match Box::pin(open_connection(&cell, incoming)).await {
         Ok(connection) => connection,
         Err(error) => return tracing::debug!(%error, "a handshake failed"),
     };
-    connection.reader.set_max_body_bytes(MAX_REQUEST_BYTES);
     let (sender, output_is_full) = (connection.sender.clone(), Rc::new(Notify::new()));
     let sink = SocketSink { sender: sender.clone(), output_is_full: output_is_full.clone() };
     let client = cell.borrow_for_input().handle_connect(Instant::now(), Box::new(sink));
     let drain_task = spawn_local(resume_after_drain(cell.clone(), client, sender, output_is_full));
-    let mut reader = RequestReader { cell, client, connection, control_tasks: JoinSet::new() };
+    let mut reader = RequestReader {
+        cell,
+        client,
+        connection,
+        control_tasks: JoinSet::new(),
+        reported_request_bytes: 0,
+    };
     let Err(error) = reader.read_requests().await;
     drain_task.abort();
     reader.cell.borrow_for_input().handle_disconnect(client);
@@ -81,6 +93,28 @@ pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: IncomingCon
             .sender
             .send(|output| encode_error(output, 0, WHOLE_REQUEST, &error.into()));
     }
+}
+
+async fn open_connection(
+    cell: &WorkerCell,
+    incoming: Box<IncomingConnection>,
+) -> Result<Connection, TransportError> {
+    let mut connection = incoming.finish_handshake().await?;
+    connection.reader.set_max_body_bytes(MAX_REQUEST_BYTES);
+    connection.limit_backlog(cell.backlog_limit.clone())?;
+    Ok(connection)
+}
+
+/// Waits until `condition` holds, which only a turn of `client` may bring about.
+async fn wait_for_queue(cell: &WorkerCell, client: ClientId, condition: impl Fn() -> bool) {
+    poll_fn(|context| {
+        if condition() {
+            return Poll::Ready(());
+        }
+        cell.worker.borrow_mut().wake_after_turn(client, context.waker().clone());
+        Poll::Pending
+    })
+    .await
 }
 
 /// Gives `client` a turn whenever its full output has drained.
@@ -99,28 +133,41 @@ async fn resume_after_drain(
 
 impl RequestReader {
     async fn read_requests(&mut self) -> Result<Infallible, TransportError> {
-        let (cell, client) = (self.cell.clone(), self.client);
         loop {
             let frame = self.connection.reader.read_frame().await?;
             let now = Instant::now();
+            // The boxes keep the state of these rare waits out of every connection's task.
             if !self.pass_buffered_requests(frame, now)? {
-                while !cell.borrow_worker().has_short_queue(client) {
-                    cell.turn_finished.notified().await;
-                }
-                let max_reply_bytes = cell.borrow_worker().get_max_reply_bytes();
-                self.connection.sender.wait_until_below(max_reply_bytes).await;
+                Box::pin(self.wait_for_room()).await?;
             }
-            let get_queue_delay = || cell.borrow_worker().get_queue_delay(now, client);
-            if let Some(delay) = get_queue_delay().filter(|delay| *delay > MIN_BATCHING_QUEUE_DELAY)
-            {
-                let queue_is_empty = async {
-                    while get_queue_delay().is_some() {
-                        cell.turn_finished.notified().await;
-                    }
-                };
-                let _ = timeout((delay / 4).min(MAX_BATCHING_PAUSE), queue_is_empty).await;
+            let queue_delay = self.cell.borrow_worker().get_queue_delay(now, self.client);
+            if let Some(delay) = queue_delay.filter(|delay| *delay > MIN_BATCHING_QUEUE_DELAY) {
+                Box::pin(self.wait_for_batch(now, (delay / 4).min(MAX_BATCHING_PAUSE))).await?;
             }
         }
+    }
+
+    async fn wait_for_room(&mut self) -> Result<(), TransportError> {
+        let Self {
+            ref cell, client, connection: Connection { ref mut reader, ref sender }, ..
+        } = *self;
+        let has_room = async {
+            wait_for_queue(cell, client, || cell.borrow_worker().has_short_queue(client)).await;
+            let max_reply_bytes = cell.borrow_worker().get_max_reply_bytes();
+            sender.wait_until_below(max_reply_bytes).await;
+        };
+        reader.pause_until(has_room).await
+    }
+
+    /// Waits for `duration`, or until the client's queue is empty.
+    async fn wait_for_batch(
+        &mut self,
+        now: Instant,
+        duration: Duration,
+    ) -> Result<(), TransportError> {
+        let is_empty = || self.cell.borrow_worker().get_queue_delay(now, self.client).is_none();
+        let pause = timeout(duration, wait_for_queue(&self.cell, self.client, is_empty));
+        self.connection.reader.pause_until(pause).await
     }
 
     /// Gives the worker `first_frame` and those received with it. Returns whether it accepts more.
@@ -130,6 +177,7 @@ impl RequestReader {
         now: Instant,
     ) -> Result<bool, DecodeError> {
         let (mut worker, mut next_frame) = (self.cell.borrow_for_input(), Some(first_frame));
+        let mut can_accept_more = true;
         while let Some(frame) = next_frame {
             if let Some(call) = worker.handle_request(now, self.client, &frame) {
                 while self.control_tasks.try_join_next().is_some() {}
@@ -149,11 +197,17 @@ impl RequestReader {
                     worker.refuse_request(self.client, frame.request_id, &error);
                 }
             }
-            if !worker.can_accept_request(self.client) {
-                return Ok(false);
+            can_accept_more = worker.can_accept_request(self.client);
+            if !can_accept_more {
+                break;
             }
             next_frame = self.connection.reader.take_buffered_frame()?;
         }
-        Ok(true)
+        let request_bytes =
+            worker.get_request_bytes(self.client).saturating_sub(MIN_REPORTED_REQUEST_BYTES);
+        if std::mem::replace(&mut self.reported_request_bytes, request_bytes) != request_bytes {
+            self.connection.sender.set_request_bytes(request_bytes);
+        }
+        Ok(can_accept_more)
     }
 }

@@ -23,7 +23,7 @@ pub(super) async fn receive_messages(cell: Rc<WorkerCell>, mut mailbox: Mailbox)
 fn handle_message(cell: &Rc<WorkerCell>, message: Message, now: Instant) {
     match message {
         Message::Connection(incoming) => {
-            drop(spawn_local(serve_connection(cell.clone(), *incoming)))
+            drop(spawn_local(serve_connection(cell.clone(), incoming)))
         }
         Message::CallResult(id, result) => {
             cell.borrow_for_input().handle_call_result(now, id, result)

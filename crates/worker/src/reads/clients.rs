@@ -1,6 +1,12 @@
 //! Each connection's queue of requests, its share of the reply memory, and the order of turns.
+//!
+//! Only active clients share the memory: those that have reads to serve, and room in their sockets.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
+use std::task::Waker;
 
 use bytes::BytesMut;
 use slotmap::SlotMap;
@@ -20,6 +26,12 @@ const MAX_WINDOW_PAGES: usize = 120;
 /// A client may queue this many windows of pages before its socket is no longer read.
 const QUEUED_WINDOWS: usize = 16;
 
+/// How many first turns may precede a turn of a client with a backlog.
+const MAX_CONSECUTIVE_FIRST_TURNS: usize = 64;
+
+/// The capacity that an empty queue keeps.
+const RETAINED_REQUESTS: usize = 4;
+
 slotmap::new_key_type! {
     /// Identifies a connection. It is not reused.
     pub struct ClientId;
@@ -35,13 +47,21 @@ pub(crate) struct ClientState {
     pub started_page_count: usize,
     /// The id of the client's `watch_load` request, and the last reply to it.
     pub load_watch: Option<(u64, WorkerLoad)>,
-    /// Whether it is in `turns` or has the turn.
+    /// Whether it waits for a turn or has the turn.
     is_scheduled: bool,
+    is_active: bool,
+    /// Whether its socket was full at its last turn, and has not drained since.
+    is_blocked: bool,
+    turn_waker: Option<Waker>,
 }
 
 pub(crate) struct ClientTable {
     clients: SlotMap<ClientId, ClientState>,
+    /// The clients that were inactive. They go first, so a lone read waits for no backlog.
+    first_turns: VecDeque<ClientId>,
     turns: VecDeque<ClientId>,
+    consecutive_first_turns: usize,
+    active_count: usize,
     reply_bytes: usize,
     window_pages: usize,
     /// The latest replies, which are all for `buffered_client`. One buffer for every client stays
@@ -55,7 +75,10 @@ impl ClientTable {
         let (clients, turns, buffered_replies, buffered_client) = Default::default();
         Self {
             clients,
+            first_turns: VecDeque::new(),
             turns,
+            consecutive_first_turns: 0,
+            active_count: 0,
             reply_bytes,
             window_pages: MAX_WINDOW_PAGES,
             buffered_replies,
@@ -64,7 +87,7 @@ impl ClientTable {
     }
 
     pub fn add_client(&mut self, sink: Box<dyn ReplySink>) -> ClientId {
-        let client = self.clients.insert(ClientState {
+        self.clients.insert(ClientState {
             sink,
             requests: VecDeque::new(),
             waiting_page_count: 0,
@@ -72,18 +95,21 @@ impl ClientTable {
             started_page_count: 0,
             load_watch: None,
             is_scheduled: false,
-        });
-        self.update_window();
-        client
+            is_active: false,
+            is_blocked: false,
+            turn_waker: None,
+        })
     }
 
     pub fn remove_client(&mut self, client: ClientId) {
-        self.clients.remove(client);
-        self.update_window();
+        if self.clients.remove(client).is_some_and(|state| state.is_active) {
+            self.set_active_count(self.active_count - 1);
+        }
     }
 
-    fn update_window(&mut self) {
-        let fair_page_count = self.reply_bytes / PAGE_SIZE / self.clients.len().max(1);
+    fn set_active_count(&mut self, active_count: usize) {
+        self.active_count = active_count;
+        let fair_page_count = self.reply_bytes / PAGE_SIZE / active_count.max(1);
         self.window_pages = fair_page_count.clamp(MIN_WINDOW_PAGES, MAX_WINDOW_PAGES);
     }
 
@@ -149,33 +175,88 @@ impl ClientTable {
         self.schedule_client(client);
     }
 
-    /// Gives the client a turn, if it has requests.
-    pub fn schedule_client(&mut self, client: ClientId) {
-        if let Some(state) = self.clients.get_mut(client)
-            && !state.is_scheduled
-            && !state.requests.is_empty()
-        {
-            state.is_scheduled = true;
-            self.turns.push_back(client);
+    /// Returns the memory of the client's queued requests.
+    pub fn get_request_bytes(&self, client: ClientId) -> usize {
+        let state = &self.clients[client];
+        state.requests.capacity() * size_of::<Request>()
+            + state.queued_page_count * size_of::<PageId>()
+    }
+
+    pub fn wake_after_turn(&mut self, client: ClientId, waker: Waker) {
+        self.clients[client].turn_waker = Some(waker);
+    }
+
+    pub fn handle_drain(&mut self, client: ClientId) {
+        if let Some(state) = self.clients.get_mut(client) {
+            state.is_blocked = false;
+            self.schedule_client(client);
         }
     }
 
-    /// Returns the pages of the waiting clients' next turns, in order.
+    /// Updates the client's activity, and gives it a turn if it can use one.
+    pub fn schedule_client(&mut self, client: ClientId) {
+        let Some(state) = self.clients.get_mut(client) else { return };
+        if state.requests.is_empty() {
+            // The next request then reuses the first slot, which is more likely in the CPU cache.
+            state.requests.clear();
+            state.requests.shrink_to(RETAINED_REQUESTS);
+        } else if !state.is_scheduled && !state.is_blocked {
+            state.is_scheduled = true;
+            if state.is_active { &mut self.turns } else { &mut self.first_turns }.push_back(client);
+        }
+        self.update_activity(client);
+    }
+
+    fn update_activity(&mut self, client: ClientId) {
+        let state = &mut self.clients[client];
+        let is_active = !state.is_blocked && state.queued_page_count + state.started_page_count > 0;
+        if std::mem::replace(&mut state.is_active, is_active) != is_active {
+            self.set_active_count(if is_active {
+                self.active_count + 1
+            } else {
+                self.active_count - 1
+            });
+        }
+    }
+
+    /// Returns the pages of the waiting clients' next turns, roughly in order.
     pub fn list_next_pages(&self) -> impl Iterator<Item = PageId> {
-        self.turns.iter().filter_map(|client| self.clients.get(*client)).flat_map(|state| {
+        let clients = self.first_turns.iter().chain(&self.turns);
+        clients.filter_map(|client| self.clients.get(*client)).flat_map(|state| {
             let page_ids = state.requests.iter().flat_map(Request::get_unstarted_pages);
             page_ids.copied().take(PAGES_PER_TURN)
         })
     }
 
+    /// The smallest windows of thousands of clients exceed the reply memory. So turns wait once
+    /// started reads take twice that memory, and first turns once they take three times as much.
+    fn pop_next_client(&mut self, total_started_count: usize) -> Option<ClientId> {
+        match total_started_count * PAGE_SIZE / self.reply_bytes {
+            0..2 => {}
+            2 => return self.first_turns.pop_front(),
+            _ => return None,
+        }
+        if self.consecutive_first_turns < MAX_CONSECUTIVE_FIRST_TURNS
+            && let Some(client) = self.first_turns.pop_front()
+        {
+            self.consecutive_first_turns += 1;
+            return Some(client);
+        }
+        self.consecutive_first_turns = 0;
+        self.turns.pop_front().or_else(|| self.first_turns.pop_front())
+    }
+
     /// Returns the next client, and how many pages it may start.
-    pub fn start_turn(&mut self) -> Option<(ClientId, usize)> {
+    pub fn start_turn(&mut self, total_started_count: usize) -> Option<(ClientId, usize)> {
         loop {
-            let client = self.turns.pop_front()?;
-            if let Some(state) = self.clients.get(client) {
+            let client = self.pop_next_client(total_started_count)?;
+            if let Some(state) = self.clients.get_mut(client) {
+                let send_window = state.sink.get_send_window();
+                state.is_blocked = send_window == 0;
+                let window_pages = self.window_pages.min(send_window.div_ceil(PAGE_SIZE));
                 let used_count =
                     state.started_page_count + state.sink.get_queued_bytes() / PAGE_SIZE;
-                return Some((client, self.window_pages.saturating_sub(used_count)));
+                return Some((client, window_pages.saturating_sub(used_count)));
             }
         }
     }
@@ -185,9 +266,14 @@ impl ClientTable {
         let state = &mut self.clients[client];
         state.is_scheduled = false;
         if had_room {
-            self.schedule_client(client);
-        } else if state.sink.get_queued_bytes() > 0 {
+            if let Some(waker) = state.turn_waker.take() {
+                waker.wake();
+            }
+            return self.schedule_client(client);
+        }
+        if state.is_blocked || state.sink.get_queued_bytes() > 0 {
             state.sink.request_drain_notification();
         }
+        self.update_activity(client);
     }
 }

@@ -268,7 +268,11 @@ impl ReadQueue {
     }
 
     fn serve_next_client(&mut self, state: &mut SharedState, now: Instant) -> bool {
-        let Some((client, max_page_count)) = self.clients.start_turn() else { return false };
+        let Some((client, max_page_count)) =
+            self.clients.start_turn(self.encoder.started_reads.len())
+        else {
+            return false;
+        };
         let context =
             ReplyContext { shards: &state.assignment.shards, horizon: state.log.horizon, now };
         for _ in 0..max_page_count.min(PAGES_PER_TURN) {

@@ -203,7 +203,7 @@ impl<H: Host> Worker<H> {
 
     /// Takes the notification that [`ReplySink::request_drain_notification`] asked for.
     pub fn handle_drain(&mut self, client: ClientId) {
-        self.reads.clients.schedule_client(client);
+        self.reads.clients.handle_drain(client);
     }
 
     /// Takes a request of `client`. Returns a control call that the caller must answer, because its
@@ -236,6 +236,16 @@ impl<H: Host> Worker<H> {
     /// Returns whether the queue of `client` is at most half full.
     pub fn has_short_queue(&self, client: ClientId) -> bool {
         self.reads.clients.has_short_queue(client)
+    }
+
+    /// Wakes `waker` once, when the queue of `client` has become shorter.
+    pub fn wake_after_turn(&mut self, client: ClientId, waker: std::task::Waker) {
+        self.reads.clients.wake_after_turn(client, waker);
+    }
+
+    /// Returns the memory of the queued requests of `client`.
+    pub fn get_request_bytes(&self, client: ClientId) -> usize {
+        self.reads.clients.get_request_bytes(client)
     }
 
     /// Returns how many bytes of replies each client may have unsent.

@@ -9,6 +9,7 @@ mod lineage;
 mod log_sources;
 mod rebuilds;
 mod requests;
+mod stalled_clients;
 mod upgrade;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,101 @@
+//! A limit on the memory that a group of connections holds while they wait.
+//!
+//! A limit for each connection is not enough, because thousands of peers can stop reading.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+
+use crate::send_queue::SendQueue;
+
+/// While the backlogs of its connections exceed the limit, it closes the one that has waited longest.
+pub struct BacklogLimit {
+    max_bytes: usize,
+    table: Mutex<BacklogTable>,
+}
+
+#[derive(Default)]
+struct BacklogTable {
+    /// By the sequence number of their waits.
+    backlogs: BTreeMap<u64, (usize, Weak<SendQueue>)>,
+    total_bytes: usize,
+    wait_count: u64,
+    closed_count: u64,
+}
+
+impl BacklogTable {
+    fn remove_backlog(&mut self, wait_number: Option<u64>) {
+        if let Some((byte_count, _)) = wait_number.and_then(|number| self.backlogs.remove(&number))
+        {
+            self.total_bytes -= byte_count;
+        }
+    }
+}
+
+impl BacklogLimit {
+    /// Creates a limit, which [`crate::Connection::limit_backlog`] applies.
+    pub fn new(max_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { max_bytes, table: Mutex::default() })
+    }
+
+    fn lock_table(&self) -> MutexGuard<'_, BacklogTable> {
+        self.table.lock().expect("updating the table does not panic")
+    }
+}
+
+/// One connection's part of a [`BacklogLimit`].
+pub(crate) struct BacklogShare {
+    limit: Arc<BacklogLimit>,
+    queue: Weak<SendQueue>,
+    wait_number: Option<u64>,
+    /// The received bytes that wait to be parsed.
+    pub input_bytes: usize,
+    /// The memory of parsed requests. It counts only while their replies cannot be sent.
+    pub request_bytes: usize,
+}
+
+impl BacklogShare {
+    pub fn new(limit: Arc<BacklogLimit>, queue: Weak<SendQueue>) -> Self {
+        Self { limit, queue, wait_number: None, input_bytes: 0, request_bytes: 0 }
+    }
+
+    /// Records that the peer has read the blocked output, which ends the current wait.
+    pub fn record_progress(&mut self) {
+        self.limit.lock_table().remove_backlog(self.wait_number.take());
+    }
+
+    /// Enforces the limit after a change. `blocked_bytes` is the output, if the socket is full.
+    pub fn update_backlog(&mut self, blocked_bytes: Option<usize>) {
+        let table = &mut *self.limit.lock_table();
+        let old_number = self.wait_number.take();
+        table.remove_backlog(old_number);
+        let byte_count =
+            self.input_bytes + blocked_bytes.map_or(0, |bytes| bytes + self.request_bytes);
+        if byte_count == 0 {
+            return;
+        }
+        table.wait_count += 1;
+        let number = *self.wait_number.insert(old_number.unwrap_or(table.wait_count));
+        table.backlogs.insert(number, (byte_count, self.queue.clone()));
+        table.total_bytes += byte_count;
+        while table.total_bytes > self.limit.max_bytes
+            && let Some((_, (byte_count, queue))) = table.backlogs.pop_first()
+        {
+            table.total_bytes -= byte_count;
+            table.closed_count += 1;
+            if table.closed_count.is_power_of_two() {
+                tracing::warn!(
+                    max_backlog_bytes = self.limit.max_bytes,
+                    closed_count = table.closed_count,
+                    "closing the connection that has stalled longest, to free its buffers"
+                );
+            }
+            queue.upgrade().inspect(|queue| queue.abort_connection());
+        }
+    }
+}
+
+impl Drop for BacklogShare {
+    fn drop(&mut self) {
+        self.limit.lock_table().remove_backlog(self.wait_number);
+    }
+}

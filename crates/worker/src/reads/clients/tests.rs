@@ -1,0 +1,119 @@
+//! What idle and stalled connections cost an active one, in pages and turns.
+
+#![allow(clippy::disallowed_methods, reason = "any start time will do")]
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use surgepage_format::Position;
+use surgepage_protocol::message::GetPages;
+use surgepage_store::ReadKind;
+
+use super::*;
+
+const REPLY_BYTES: usize = 2 << 20;
+
+struct TestSink {
+    is_full: Rc<Cell<bool>>,
+}
+
+impl ReplySink for TestSink {
+    fn send_frames(&self, _: &[u8]) {}
+    fn queue_frames(&self, _: &mut dyn FnMut(&mut BytesMut)) {}
+    fn get_queued_bytes(&self) -> usize {
+        self.is_full.get().into()
+    }
+    fn get_send_window(&self) -> usize {
+        if self.is_full.get() { 0 } else { usize::MAX }
+    }
+    fn request_drain_notification(&self) {}
+}
+
+/// Adds a client that has requested `page_count` pages.
+fn add_client(table: &mut ClientTable, is_full: &Rc<Cell<bool>>, page_count: usize) -> ClientId {
+    let client = table.add_client(Box::new(TestSink { is_full: is_full.clone() }));
+    let (position, page_ids) = (Position(0), &[PageId::default().to_bytes()]);
+    let message = GetPages { position, epoch: 0, wait_timeout: Duration::ZERO, page_ids };
+    for _ in 0..page_count {
+        table.push_request(
+            client,
+            Request::for_pages(0, &message, ReadKind::Client, Instant::now()),
+        );
+    }
+    client
+}
+
+/// Runs a turn that answers at most one page. Returns its client and how many it could have started.
+fn run_turn(table: &mut ClientTable) -> Option<(ClientId, usize)> {
+    let (client, page_count) = table.start_turn(0)?;
+    if page_count > 0 {
+        table.clients[client].requests.pop_front();
+        table.clients[client].queued_page_count -= 1;
+    }
+    table.finish_turn(client, page_count > 0);
+    Some((client, page_count))
+}
+
+fn count_turns(table: &mut ClientTable) -> usize {
+    std::iter::from_fn(|| run_turn(table)).count()
+}
+
+#[test]
+fn only_active_clients_share_the_reply_memory() {
+    let table = &mut ClientTable::new(REPLY_BYTES);
+    for index in 0..3000 {
+        add_client(table, &Rc::default(), index % 2);
+    }
+    assert_eq!(run_turn(table).unwrap().1, MIN_WINDOW_PAGES);
+    assert_eq!(count_turns(table), 1499);
+    let closed_clients = [(); 10].map(|()| add_client(table, &Rc::default(), 1));
+    closed_clients.into_iter().for_each(|client| table.remove_client(client));
+    let client = add_client(table, &Rc::default(), 1000);
+    assert!(table.can_accept_request(client));
+    assert_eq!(run_turn(table), Some((client, MAX_WINDOW_PAGES)));
+    assert_eq!(count_turns(table), 999);
+    assert!(table.get_request_bytes(client) < 1000);
+}
+
+#[test]
+fn blocked_clients_take_no_turns_and_no_share_until_they_drain() {
+    let (table, is_full) = (&mut ClientTable::new(REPLY_BYTES), Rc::new(Cell::new(true)));
+    let blocked_clients = Vec::from_iter((0..8000).map(|_| add_client(table, &is_full, 2)));
+    assert_eq!(count_turns(table), 8000);
+    blocked_clients.iter().for_each(|client| table.schedule_client(*client));
+    let client = add_client(table, &Rc::default(), 1);
+    assert_eq!(run_turn(table), Some((client, MAX_WINDOW_PAGES)));
+    assert_eq!(count_turns(table), 0);
+    is_full.set(false);
+    blocked_clients.iter().for_each(|client| table.handle_drain(*client));
+    assert_eq!(count_turns(table), 16_000);
+}
+
+#[test]
+fn started_reads_are_bounded_for_any_client_count() {
+    let (table, mut started_count) = (&mut ClientTable::new(REPLY_BYTES), 0);
+    for _ in 0..8000 {
+        add_client(table, &Rc::default(), 4);
+    }
+    while let Some((_, page_count)) = table.start_turn(started_count) {
+        started_count += page_count;
+    }
+    assert_eq!(started_count * PAGE_SIZE, 3 * REPLY_BYTES);
+    assert!(table.start_turn(started_count - 1).is_some());
+}
+
+#[test]
+fn lone_reads_precede_backlogs_without_starving_them() {
+    let table = &mut ClientTable::new(REPLY_BYTES);
+    let backlogged_clients = [(); 1000].map(|()| {
+        let client = add_client(table, &Rc::default(), 10);
+        assert!([run_turn(table), run_turn(table)].iter().any(|turn| turn.unwrap().0 == client));
+        client
+    });
+    let backlog_turns = (0..10 * (MAX_CONSECUTIVE_FIRST_TURNS + 1)).filter(|_| {
+        add_client(table, &Rc::default(), 1);
+        backlogged_clients.contains(&run_turn(table).unwrap().0)
+    });
+    assert_eq!(backlog_turns.count(), 10);
+}
