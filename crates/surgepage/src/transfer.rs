@@ -88,6 +88,7 @@ pub fn update_config_file(path: &Path, config: &ClusterConfig) -> anyhow::Result
     let text = replace_start_position(read_text(std::fs::File::open(path)?)?, Position(0))?;
     let mut document: toml_edit::DocumentMut = text.parse()?;
     document["record_format"] = toml_edit::value(&config.record_format);
+    document["shard_count"] = toml_edit::value(i64::from(config.shard_count));
     document["start_position"] = toml_edit::value(0);
     document["is_imported"] = toml_edit::value(true);
     let text = replace_start_position(document.to_string(), config.start_position)?;

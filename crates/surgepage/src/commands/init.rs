@@ -12,6 +12,7 @@ use surgepage_certificates::CertificateAuthority;
 use surgepage_protocol::config::{
     ArchiveConfig, ClusterConfig, LogReplicaConfig, PageServerConfig, TlsConfig, parse_host,
 };
+use surgepage_protocol::placement::choose_shard_count;
 use surgepage_protocol::{NodeId, ReplicaId, ServerId};
 
 use crate::arguments::{OutputArguments, check_node_settings};
@@ -174,7 +175,7 @@ impl Arguments {
                 ..PageServerConfig::default()
             });
         }
-        config
+        ClusterConfig { shard_count: choose_shard_count(&config), ..config }
     }
 
     fn write_units(&self) -> std::io::Result<()> {

@@ -59,8 +59,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         })?,
         None => std::path::absolute(target.expect("clap requires --target without --dir"))?,
     };
-    let target_config =
-        ClusterConfig { start_position: position, ..ClusterConfig::load(&target_path)? };
+    let target_config = ClusterConfig {
+        start_position: position,
+        shard_count: source_config.shard_count,
+        ..ClusterConfig::load(&target_path)?
+    };
     let scratch_directory = scratch_directory.unwrap_or_else(|| target_path.with_file_name(""));
     let options = build_reconstruct_options(&source_config, &scratch_directory)?;
     let summary = restore_cluster(&archive, &target_config, options).await?;
