@@ -144,6 +144,7 @@ impl Session {
         let handle = &self.subscriptions.handle;
         match call.method.as_str() {
             Subscribe::METHOD => {
+                handle.check_shard_count().await?;
                 self.subscriber.end_subscription(request_id);
                 let (subscriptions, request) = (&self.subscriptions, call.parse_params()?);
                 self.subscriber
@@ -163,15 +164,12 @@ impl Session {
                 Ok(())
             }),
             GetShardMap::METHOD => {
-                let json = handle.inspect_replica(Replica::get_shard_map_json)?;
-                self.send_frame(FrameKind::ControlReply, request_id, |body| {
-                    body.extend_from_slice(&json)
-                });
+                handle.send_shard_map(&self.sender, request_id, call.parse_params()?).await?
             }
             GetShardMapVersion::METHOD => {
                 self.answer_call(request_id, call, |GetShardMapVersion {}| {
                     Ok(handle.inspect_replica(|replica| {
-                        replica.get_log().get_state().get_shard_map().version
+                        replica.get_log().get_state().get_shard_map().get_id().version
                     }))
                 })
             }

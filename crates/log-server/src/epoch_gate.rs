@@ -58,7 +58,7 @@ pub(crate) async fn run_epoch_gate(handle: LogHandle) {
             handle.inspect_replica(|replica| (replica.get_epoch(), find_end_epoch(replica)));
         if epoch != open_epoch && epoch == end_epoch {
             let start_time = Instant::now();
-            while start_time.elapsed() < EPOCH_LEASE && !are_all_workers_empty(&handle) {
+            while start_time.elapsed() < EPOCH_LEASE && !are_all_workers_empty(&handle).await {
                 sleep(CHECK_INTERVAL).await;
             }
             handle.step_replica(|driver| driver.epoch_gate.open_for_epoch(epoch));
@@ -68,16 +68,14 @@ pub(crate) async fn run_epoch_gate(handle: LogHandle) {
 }
 
 /// Returns whether every worker reports that it holds no record, as in a new cluster.
-fn are_all_workers_empty(handle: &LogHandle) -> bool {
-    handle.inspect_replica(|replica| {
-        let map = replica.get_log().get_state().get_shard_map();
-        let mut reports = replica.list_reports().unwrap_or_default();
-        reports.retain(|(_, report)| {
-            report.received <= handle.get_config().start_position
-                && map.find_server(report.worker.server).is_some()
-        });
-        reports.len() >= map.servers.iter().map(|server| usize::from(server.worker_count)).sum()
-    })
+async fn are_all_workers_empty(handle: &LogHandle) -> bool {
+    let Ok(map) = handle.load_shard_map().await else { return false };
+    let mut reports = handle.inspect_replica(Replica::list_reports).unwrap_or_default();
+    reports.retain(|(_, report)| {
+        report.received <= handle.get_config().start_position
+            && map.find_server(report.worker.server).is_some()
+    });
+    reports.len() >= map.servers.iter().map(|server| usize::from(server.worker_count)).sum()
 }
 
 /// Returns the epoch of the last entry, which may not be known to be committed.
@@ -95,7 +93,7 @@ pub(crate) fn build_log_view(handle: &LogHandle) -> LogView {
     handle.inspect_replica(|replica| LogView {
         epoch: find_end_epoch(replica),
         is_proven: replica.check_proven().is_ok(),
-        shard_map_version: replica.get_log().get_state().get_shard_map().version,
+        shard_map_version: replica.get_log().get_state().get_shard_map().get_id().version,
         moved_replicas,
     })
 }

@@ -22,6 +22,7 @@ use crate::archive::ArchiveLink;
 use crate::disk::FileDisk;
 use crate::driver::{Driver, Responder};
 use crate::repair::repair_entry;
+use crate::shard_maps::ShardMapCache;
 
 /// The size of one read from the entries in memory.
 const CACHE_READ_BYTES: usize = 1 << 20;
@@ -56,6 +57,7 @@ pub(crate) struct LogNode {
     pub gauges: Gauges,
     pub disk_problems: ProblemSet,
     pub archive: ArchiveLink,
+    pub shard_maps: ShardMapCache,
     pub placement_status: watch::Sender<Option<PlacementStatus>>,
 }
 
@@ -103,6 +105,7 @@ impl LogHandle {
             gauges: Gauges::default(),
             disk_problems: ProblemSet::default(),
             archive: ArchiveLink::new(),
+            shard_maps: ShardMapCache::default(),
             placement_status: watch::Sender::default(),
         })))
     }
@@ -221,6 +224,7 @@ impl LogHandle {
         if saved != previous_saved {
             self.0.saved_position.send_replace(saved);
         }
+        self.0.shard_maps.record_map(driver.replica.get_log().get_state().get_shard_map());
         if driver.advance_timer_deadline() {
             self.0.timer_wakeup.notify_one();
         }

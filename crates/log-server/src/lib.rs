@@ -16,6 +16,7 @@ mod peer;
 mod placement;
 mod reachability;
 mod repair;
+mod shard_maps;
 mod startup;
 mod subscription;
 mod writer;

@@ -2,9 +2,10 @@
 //! planner's maps, and measures redundancy. Its timers restart with each term.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use surgepage_log::{Replica, Request};
+use surgepage_log::{EncodedShardMap, Replica, Request};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::archive::{ChangeServers, PlacementStatus};
 use surgepage_protocol::control::log::ReplicaStatus;
@@ -12,7 +13,7 @@ use surgepage_protocol::control::overrides::Override;
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{DecodeError, NodeId, ServerId, ServiceError, WorkerId};
+use surgepage_protocol::{NodeId, ServerId, ServiceError, WorkerId};
 
 use crate::LogHandle;
 use crate::reachability::AddressProber;
@@ -35,23 +36,22 @@ pub(crate) async fn change_servers(
 ) -> Result<(), ServiceError> {
     // This confirms the leadership, so the map below is current.
     handle.submit_request(Request::GetSavedPosition).await?;
-    if let Some(map) =
-        load_shard_map(handle)?.change_servers(&change, handle.get_config().copies)?
-    {
+    let (map, copies) = (handle.load_shard_map().await?, handle.get_config().copies);
+    let (result, change) =
+        handle.run_blocking(move |_| (map.change_servers(&change, copies), change)).await;
+    if let Some(map) = result? {
         // A conflict with the planner's next version is retryable.
-        handle
-            .submit_request(Request::ReplaceShardMap(map))
-            .await
-            .map_err(ServiceError::unavailable)?;
+        propose_map(handle, map).await.map_err(ServiceError::unavailable)?;
         tracing::info!(?change, "changed the page servers");
     }
     Ok(())
 }
 
-/// Parses the map outside the replica's lock.
-fn load_shard_map(handle: &LogHandle) -> Result<ShardMap, ServiceError> {
-    let json = handle.inspect_replica(Replica::get_shard_map_json)?;
-    Ok(serde_json::from_slice(&json).map_err(DecodeError::from)?)
+/// Encodes `map` outside the replica's lock, and waits for its commit.
+async fn propose_map(handle: &LogHandle, map: ShardMap) -> Result<(), ServiceError> {
+    let allows_compact = handle.inspect_replica(Replica::allows_compact_map);
+    let map = handle.run_blocking(move |_| EncodedShardMap::new(&map, allows_compact)).await;
+    handle.submit_request(Request::ReplaceShardMap(map)).await.map(drop)
 }
 
 /// Drives placement whenever this replica leads. It never returns.
@@ -63,9 +63,12 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
             driver.as_ref().map_or(process_start, |driver| driver.term_start).elapsed()
                 < SILENCE_TIMEOUT;
         tokio::time::sleep(if is_starting { STARTUP_INTERVAL } else { PLANNING_INTERVAL }).await;
-        let (status, reports, map_version) = handle.inspect_replica(|replica| {
-            let map_version = replica.get_log().get_state().get_shard_map().version;
-            (replica.get_status(), replica.list_reports(), map_version)
+        // A follower decodes each map too, so that it is ready to lead.
+        let map = handle.load_shard_map().await;
+        let (status, reports, needs_compaction) = handle.inspect_replica(|replica| {
+            let is_oversized = replica.get_log().get_state().get_shard_map().is_oversized();
+            let needs_compaction = is_oversized && replica.allows_compact_map();
+            (replica.get_status(), replica.list_reports(), needs_compaction)
         });
         driver.take_if(|driver| driver.term != status.term);
         let Some(reports) = reports else {
@@ -74,14 +77,20 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
             continue;
         };
         let driver = driver.get_or_insert_with(|| PlacementDriver::new(status.term));
-        if driver.map.version != map_version {
-            let Ok(map) = load_shard_map(handle) else { continue };
+        let Ok(map) = map else { continue };
+        if driver.map.version != map.version {
             (driver.map, driver.map_time, driver.planned_input) = (map, Instant::now(), None);
         }
         driver.reports = reports.into_iter().map(|entry| (entry.1.worker, entry)).collect();
         driver.probe_addresses(handle);
         let input = driver.build_planner_input(handle.get_config(), &status);
         handle.0.placement_status.send_replace(Some(driver.compute_status(handle.get_config())));
+        if needs_compaction {
+            let map = ShardMap { version: driver.map.version + 1, ..ShardMap::clone(&driver.map) };
+            // The next iteration repeats a proposal that failed.
+            let _ = propose_map(handle, map).await;
+            continue;
+        }
         if driver.planned_input.as_ref() == Some(&input) {
             continue;
         }
@@ -90,7 +99,7 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
             continue;
         };
         let (version, loading_count) = (map.version, count_loading_copies(&map));
-        if handle.submit_request(Request::ReplaceShardMap(map)).await.is_ok() {
+        if propose_map(handle, map).await.is_ok() {
             let failed_servers = input.failed_servers;
             tracing::info!(version, loading_count, ?failed_servers, "changed the shard map");
         }
@@ -111,7 +120,7 @@ fn count_loading_copies(map: &ShardMap) -> usize {
 struct PlacementDriver {
     term: u64,
     term_start: Instant,
-    map: ShardMap,
+    map: Arc<ShardMap>,
     map_time: Instant,
     /// Each worker's latest report, with its age.
     reports: BTreeMap<WorkerId, (Duration, ReportProgress)>,

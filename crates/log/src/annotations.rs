@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 use surgepage_protocol::control::holders::Holder;
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{LeaseId, WriterId};
+use surgepage_protocol::{DecodeError, LeaseId, WriterId};
 
-use crate::state::EncodedShardMap;
+use crate::shard_map::{COMPACT_MARKER, EncodedShardMap};
 
 /// A change to [`Annotations`]. A replica ignores a variant that it does not know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,7 +46,8 @@ impl Annotations {
     }
 }
 
-/// The part of the replicated state that a snapshot holds as one JSON object.
+/// The part of the replicated state that a snapshot holds as one JSON object. A compact shard map
+/// follows that object instead of being part of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(into = "Bytes", try_from = "Bytes")]
 pub(crate) struct JsonState {
@@ -57,22 +58,29 @@ pub(crate) struct JsonState {
 impl From<JsonState> for Bytes {
     fn from(JsonState { shard_map, annotations }: JsonState) -> Self {
         let annotations = serde_json::to_vec(&annotations).expect("annotations serialize to JSON");
-        let map_json = Bytes::from(shard_map);
-        [br#"{"annotations":"#, &annotations[..], b",", &map_json[1..]].concat().into()
+        let (is_compact, map) = (shard_map.is_compact(), Bytes::from(shard_map));
+        let (separator, map) = if is_compact { (b"}", &map[..]) } else { (b",", &map[1..]) };
+        [br#"{"annotations":"#, &annotations[..], separator, map].concat().into()
     }
 }
 
 impl TryFrom<Bytes> for JsonState {
-    type Error = serde_json::Error;
+    type Error = DecodeError;
 
-    fn try_from(json: Bytes) -> Result<Self, Self::Error> {
+    fn try_from(mut bytes: Bytes) -> Result<Self, Self::Error> {
         #[derive(Deserialize)]
         struct ExtraMembers {
             #[serde(default)]
             annotations: Annotations,
         }
+        let json_length = bytes.iter().position(|byte| *byte == COMPACT_MARKER);
+        let json = bytes.split_to(json_length.unwrap_or(bytes.len()));
         let ExtraMembers { annotations } = serde_json::from_slice(&json)?;
-        Ok(Self { shard_map: serde_json::from_slice::<ShardMap>(&json)?.into(), annotations })
+        let shard_map = match json_length {
+            Some(_) => bytes.try_into()?,
+            None => serde_json::from_slice::<ShardMap>(&json)?.into(),
+        };
+        Ok(Self { shard_map, annotations })
     }
 }
 

@@ -23,7 +23,8 @@ use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::{DecodeError, LeaseId, WriterId};
 
 use crate::annotations::Annotation;
-use crate::state::{EncodedShardMap, Lease};
+use crate::shard_map::EncodedShardMap;
+use crate::state::Lease;
 
 /// The size of an entry without commands.
 pub const ENTRY_HEADER_BYTES: usize = 40;
@@ -99,7 +100,7 @@ impl Batch<'_> {
 
 pub(crate) enum Command<'a> {
     Batch(Batch<'a>),
-    /// An encoded [`ControlCommand`]. Most readers skip it, and a shard map is slow to decode.
+    /// An encoded [`ControlCommand`]. Most readers skip it.
     Control(&'a [u8]),
 }
 

@@ -13,6 +13,7 @@ mod peer_processes;
 mod replica;
 mod request;
 mod service;
+mod shard_map;
 mod state;
 pub mod storage;
 #[cfg(test)]
@@ -24,6 +25,7 @@ pub use local_log::LocalLog;
 pub use peer_processes::PeerProcesses;
 pub use replica::{Output, Replica, TICK_INTERVAL};
 pub use request::{Reply, Request, RequestToken, Response};
+pub use shard_map::EncodedShardMap;
 pub use state::{LogState, MAX_SESSIONS};
 
 /// The sizes of a replica's files and buffers. Tests shrink them to reach the rare paths.

@@ -78,7 +78,7 @@ impl LocalLog {
 
     /// Returns what subscribers learn about the committed log.
     pub fn get_progress(&self) -> LogProgress {
-        let shard_map_version = self.state.get_shard_map().version;
+        let shard_map_version = self.state.get_shard_map().get_id().version;
         LogProgress { saved: self.commit.position, horizon: self.state.horizon, shard_map_version }
     }
 

@@ -41,6 +41,11 @@ impl PeerProcesses {
         self.incarnations.get(&peer).copied().flatten().is_none_or(|known| known == incarnation)
     }
 
+    /// Returns whether `peer` is known to be newer than version 1.
+    pub fn is_upgraded(&self, peer: ReplicaId) -> bool {
+        matches!(self.incarnations.get(&peer), Some(Some(_)))
+    }
+
     /// Returns [`Self::is_current`] for the sender of a message, and records a rejection.
     pub fn admit_message(&mut self, now: Duration, peer: ReplicaId, incarnation: u64) -> bool {
         let is_current = self.is_current(peer, incarnation);

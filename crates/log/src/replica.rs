@@ -5,7 +5,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::{DiskTrust, ReplicaStatus};
@@ -19,7 +18,10 @@ use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::Entry;
 use crate::service::{LeaderService, SavedHistory};
 use crate::storage::{ReadError, RecoveredLog, StorageWrite};
-use crate::{EntryRead, Limits, LocalLog, Message, PeerProcesses, Reply, Request, RequestToken};
+use crate::{
+    EncodedShardMap, EntryRead, Limits, LocalLog, Message, PeerProcesses, Reply, Request,
+    RequestToken,
+};
 
 /// How often [`Replica::handle_tick`] should be called.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -227,13 +229,7 @@ impl Replica {
 
     /// Makes an epoch that this replica starts continue from `map`, unless the log has a newer one.
     pub fn offer_shard_map(&mut self, map: ShardMap) -> Result<(), ServiceError> {
-        if map.shards.len() != self.config.shard_count as usize {
-            return Err(ServiceError::invalid(format!(
-                "the shard map has {} shards, but shard_count is {}",
-                map.shards.len(),
-                self.config.shard_count
-            )));
-        }
+        map.check_shard_count(self.config.shard_count).map_err(ServiceError::invalid)?;
         self.offered_map = map;
         Ok(())
     }
@@ -298,15 +294,22 @@ impl Replica {
         self.get_log().compute_end_state().get_lineage().clone()
     }
 
-    /// Returns the committed shard map as JSON.
-    pub fn get_shard_map_json(&self) -> Result<Bytes, ServiceError> {
+    /// Returns the committed shard map.
+    pub fn get_shard_map(&self) -> Result<EncodedShardMap, ServiceError> {
         self.check_proven()?;
         self.check_archive()?;
-        let state = self.get_log().get_state();
-        if state.get_shard_map().version == 0 {
+        let map = self.get_log().get_state().get_shard_map();
+        if map.get_id().version == 0 {
             return Err(ServiceError::unavailable("no shard map is known to be committed yet"));
         }
-        Ok(state.get_shard_map_json())
+        Ok(map.clone())
+    }
+
+    /// Returns whether every replica can read a compact shard map.
+    pub fn allows_compact_map(&self) -> bool {
+        let mut ids = self.config.log_replicas.iter().map(|replica| replica.id);
+        self.get_log().get_state().get_shard_map().is_compact()
+            || ids.all(|id| id == self.consensus.id || self.peer_processes.is_upgraded(id))
     }
 
     /// Returns whether the replica has recently been at the end of the saved log.
@@ -323,7 +326,7 @@ impl Replica {
         }
     }
 
-    /// Returns each worker's latest report with its age, if this replica is the leader.
+    /// Returns each worker's latest report, without its limits and with its age, if this replica is the leader.
     pub fn list_reports(&self) -> Option<Vec<(Duration, ReportProgress)>> {
         let (now, reports) = (self.consensus.get_time(), &self.service.as_ref()?.reports);
         Some(reports.latest.values().map(|(time, report)| (now - *time, report.clone())).collect())
@@ -377,11 +380,13 @@ impl Replica {
         }
         if leader_term.is_some() && self.service.is_none() {
             let (config, format) = (self.config.clone(), self.format.clone());
+            let allows_compact_map = self.allows_compact_map();
             self.service = Some(LeaderService::new(
                 config,
                 format,
                 self.limits,
                 &self.offered_map,
+                allows_compact_map,
                 &mut self.consensus,
             ));
         }

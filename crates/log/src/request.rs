@@ -10,8 +10,9 @@ use surgepage_protocol::control::log::{
 use surgepage_protocol::control::overrides::ChangeOverrides;
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
 use surgepage_protocol::message::{Append, Appended};
-use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ServiceError};
+
+use crate::EncodedShardMap;
 
 /// The caller's name for a request. Every request gets exactly one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,7 +38,7 @@ pub enum Request {
     GetMinimumLeaseTag,
     ReportProgress(ReportProgress),
     /// Replaces the shard map, if the new version is exactly one more than the current one.
-    ReplaceShardMap(ShardMap),
+    ReplaceShardMap(EncodedShardMap),
 }
 
 /// The result of a successful [`Request`]. It serializes as the protocol's response.

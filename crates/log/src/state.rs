@@ -6,10 +6,8 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 use surgepage_protocol::control::holders::{WriterEntry, WriterMode};
@@ -22,38 +20,10 @@ use surgepage_protocol::{LeaseId, ServiceError, WriterId};
 
 use crate::annotations::{Annotations, JsonState};
 use crate::entry::{Batch, Command, ControlCommand, Entry};
+use crate::shard_map::EncodedShardMap;
 
 /// How many sessions the table holds. Opening another expires the least recently used one.
 pub const MAX_SESSIONS: usize = 4096;
-
-/// A shard map with its JSON encoding, which snapshots reuse.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(into = "Bytes", try_from = "Bytes")]
-pub(crate) struct EncodedShardMap {
-    map: Arc<ShardMap>,
-    json: Bytes,
-}
-
-impl From<ShardMap> for EncodedShardMap {
-    fn from(map: ShardMap) -> Self {
-        let json = serde_json::to_vec(&map).expect("a shard map serializes to JSON").into();
-        Self { map: Arc::new(map), json }
-    }
-}
-
-impl From<EncodedShardMap> for Bytes {
-    fn from(map: EncodedShardMap) -> Self {
-        map.json
-    }
-}
-
-impl TryFrom<Bytes> for EncodedShardMap {
-    type Error = serde_json::Error;
-
-    fn try_from(json: Bytes) -> Result<Self, Self::Error> {
-        Ok(Self { map: Arc::new(serde_json::from_slice(&json)?), json })
-    }
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Session {
@@ -122,12 +92,8 @@ impl LogState {
     }
 
     /// Returns the shard map.
-    pub fn get_shard_map(&self) -> &Arc<ShardMap> {
-        &self.json.shard_map.map
-    }
-
-    pub(crate) fn get_shard_map_json(&self) -> Bytes {
-        self.json.shard_map.json.clone()
+    pub fn get_shard_map(&self) -> &EncodedShardMap {
+        &self.json.shard_map
     }
 
     pub(crate) fn get_annotations(&self) -> &Annotations {

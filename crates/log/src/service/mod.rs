@@ -40,7 +40,7 @@ use self::sessions::SessionTracker;
 use crate::annotations::Annotation;
 use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::ControlCommand;
-use crate::{Limits, Reply, Request, RequestToken, Response};
+use crate::{EncodedShardMap, Limits, Reply, Request, RequestToken, Response};
 
 /// How often the horizon and the trim position advance.
 const RETENTION_INTERVAL: Duration = Duration::from_millis(100);
@@ -76,6 +76,7 @@ pub(crate) struct LeaderService {
 fn propose_term_start(
     config: &ClusterConfig,
     offered_map: &ShardMap,
+    allows_compact_map: bool,
     proposer: &mut Proposer,
     consensus: &mut Consensus,
 ) -> u64 {
@@ -88,12 +89,13 @@ fn propose_term_start(
     let start = proposer.get_log_end();
     proposer.propose_control(ControlCommand::StartTerm(start, Origin { epoch, term }));
     let map = proposer.state.get_shard_map();
-    if map.epoch != epoch {
-        let map = if offered_map.version > map.version { offered_map } else { map };
+    if map.get_id().epoch != epoch {
+        let is_offer_newer = offered_map.version > map.get_id().version;
+        let map = if is_offer_newer { offered_map.clone() } else { map.decode_logged_map() };
         let version = map.version + 1;
-        let map = if version == 1 { ShardMap::build_initial(config) } else { map.clone() };
-        let map = ShardMap { version, epoch, ..map };
-        proposer.propose_control(ControlCommand::SetShardMap(map.into()));
+        let map = if version == 1 { ShardMap::build_initial(config) } else { map };
+        let map = EncodedShardMap::new(&ShardMap { version, epoch, ..map }, allows_compact_map);
+        proposer.propose_control(ControlCommand::SetShardMap(map));
     }
     epoch
 }
@@ -104,14 +106,16 @@ impl LeaderService {
         format: Arc<dyn RecordFormat>,
         limits: Limits,
         offered_map: &ShardMap,
+        allows_compact_map: bool,
         consensus: &mut Consensus,
     ) -> Self {
         let (now, mut proposer) = (consensus.get_time(), Proposer::new(consensus));
-        let epoch = propose_term_start(&config, offered_map, &mut proposer, consensus);
-        let map = consensus.log.get_state().get_shard_map();
+        let epoch =
+            propose_term_start(&config, offered_map, allows_compact_map, &mut proposer, consensus);
+        let map = consensus.log.get_state().get_shard_map().get_summary();
         let applied = proposer.state.get_annotations().applied.max(config.start_position);
         let (log_end, bound) = (proposer.get_log_end(), config.max_apply_lag.as_u64());
-        let limiter = WriteLimiter::new(now, applied..log_end, bound, &**map);
+        let limiter = WriteLimiter::new(now, applied..log_end, bound, map.topology.clone());
         Self {
             term: consensus.get_vote().term,
             epoch,
@@ -234,7 +238,8 @@ impl LeaderService {
             self.replicate_applied_position();
             self.sessions.handle_tick(now, &self.proposer.state);
             for workers in [&mut self.diverged_workers, &mut self.ignored_workers] {
-                workers.remove_absent_workers(now, self.proposer.state.get_shard_map());
+                workers
+                    .remove_absent_workers(now, self.proposer.state.get_shard_map().get_summary());
             }
             self.override_timer.refresh_overrides(now, &mut self.proposer);
             self.lease_deadlines.advance_horizon(
@@ -256,12 +261,16 @@ impl LeaderService {
         replies: &mut Vec<(RequestToken, Reply)>,
     ) {
         let map = consensus.log.get_state().get_shard_map();
-        if map.version != self.shard_map_version {
-            self.shard_map_version = map.version;
+        if map.get_id().version != self.shard_map_version {
+            self.shard_map_version = map.get_id().version;
+            // The proposed map came with its summary, which the committed entry lacks.
+            let proposed_map = self.proposer.state.get_shard_map();
+            let map = if proposed_map.get_id() == map.get_id() { proposed_map } else { map };
+            let map = map.get_summary();
             self.reports.set_shard_map(map);
             self.diverged_workers.remove_absent_workers(consensus.get_time(), map);
             self.proposer.group_commit.set_worker_count(self.reports.get_worker_count());
-            self.admission.limiter.set_shard_map(consensus.get_time(), &**map);
+            self.admission.limiter.set_shard_map(consensus.get_time(), map.topology.clone());
         }
         if self.is_active(consensus) {
             self.admission.admit_appends(&mut self.proposer, consensus);
@@ -302,18 +311,17 @@ impl LeaderService {
         Ok(Response::OpenedWriter(OpenedWriter { writer, log_end, epoch: self.epoch }))
     }
 
-    fn replace_shard_map(&mut self, map: ShardMap) -> Reply {
-        let current_map = self.proposer.state.get_shard_map();
-        if (map.version, map.shards.len()) != (current_map.version + 1, current_map.shards.len()) {
+    fn replace_shard_map(&mut self, map: EncodedShardMap) -> Reply {
+        let [(version, shard_count), (current_version, current_count)] =
+            [&map, self.proposer.state.get_shard_map()]
+                .map(|map| (map.get_id().version, map.get_summary().shard_count));
+        if (version, shard_count) != (current_version + 1, current_count) {
             return Err(ServiceError::invalid(format!(
-                "shard map version {} with {} shards cannot follow version {} with {}",
-                map.version,
-                map.shards.len(),
-                current_map.version,
-                current_map.shards.len()
+                "shard map version {version} with {shard_count} shards cannot follow version \
+                 {current_version} with {current_count}"
             )));
         }
-        self.propose_command(ControlCommand::SetShardMap(map.into()))
+        self.propose_command(ControlCommand::SetShardMap(map))
     }
 
     /// Replicates the applied position, from which the next leader enforces `max_apply_lag`.
@@ -329,7 +337,8 @@ impl LeaderService {
     fn handle_report(&mut self, mut report: ReportProgress, consensus: &Consensus) -> Reply {
         let (now, log_end) = (consensus.get_time(), self.proposer.get_log_end());
         let (worker, saved) = (report.worker, consensus.log.get_commit().position);
-        let Some(server) = self.proposer.state.get_shard_map().find_server(worker.server) else {
+        let map = self.proposer.state.get_shard_map().get_summary();
+        let Some(server) = map.find_server(worker.server) else {
             return Ok(Response::Progress(self.admission.limiter.build_reply(saved)));
         };
         if let Some(address) = &report.superseded_address {
@@ -371,6 +380,7 @@ impl LeaderService {
         reply.overrides = consensus.log.get_state().get_overrides();
         (reply.horizon, reply.epoch) = (consensus.log.get_state().horizon, self.epoch);
         let scarce_resource = report.scarce_resource;
+        report.limits = Vec::new();
         let previous_entry = self.reports.latest.insert(worker, (now, report));
         if previous_entry.and_then(|(_, report)| report.scarce_resource) != scarce_resource {
             // Leases must end before the shortage grows into pushback.

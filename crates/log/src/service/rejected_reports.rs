@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::problem::Problem;
-use surgepage_protocol::shard::ShardMap;
+
+use crate::shard_map::MapSummary;
 
 /// A worker's problem ends when its latest rejected report is this old.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,7 +25,7 @@ impl RejectedReports {
     }
 
     /// Forgets the workers that are silent or not in `map`.
-    pub fn remove_absent_workers(&mut self, now: Duration, map: &ShardMap) {
+    pub fn remove_absent_workers(&mut self, now: Duration, map: &MapSummary) {
         self.0.retain(|worker, (time, _)| {
             now - *time < EXPIRY_TIMEOUT && map.find_server(worker.server).is_some()
         });

@@ -1,13 +1,15 @@
 //! The workers' latest reports, and how much log they still need.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::{ReportProgress, Resource};
 use surgepage_protocol::planted_bug::PlantedBug;
-use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::shard::ServingTopology;
+
+use crate::shard_map::MapSummary;
 
 /// With an archive, the replicas stop keeping log for a worker that is silent for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -17,32 +19,27 @@ const MAX_SHORTAGE_REPORT_AGE: Duration = Duration::from_secs(2);
 
 pub(crate) struct WorkerReports {
     start_time: Duration,
-    /// The workers that serve a shard.
-    serving_workers: BTreeSet<WorkerId>,
-    /// Whether every shard has two serving copies, and none that is being built.
+    topology: ServingTopology,
     is_redundant: bool,
-    /// Each worker's latest report, with its arrival time.
+    /// Each worker's latest report, with its arrival time. It has no limits, so a copy is cheap.
     pub latest: BTreeMap<WorkerId, (Duration, ReportProgress)>,
 }
 
 impl WorkerReports {
-    pub fn new(now: Duration, map: &ShardMap) -> Self {
-        let (serving_workers, latest) = Default::default();
-        let mut reports = Self { start_time: now, serving_workers, is_redundant: false, latest };
+    pub fn new(now: Duration, map: &MapSummary) -> Self {
+        let (topology, latest) = Default::default();
+        let mut reports = Self { start_time: now, topology, is_redundant: false, latest };
         reports.set_shard_map(map);
         reports
     }
 
-    pub fn set_shard_map(&mut self, map: &ShardMap) {
-        self.serving_workers =
-            map.shards.iter().flat_map(|copies| &copies.serving).copied().collect();
-        self.is_redundant =
-            map.shards.iter().all(|copies| copies.serving.len() >= 2 && copies.loading.is_empty());
+    pub fn set_shard_map(&mut self, map: &MapSummary) {
+        (self.topology, self.is_redundant) = (map.topology.clone(), map.is_redundant);
         self.latest.retain(|worker, _| map.find_server(worker.server).is_some());
     }
 
     pub fn get_worker_count(&self) -> usize {
-        self.serving_workers.len()
+        self.topology.get_workers().len()
     }
 
     /// Returns a worker that is about to throttle writers for a resource that history occupies.
@@ -60,7 +57,7 @@ impl WorkerReports {
         if !has_archive && !self.is_redundant {
             return Position(0);
         }
-        let positions = self.serving_workers.iter().filter_map(|worker| {
+        let positions = self.topology.get_workers().iter().filter_map(|worker| {
             let report = self.latest.get(worker).map(|(time, report)| (*time, report.checkpointed));
             let (time, checkpointed) = report.unwrap_or((self.start_time, Position(0)));
             (!has_archive || now - time < SILENCE_TIMEOUT).then_some(checkpointed)

@@ -84,17 +84,18 @@ fn retry_of_a_saved_append_gets_its_position_while_the_backlog_is_full() {
 #[test]
 fn diverged_worker_stops_appends_until_its_server_leaves_the_shard_map() {
     let (mut replica, append) = start_leader();
-    let map = ShardMap::clone(replica.get_log().get_state().get_shard_map());
+    let map = replica.get_shard_map().unwrap().decode_map().unwrap();
     let server = PageServerConfig { id: ServerId(1), worker_count: 1, ..Default::default() };
     let servers = vec![map.servers[0].clone(), (&server).into()];
     let larger_map = ShardMap { version: 2, servers, ..map.clone() };
-    send_request(&mut replica, Request::ReplaceShardMap(larger_map)).unwrap();
+    send_request(&mut replica, Request::ReplaceShardMap(larger_map.into())).unwrap();
     let worker = WorkerId { server: server.id, index: 0 };
     let report = ReportProgress { worker, received: Position(1), ..ReportProgress::default() };
     send_request(&mut replica, Request::ReportProgress(report)).unwrap_err();
     send_request(&mut replica, Request::Append(append.clone())).unwrap_err();
 
-    send_request(&mut replica, Request::ReplaceShardMap(ShardMap { version: 3, ..map })).unwrap();
+    send_request(&mut replica, Request::ReplaceShardMap(ShardMap { version: 3, ..map }.into()))
+        .unwrap();
     send_request(&mut replica, Request::Append(append)).unwrap();
 }
 

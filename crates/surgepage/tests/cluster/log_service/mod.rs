@@ -10,6 +10,7 @@ mod holders;
 mod lag_bound;
 mod problems;
 mod requests;
+mod shard_maps;
 mod version_1;
 
 use std::ops::{Deref, DerefMut};

@@ -1,0 +1,132 @@
+//! The committed shard map in the forms that placement and clients need. They are computed once for
+//! each version, on a blocking thread and outside the replica's lock.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use surgepage_format::compute_checksum;
+use surgepage_log::{EncodedShardMap, Replica};
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::log::{GetShardMapUpdate, ShardMapUpdate};
+use surgepage_protocol::frame::{FrameKind, encode_header};
+use surgepage_protocol::shard::{ShardMap, ShardMapId};
+use surgepage_transport::FrameSender;
+use tokio::sync::{Mutex, MutexGuard, OnceCell};
+
+use crate::LogHandle;
+
+/// The bounds on the earlier maps from which a client can get a delta.
+const MAX_HISTORY_BYTES: usize = 32 << 20;
+const MAX_HISTORY_LENGTH: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct ShardMapCache {
+    /// The recently committed maps, newest first.
+    history: std::sync::Mutex<VecDeque<(ShardMapId, Bytes)>>,
+    decoded: Mutex<DecodedMap>,
+    shard_count_check: OnceCell<Result<(), String>>,
+}
+
+#[derive(Default)]
+struct DecodedMap {
+    map: Arc<ShardMap>,
+    /// The body and checksum of the reply for each base. Without a base it is the whole map.
+    replies: BTreeMap<Option<ShardMapId>, (Bytes, u32)>,
+}
+
+impl ShardMapCache {
+    /// Takes the committed `map`, which may be the same as in the last call.
+    pub fn record_map(&self, map: &EncodedShardMap) {
+        let mut history = self.history.lock().expect("no holder panics");
+        if history.front().is_none_or(|(id, _)| *id != map.get_id()) {
+            history.truncate(MAX_HISTORY_LENGTH.min(MAX_HISTORY_BYTES / map.get_byte_count()));
+            history.push_front((map.get_id(), map.clone().into()));
+        }
+    }
+
+    fn find_map_bytes(&self, id: ShardMapId) -> Option<Bytes> {
+        let history = self.history.lock().expect("no holder panics");
+        history.iter().find(|entry| entry.0 == id).map(|(_, bytes)| bytes.clone())
+    }
+}
+
+fn encode_body(reply: &impl Serialize) -> (Bytes, u32) {
+    let json = serde_json::to_vec(reply).expect("a shard map serializes to JSON");
+    let checksum = compute_checksum(&json);
+    (json.into(), checksum)
+}
+
+impl LogHandle {
+    /// Returns the committed shard map.
+    pub(crate) async fn load_shard_map(&self) -> Result<Arc<ShardMap>, ServiceError> {
+        Ok(self.lock_decoded_map().await?.map.clone())
+    }
+
+    /// Fails unless this replica splits the log into the shards of the map.
+    pub(crate) async fn check_shard_count(&self) -> Result<(), ServiceError> {
+        let run_check = async || {
+            let result =
+                self.load_shard_map().await?.check_shard_count(self.get_config().shard_count);
+            Ok::<_, ServiceError>(result.inspect_err(|reason| tracing::error!("{reason}")))
+        };
+        let result = self.0.shard_maps.shard_count_check.get_or_try_init(run_check).await?;
+        result.clone().map_err(ServiceError::unavailable)
+    }
+
+    async fn lock_decoded_map(&self) -> Result<MutexGuard<'_, DecodedMap>, ServiceError> {
+        let mut decoded = self.0.shard_maps.decoded.lock().await;
+        let encoded = self.inspect_replica(Replica::get_shard_map)?;
+        if decoded.map.get_id() != encoded.get_id() {
+            let previous = std::mem::take(&mut *decoded);
+            let map = self.run_blocking(move |_| {
+                drop(previous);
+                encoded.decode_map().inspect(|map| encoded.prepare_summary(map))
+            });
+            decoded.map = Arc::new(map.await?);
+        }
+        Ok(decoded)
+    }
+
+    /// Answers `request` with a delta if its base is a recent map, or else with the whole map.
+    pub(crate) async fn send_shard_map(
+        &self,
+        sender: &FrameSender,
+        request_id: u64,
+        request: GetShardMapUpdate,
+    ) -> Result<(), ServiceError> {
+        let mut decoded = self.lock_decoded_map().await?;
+        let map = decoded.map.clone();
+        if let Some(base) = request.base
+            && base.epoch == map.epoch
+            && base.version > map.version
+        {
+            return Err(ServiceError::unavailable(format!(
+                "log replica {} has shard map version {}, which is older than {}",
+                self.get_id(),
+                map.version,
+                base.version
+            )));
+        }
+        let base = request.base.and_then(|id| self.0.shard_maps.find_map_bytes(id));
+        let base_id = request.base.filter(|_| base.is_some());
+        let body = match decoded.replies.entry(base_id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let body = self.run_blocking(move |_| {
+                    let base = base.map(|bytes| EncodedShardMap::try_from(bytes)?.decode_map());
+                    match base.and_then(|base| map.compute_delta(&base.ok()?)) {
+                        Some(delta) => encode_body(&ShardMapUpdate::Delta { delta }),
+                        None => encode_body(&*map),
+                    }
+                });
+                entry.insert(body.await)
+            }
+        };
+        let header = encode_header(FrameKind::ControlReply, request_id, std::slice::from_ref(body));
+        sender.send_parts([header, body.0.clone()]);
+        Ok(())
+    }
+}
