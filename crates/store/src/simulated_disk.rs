@@ -51,6 +51,16 @@ impl SimulatedDisk {
         }
     }
 
+    /// Durably zeroes `range` of `file`, as punching a hole does.
+    pub fn zero_range(&mut self, file: StoreFile, range: std::ops::Range<u64>) {
+        let zeros: Arc<[u8]> = Arc::new([0; BLOCK_BYTES]);
+        for blocks in [&mut self.durable_blocks, &mut self.unsynced_blocks] {
+            blocks
+                .range_mut((file, range.start)..(file, range.end))
+                .for_each(|(_, block)| *block = zeros.clone());
+        }
+    }
+
     /// Returns the durable bytes of `file`.
     pub fn get_file_bytes(&self, file: StoreFile) -> u64 {
         (self.durable_blocks.range((file, 0)..(file, u64::MAX)).count() * BLOCK_BYTES) as u64

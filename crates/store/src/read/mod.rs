@@ -67,12 +67,13 @@ impl Reads {
         reply: impl FnOnce(ReadReply<'_>),
     ) {
         let ReadRequest { page_id, position, .. } = read.request;
-        if let Some(count @ 2..) = pages.awaited_positions.remove(&position) {
-            pages.awaited_positions.insert(position, count - 1);
-        }
         match check_shard(pages, pages.get_shard(page_id), position) {
             Ok(()) => self.plan_read(pages, replay, read, reply),
             Err(error) => reply(read.build_reply(Err(error))),
+        }
+        // Planning can apply a truncation, which discards the records of unretained positions.
+        if let Some(count @ 2..) = pages.awaited_positions.remove(&position) {
+            pages.awaited_positions.insert(position, count - 1);
         }
     }
 
@@ -298,7 +299,11 @@ fn send_reply(
     {
         let admission =
             if kind == ReadKind::Client { Admission::OnReuse } else { Admission::Never };
-        pages.offer_to_cache(ordinal, (state.position, page), admission);
+        // The 0 of a settled page stands for any position up to the horizon, and a repair may since
+        // have installed records before that.
+        let cached_position =
+            if state.position == Position(0) { pages.horizon } else { state.position };
+        pages.offer_to_cache(ordinal, (cached_position, page), admission);
     }
     reply(ReadReply { interval: interval.as_ref(), ..read.build_reply(result) });
     state.recycle_buffer(pages);

@@ -9,7 +9,9 @@ use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::simulated_disk::SimulatedDisk;
-use surgepage_store::{IoRequest, ReadError, ReadKind, ReadReply, ReadRequest, Store, StoreConfig};
+use surgepage_store::{
+    IoKind, IoRequest, ReadError, ReadKind, ReadReply, ReadRequest, Store, StoreConfig, StoreFile,
+};
 
 use crate::model::{ModelLog, TestFormat};
 
@@ -58,6 +60,8 @@ pub struct Harness {
     pub horizon: Position,
     pub replies: Replies,
     pub random: Rng,
+    /// How many of the next disk reads fail.
+    pub failing_read_count: u32,
     unfinished_requests: Vec<IoRequest>,
 }
 
@@ -79,6 +83,7 @@ impl Harness {
             horizon: Position(0),
             replies: Replies::default(),
             random: Rng::with_seed(seed),
+            failing_read_count: 0,
             unfinished_requests: Vec::new(),
         };
         harness.commit();
@@ -126,8 +131,21 @@ impl Harness {
         };
         let mut request = self.unfinished_requests.swap_remove(index);
         self.disk.execute_request(&mut request);
-        self.store.complete_io(request.tag, request.buffer, true);
+        let has_failed = request.kind == IoKind::Read && self.failing_read_count > 0;
+        self.failing_read_count -= u32::from(has_failed);
+        self.store.complete_io(request.tag, request.buffer, !has_failed);
         true
+    }
+
+    /// Zeroes the space that the store calls free, as a worker on a full disk does.
+    pub fn deallocate_free_space(&mut self) {
+        for file in StoreFile::ALL {
+            let mut offset = 0;
+            while let Some(range) = self.store.find_free_range(file, offset) {
+                offset = range.end;
+                self.disk.zero_range(file, range);
+            }
+        }
     }
 
     /// Runs until nothing is left to do, with oldest-first replay up to `max_position`.

@@ -13,7 +13,10 @@ use surgepage_protocol::records::{encode_record_entry, encode_truncation_entry};
 /// The key of the delete operation on which [`TestFormat`] fails.
 pub const FAILING_KEY: u64 = u64::MAX;
 
-/// The native format, with one operation that fails in redo.
+/// The first byte of a payload of any size, whose second byte is its redo time in units of 10 us.
+const SYNTHETIC_OPCODE: u8 = 200;
+
+/// The native format, with one operation that fails in redo and one of any size and cost.
 pub struct TestFormat;
 
 const NATIVE: NativeFormat = NativeFormat { allows_compute: true };
@@ -29,7 +32,12 @@ impl RecordFormat for TestFormat {
     }
 
     fn describe_record(&self, payload: &[u8]) -> RecordTraits {
-        NATIVE.describe_record(payload)
+        match payload {
+            [SYNTHETIC_OPCODE, cost, ..] => {
+                RecordTraits { initializes_page: false, cost_nanos: u32::from(*cost) * 10_000 }
+            }
+            _ => NATIVE.describe_record(payload),
+        }
     }
 
     fn apply_record(
@@ -42,6 +50,14 @@ impl RecordFormat for TestFormat {
         if Operation::decode(payload) == Ok(Operation::Delete { key: FAILING_KEY }) {
             return Err(RedoError("the test record fails".to_owned()));
         }
+        if let [SYNTHETIC_OPCODE, .., last] = payload {
+            // The result depends on the order of the records, and on how often each is applied.
+            let digest = page.last_chunk_mut().unwrap();
+            let input = payload.len() as u64 + u64::from(*last);
+            *digest =
+                u64::from_le_bytes(*digest).wrapping_mul(31).wrapping_add(input).to_le_bytes();
+            return Ok(());
+        }
         NATIVE.apply_record(page_id, position, payload, page)
     }
 }
@@ -50,6 +66,7 @@ impl RecordFormat for TestFormat {
 pub struct ModelLog {
     pub end: Position,
     records: Vec<(Position, PageId, Vec<u8>)>,
+    truncations: BTreeMap<Position, Truncation>,
     /// The indexes of each page's records, truncations included.
     pub pages: BTreeMap<PageId, Vec<usize>>,
 }
@@ -58,17 +75,39 @@ impl ModelLog {
     pub fn append_record(&mut self, page_id: PageId, operation: Operation<'_>) {
         let mut record = Vec::new();
         native::encode_record(&mut record, page_id, operation).unwrap();
-        self.end = self.end + record.len() as u64;
         if operation == Operation::Truncate {
-            for (_, indexes) in
-                self.pages.range_mut(page_id..=PageId { block: u32::MAX, ..page_id })
-            {
-                indexes.push(self.records.len());
-            }
-        } else {
-            self.pages.entry(page_id).or_default().push(self.records.len());
+            let PageId { file, block } = page_id;
+            return self.append_truncation(Truncation {
+                first_file: file,
+                last_file: file,
+                block_count: block,
+            });
         }
+        self.append_payload(page_id, record.split_off(native::RECORD_HEADER_BYTES));
+    }
+
+    /// Appends a record of `byte_count` bytes, at least 2, with a redo time of `cost` times 10 us.
+    pub fn append_synthetic_record(&mut self, page_id: PageId, byte_count: usize, cost: u8) {
+        let mut payload = vec![self.records.len() as u8; byte_count];
+        payload[..2].copy_from_slice(&[SYNTHETIC_OPCODE, cost]);
+        self.append_payload(page_id, payload);
+    }
+
+    pub fn append_truncation(&mut self, truncation: Truncation) {
+        let (page_id, mut record) = (PageId::new(0, 0), Vec::new());
+        native::encode_record(&mut record, page_id, Operation::Truncate).unwrap();
+        self.end = self.end + record.len() as u64;
+        for (_, indexes) in self.pages.iter_mut().filter(|page| truncation.removes_page(*page.0)) {
+            indexes.push(self.records.len());
+        }
+        self.truncations.insert(self.end, truncation);
         self.records.push((self.end, page_id, record.split_off(native::RECORD_HEADER_BYTES)));
+    }
+
+    fn append_payload(&mut self, page_id: PageId, payload: Vec<u8>) {
+        self.end = self.end + (native::RECORD_HEADER_BYTES + payload.len()) as u64;
+        self.pages.entry(page_id).or_default().push(self.records.len());
+        self.records.push((self.end, page_id, payload));
     }
 
     /// Returns the end and the entries of a frame of at most `max_count` records after `start`.
@@ -82,12 +121,7 @@ impl ModelLog {
         let first_index = self.records.partition_point(|record| record.0 <= start);
         for (position, page_id, payload) in self.records[first_index..].iter().take(max_count) {
             end = *position;
-            if Operation::decode(payload) == Ok(Operation::Truncate) {
-                let truncation = Truncation {
-                    first_file: page_id.file,
-                    last_file: page_id.file,
-                    block_count: page_id.block,
-                };
+            if let Some(&truncation) = self.truncations.get(position) {
                 encode_truncation_entry(&mut entries, end, truncation);
             } else if is_held(*page_id) {
                 encode_record_entry(&mut entries, *page_id, end, &[payload]);
@@ -109,12 +143,12 @@ impl ModelLog {
     pub fn get_page(&self, page_id: PageId, position: Position) -> PageContent {
         let mut state = PageContent::Absent;
         for payload in self.list_page_records(page_id, position) {
-            let mut page = match (Operation::decode(payload).unwrap(), state) {
-                (Operation::Truncate, _) => {
+            let mut page = match (Operation::decode(payload), state) {
+                (Ok(Operation::Truncate), _) => {
                     state = PageContent::Absent;
                     continue;
                 }
-                (Operation::Image(_), _) | (_, PageContent::Absent) => {
+                (Ok(Operation::Image(_)), _) | (_, PageContent::Absent) => {
                     Some(Box::new([0; PAGE_SIZE]))
                 }
                 (_, PageContent::Image(page)) => Some(page),

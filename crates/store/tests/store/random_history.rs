@@ -1,17 +1,36 @@
 //! Random interleavings of every store operation with crashes, checked against the model.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use surgepage_format::native::Operation;
-use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_format::{FileId, MAX_PAGE_RECORD_BYTES, PAGE_SIZE, PageId, Position, Truncation};
 use surgepage_protocol::shard::ShardId;
-use surgepage_store::{InstallError, ReadError, ReadKind, ShardState};
+use surgepage_store::{InstallError, ReadError, ReadKind, ShardState, StoreFile};
 
 use crate::harness::{Harness, SHARD_COUNT, list_all_shards};
-use crate::model::FAILING_KEY;
+use crate::model::{FAILING_KEY, TestFormat};
+
+/// The conditions of one part of a run.
+#[derive(Clone, Copy, Default)]
+struct Phase {
+    replay_share: u32,
+    has_large_records: bool,
+    has_frequent_truncations: bool,
+    has_frequent_restarts: bool,
+    has_frequent_repairs: bool,
+    has_short_history: bool,
+    has_slow_reads: bool,
+    has_slow_maintenance: bool,
+    has_slow_disk: bool,
+}
 
 struct RandomRun {
     harness: Harness,
+    phase: Phase,
+    /// Whether disk reads fail, which can damage pages.
+    has_read_errors: bool,
     block_count: u32,
     /// The pages that each loading shard still needs.
     missing_pages: BTreeMap<ShardId, Vec<PageId>>,
@@ -41,6 +60,7 @@ impl RandomRun {
             let page_id = self.choose_page();
             let Harness { log, random, .. } = &mut self.harness;
             let bytes = [random.u8(..); PAGE_SIZE];
+            let Phase { has_large_records, has_frequent_truncations, .. } = self.phase;
             match random.u32(..2000) {
                 0 => log.append_record(page_id, Operation::Truncate),
                 1 => log.append_record(page_id, Operation::Delete { key: FAILING_KEY }),
@@ -50,6 +70,18 @@ impl RandomRun {
                     page_id,
                     Operation::Write { offset: 100, data: &bytes[random.usize(100..PAGE_SIZE)..] },
                 ),
+                200..260 if has_large_records => {
+                    let byte_count =
+                        random.usize(2..2 * MAX_PAGE_RECORD_BYTES).min(MAX_PAGE_RECORD_BYTES);
+                    log.append_synthetic_record(page_id, byte_count, 0)
+                }
+                260..270 => log.append_synthetic_record(page_id, 2, random.u8(..)),
+                270..600 => log.append_synthetic_record(page_id, random.usize(2..100), 0),
+                600..630 if has_frequent_truncations => log.append_truncation(Truncation {
+                    first_file: page_id.file,
+                    last_file: FileId(page_id.file.0 + random.u128(..3)),
+                    block_count: page_id.block,
+                }),
                 _ => self.harness.append_insert(page_id),
             }
         }
@@ -94,6 +126,16 @@ impl RandomRun {
         if matches!(self.harness.store.get_shard_state(shard), ShardState::Ready { .. }) {
             self.install_page(page_id, Position(0));
             while self.continue_backfill(shard) {}
+        }
+    }
+
+    fn repair_damaged_pages(&mut self) {
+        let (end, harness) = (self.harness.log.end, &mut self.harness);
+        for page_id in harness.list_page_ids() {
+            if harness.read_page(page_id, end) == Err(ReadError::Damaged) {
+                let interval = harness.log.get_interval(page_id, end, 0);
+                harness.store.install_page(page_id, end, &interval).unwrap();
+            }
         }
     }
 
@@ -144,11 +186,32 @@ impl RandomRun {
         }
     }
 
-    fn run_action(&mut self, replay_share: u32) {
+    fn start_phase(&mut self) {
+        let Harness { store, random, .. } = &mut self.harness;
+        let limit_micros = [None, Some(20), Some(250), Some(250), Some(100_000)][random.usize(..5)];
+        store.set_chain_limit(limit_micros.map(Duration::from_micros));
+        let replay_share = random.u32(..400);
+        let mut draw_flag = || random.u8(..4) == 0;
+        store.allow_spilling(!draw_flag());
+        store.set_max_evictable_bytes(if draw_flag() { 0 } else { u64::MAX });
+        self.phase = Phase {
+            replay_share,
+            has_large_records: draw_flag(),
+            has_frequent_truncations: draw_flag(),
+            has_frequent_restarts: draw_flag(),
+            has_frequent_repairs: draw_flag(),
+            has_short_history: draw_flag(),
+            has_slow_reads: draw_flag(),
+            has_slow_maintenance: draw_flag(),
+            has_slow_disk: draw_flag(),
+        };
+    }
+
+    fn run_action(&mut self) {
         let (page_id, position) = (self.choose_page(), self.choose_position());
-        let harness = &mut self.harness;
+        let (harness, phase) = (&mut self.harness, self.phase);
         match harness.random.u32(..2000) {
-            0 => {
+            choice @ (0 | 150..153) if choice == 0 || phase.has_frequent_restarts => {
                 let loses_power = harness.random.bool();
                 harness.restart(loses_power);
                 self.missing_intervals.clear();
@@ -165,7 +228,14 @@ impl RandomRun {
             2..6 => self.repair_page(page_id),
             6..12 => harness.horizon = position,
             12..20 => self.check_file_size(),
-            20..50 => _ = harness.store.start_commit(),
+            20..22 => harness.deallocate_free_space(),
+            22..24 => harness.store.shorten_journal(),
+            24 if self.has_read_errors => harness.failing_read_count = harness.random.u32(..30),
+            50..80 if phase.has_frequent_repairs => self.repair_page(page_id),
+            80..120 if phase.has_short_history => harness.horizon = harness.log.end,
+            510..900 if phase.has_slow_reads => {}
+            1005..1200 if phase.has_slow_maintenance => {}
+            25..50 => _ = harness.store.start_commit(),
             50..150 => _ = self.continue_loading(),
             150..250 => self.append_records(),
             250..350 => harness.ingest_frame(1000),
@@ -175,9 +245,10 @@ impl RandomRun {
             500..900 => _ = harness.run_read_step(),
             900..1000 => _ = harness.store.run_urgent_step(),
             1000..1200 => _ = harness.store.run_maintenance_step(),
-            choice if choice < 1200 + replay_share => {
+            choice if choice < 1200 + phase.replay_share => {
                 (0..8).for_each(|_| _ = harness.store.run_oldest_step(position))
             }
+            ..1980 if phase.has_slow_disk => {}
             _ => (0..4).for_each(|_| _ = harness.complete_request()),
         }
         self.check_errors();
@@ -192,6 +263,7 @@ impl RandomRun {
                 ReadError::TooOld { .. } => {
                     request.position < self.harness.store.get_positions().horizon
                 }
+                ReadError::Damaged => self.has_read_errors,
                 _ => false,
             };
             assert!(is_expected, "{request:?} failed: {error}");
@@ -204,29 +276,68 @@ fn run_seed(seed: u64) {
     let block_count = [20, 100, 300, 1000][(seed % 4) as usize];
     let mut run = RandomRun {
         harness,
+        phase: Phase::default(),
+        has_read_errors: seed % 5 == 4,
         block_count,
         missing_pages: BTreeMap::new(),
         missing_intervals: BTreeMap::new(),
     };
     for _ in 0..10 {
-        let replay_share = run.harness.random.u32(..400);
-        (0..3000).for_each(|_| run.run_action(replay_share));
+        run.start_phase();
+        (0..3000).for_each(|_| run.run_action());
     }
+    run.harness.failing_read_count = 0;
     run.harness.ingest_frame(usize::MAX);
     run.harness.run_until_idle(Position(0));
+    assert!(run.harness.store.can_ingest(), "an idle store refuses input");
     run.check_errors();
     while run.continue_loading() {}
+    if run.has_read_errors {
+        run.repair_damaged_pages();
+    }
     let mut harness = run.harness;
     harness.apply_everything();
     let (page_ids, end) = (harness.list_page_ids(), harness.log.end);
     let present_count =
         page_ids.iter().filter(|page_id| harness.log.is_present(**page_id, end)).count();
     assert_eq!(harness.store.get_usage().stored_page_count, present_count as u64);
-    harness.restart(true);
+    let committed_disk = harness.disk.clone();
+    check_for_leaks(&mut harness);
+    harness.disk = committed_disk;
+    harness.disk.lose_power(|| harness.random.bool());
+    harness.store = harness.disk.open_store(harness.config, Arc::new(TestFormat)).unwrap();
     for page_id in page_ids {
         assert_eq!(harness.read_page(page_id, end), Ok(()));
     }
     assert!(harness.replies.checked_count > 500);
+}
+
+/// Drops every file, and checks that memory and disk space become free.
+fn check_for_leaks(harness: &mut Harness) {
+    let (first_file, last_file) = (FileId(0), FileId(u128::MAX));
+    harness.log.append_truncation(Truncation { first_file, last_file, block_count: 0 });
+    harness.horizon = harness.log.end;
+    (0..3).for_each(|_| harness.apply_everything());
+    let usage = harness.store.get_usage();
+    assert_eq!(
+        [usage.stored_page_count, usage.active_page_count, usage.record_memory_bytes],
+        [0; 3]
+    );
+    let segment_bytes = harness.config.segment_bytes as u64;
+    for (file, max_used_bytes) in [
+        // The slots of the next write, and the manifest's marker.
+        (StoreFile::Images, 17 * PAGE_SIZE as u64),
+        // Two open segments, and that of the manifest's run.
+        (StoreFile::Runs, 3 * segment_bytes),
+        // A large record leaves up to half of the segments unfilled.
+        (StoreFile::Journal, 2 * usage.journal_bytes + 2 * segment_bytes),
+    ] {
+        let (mut offset, mut used_bytes) = (0, 0);
+        while let Some(range) = harness.store.find_free_range(file, offset) {
+            used_bytes += range.start - std::mem::replace(&mut offset, range.end);
+        }
+        assert!(used_bytes <= max_used_bytes, "{file:?} has {used_bytes} bytes in use");
+    }
 }
 
 #[test]

@@ -262,3 +262,37 @@ fn only_an_unfinished_repair_is_reported_again() {
     assert_eq!(harness.read_page(PAGE, old_position), Ok(()));
     assert_eq!(harness.store.poll_damaged_page(), None);
 }
+
+#[test]
+fn a_deferred_read_keeps_its_records_when_the_horizon_passes_a_truncation() {
+    let mut harness = Harness::new(1, 64 << 20);
+    let other_page = PageId::new(2, 0);
+    (0..2).for_each(|_| harness.log.append_synthetic_record(other_page, 30_000, 0));
+    harness.append_insert(PAGE);
+    harness.ingest_frame(usize::MAX);
+    // The reads after the first 2 MiB of records are deferred.
+    (0..49).for_each(|_| harness.start_read(other_page, harness.log.end, ReadKind::Client));
+    harness.start_read(PAGE, harness.log.end, ReadKind::Client);
+    harness.log.append_record(PAGE, Operation::Truncate);
+    harness.horizon = harness.log.end;
+    harness.ingest_frame(usize::MAX);
+    while harness.run_read_step() {}
+    assert_eq!(harness.replies.checked_count, 50);
+}
+
+#[test]
+fn a_read_that_outlasts_a_repair_does_not_cache_its_page_before_the_installed_records() {
+    let mut harness = Harness::new(1, 64 << 20);
+    harness.log.append_synthetic_record(PAGE, 10, 0);
+    harness.horizon = harness.log.end;
+    harness.apply_everything();
+    harness.restart(false);
+    let old_position = harness.log.end;
+    harness.start_read(PAGE, old_position, ReadKind::Client);
+    harness.log.append_synthetic_record(PAGE, 10, 0);
+    harness.ingest_frame(usize::MAX);
+    let interval = harness.log.get_interval(PAGE, harness.log.end, 2);
+    harness.store.install_page(PAGE, harness.log.end, &interval).unwrap();
+    harness.run_until_idle(Position(0));
+    assert_eq!(harness.read_page(PAGE, old_position), Ok(()));
+}
