@@ -10,11 +10,20 @@ const EXTENT_SLOTS: u32 = u64::BITS;
 /// Small files may have this many free slots, so that their writes are long runs too.
 const MIN_SPARE_SLOTS: f64 = 1024.0;
 
+/// An extent with this many free slots, in runs of this mean length, is used before the file grows.
+const MIN_PREFERRED_SLOTS: u32 = 24;
+const MIN_PREFERRED_RUN_LENGTH: u32 = 4;
+
+fn has_long_runs(extent: u64) -> bool {
+    let run_count = (extent & !(extent << 1)).count_ones();
+    extent.count_ones() >= MIN_PREFERRED_SLOTS.max(MIN_PREFERRED_RUN_LENGTH * run_count)
+}
+
 pub(crate) struct SlotAllocator {
     /// One bit for each slot, set if the slot is free.
     extents: Vec<u64>,
-    /// Extents that became wholly free. The sweep may have used some of them since.
-    empty_extents: Vec<u32>,
+    /// Extents whose free slots came to form long runs. The sweep may have used some of them since.
+    preferred_extents: Vec<u32>,
     current_extent: usize,
     sweep_extent: usize,
     free_count: u64,
@@ -25,7 +34,7 @@ impl SlotAllocator {
     pub fn new(spare_fraction: f64) -> Self {
         Self {
             extents: vec![u64::MAX],
-            empty_extents: Vec::new(),
+            preferred_extents: Vec::new(),
             current_extent: 0,
             sweep_extent: 0,
             free_count: EXTENT_SLOTS.into(),
@@ -78,8 +87,8 @@ impl SlotAllocator {
         let (extent, bit) = self.locate_slot(slot);
         assert_eq!(*extent & bit, 0, "image slot {slot} is freed twice");
         *extent |= bit;
-        if *extent == u64::MAX {
-            self.empty_extents.push(slot / EXTENT_SLOTS);
+        if has_long_runs(*extent) && !has_long_runs(*extent & !bit) {
+            self.preferred_extents.push(slot / EXTENT_SLOTS);
         }
         self.free_count += 1;
     }
@@ -99,7 +108,7 @@ impl SlotAllocator {
     }
 
     fn select_extent(&mut self) -> usize {
-        if let Some(index) = self.empty_extents.pop() {
+        if let Some(index) = self.preferred_extents.pop() {
             return index as usize;
         }
         let used_count = self.get_slot_count() - self.free_count;
@@ -125,5 +134,21 @@ impl SlotAllocator {
 
     fn locate_slot(&mut self, slot: u32) -> (&mut u64, u64) {
         (&mut self.extents[(slot / EXTENT_SLOTS) as usize], 1 << (slot % EXTENT_SLOTS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_does_not_grow_while_whole_stripes_are_rewritten() {
+        let mut slots = SlotAllocator::new(0.5);
+        assert!((0..64_000).all(|slot| slots.claim_slot(slot)));
+        for stripe in (0..2000).map(|index| index * 7 % 2000) {
+            (32 * stripe..32 * stripe + 32).for_each(|slot| slots.free_slot(slot));
+            assert_eq!(slots.allocate_run(32).len(), 32);
+        }
+        assert_eq!(slots.get_slot_count(), 64_000);
     }
 }

@@ -18,12 +18,13 @@ use crate::replay::sample::SampleDelta;
 use crate::usage_limit::{compute_usage_limit, convert_delay_to_usage};
 
 /// The lag, as a fraction of the bound, that no page may pass at the admitted rate.
-const MAX_LAG_FRACTION: f64 = 0.94;
+const MAX_LAG_FRACTION: f64 = 0.93;
 
 const FILTER_SECONDS: f64 = 1.0;
 
-/// The admitted rate is at least this fraction of the recent one, so a stall lowers it gradually.
-const MIN_RATE_FACTOR: f64 = 0.5;
+/// The admitted rate over the recent one. A stall lowers it gradually, and the end of a pass does
+/// not release every delayed append at once.
+const RATE_FACTORS: Range<f64> = 0.5..1.15;
 
 /// The debt, in seconds at the admitted rate, from which writers are throttled and at which they stop.
 const THROTTLED_DEBT_SECONDS: Range<f64> = 0.0..0.5;
@@ -75,6 +76,6 @@ impl WriteRateLimiter {
             backlog.points.iter().map(|&point| backlog.compute_density(point, MAX_LAG_FRACTION));
         let required_rate = other_rate + ingest_rate * densities.fold(0.0, f64::max);
         let factor = (other_rate + oldest_replay_rate) / required_rate.max(f64::EPSILON);
-        Some(ingest_rate * factor.clamp(MIN_RATE_FACTOR, 1.0 / MIN_RATE_FACTOR))
+        Some(ingest_rate * factor.clamp(RATE_FACTORS.start, RATE_FACTORS.end))
     }
 }
