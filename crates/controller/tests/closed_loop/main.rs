@@ -77,6 +77,18 @@ fn burst_that_fits_the_bound_is_absorbed_whatever_the_capacity() {
 }
 
 #[test]
+fn long_burst_near_the_capacity_needs_no_pushback() {
+    let [feedback, age] = ["feedback", "age:0.85"].map(|policy| {
+        run_simulation(policy, SETTINGS, 40, |_| Conditions {
+            page_cost: Duration::from_micros(260),
+            ..Conditions::with_rate(BURST_RATE)
+        })
+        .summarize(0..40, |window| window.pushback_seconds)
+    });
+    assert!(feedback.max == 0.0 && age.max > 0.0, "{feedback:?} {age:?}");
+}
+
+#[test]
 fn headroom_returns_between_absorbed_bursts() {
     let settings = ReplaySettings { max_record_age: Duration::from_secs(50), ..SETTINGS };
     let trace = run_simulation("feedback", settings, 130, |seconds| {

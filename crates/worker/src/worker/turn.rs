@@ -23,6 +23,10 @@ const TRANSFER_QUANTUM: Duration = Duration::from_micros(100);
 /// core at a fraction of its capacity, and a quantum between them only makes their batches larger.
 const MAX_BACKGROUND_DELAY: Duration = Duration::from_micros(300);
 
+/// The same for saved log. A full core then grows the backlog of replay and eviction, which slows
+/// writers, instead of the receive lag, which slows reads.
+const MAX_BACKGROUND_DELAY_FOR_INDEXING: Duration = Duration::from_millis(2);
+
 /// The interval of periodic work while no record is pending.
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -70,9 +74,14 @@ impl<H: Host> Worker<H> {
         has_worked |= has_indexed || has_replayed_first || has_served;
 
         // More reads may have arrived while these were served.
-        if !(has_served || has_replayed_first)
-            || now - self.schedule.last_background_turn > MAX_BACKGROUND_DELAY
-        {
+        let delay = now - self.schedule.last_background_turn;
+        let is_background_due =
+            if has_indexed && self.state.get_received_position() < self.state.log.saved {
+                delay > MAX_BACKGROUND_DELAY_FOR_INDEXING
+            } else {
+                !(has_served || has_replayed_first) || delay > MAX_BACKGROUND_DELAY
+            };
+        if is_background_due {
             if has_served {
                 self.io.submit_requests(&mut self.state.store);
             }

@@ -41,6 +41,11 @@ impl AgeLimit {
         }
     }
 
+    /// Returns how long a record is young, which is the longest burst to be absorbed.
+    pub fn get_young_seconds(&self) -> f64 {
+        YOUNG_AGE_FRACTION * self.max_age_seconds
+    }
+
     pub fn get_due_position(&self) -> Position {
         self.due_position
     }

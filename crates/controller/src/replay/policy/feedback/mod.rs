@@ -36,7 +36,13 @@ const PACE_MARGIN: f64 = DUE_LAG_FRACTION / STEADY_LAG_FRACTION;
 /// The predicted peak lags over which the pace for young pages rises from zero to its full value.
 const STARTING_LAG_FRACTIONS: Range<f64> = 0.78..STEADY_LAG_FRACTION;
 
-/// The same for the memory of pending records. Eviction starts at 0.65.
+/// A bound that the longest absorbed burst would fill this many times is not meant to absorb it.
+/// Replay then starts earlier by up to this lag, because the first pages to fall due are the densest.
+const UNABSORBED_BOUND_COUNTS: Range<f64> = 2.0..4.0;
+const EARLY_START_LAG_FRACTION: f64 = 0.35;
+
+/// The usages of the memory for pending records over which that pace starts too. Eviction starts
+/// at 0.65.
 const STARTING_RECORD_MEMORY_USAGES: Range<f64> = 0.55..0.63;
 
 /// The predicted peak lag from which a backlog that fits in memory may limit writers.
@@ -103,7 +109,10 @@ impl ReplayPolicy for FeedbackPolicy {
         } else {
             normalize_to_range(sample.record_memory_usage, STARTING_RECORD_MEMORY_USAGES)
         };
-        let urgency = normalize_to_range(peak_lag, STARTING_LAG_FRACTIONS).max(overrun);
+        let bound_count = ingest_rate * self.age_limit.get_young_seconds() / bound_bytes;
+        let lead =
+            EARLY_START_LAG_FRACTION * normalize_to_range(bound_count, UNABSORBED_BOUND_COUNTS);
+        let urgency = normalize_to_range(peak_lag + lead, STARTING_LAG_FRACTIONS).max(overrun);
         let page_rate = self.compute_page_rate(&backlog, urgency);
         let shortage = normalize_to_range(sample.memory_usage, SCARCE_MEMORY_USAGES);
         let memory_page_rate =
