@@ -34,12 +34,12 @@ const REJOINING_LAG_FRACTION: f64 = 0.78;
 const PACE_MARGIN: f64 = DUE_LAG_FRACTION / STEADY_LAG_FRACTION;
 
 /// The predicted peak lags over which the pace for young pages rises from zero to its full value.
-const STARTING_LAG_FRACTIONS: Range<f64> = 0.78..STEADY_LAG_FRACTION;
+const STARTING_LAG_FRACTIONS: Range<f64> = 0.84..0.88;
 
 /// A bound that the longest absorbed burst would fill this many times is not meant to absorb it.
 /// Replay then starts earlier by up to this lag, because the first pages to fall due are the densest.
 const UNABSORBED_BOUND_COUNTS: Range<f64> = 2.0..4.0;
-const EARLY_START_LAG_FRACTION: f64 = 0.35;
+const EARLY_START_LAG_FRACTION: f64 = 0.4;
 
 /// The usages of the memory for pending records over which that pace starts too. Eviction starts
 /// at 0.65.
