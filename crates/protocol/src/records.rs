@@ -11,7 +11,6 @@ use crate::DecodeError;
 use crate::frame::{FrameKind, WHOLE_REQUEST, encode_frame};
 
 const TRUNCATION_LENGTH: u32 = u32::MAX;
-const ENTRY_HEADER_BYTES: usize = 12 + PageId::ENCODED_BYTES;
 
 /// The range and the shards that a frame covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -151,9 +150,8 @@ fn encode_entry_header(
     length: u32,
     page_id: PageId,
 ) {
-    let mut header = [0; ENTRY_HEADER_BYTES];
-    header[..8].copy_from_slice(&position.0.to_le_bytes());
-    header[8..12].copy_from_slice(&length.to_le_bytes());
-    header[12..].copy_from_slice(&page_id.to_bytes());
-    entries.put_slice(&header);
+    // A header that is assembled in memory would stall on store forwarding for each record.
+    let (file, block) = (page_id.file.0, u128::from(page_id.block));
+    entries.put_u128_le(u128::from(position.0) | u128::from(length) << 64 | file << 96);
+    entries.put_u128_le(file >> 32 | block << 96);
 }

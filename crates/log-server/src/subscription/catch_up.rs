@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::{self, JoinSet};
 
 use super::live::MAX_JOIN_GAP_BYTES;
-use super::partitions::LivePartitions;
+use super::partitions::join_partitions;
 use super::read_ahead::SequentialReader;
 use super::{
     Subscribers, Target, convert_split_error, create_fanout, end_subscriptions, get_queue_limit,
@@ -37,7 +37,6 @@ const MAX_IDLE_READERS: usize = 4;
 
 pub(super) struct CatchUp {
     handle: LogHandle,
-    partitions: LivePartitions,
     waiting: Subscribers,
     steps: JoinSet<(Subscribers, SequentialReader)>,
     /// The readers that have read ahead for a waiting subscriber, newest first.
@@ -47,9 +46,9 @@ pub(super) struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(handle: LogHandle, partitions: LivePartitions) -> Self {
+    pub fn new(handle: LogHandle) -> Self {
         let (waiting, steps, idle_readers, step_ranges) = Default::default();
-        Self { handle, partitions, waiting, steps, idle_readers, step_ranges }
+        Self { handle, waiting, steps, idle_readers, step_ranges }
     }
 
     pub async fn feed_subscribers(mut self, mut receiver: mpsc::UnboundedReceiver<Subscribers>) {
@@ -88,10 +87,8 @@ impl CatchUp {
                     |reader: &mut SequentialReader| reader.has_read_ahead(*range.start());
                 let mut reader =
                     self.idle_readers.extract_if(.., is_matching).next().unwrap_or_default();
-                let (handle, partitions) = (self.handle.clone(), self.partitions.clone());
-                let step = async move {
-                    (run_step(handle, cohort, &mut reader, partitions).await, reader)
-                };
+                let handle = self.handle.clone();
+                let step = async move { (run_step(handle, cohort, &mut reader).await, reader) };
                 self.step_ranges.insert(self.steps.spawn(step).id(), range);
             }
         }
@@ -125,7 +122,6 @@ async fn run_step(
     handle: LogHandle,
     cohort: Subscribers,
     reader: &mut SequentialReader,
-    partitions: LivePartitions,
 ) -> Subscribers {
     let mut fanout = create_fanout(&handle, Position::MAX, cohort);
     let (start_time, saved) = (Instant::now(), handle.watch_saved_position());
@@ -145,7 +141,7 @@ async fn run_step(
     fanout.send_frames(true);
     let mut subscribers = fanout.remove_subscribers(|_| true);
     if has_caught_up {
-        partitions.add_subscribers(std::mem::take(&mut subscribers)).await;
+        join_partitions(std::mem::take(&mut subscribers)).await;
     }
     subscribers
 }

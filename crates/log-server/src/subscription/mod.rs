@@ -10,7 +10,7 @@ mod target;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use surgepage_format::{Position, RecordError};
@@ -36,20 +36,16 @@ type Subscribers = Vec<Subscriber<Target>>;
 #[derive(Clone)]
 pub(crate) struct Subscriptions {
     pub handle: LogHandle,
-    partitions: LivePartitions,
-    /// How many connections have ever subscribed.
-    connection_count: Arc<AtomicU64>,
+    partitions: Arc<LivePartitions>,
 }
 
 impl Subscriptions {
     pub fn spawn(handle: LogHandle) -> io::Result<Self> {
         // This queue only holds subscribers that have passed through a partition's bounded one.
         let (catch_up_sender, catch_up_receiver) = mpsc::unbounded_channel();
-        let partitions = LivePartitions::spawn(&handle, &catch_up_sender)?;
-        tokio::spawn(
-            CatchUp::new(handle.clone(), partitions.clone()).feed_subscribers(catch_up_receiver),
-        );
-        Ok(Self { handle, partitions, connection_count: Arc::default() })
+        let partitions = Arc::new(LivePartitions::spawn(&handle, catch_up_sender)?);
+        tokio::spawn(CatchUp::new(handle.clone()).feed_subscribers(catch_up_receiver));
+        Ok(Self { handle, partitions })
     }
 }
 

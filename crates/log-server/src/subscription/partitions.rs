@@ -4,12 +4,14 @@
 //! cheapest part of the work, and no partition waits for another (journal/fan-out.md).
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use surgepage_transport::FrameSender;
 use tokio::sync::mpsc;
 
 use super::Subscribers;
 use super::live::LiveFanout;
+use super::target::SubscriberConnection;
 use crate::LogHandle;
 
 const WORKERS_PER_PARTITION: usize = 128;
@@ -19,47 +21,83 @@ const MAX_PARTITION_COUNT: usize = 16;
 
 const MAX_QUEUED_JOINS: usize = 1024;
 
-/// The queue of joining subscribers of each partition.
-#[derive(Clone)]
-pub(super) struct LivePartitions(Arc<[mpsc::Sender<Subscribers>]>);
+/// A partition's queue of joining subscribers. Each connection of the partition holds a reference.
+pub(super) type JoinSender = Arc<mpsc::Sender<Subscribers>>;
+
+/// The partitions, which start as the shard map grows.
+pub(super) struct LivePartitions {
+    catch_up_sender: mpsc::UnboundedSender<Subscribers>,
+    max_thread_count: usize,
+    /// The only partition of a small cluster is a task, which saves a wake-up.
+    task_partition: JoinSender,
+    state: Mutex<PartitionState>,
+}
+
+#[derive(Default)]
+struct PartitionState {
+    /// These have their own threads, so that replication never queues behind their sends.
+    thread_partitions: Vec<JoinSender>,
+    connection_count: u64,
+}
 
 impl LivePartitions {
-    /// Starts the partitions. Several get their own threads, so that replication never queues
-    /// behind their sends. A single one is a task, which saves a wake-up.
     pub fn spawn(
         handle: &LogHandle,
-        catch_up_sender: &mpsc::UnboundedSender<Subscribers>,
+        catch_up_sender: mpsc::UnboundedSender<Subscribers>,
     ) -> io::Result<Self> {
-        let max_count = MAX_PARTITION_COUNT.min(std::thread::available_parallelism()?.get());
-        let worker_count = crate::count_workers(handle.get_config());
-        let partition_count = worker_count.div_ceil(WORKERS_PER_PARTITION).clamp(1, max_count);
-        let spawn_partition = |_| {
-            let (join_sender, join_receiver) = mpsc::channel(MAX_QUEUED_JOINS);
-            let fanout = LiveFanout::new(handle.clone(), catch_up_sender.clone());
-            let task = fanout.feed_subscribers(join_receiver);
-            if partition_count == 1 {
-                tokio::spawn(task);
-            } else {
-                let runtime =
-                    tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-                let builder = std::thread::Builder::new().name("log-fanout".into());
-                builder.spawn(move || runtime.block_on(task))?;
-            }
-            Ok(join_sender)
-        };
-        (0..partition_count).map(spawn_partition).collect::<io::Result<_>>().map(Self)
+        let (join_sender, join_receiver) = mpsc::channel(MAX_QUEUED_JOINS);
+        let fanout = LiveFanout::new(handle.clone(), catch_up_sender.clone());
+        tokio::spawn(fanout.feed_subscribers(join_receiver));
+        let max_thread_count = MAX_PARTITION_COUNT.min(std::thread::available_parallelism()?.get());
+        Ok(Self {
+            catch_up_sender,
+            max_thread_count,
+            task_partition: join_sender.into(),
+            state: Mutex::default(),
+        })
     }
 
-    /// Passes each of `subscribers` to the partition of its connection.
-    pub async fn add_subscribers(&self, mut subscribers: Subscribers) {
-        for (index, join_sender) in (0..).zip(self.0.iter()) {
-            let members = subscribers.extract_if(.., |subscriber| {
-                subscriber.target.connection.id % self.0.len() as u64 == index
-            });
-            let members: Subscribers = members.collect();
-            if !members.is_empty() {
-                let _ = join_sender.send(members).await;
-            }
+    /// Assigns the connection of `sender` to the partition with the fewest connections.
+    pub fn add_connection(
+        &self,
+        handle: &LogHandle,
+        sender: FrameSender,
+    ) -> io::Result<SubscriberConnection> {
+        let worker_count: usize = handle.inspect_replica(|replica| {
+            let servers = &replica.get_log().get_state().get_shard_map().servers;
+            servers.iter().map(|server| usize::from(server.worker_count)).sum()
+        });
+        let thread_count = worker_count.div_ceil(WORKERS_PER_PARTITION).min(self.max_thread_count);
+        let mut state = self.state.lock().expect("no holder panics");
+        if thread_count > state.thread_partitions.len().max(1) {
+            let partition = self.spawn_thread(handle)?;
+            state.thread_partitions.push(partition);
         }
+        state.connection_count += 1;
+        let partition =
+            state.thread_partitions.iter().min_by_key(|partition| Arc::strong_count(partition));
+        let join_sender = partition.unwrap_or(&self.task_partition).clone();
+        Ok(SubscriberConnection::new(state.connection_count, sender, join_sender))
+    }
+
+    fn spawn_thread(&self, handle: &LogHandle) -> io::Result<JoinSender> {
+        let (join_sender, join_receiver) = mpsc::channel(MAX_QUEUED_JOINS);
+        let fanout = LiveFanout::new(handle.clone(), self.catch_up_sender.clone());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        let run_partition = move || runtime.block_on(fanout.feed_subscribers(join_receiver));
+        std::thread::Builder::new().name("log-fanout".into()).spawn(run_partition)?;
+        Ok(join_sender.into())
+    }
+}
+
+/// Passes each of `subscribers` to the partition of its connection.
+pub(super) async fn join_partitions(mut subscribers: Subscribers) {
+    while let Some(first) = subscribers.first() {
+        let join_sender = first.target.connection.join_sender.clone();
+        let members = subscribers.extract_if(.., |subscriber| {
+            Arc::ptr_eq(&subscriber.target.connection.join_sender, &join_sender)
+        });
+        let members = members.collect();
+        let _ = join_sender.send(members).await;
     }
 }

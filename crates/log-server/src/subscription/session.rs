@@ -15,6 +15,7 @@ use surgepage_protocol::lineage::Origin;
 use surgepage_transport::FrameSender;
 
 use super::Subscriptions;
+use super::partitions::join_partitions;
 use super::target::{SubscriberConnection, SubscriptionControl, Target};
 use crate::LogHandle;
 
@@ -83,10 +84,13 @@ impl SubscriptionSession {
         }
         let lineage =
             handle.inspect_replica(|replica| replica.check_subscription(origin, start))?;
-        let connection = self.connection.get_or_insert_with(|| {
-            let id = subscriptions.connection_count.fetch_add(1, Relaxed);
-            Arc::new(SubscriberConnection::new(id, sender.clone()))
-        });
+        let connection = match &self.connection {
+            Some(connection) => connection,
+            None => {
+                let connection = subscriptions.partitions.add_connection(&handle, sender.clone());
+                self.connection.insert(connection.map_err(ServiceError::unavailable)?.into())
+            }
+        };
         handle.0.gauges.subscriber_count.fetch_add(1, Relaxed);
         let guard =
             SubscriptionGuard { handle, connection: connection.clone(), control: Arc::default() };
@@ -102,10 +106,7 @@ impl SubscriptionSession {
         };
         self.guards.insert(request_id, guard);
         sender.send(|output| Subscribe::encode_reply(output, request_id, &Ok(lineage)));
-        subscriptions
-            .partitions
-            .add_subscribers(vec![Subscriber::new(target, start, shards)])
-            .await;
+        join_partitions(vec![Subscriber::new(target, start, shards)]).await;
         Ok(())
     }
 }

@@ -15,6 +15,7 @@ use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
 use surgepage_transport::FrameSender;
 
+use super::partitions::JoinSender;
 use crate::LogHandle;
 
 /// A larger buffer is freed after its write.
@@ -27,16 +28,16 @@ thread_local! {
 
 /// A connection with subscriptions.
 pub(super) struct SubscriberConnection {
-    /// Consecutive for the connections of a replica. It selects the live partition.
     pub id: u64,
     pub sender: FrameSender,
+    pub join_sender: JoinSender,
     /// The live frames that leave with the next [`FrameTarget::flush_frames`].
     pending_frames: Mutex<BytesMut>,
 }
 
 impl SubscriberConnection {
-    pub fn new(id: u64, sender: FrameSender) -> Self {
-        Self { id, sender, pending_frames: Mutex::default() }
+    pub fn new(id: u64, sender: FrameSender, join_sender: JoinSender) -> Self {
+        Self { id, sender, join_sender, pending_frames: Mutex::default() }
     }
 
     fn lock_pending_frames(&self) -> MutexGuard<'_, BytesMut> {
