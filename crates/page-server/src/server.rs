@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use surgepage_client::Client;
+use surgepage_client::{Client, Multiplexer};
 use surgepage_disk::{DataDirectory, Engine};
 use surgepage_format::RecordFormat;
 use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
@@ -13,7 +13,7 @@ use surgepage_protocol::{NodeId, ServerId, WorkerId};
 use surgepage_transport::{Connector, Endpoint, Listener};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::sync::{OnceCell, mpsc};
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
@@ -37,6 +37,8 @@ pub(crate) struct Server {
     pub engine: Engine,
     pub memory: MemoryBudget,
     pub connector: Connector,
+    /// The log connections that the workers share. It starts once the cluster is large.
+    pub multiplexer: OnceCell<Multiplexer>,
     /// The main thread's client. It learns and stores the addresses of the log replicas.
     pub client: Client,
     pub cluster: ClusterView,
@@ -75,6 +77,7 @@ pub fn run(
     let server = Arc::new(Server {
         engine: Engine::choose_for_directory(directory.get_path())?,
         connector: Connector::new(&config)?,
+        multiplexer: OnceCell::new(),
         client: Client::with_state_directory(&config, directory.get_path())?,
         cluster: ClusterView::default(),
         problems: ProblemSet::default(),

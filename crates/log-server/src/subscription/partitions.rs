@@ -14,7 +14,7 @@ use super::live::LiveFanout;
 use super::target::SubscriberConnection;
 use crate::LogHandle;
 
-const WORKERS_PER_PARTITION: usize = 128;
+const WORKERS_PER_PARTITION: usize = 100;
 
 /// With more partitions, the repeated scan would cost more than a partition's sends.
 const MAX_PARTITION_COUNT: usize = 16;
@@ -69,7 +69,7 @@ impl LivePartitions {
         });
         let thread_count = worker_count.div_ceil(WORKERS_PER_PARTITION).min(self.max_thread_count);
         let mut state = self.state.lock().expect("no holder panics");
-        if thread_count > state.thread_partitions.len().max(1) {
+        if worker_count > WORKERS_PER_PARTITION && thread_count > state.thread_partitions.len() {
             let partition = self.spawn_thread(handle)?;
             state.thread_partitions.push(partition);
         }

@@ -21,6 +21,13 @@ const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// How long a hedge may take to bring the worker up to the leader.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
 
+/// Each second of a hedge takes this many to pay off, so hedges add at most a fifth to the frames.
+const BUDGET_FACTOR: u32 = 5;
+
+/// No hedge starts with more debt. Above half of it, the delay grows to [`MAX_DELAY`], which keeps
+/// the rest of the budget for the longest stalls.
+const MAX_DEBT: Duration = Duration::from_secs(2);
+
 pub(super) struct HedgePolicy {
     /// How long a read waits for its position before a hedge starts.
     delay: Duration,
@@ -28,20 +35,25 @@ pub(super) struct HedgePolicy {
     last_change_time: Instant,
     /// Whether the standby has advanced the received position during the current hedge.
     has_delivered: bool,
+    /// When the finished hedges are paid off. The time until then is the debt.
+    debt_end_time: Instant,
 }
 
 impl HedgePolicy {
     pub fn new(now: Instant) -> Self {
-        Self { delay: MIN_DELAY, last_change_time: now, has_delivered: false }
+        Self { delay: MIN_DELAY, last_change_time: now, has_delivered: false, debt_end_time: now }
     }
 
     /// Returns when a read that has waited since `wait_start` starts a hedge.
     pub fn get_start_time(&self, wait_start: Instant) -> Instant {
-        wait_start.max(self.last_change_time) + self.delay
+        let wait_start = wait_start.max(self.last_change_time);
+        let debt = self.debt_end_time - wait_start;
+        let scarcity = (2.0 * debt.div_duration_f64(MAX_DEBT) - 1.0).clamp(0.0, 1.0);
+        wait_start + self.delay.max(MAX_DELAY.mul_f64(scarcity)).max(debt.saturating_sub(MAX_DEBT))
     }
 
     pub fn can_start_hedge(&self, now: Instant) -> bool {
-        now - self.last_change_time >= self.delay
+        now >= self.get_start_time(self.last_change_time)
     }
 
     pub fn record_hedge_start(&mut self, now: Instant) {
@@ -56,7 +68,19 @@ impl HedgePolicy {
         now - self.last_change_time >= CATCH_UP_TIMEOUT
     }
 
+    /// Returns whether the current hedge is overdue and has used up the budget.
+    pub fn is_budget_exhausted(&self, now: Instant) -> bool {
+        self.is_hedge_overdue(now) && self.compute_debt_end_time(now) > now + MAX_DEBT
+    }
+
+    /// Returns `debt_end_time` for an end of the current hedge at `now`.
+    fn compute_debt_end_time(&self, now: Instant) -> Instant {
+        self.debt_end_time.max(self.last_change_time)
+            + BUDGET_FACTOR * (now - self.last_change_time)
+    }
+
     pub fn record_overdue_hedge(&mut self, now: Instant) {
+        self.debt_end_time = self.compute_debt_end_time(now);
         self.last_change_time = now + MAX_PAUSE;
     }
 
@@ -65,6 +89,7 @@ impl HedgePolicy {
     }
 
     pub fn record_hedge_end(&mut self, now: Instant) {
+        self.debt_end_time = self.compute_debt_end_time(now);
         let excess_duration = (now - self.last_change_time).saturating_sub(MAX_DELAY);
         self.last_change_time = now;
         if self.has_delivered {
@@ -72,6 +97,35 @@ impl HedgePolicy {
         } else {
             self.delay = MAX_DELAY.min(self.delay * 5 / 4);
             self.last_change_time += MAX_PAUSE.min(PAUSE_FACTOR * excess_duration);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedges_take_a_fifth_of_an_overload_and_are_prompt_after_it() {
+        for hedge_duration in [5, 20, 150].map(Duration::from_millis) {
+            #[allow(clippy::disallowed_methods, reason = "only differences of times are used")]
+            let start_time = Instant::now();
+            let (mut policy, mut now) = (HedgePolicy::new(start_time), start_time);
+            let mut hedged_time = Duration::ZERO;
+            while now - start_time < Duration::from_secs(60) {
+                now = policy.get_start_time(now);
+                policy.record_hedge_start(now);
+                policy.record_delivery();
+                (now, hedged_time) = (now + hedge_duration, hedged_time + hedge_duration);
+                policy.record_hedge_end(now);
+            }
+            let share = hedged_time.div_duration_f64(now - start_time);
+            assert!((0.19..0.22).contains(&share), "{hedge_duration:?}: {share}");
+            now += MAX_DEBT;
+            assert_eq!(policy.get_start_time(now), now + MIN_DELAY);
+            policy.record_hedge_start(now);
+            assert!(!policy.is_budget_exhausted(now + CATCH_UP_TIMEOUT));
+            assert!(policy.is_budget_exhausted(now + 3 * CATCH_UP_TIMEOUT));
         }
     }
 }

@@ -292,6 +292,13 @@ impl LogFollower {
         } else if can_end && primary.get_delivered_position() >= received {
             standby.cancel_subscription(&mut state.outbox);
             self.hedge_policy.record_hedge_end(now);
+        } else if can_end && self.hedge_policy.is_budget_exhausted(now) {
+            standby.cancel_subscription(&mut state.outbox);
+            self.hedge_policy.record_hedge_end(now);
+            // The standby was ahead at every check. After a recent failure, a change may be flapping.
+            if self.sources.get_failure_count() == 0 {
+                self.sources.replace_source(SourceRole::Primary, &SourceError::Lagging, state, now);
+            }
         }
     }
 

@@ -8,6 +8,7 @@ mod epochs;
 mod failover;
 mod holders;
 mod lag_bound;
+mod multiplexing;
 mod problems;
 mod requests;
 mod shard_maps;
