@@ -4,6 +4,7 @@
 //! cheapest part of the work, and no partition waits for another (journal/fan-out.md).
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use surgepage_transport::FrameSender;
@@ -24,7 +25,7 @@ const MAX_QUEUED_JOINS: usize = 1024;
 /// A partition's queue of joining subscribers. Each connection of the partition holds a reference.
 pub(super) type JoinSender = Arc<mpsc::Sender<Subscribers>>;
 
-/// The partitions, which start as the shard map grows.
+/// The partitions, which start as the cluster grows.
 pub(super) struct LivePartitions {
     catch_up_sender: mpsc::UnboundedSender<Subscribers>,
     max_thread_count: usize,
@@ -63,10 +64,9 @@ impl LivePartitions {
         handle: &LogHandle,
         sender: FrameSender,
     ) -> io::Result<SubscriberConnection> {
-        let worker_count: usize = handle.inspect_replica(|replica| {
-            let servers = &replica.get_log().get_state().get_shard_map().servers;
-            servers.iter().map(|server| usize::from(server.worker_count)).sum()
-        });
+        // Servers may have been added since this replica read its configuration.
+        let subscriber_count = handle.0.gauges.subscriber_count.load(Relaxed) as usize;
+        let worker_count = subscriber_count.max(crate::count_workers(handle.get_config()));
         let thread_count = worker_count.div_ceil(WORKERS_PER_PARTITION).min(self.max_thread_count);
         let mut state = self.state.lock().expect("no holder panics");
         if worker_count > WORKERS_PER_PARTITION && thread_count > state.thread_partitions.len() {
