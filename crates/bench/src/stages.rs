@@ -122,16 +122,16 @@ impl Stages<'_> {
         self.progress.show_during(self.pool.run_step(preload_pages), describe).await?;
         peers.exchange(()).await?;
         self.injector.save_disks_for_rollback().await?;
+        let saved = self.client.get_saved_position().await?;
         if self.run.machine.index == 0 && self.is_only_writer {
-            let saved = self.client.get_saved_position().await?;
             let describe = || {
                 let applied = self.monitor.get_applied_position().unwrap_or_default();
                 format!("{} MB left to apply", saved.bytes_since(applied) / 1_000_000)
             };
             self.progress.show_during(self.wait_until_applied(saved), describe).await?;
-            let describe = || "archiving the preloaded pages".to_owned();
-            self.progress.show_during(self.wait_for_archive(saved), describe).await?;
         }
+        let describe = || "archiving the preloaded pages".to_owned();
+        self.progress.show_during(self.wait_for_archive(saved), describe).await;
         peers.exchange(()).await.map(drop)
     }
 
@@ -157,8 +157,9 @@ impl Stages<'_> {
         }
     }
 
-    /// Waits until the archive's backlog from the preload is below one segment.
-    async fn wait_for_archive(&self, saved: Position) -> Result<()> {
+    /// Waits until the archive's backlog from the preload is below one segment. If the archive
+    /// makes no progress, the check after the last phase reports it.
+    async fn wait_for_archive(&self, saved: Position) {
         let mut last_change = (Instant::now(), Position(0));
         while let Some(archive) = self.monitor.get_archive_status()
             && saved.bytes_since(archive.archived) >= surgepage_archive::SEGMENT_BYTES
@@ -166,11 +167,10 @@ impl Stages<'_> {
             if archive.archived > last_change.1 {
                 last_change = (Instant::now(), archive.archived);
             } else if last_change.0.elapsed() > APPLY_TIMEOUT {
-                return Err(BenchError::Cluster(format!("the archive stays {archive}")));
+                return;
             }
             sleep(POLL_INTERVAL).await;
         }
-        Ok(())
     }
 
     /// Runs the phases and the faults. Also returns the largest fill offset.
