@@ -8,7 +8,6 @@ distribution in groups of ranks, and prices each operation with the probe.
 
 **Calibration.** The bare steps alone predicted `--scale` 0.094 to 0.131 for month-end.toml on tmpfs
 on three 8-core VMs. Pushback began between 0.04 and 0.06 on all three, so CPU costs are doubled.
-The check in docs/sizing.md is from another machine and a later build.
 
 **Disks, before that calibration:**
 
@@ -59,5 +58,21 @@ With 80%, six loads from 0.77 to 1.43 times the prediction ran once each on thre
 `plan` cannot foresee a shared host's load. C's host was contended during its runs: the clients issued reads
 up to 2 ms late at p99, against 0.1 ms on A.
 
-Those VMs gave 15, 18 and 18 servers for the rated load. docs/sizing.md has a later measurement, on two 32-core VMs. On the contended
+Those VMs gave 15, 18 and 18 servers for the rated load. On a quiet 32-core VM, 0.042 was predicted and 0.051 held. On a contended
 one, `plan` and `bench` had 8 CPUs beside other runs, and 1.0, 1.2 and 1.43 times the prediction did not hold.
+
+## Then: deferred replay and old positions
+
+The lag now settles at 85% of its bound, and a burst that fits is not replayed. Bursts at `--scale 0.05 --time-scale 0.025`, on
+tmpfs, one run each:
+
+| Bound | Images a second, model | Measured | Client disk reads, model | Measured cache misses |
+|---|--:|--:|--:|--:|
+| 105 GB | 32,900 | 32,000 when steady; 27,000 on average | 8,100 | 7,060 |
+| 500 GB | 11,300 | 3,900 on average; 22,000 in the last second | 8,100 | 7,860 |
+
+The model's absorbed burst also replays an hour's backlog of the normal load. A real cluster has that backlog, but `bench`
+starts without it. The controller resumes replay from about 75% of the bound, which the model leaves out.
+
+A trial that misses 4 ms now fails the plan. At a load average of 50-125 on 32 cores, both attempts did, with 34.6 and 4.5 ms.
+So the 80% above has not been checked against this store.
