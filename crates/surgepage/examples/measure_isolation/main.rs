@@ -1,0 +1,113 @@
+//! Measures one client's open-loop reads beside each disturbance by other clients or by background
+//! work. Each disturbance gets a new cluster whose reads have one worker, so that no second copy
+//! hides a stall. The exit status is 1 if any misses a limit.
+//!
+//! It needs 8 idle cores, 16 GB in `TMPDIR` and 20,000 file descriptors.
+//!
+//! ```sh
+//! cargo build --release --bin surgepage --example measure_isolation
+//! target/release/examples/measure_isolation [DISTURBANCE]...
+//! ```
+
+mod disturbance;
+mod neighbour;
+mod reader;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::{Parser, ValueEnum};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use tokio::time::{sleep, timeout};
+
+use crate::disturbance::Disturbance;
+use crate::neighbour::{Neighbour, TIMEOUT};
+use crate::reader::{Reader, find_p99};
+
+const MAX_P99: Duration = Duration::from_millis(4);
+
+/// Reads continue for this long after a disturbance starts, to cover the work that it defers.
+const MIN_DURATION: Duration = Duration::from_secs(15);
+
+#[derive(Parser)]
+struct Arguments {
+    /// The disturbances to run [default: all]
+    disturbances: Vec<Disturbance>,
+    /// The program that runs the nodes
+    #[arg(long, default_value = "target/release/surgepage")]
+    binary: PathBuf,
+    /// The page server's memory limit
+    #[arg(long, default_value = "256MiB")]
+    memory_limit: ByteSize,
+    /// The measured client's reads in each second
+    #[arg(long, default_value_t = 5000.0)]
+    read_rate: f64,
+}
+
+/// Prints the row of `disturbance`. Returns whether it met every limit.
+async fn measure_disturbance(disturbance: Disturbance, arguments: &Arguments) -> Result<bool> {
+    let directory = tempfile::tempdir()?;
+    let layout = ClusterLayout {
+        page_server_count: disturbance.get_page_server_count(),
+        memory_limit: arguments.memory_limit.max(disturbance.get_min_memory_limit()),
+        ..ClusterLayout::default()
+    };
+    let cluster = LocalCluster::create(&arguments.binary, directory.path(), &layout, |config| {
+        disturbance.edit_config(config)
+    })?;
+    cluster.start_all()?;
+    cluster.wait_until_ready(TIMEOUT).await?;
+    let neighbour = Neighbour::connect(&cluster).await?;
+    neighbour.append_images(reader::FILE, 0..reader::PAGE_COUNT).await?;
+    timeout(TIMEOUT, disturbance.prepare(&neighbour)).await.context("preparation timed out")??;
+
+    let reader = Reader::start(cluster.get_config().clone(), arguments.read_rate).await?;
+    let start_time = Instant::now();
+    let (result, ()) =
+        tokio::join!(timeout(TIMEOUT, disturbance.run(&neighbour)), sleep(MIN_DURATION));
+    let (mut reads, seconds) = (reader.finish()?, start_time.elapsed().as_secs());
+    cluster.check_processes()?;
+
+    let peak_bytes = neighbour.get_server_status().await?.process.peak_memory_bytes;
+    let mut latencies = reads.latencies_by_second.concat();
+    let p99 = find_p99(&mut latencies);
+    let worst_second = reads.latencies_by_second.iter_mut().map(|second| find_p99(second)).max();
+    let holds = p99 < MAX_P99 && reads.failure_count == 0 && peak_bytes <= layout.memory_limit.0;
+    println!(
+        "| {disturbance:?} | {seconds} | {} | {p99:.1?} | {:.1?} | {:.1?} | {} | {} of {} | {} |",
+        latencies.len(),
+        worst_second.unwrap_or_default(),
+        latencies.iter().max().copied().unwrap_or_default(),
+        reads.failure_count,
+        peak_bytes >> 20,
+        layout.memory_limit.0 >> 20,
+        if holds { "yes" } else { "no" },
+    );
+    result.context("the disturbance timed out")??;
+    Ok(holds)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<ExitCode> {
+    let mut arguments = Arguments::parse();
+    if arguments.disturbances.is_empty() {
+        arguments.disturbances = Disturbance::value_variants().to_vec();
+    }
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    println!(
+        "| Disturbance | Seconds | Reads | p99 | Worst second's p99 | Worst read | Failed reads \
+         | Peak memory, MiB | Holds |\n|---|--:|--:|--:|--:|--:|--:|--:|---|"
+    );
+    let mut holds = true;
+    for &disturbance in &arguments.disturbances {
+        let result = measure_disturbance(disturbance, &arguments).await;
+        holds &=
+            result.inspect_err(|error| eprintln!("{disturbance:?}: {error:#}")).unwrap_or(false);
+    }
+    Ok(if holds { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
