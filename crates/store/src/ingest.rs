@@ -2,13 +2,10 @@
 
 use std::collections::VecDeque;
 
-use surgepage_format::{
-    FileId, MAX_PAGE_RECORD_BYTES, PAGE_SIZE, PageId, Position, RedoError, Truncation,
-};
+use surgepage_format::{MAX_PAGE_RECORD_BYTES, PAGE_SIZE, PageId, Position, RedoError, Truncation};
 use surgepage_protocol::DecodeError;
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
-use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::IngestError;
 use crate::catalog::{Catalog, Content, Ordinal, SizeChange, Update, Version};
@@ -58,6 +55,8 @@ impl Ingest {
         let mut entries = frame.entries;
         let mut record_index = 0;
         let mut ordinals = [None; BATCH_RECORDS];
+        // The position of the last entry that was not a drop of whole files.
+        let mut changed_position = frame.header.start;
         while !entries.is_empty() {
             match decode_entry(&mut entries).expect("the frame was validated") {
                 (position, Change::Record(page_id, payload)) => {
@@ -68,6 +67,7 @@ impl Ingest {
                     let ordinal = ordinals[record_index % BATCH_RECORDS]
                         .unwrap_or_else(|| pages.find_or_add_page(page_id));
                     record_index += 1;
+                    changed_position = position;
                     self.index_record(
                         pages,
                         ordinal,
@@ -76,7 +76,12 @@ impl Ingest {
                 }
                 (position, Change::Truncation(truncation)) => {
                     self.truncations.push_back((position, truncation));
-                    start_truncation(pages, position, truncation);
+                    if truncation.block_count == 0 && changed_position < position {
+                        pages.drop_files(position, truncation);
+                    } else {
+                        pages.truncate_files(position, truncation);
+                        changed_position = position;
+                    }
                 }
             }
         }
@@ -228,44 +233,4 @@ fn extend_file(pages: &mut Pages, ordinal: Ordinal, position: Position) {
     if change.block_count > pages.catalog.file_sizes.get_size(file, Position::MAX) {
         pages.update_catalog(Update::SetFileSize { file: file.0, position, change });
     }
-}
-
-/// Sets the size of each file that shrinks. Maintenance removes its pages.
-pub(crate) fn start_truncation(pages: &mut Pages, position: Position, truncation: Truncation) {
-    let Truncation { first_file, last_file, block_count } = truncation;
-    let mut next_file = Some(first_file);
-    while let Some(file) =
-        next_file.and_then(|first| pages.catalog.file_sizes.find_file(first..=last_file))
-    {
-        next_file = file.0.checked_add(1).map(FileId);
-        if pages.catalog.file_sizes.get_size(file, Position::MAX) > block_count.into() {
-            let change = SizeChange {
-                block_count: find_size_below(pages, file, block_count),
-                is_shrinking: true,
-            };
-            pages.update_catalog(Update::SetFileSize { file: file.0, position, change });
-            if pages.directory.find_stripe_before(file, u32::MAX).is_some() {
-                pages.update_catalog(Update::StartTruncation {
-                    file: file.0,
-                    position,
-                    block_count,
-                });
-            }
-        }
-    }
-}
-
-/// Returns 1 + the file's highest present block before `end_block`, or 0.
-fn find_size_below(pages: &mut Pages, file: FileId, mut end_block: u32) -> u64 {
-    while let Some(first_page) = pages.directory.find_stripe_before(file, end_block) {
-        let first_ordinal = pages.directory.find_page(first_page).expect("the stripe is in use");
-        for offset in (0..STRIPE_PAGES.min(end_block - first_page.block)).rev() {
-            pages.apply_truncations(first_ordinal + offset);
-            if pages.catalog.table.is_present(first_ordinal + offset) {
-                return u64::from(first_page.block + offset) + 1;
-            }
-        }
-        end_block = first_page.block;
-    }
-    0
 }

@@ -36,6 +36,7 @@ mod status;
 mod storage;
 mod store;
 mod transfer;
+mod truncation;
 
 pub use catalog::ShardState;
 pub use config::StoreConfig;

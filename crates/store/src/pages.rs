@@ -44,6 +44,8 @@ pub(crate) struct Pages {
     /// Each version's position and page. Its predecessor expires when the horizon gets there.
     /// The order is only roughly by position, which can delay an expiry by up to `history`.
     pub expiry_queue: PositionQueue,
+    /// The next stripe of each shard whose pages have yet to follow a change of its state.
+    pub shard_sweeps: BTreeMap<ShardId, u32>,
     pub damaged_pages: BTreeSet<PageId>,
     pub counters: StoreCounters,
 }
@@ -77,6 +79,13 @@ impl Pages {
         ShardId::for_page(page_id, self.catalog.shard_states.len() as u32)
     }
 
+    /// Has maintenance bring the shard's pages in line with its new state.
+    pub fn start_shard_sweep(&mut self, shard: ShardId) {
+        let first_index = self.directory.list_shard_stripes(shard, 0).next();
+        self.shard_sweeps.extend(first_index.map(|index| (shard, index)));
+        self.backlog.needs_retry = true;
+    }
+
     /// Returns whether the page's base is installed.
     pub fn can_replay(&self, ordinal: Ordinal) -> bool {
         let state =
@@ -96,8 +105,8 @@ impl Pages {
     /// back, because it removes every settled page in its range.
     #[inline]
     pub fn get_expiry_horizon(&self) -> Position {
-        let truncation = self.catalog.truncations.get_oldest();
-        let limit = truncation.map_or(Position::MAX, |(position, _)| Position(position.0 - 1));
+        let truncation = self.catalog.truncations.get_oldest_position();
+        let limit = truncation.map_or(Position::MAX, |position| Position(position.0 - 1));
         limit.min(self.get_oldest_needed())
     }
 
@@ -114,14 +123,6 @@ impl Pages {
     pub fn expire_page(&mut self, ordinal: Ordinal) {
         if let Some(position) = self.catalog.expire_page(ordinal, self.get_expiry_horizon()) {
             self.cache.remove_older_page(ordinal, position, &mut self.catalog.table);
-        }
-    }
-
-    /// Applies any unfinished truncation to the page. It must precede every other use of the page.
-    #[inline]
-    pub fn apply_truncations(&mut self, ordinal: Ordinal) {
-        if !self.catalog.truncations.is_empty() {
-            self.remove_page_if_truncated(ordinal);
         }
     }
 
@@ -232,16 +233,5 @@ impl Pages {
         self.counters.redo_failures += 1;
         self.counters.last_redo_failure =
             Some(format!("page {page_id} at position {position}: {error}"));
-    }
-
-    fn remove_page_if_truncated(&mut self, ordinal: Ordinal) {
-        let Catalog { table, truncations, .. } = &self.catalog;
-        let newest = table.get_active(ordinal).map_or(Position(0), |page| page.newest);
-        if table.is_present(ordinal)
-            && let Some(position) = truncations.find_removal(table.get_page_id(ordinal), newest)
-        {
-            self.supersede_page(ordinal, Version { position, content: Content::ABSENT });
-            self.remove_from_cache(ordinal);
-        }
     }
 }

@@ -7,11 +7,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use surgepage_format::{PAGE_SIZE, RecordFormat, compute_checksum};
-use surgepage_protocol::shard::STRIPE_PAGES;
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
 use crate::backlog::Backlog;
-use crate::catalog::{Catalog, PageChange, StripeDirectory, Update};
-use crate::maintenance::SweepPoint;
+use crate::catalog::{Catalog, PageChange, ShardState, StripeDirectory, SweepPoint, Update};
+use crate::maintenance::StagedHistories;
 use crate::memory::PageCache;
 use crate::migration::migrate_store;
 use crate::pages::Pages;
@@ -90,10 +90,16 @@ pub(crate) fn recover_pages(
         storage,
         backlog: Backlog::new(),
         expiry_queue: PositionQueue::default(),
+        shard_sweeps: Default::default(),
         damaged_pages: BTreeSet::new(),
         counters: StoreCounters::default(),
     };
     let run_bytes = index_pages(&mut pages, manifest)?;
+    for shard in (0..manifest.shard_count).map(ShardId) {
+        if pages.catalog.get_shard_state(shard) == ShardState::Absent {
+            pages.start_shard_sweep(shard);
+        }
+    }
     check_length(
         disk,
         StoreFile::Images,
@@ -175,6 +181,7 @@ fn apply_journal(
     disk: &mut dyn BlockingIo,
 ) -> Result<SweepMarks, OpenError> {
     let (mut marks, mut ordinals) = (SweepMarks::new(), Vec::new());
+    let mut histories = StagedHistories::default();
     // Changes to a stripe before its first snapshot are part of that snapshot.
     let mut known_stripes = Vec::new();
     read_journal(&mut storage.journal, manifest.journal_end, disk, |chunk, entries| {
@@ -195,6 +202,9 @@ fn apply_journal(
             }
             match entry {
                 Entry::Update(Update::MarkSweep(point)) => marks.push_back((point, chunk)),
+                Entry::Update(Update::StageHistory(ordinal, part)) => {
+                    histories.apply_part(catalog, ordinal, part)
+                }
                 Entry::Update(Update::ResetStripe { stripe_index, .. })
                 | Entry::Stripe(stripe_index, _) => {
                     known_stripes.resize(catalog.table.get_stripe_count() as usize, false);
@@ -204,6 +214,9 @@ fn apply_journal(
             }
         }
     })?;
+    if let Some(ordinal) = histories.incomplete_page {
+        return Err(OpenError::Corrupt(format!("the journal lacks history of page {ordinal}")));
+    }
     match known_stripes.iter().position(|is_known| !is_known) {
         Some(index) => {
             Err(OpenError::Corrupt(format!("the journal has no snapshot of stripe {index}")))

@@ -218,7 +218,7 @@ impl Store {
     ) -> Result<u64, ReadError> {
         read::check_position(&self.pages, position)?;
         shards.into_iter().try_for_each(|shard| self.check_readable(shard, position))?;
-        Ok(self.pages.catalog.file_sizes.get_size(file, position))
+        Ok(self.pages.catalog.get_file_size(file, position))
     }
 
     /// Checks that the store can answer for `shard` at `position`.
@@ -367,14 +367,10 @@ impl Store {
         self.advance_horizon(horizon);
     }
 
-    /// Starts to load those of `shards` that are absent.
+    /// Starts to load those of `shards` that are absent. While [`Self::is_dropping_shards`], this
+    /// and [`Self::skip_to_position`] can take time in proportion to the pages left to delete.
     pub fn add_shards(&mut self, shards: impl IntoIterator<Item = ShardId>) {
-        let state = ShardState::Loading { start: self.pages.received };
-        for shard in shards {
-            if self.get_shard_state(shard) == ShardState::Absent {
-                self.pages.update_catalog(Update::SetShardState { shard, state });
-            }
-        }
+        shards.into_iter().for_each(|shard| transfer::add_shard(&mut self.pages, shard));
         self.ingest.shard_set_digest = self.list_shards().compute_digest();
     }
 
@@ -419,7 +415,13 @@ impl Store {
         }
     }
 
-    /// Deletes `shards` and their pages. It takes time in proportion to the pages.
+    /// Returns whether maintenance has yet to delete pages of dropped shards.
+    pub fn is_dropping_shards(&self) -> bool {
+        let mut shards = self.pages.shard_sweeps.keys();
+        shards.any(|shard| self.get_shard_state(*shard) == ShardState::Absent)
+    }
+
+    /// Makes `shards` absent. Maintenance deletes their pages.
     pub fn drop_shards(&mut self, shards: impl IntoIterator<Item = ShardId>) {
         shards.into_iter().for_each(|shard| transfer::drop_shard(&mut self.pages, shard));
         self.ingest.shard_set_digest = self.list_shards().compute_digest();

@@ -9,7 +9,8 @@ use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
 use crate::catalog::{Content, Ordinal, PageChange, Update, Version, list_ordinals};
-use crate::ingest::{Ingest, start_truncation};
+use crate::ingest::Ingest;
+use crate::maintenance::finish_shard_sweep;
 use crate::pages::Pages;
 use crate::read::get_oldest_readable;
 use crate::record::Record;
@@ -19,40 +20,37 @@ use crate::{InstallError, ShardState};
 /// See [`crate::Store::skip_to_position`].
 pub(crate) fn skip_to_position(pages: &mut Pages, position: Position) {
     assert!(pages.catalog.list_shards().0.is_empty(), "a store with shards cannot skip records");
+    while let Some(&shard) = pages.shard_sweeps.keys().next() {
+        finish_shard_sweep(pages, shard);
+    }
     // The skipped log may truncate any file.
     let truncation =
         Truncation { first_file: FileId(0), last_file: FileId(u128::MAX), block_count: 0 };
-    start_truncation(pages, pages.received, truncation);
+    pages.truncate_files(pages.received, truncation);
+    while let Some(&range_drop) = pages.catalog.truncations.range_drops.first() {
+        pages.update_catalog(Update::FinishRangeDrop(range_drop));
+    }
     pages.received = pages.received.max(position);
 }
 
 /// See [`crate::Store::start_backfill`].
 pub(crate) fn start_backfill(pages: &mut Pages, shard: ShardId) {
     let ShardState::Loading { start } = pages.catalog.get_shard_state(shard) else { return };
-    for ordinal in pages.directory.list_shard_stripes(shard, 0).flat_map(list_ordinals) {
-        if let Some(page) = pages.catalog.table.get_active_mut(ordinal) {
-            pages.backlog.update_urgency(page);
-        }
-    }
     pages.update_catalog(Update::SetShardState { shard, state: ShardState::Backfilling { start } });
-    pages.backlog.needs_retry = true;
+    pages.start_shard_sweep(shard);
+}
+
+pub(crate) fn add_shard(pages: &mut Pages, shard: ShardId) {
+    if pages.catalog.get_shard_state(shard) == ShardState::Absent {
+        finish_shard_sweep(pages, shard);
+        let state = ShardState::Loading { start: pages.received };
+        pages.update_catalog(Update::SetShardState { shard, state });
+    }
 }
 
 pub(crate) fn drop_shard(pages: &mut Pages, shard: ShardId) {
-    let stripe_indexes: Vec<u32> = pages.directory.list_shard_stripes(shard, 0).collect();
-    for stripe_index in stripe_indexes {
-        for ordinal in list_ordinals(stripe_index) {
-            pages.remove_from_cache(ordinal);
-            if let Some(page) = pages.catalog.table.get_active_mut(ordinal) {
-                pages.backlog.dequeue_page(page);
-            }
-        }
-        let first_page = pages.catalog.table.get_page_id(stripe_index * STRIPE_PAGES).to_bytes();
-        pages.update_catalog(Update::ResetStripe { stripe_index, first_page });
-        pages.directory.release_stripe(&pages.catalog.table, stripe_index);
-    }
     pages.update_catalog(Update::SetShardState { shard, state: ShardState::Absent });
-    pages.backlog.needs_retry = true;
+    pages.start_shard_sweep(shard);
 }
 
 /// See [`crate::Store::list_stripes`].
@@ -63,7 +61,8 @@ pub(crate) fn list_stripes(
     max_stripe_count: usize,
 ) -> PageList {
     let table = &pages.catalog.table;
-    let mut indexes = pages.directory.list_shard_stripes(shard, cursor);
+    let is_held = pages.catalog.get_shard_state(shard) != ShardState::Absent;
+    let mut indexes = pages.directory.list_shard_stripes(shard, cursor).take_while(|_| is_held);
     let stripes = indexes.by_ref().take(max_stripe_count).map(|index| StripePages {
         first_page: table.get_page_id(index * STRIPE_PAGES),
         page_mask: (list_ordinals(index).filter(|ordinal| table.has_history(*ordinal)))

@@ -1,7 +1,7 @@
 //! Finds the stripes of the page table by page, by file and by shard. It is not stored: recovery
 //! derives it from the table.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::iter::zip;
 
 use hashbrown::HashTable;
@@ -12,10 +12,7 @@ use super::table::{Ordinal, PageTable};
 use crate::prefetch::{BATCH_PAGES, prefetch};
 
 /// The memory of one stripe in the two ordered sets.
-const SET_BYTES_PER_STRIPE: usize = 24;
-
-/// The memory of a file's entry, with the smallest set of stripes.
-const BYTES_PER_FILE: usize = 160;
+const SET_BYTES_PER_STRIPE: usize = 52;
 
 /// The stripes are divided among this many hash tables, so that one resize moves few of them.
 const HASH_TABLE_COUNT: usize = 256;
@@ -23,12 +20,25 @@ const HASH_TABLE_COUNT: usize = 256;
 /// Each stripe's first page and index. The key is inline, which saves a lookup a cache miss.
 type StripeTable = HashTable<([u8; PageId::ENCODED_BYTES], u32)>;
 
+/// A stripe's first page, without the padding of a [`PageId`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(Rust, packed(4))]
+struct StripeKey {
+    file: u128,
+    block: u32,
+}
+
+impl From<PageId> for StripeKey {
+    fn from(PageId { file, block }: PageId) -> Self {
+        Self { file: file.0, block }
+    }
+}
+
 pub(crate) struct StripeDirectory {
     by_page: Box<[StripeTable; HASH_TABLE_COUNT]>,
     /// The memory of `by_page` and of the stripes in the sets.
     stripe_bytes: usize,
-    /// The first block of each stripe of a file.
-    by_file: BTreeMap<FileId, BTreeSet<u32>>,
+    by_file: BTreeSet<StripeKey>,
     by_shard: Vec<BTreeSet<u32>>,
     /// The indexes of the table's stripes that are not in use.
     pub unused_stripes: BTreeSet<u32>,
@@ -60,7 +70,7 @@ impl StripeDirectory {
         Self {
             by_page: Box::new(std::array::from_fn(|_| HashTable::new())),
             stripe_bytes: 0,
-            by_file: BTreeMap::new(),
+            by_file: BTreeSet::new(),
             by_shard: vec![BTreeSet::new(); shard_count as usize],
             unused_stripes: BTreeSet::new(),
         }
@@ -78,7 +88,7 @@ impl StripeDirectory {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.stripe_bytes + self.by_file.len() * BYTES_PER_FILE
+        self.stripe_bytes
     }
 
     #[inline]
@@ -121,7 +131,7 @@ impl StripeDirectory {
             hash_page(PageId::from_bytes(&entry.0))
         });
         self.stripe_bytes += stripes.allocation_size() + SET_BYTES_PER_STRIPE;
-        self.by_file.entry(first_page.file).or_default().insert(first_page.block);
+        self.by_file.insert(first_page.into());
         self.get_shard_stripes_mut(first_page).insert(stripe_index);
     }
 
@@ -137,11 +147,7 @@ impl StripeDirectory {
             .find_entry(hash, |entry| entry.1 == stripe_index)
             .expect("the stripe is in use")
             .remove();
-        let first_blocks = self.by_file.get_mut(&first_page.file).expect("the stripe is in use");
-        first_blocks.remove(&first_page.block);
-        if first_blocks.is_empty() {
-            self.by_file.remove(&first_page.file);
-        }
+        self.by_file.remove(&first_page.into());
         self.get_shard_stripes_mut(first_page).remove(&stripe_index);
     }
 
@@ -162,7 +168,8 @@ impl StripeDirectory {
 
     /// Returns the first page of the last stripe of `file` that begins before `end_block`.
     pub fn find_stripe_before(&self, file: FileId, end_block: u32) -> Option<PageId> {
-        let block = *self.by_file.get(&file)?.range(..end_block).next_back()?;
-        Some(PageId { file, block })
+        let end = StripeKey { file: file.0, block: end_block };
+        let key = self.by_file.range(..end).next_back().filter(|key| key.file == file.0)?;
+        Some(PageId { file, block: key.block })
     }
 }

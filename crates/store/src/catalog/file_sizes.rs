@@ -44,6 +44,12 @@ impl FileSizes {
         change.filter(|(key, _)| key.0 == file).map_or(0, |(_, size)| *size)
     }
 
+    /// Returns the position of the file's newest change, if its size is then above 0.
+    pub fn find_nonempty_since(&self, file: FileId) -> Option<Position> {
+        let (key, size) = self.block_counts.range(..=(file, Position::MAX)).next_back()?;
+        (key.0 == file && *size > 0).then_some(key.1)
+    }
+
     /// Returns the first of `files` that may have a size. Its pages may have left with their shards.
     pub fn find_file(&self, files: RangeInclusive<FileId>) -> Option<FileId> {
         let ((file, _), _) = self.block_counts.range((*files.start(), Position(0))..).next()?;

@@ -8,6 +8,8 @@ mod table;
 mod truncations;
 mod update;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
@@ -17,8 +19,9 @@ use file_sizes::FileSizes;
 pub(crate) use file_sizes::SizeChange;
 pub(crate) use page::{ActivePage, Content, Version};
 pub(crate) use table::{Ordinal, PageTable, list_ordinals};
+pub(crate) use truncations::RangeDrop;
 use truncations::UnfinishedTruncations;
-pub(crate) use update::{PageChange, Update};
+pub(crate) use update::{HistoryPart, PageChange, SweepItem, SweepPoint, Update};
 
 use crate::memory::{Arena, RecordBuffers, Reservation};
 use crate::prefetch::prefetch_bytes;
@@ -96,6 +99,9 @@ pub(crate) struct Catalog {
     pub arena: Arena,
     /// The disk space that the catalog no longer names, but the last commit may.
     pub retired: RetiredSpace,
+    /// For pages of the checkpoint's current stripe, the version up to which their history is
+    /// staged in the journal. Any change to that history, other than expiry, removes the entry.
+    pub staged_positions: BTreeMap<Ordinal, Position>,
 }
 
 impl Catalog {
@@ -110,6 +116,7 @@ impl Catalog {
             buffers: RecordBuffers::new(),
             arena: Arena::new(Reservation::new(expected_bytes)?),
             retired: RetiredSpace::default(),
+            staged_positions: BTreeMap::new(),
         })
     }
 
@@ -128,6 +135,24 @@ impl Catalog {
     #[inline]
     pub fn get_shard_state(&self, shard: ShardId) -> ShardState {
         self.shard_states.get(shard.0 as usize).copied().unwrap_or(ShardState::Absent)
+    }
+
+    /// Returns the position of the range drop that empties `file`, if its sizes do not show it yet.
+    pub fn find_unapplied_drop(&self, file: FileId) -> Option<Position> {
+        let mut positions = (self.truncations.range_drops.iter())
+            .filter(|range_drop| (range_drop.first_file..=range_drop.last_file).contains(&file.0))
+            .map(|range_drop| range_drop.position)
+            .peekable();
+        positions.peek()?;
+        let changed_position = self.file_sizes.find_nonempty_since(file)?;
+        positions.find(|position| *position > changed_position)
+    }
+
+    pub fn get_file_size(&self, file: FileId, position: Position) -> u64 {
+        match self.find_unapplied_drop(file) {
+            Some(drop_position) if drop_position <= position => 0,
+            _ => self.file_sizes.get_size(file, position),
+        }
     }
 
     #[inline]
@@ -210,6 +235,7 @@ impl Catalog {
         contents: &StripeContents,
     ) {
         self.table.set_first_page(stripe_index, first_page);
+        self.staged_positions.retain(|ordinal, _| ordinal / STRIPE_PAGES != stripe_index);
         *self.table.get_pending_count_mut(stripe_index * STRIPE_PAGES) = 0;
         for (ordinal, &content) in list_ordinals(stripe_index).zip(contents) {
             let old_content = self.table.get_content(ordinal);
@@ -263,11 +289,25 @@ impl Catalog {
             Update::FinishTruncation { file, position } => {
                 self.truncations.remove_truncation(FileId(file), position)
             }
-            Update::MarkSweep(_) => {}
+            Update::StartRangeDrop(range_drop) => {
+                _ = self.truncations.range_drops.insert(range_drop)
+            }
+            Update::FinishRangeDrop(range_drop) => {
+                _ = self.truncations.range_drops.remove(&range_drop)
+            }
+            Update::MarkSweep(_) | Update::StageHistory(..) => {}
         }
     }
 
     fn change_page(&mut self, ordinal: Ordinal, change: PageChange) {
+        if matches!(
+            change,
+            PageChange::ReplaceHistory(_)
+                | PageChange::PrependVersion(_)
+                | PageChange::PrependRun(_)
+        ) {
+            self.staged_positions.remove(&ordinal);
+        }
         let page = self.table.activate_page(ordinal);
         let old_totals = PageTotals::from_page(page);
         match change {
@@ -301,6 +341,12 @@ impl Catalog {
             }
             PageChange::RestoreVersion(version) => page.older_versions.push(version),
             PageChange::RestoreRun(run) => page.runs.push(run),
+            PageChange::RestoreWithRun { latest, oldest_pending, run } => {
+                (page.latest.position, page.newest) = (latest, run.end);
+                (page.oldest_pending, page.pending_cost_nanos) =
+                    (oldest_pending, run.cost_nanos.into());
+                page.runs.push(run);
+            }
         }
         let new_totals = PageTotals::from_page(self.table.activate_page(ordinal));
         self.totals.replace_page(old_totals, new_totals);

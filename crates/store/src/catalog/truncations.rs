@@ -2,26 +2,37 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, PageId, Position};
 
 /// The memory of one truncation in both collections.
 const TRUNCATION_MEMORY_BYTES: usize = 144;
+
+/// A drop of every file in a range, which becomes a truncation of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct RangeDrop {
+    pub position: Position,
+    pub first_file: u128,
+    pub last_file: u128,
+}
 
 #[derive(Default)]
 pub(crate) struct UnfinishedTruncations {
     /// The block count that each truncation keeps.
     by_file: BTreeMap<(FileId, Position), u32>,
     by_position: BTreeSet<(Position, FileId)>,
+    /// The drops that have not reached all their files, oldest first.
+    pub range_drops: BTreeSet<RangeDrop>,
 }
 
 impl UnfinishedTruncations {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.by_file.is_empty()
+        self.by_file.is_empty() && self.range_drops.is_empty()
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.by_file.len() * TRUNCATION_MEMORY_BYTES
+        (self.by_file.len() + self.range_drops.len()) * TRUNCATION_MEMORY_BYTES
     }
 
     pub fn insert_truncation(&mut self, file: FileId, position: Position, block_count: u32) {
@@ -33,6 +44,13 @@ impl UnfinishedTruncations {
     pub fn remove_truncation(&mut self, file: FileId, position: Position) {
         self.by_file.remove(&(file, position));
         self.by_position.remove(&(position, file));
+    }
+
+    /// Returns the position of the oldest truncation or range drop.
+    #[inline]
+    pub fn get_oldest_position(&self) -> Option<Position> {
+        let drop_position = self.range_drops.first().map(|range_drop| range_drop.position);
+        self.by_position.first().map(|key| key.0).into_iter().chain(drop_position).min()
     }
 
     /// Returns the position of the oldest truncation, and the first page that it removes.

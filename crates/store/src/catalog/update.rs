@@ -5,8 +5,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::ShardId;
 
-use super::{Ordinal, ShardState, SizeChange, Version};
-use crate::maintenance::SweepPoint;
+use super::{Ordinal, RangeDrop, ShardState, SizeChange, Version};
 use crate::storage::Run;
 
 /// A `file` is the number of a `FileId`, whose own encoding is text.
@@ -43,6 +42,35 @@ pub(crate) enum Update {
     },
     /// Records the checkpoint's progress, and changes nothing.
     MarkSweep(SweepPoint),
+    StartRangeDrop(RangeDrop),
+    FinishRangeDrop(RangeDrop),
+    /// Journals a long history in parts, ahead of its stripe's snapshot. Only recovery applies it.
+    StageHistory(Ordinal, HistoryPart),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum HistoryPart {
+    /// Discards the page's earlier parts.
+    Start,
+    Version(Version),
+    Run(Run),
+    /// Follows [`PageChange::Restore`], and stands for the page's parts since their start.
+    End,
+}
+
+/// The next item of the checkpoint's cycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum SweepItem {
+    Shard(u32),
+    Truncation { file: u128, position: Position },
+    FileSize { file: u128, position: Position },
+    Stripe(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SweepPoint {
+    pub cycle: u64,
+    pub item: SweepItem,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -71,4 +99,10 @@ pub(crate) enum PageChange {
     },
     RestoreVersion(Version),
     RestoreRun(Run),
+    /// A short form of [`Self::Restore`] for a page whose only run is all its pending records.
+    RestoreWithRun {
+        latest: Position,
+        oldest_pending: Position,
+        run: Run,
+    },
 }

@@ -7,12 +7,11 @@
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
-use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, Position};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
-use crate::ShardState;
-use crate::catalog::{Catalog, PageChange, Update, list_ordinals};
+use super::stripe_snapshot::{stage_long_history, write_stripe_snapshot};
+use crate::catalog::{Catalog, ShardState, SweepItem, SweepPoint, Update, list_ordinals};
 use crate::pages::{Merge, Pages};
 use crate::prefetch::prefetch_bytes;
 use crate::storage::{
@@ -35,21 +34,6 @@ const BYTES_PER_ACTIVE_PAGE: usize = 70;
 const BYTES_PER_SIZE_CHANGE: usize = 16;
 const MIN_BYTES_PER_STEP: u64 = 64;
 
-/// The next item of a cycle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Item {
-    Shard(u32),
-    Truncation { file: u128, position: Position },
-    FileSize { file: u128, position: Position },
-    Stripe(u32),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct SweepPoint {
-    cycle: u64,
-    item: Item,
-}
-
 pub(crate) struct Checkpointer {
     point: SweepPoint,
     /// The chunks from which recovery can start, once the sweep is a cycle past their points.
@@ -69,7 +53,7 @@ impl Checkpointer {
         memory_limit_bytes: u64,
     ) -> Self {
         let journal = &pages.storage.journal;
-        let first_point = SweepPoint { cycle: 0, item: Item::Shard(0) };
+        let first_point = SweepPoint { cycle: 0, item: SweepItem::Shard(0) };
         let (point, cursor) = marks.back().copied().unwrap_or((first_point, journal.start));
         let min_cycle_bytes = (memory_limit_bytes / 4).max(8 * journal.space.segment_bytes);
         Self { point, marks, min_cycle_bytes, due_bytes: 0.0, journal_address: cursor.address }
@@ -83,22 +67,30 @@ impl Checkpointer {
                 (address - self.journal_address) as f64 * self.compute_pace(&pages.catalog);
             self.journal_address = address;
         }
-        if self.due_bytes <= 0.0
+        // A staged history must not fall behind its page, and recovery needs all its parts.
+        let is_staging = !pages.catalog.staged_positions.is_empty();
+        if (self.due_bytes <= 0.0 && !is_staging)
             || pages.storage.io.unfinished_write_bytes > MAX_UNFINISHED_WRITE_BYTES / 2
         {
             return false;
         }
-        self.add_mark(pages);
+        if !is_staging {
+            self.add_mark(pages);
+        }
         self.point.item = match self.point.item {
-            Item::Shard(index) => copy_shard_states(pages, index),
-            Item::Truncation { file, position } => copy_truncation(pages, FileId(file), position),
-            Item::FileSize { file, position } => copy_file_sizes(pages, FileId(file), position),
-            Item::Stripe(index) if index < pages.catalog.table.get_stripe_count() => {
-                Item::Stripe(index + u32::from(copy_stripe(pages, index)))
+            SweepItem::Shard(index) => copy_shard_states(pages, index),
+            SweepItem::Truncation { file, position } => {
+                copy_truncation(pages, FileId(file), position)
             }
-            Item::Stripe(_) => {
+            SweepItem::FileSize { file, position } => {
+                copy_file_sizes(pages, FileId(file), position)
+            }
+            SweepItem::Stripe(index) if index < pages.catalog.table.get_stripe_count() => {
+                SweepItem::Stripe(index + u32::from(copy_stripe(pages, index)))
+            }
+            SweepItem::Stripe(_) => {
                 self.point.cycle += 1;
-                Item::Shard(0)
+                SweepItem::Shard(0)
             }
         };
         let journal = &mut pages.storage.journal;
@@ -153,7 +145,7 @@ fn estimate_catalog_bytes(catalog: &Catalog) -> u64 {
         + 4 * MIN_BYTES_PER_STEP
 }
 
-fn copy_shard_states(pages: &mut Pages, first_index: u32) -> Item {
+fn copy_shard_states(pages: &mut Pages, first_index: u32) -> SweepItem {
     let shard_count = pages.catalog.shard_states.len() as u32;
     let end_index = shard_count.min(first_index + SHARDS_PER_STEP);
     for shard in (first_index..end_index).map(ShardId) {
@@ -163,34 +155,34 @@ fn copy_shard_states(pages: &mut Pages, first_index: u32) -> Item {
         }
     }
     if end_index < shard_count {
-        Item::Shard(end_index)
+        SweepItem::Shard(end_index)
     } else {
-        Item::Truncation { file: 0, position: Position(0) }
+        SweepItem::Truncation { file: 0, position: Position(0) }
     }
 }
 
-fn copy_truncation(pages: &mut Pages, file: FileId, position: Position) -> Item {
+fn copy_truncation(pages: &mut Pages, file: FileId, position: Position) -> SweepItem {
     let Some(((FileId(file), position), block_count)) =
         pages.catalog.truncations.find_truncation(file, position)
     else {
-        return Item::FileSize { file: 0, position: Position(0) };
+        return SweepItem::FileSize { file: 0, position: Position(0) };
     };
     pages.update_catalog(Update::StartTruncation { file, position, block_count });
-    Item::Truncation { file, position: position + 1 }
+    SweepItem::Truncation { file, position: position + 1 }
 }
 
-fn copy_file_sizes(pages: &mut Pages, file: FileId, position: Position) -> Item {
+fn copy_file_sizes(pages: &mut Pages, file: FileId, position: Position) -> SweepItem {
     let Storage { journal, io, .. } = &mut pages.storage;
     let mut changes = pages.catalog.file_sizes.iter_changes((file, position));
     for ((FileId(file), position), change) in changes.by_ref().take(SIZE_CHANGES_PER_STEP) {
         journal.append_update(&Update::SetFileSize { file, position, change }, io);
     }
-    changes
-        .next()
-        .map_or(Item::Stripe(0), |((FileId(file), position), _)| Item::FileSize { file, position })
+    changes.next().map_or(SweepItem::Stripe(0), |((FileId(file), position), _)| {
+        SweepItem::FileSize { file, position }
+    })
 }
 
-/// Also releases the stripe if it is empty. Returns `false` if its buffers need another step.
+/// Also releases the stripe if it is empty. Returns `false` if it needs another step.
 fn copy_stripe(pages: &mut Pages, stripe_index: u32) -> bool {
     let table = &pages.catalog.table;
     let active_ordinals: ArrayVec<_, { STRIPE_PAGES as usize }> =
@@ -210,31 +202,13 @@ fn copy_stripe(pages: &mut Pages, stripe_index: u32) -> bool {
         }
         pages.flush_buffer(ordinal, Merge::SmallRuns, RunLifetime::UntilReplay);
     }
+    if active_ordinals.iter().any(|ordinal| stage_long_history(pages, *ordinal)) {
+        return false;
+    }
     if pages.catalog.table.is_stripe_empty(stripe_index) {
         pages.directory.release_stripe(&pages.catalog.table, stripe_index);
     }
     write_stripe_snapshot(&pages.catalog, &mut pages.storage, stripe_index);
+    pages.catalog.staged_positions.clear();
     true
-}
-
-/// Journals the state of a stripe whose records are all in runs.
-pub(crate) fn write_stripe_snapshot(catalog: &Catalog, storage: &mut Storage, stripe_index: u32) {
-    let (table, Storage { journal, io, .. }) = (&catalog.table, storage);
-    let first_ordinal = stripe_index * STRIPE_PAGES;
-    let contents = std::array::from_fn(|offset| table.get_content(first_ordinal + offset as u32));
-    journal.append_stripe(stripe_index, table.get_page_id(first_ordinal), &contents, io);
-    for page in list_ordinals(stripe_index).filter_map(|ordinal| table.get_active(ordinal)) {
-        let mut append_change =
-            |change| journal.append_update(&Update::ChangePage(page.ordinal, change), io);
-        append_change(PageChange::Restore {
-            latest: page.latest.position,
-            oldest_pending: page.oldest_pending,
-            newest: page.newest,
-            cost_nanos: page.pending_cost_nanos,
-        });
-        page.older_versions
-            .iter()
-            .for_each(|version| append_change(PageChange::RestoreVersion(*version)));
-        page.runs.iter().for_each(|run| append_change(PageChange::RestoreRun(*run)));
-    }
 }

@@ -4,17 +4,21 @@
 mod checkpoint;
 mod eviction;
 mod memory_limit;
+mod shard_sweep;
 mod size_expiry;
+mod stripe_snapshot;
 
 use arrayvec::ArrayVec;
-use surgepage_format::{PageId, Position};
+use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-pub(crate) use self::checkpoint::{Checkpointer, SweepPoint, write_stripe_snapshot};
+pub(crate) use self::checkpoint::Checkpointer;
 use self::eviction::Evictor;
 pub(crate) use self::memory_limit::{MemoryLimit, get_index_bytes};
+pub(crate) use self::shard_sweep::finish_shard_sweep;
 use self::size_expiry::SizeExpiry;
-use crate::catalog::{ActivePage, Update};
+pub(crate) use self::stripe_snapshot::{StagedHistories, write_stripe_snapshot};
+use crate::catalog::{ActivePage, RangeDrop, Update};
 use crate::pages::Pages;
 use crate::replay::Replay;
 
@@ -28,6 +32,8 @@ pub(crate) struct Maintenance {
     size_expiry: SizeExpiry,
     /// A truncation, and the block from which it has removed every page.
     truncation_progress: Option<((Position, PageId), u32)>,
+    /// A range drop, and its next file.
+    range_drop_progress: Option<(RangeDrop, FileId)>,
 }
 
 impl Maintenance {
@@ -38,6 +44,7 @@ impl Maintenance {
             checkpointer,
             size_expiry: SizeExpiry::default(),
             truncation_progress: None,
+            range_drop_progress: None,
         }
     }
 
@@ -49,9 +56,22 @@ impl Maintenance {
         }
         has_worked
             | self.evictor.run_step(pages, replay)
-            | self.continue_truncation(pages)
+            | (self.continue_truncation(pages) || self.continue_range_drop(pages))
+            | shard_sweep::run_step(pages)
             | self.size_expiry.run_step(pages)
             | self.checkpointer.run_step(pages)
+    }
+
+    /// Starts the truncations of some files of the oldest range drop.
+    fn continue_range_drop(&mut self, pages: &mut Pages) -> bool {
+        let Some(&range_drop) = pages.catalog.truncations.range_drops.first() else { return false };
+        let progress = self.range_drop_progress.take().filter(|(other, _)| *other == range_drop);
+        let first_file = progress.map_or(FileId(range_drop.first_file), |(_, file)| file);
+        match pages.continue_range_drop(range_drop, first_file) {
+            Some(file) => self.range_drop_progress = Some((range_drop, file)),
+            None => pages.update_catalog(Update::FinishRangeDrop(range_drop)),
+        }
+        true
     }
 
     /// Removes pages for the oldest unfinished truncation, from the file's end downwards.

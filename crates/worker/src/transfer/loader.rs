@@ -29,9 +29,8 @@ use crate::state::SharedState;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// How long one step may drop shards, and the pause in which the subscription then recovers.
-const DROP_QUANTUM: Duration = Duration::from_micros(500);
-const DROP_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a load checks whether the store has deleted the pages of dropped shards.
+const DROP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 enum Phase {
     /// The store has exactly the assigned shards.
@@ -206,24 +205,18 @@ impl ShardLoader {
     }
 
     /// Drops unassigned shards, or else prepares to load missing ones.
-    fn plan_next_change(
-        &mut self,
-        StepContext { state, host, now, .. }: &mut StepContext,
-    ) -> Phase {
+    fn plan_next_change(&mut self, StepContext { state, now, .. }: &mut StepContext) -> Phase {
         let assignment = &mut state.assignment;
         let unassigned_shards = &state.store.list_shards().0 - &assignment.shards.held;
         if assignment.shards.map.version > 0 && !unassigned_shards.is_empty() {
-            let mut deadline = None;
-            let timely_shards = unassigned_shards.into_iter().take_while(|_| {
-                let time = host.read_clock();
-                time < *deadline.get_or_insert(time + DROP_QUANTUM)
-            });
-            state.store.drop_shards(
-                timely_shards.inspect(|shard| assignment.remove_durable_shard(*shard)),
-            );
+            unassigned_shards.iter().for_each(|shard| assignment.remove_durable_shard(*shard));
+            state.store.drop_shards(unassigned_shards);
             state.log.invalidate_subscriptions();
             pause_log_if_empty(state);
-            self.next_plan_time = *now + DROP_INTERVAL;
+            return Phase::Planning;
+        }
+        if state.store.is_dropping_shards() {
+            self.next_plan_time = *now + DROP_POLL_INTERVAL;
             return Phase::Planning;
         }
         if assignment.loading_count > 0 {

@@ -6,13 +6,11 @@ use surgepage_format::PageId;
 use surgepage_protocol::ServiceError;
 use surgepage_store::InstallError;
 
-use crate::host::Host;
 use crate::output::CallError;
 use crate::state::SharedState;
 
 pub(crate) struct StepContext<'a> {
     pub state: &'a mut SharedState,
-    pub host: &'a dyn Host,
     /// Whether the disk keeps up. Waiting for it paces the transfer.
     pub can_install_pages: bool,
     pub now: Instant,

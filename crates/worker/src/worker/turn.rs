@@ -166,7 +166,7 @@ impl<H: Host> Worker<H> {
         let (can_install_pages, mut end) = (self.can_install_pages(), None);
         while end.is_none_or(|end| end < start + TRANSFER_QUANTUM) {
             let (state, host, now) = (&mut self.state, &self.io.host, end.unwrap_or(start));
-            let context = &mut StepContext { state, host, can_install_pages, now };
+            let context = &mut StepContext { state, can_install_pages, now };
             let own_latency = &self.reads.get_counters().statistics.latency;
             if !(self.loader.run_step(context, own_latency) | self.repairer.run_step(context)) {
                 break;

@@ -1,0 +1,110 @@
+//! The checkpoint's copy of one stripe.
+//!
+//! A snapshot replaces the stripe's state, so one step writes all of it. The old part of a long
+//! history is staged in earlier steps, and has no effect until a snapshot refers to it.
+
+use std::collections::BTreeMap;
+
+use surgepage_protocol::shard::STRIPE_PAGES;
+
+use crate::catalog::{
+    ActivePage, Catalog, HistoryPart, Ordinal, PageChange, Update, list_ordinals,
+};
+use crate::pages::Pages;
+use crate::storage::Storage;
+
+/// A snapshot has at most this many versions of each page besides the staged ones.
+const MAX_UNSTAGED_VERSIONS: usize = 8;
+
+/// Far more than a page gains between two steps.
+const STAGED_VERSIONS_PER_STEP: usize = 512;
+
+/// Returns how many of the page's older versions and runs are staged. None are once expiry has
+/// removed the last staged version. Recovery repeats the expiry of earlier ones.
+fn count_staged_items(catalog: &Catalog, page: &ActivePage) -> (usize, usize) {
+    let Some(&position) = catalog.staged_positions.get(&page.ordinal) else { return (0, 0) };
+    let count = page.older_versions.partition_point(|version| version.position <= position);
+    match page.older_versions[..count].last() {
+        Some(last) if last.position == position => (count, page.count_runs_up_to(position)),
+        _ => (0, 0),
+    }
+}
+
+/// Stages more of the page's history, if the rest is too long for a snapshot. Returns whether it did.
+#[inline]
+pub(super) fn stage_long_history(pages: &mut Pages, ordinal: Ordinal) -> bool {
+    let Pages { catalog, storage: Storage { journal, io, .. }, .. } = pages;
+    let is_long = |page: &&ActivePage| page.older_versions.len() > MAX_UNSTAGED_VERSIONS;
+    let Some(page) = catalog.table.get_active(ordinal).filter(is_long) else { return false };
+    let (version_count, run_count) = count_staged_items(catalog, page);
+    let versions = &page.older_versions[version_count..];
+    // The latest version must not count as staged when it becomes an older one.
+    let versions = &versions[..versions.partition_point(|old| old.position < page.latest.position)];
+    if versions.len() <= MAX_UNSTAGED_VERSIONS {
+        return false;
+    }
+    let end = versions[versions.len().min(STAGED_VERSIONS_PER_STEP) - 1].position;
+    let versions = versions.iter().copied().take_while(|version| version.position <= end);
+    let runs = page.runs[run_count..page.count_runs_up_to(end)].iter().copied();
+    ((version_count == 0).then_some(HistoryPart::Start).into_iter())
+        .chain(versions.map(HistoryPart::Version))
+        .chain(runs.map(HistoryPart::Run))
+        .for_each(|part| journal.append_update(&Update::StageHistory(ordinal, part), io));
+    catalog.staged_positions.insert(ordinal, end);
+    true
+}
+
+/// Journals the state of a stripe whose records are all in runs.
+pub(crate) fn write_stripe_snapshot(catalog: &Catalog, storage: &mut Storage, stripe_index: u32) {
+    let (table, Storage { journal, io, .. }) = (&catalog.table, storage);
+    let first_ordinal = stripe_index * STRIPE_PAGES;
+    let contents = std::array::from_fn(|offset| table.get_content(first_ordinal + offset as u32));
+    journal.append_stripe(stripe_index, table.get_page_id(first_ordinal), &contents, io);
+    for page in list_ordinals(stripe_index).filter_map(|ordinal| table.get_active(ordinal)) {
+        let &ActivePage { ordinal, oldest_pending, newest, pending_cost_nanos: cost_nanos, .. } =
+            page;
+        let latest = page.latest.position;
+        if let ([], &[run]) = (&page.older_versions[..], &page.runs[..])
+            && (run.end, run.cost_nanos.into()) == (newest, cost_nanos)
+        {
+            let change = PageChange::RestoreWithRun { latest, oldest_pending, run };
+            journal.append_update(&Update::ChangePage(ordinal, change), io);
+            continue;
+        }
+        let change = PageChange::Restore { latest, oldest_pending, newest, cost_nanos };
+        journal.append_update(&Update::ChangePage(ordinal, change), io);
+        let (version_count, run_count) = count_staged_items(catalog, page);
+        if version_count > 0 {
+            journal.append_update(&Update::StageHistory(ordinal, HistoryPart::End), io);
+        }
+        (page.older_versions[version_count..].iter().copied().map(PageChange::RestoreVersion))
+            .chain(page.runs[run_count..].iter().copied().map(PageChange::RestoreRun))
+            .for_each(|change| journal.append_update(&Update::ChangePage(ordinal, change), io));
+    }
+}
+
+/// The staged histories that recovery has read, and that no snapshot has referred to yet.
+#[derive(Default)]
+pub(crate) struct StagedHistories {
+    changes: BTreeMap<Ordinal, Vec<PageChange>>,
+    /// A page whose history has a part without a start.
+    pub incomplete_page: Option<Ordinal>,
+}
+
+impl StagedHistories {
+    pub fn apply_part(&mut self, catalog: &mut Catalog, ordinal: Ordinal, part: HistoryPart) {
+        match (part, self.changes.get_mut(&ordinal)) {
+            (HistoryPart::Start, _) => _ = self.changes.insert(ordinal, Vec::new()),
+            (_, None) => self.incomplete_page = Some(ordinal),
+            (HistoryPart::Version(version), Some(changes)) => {
+                changes.push(PageChange::RestoreVersion(version))
+            }
+            (HistoryPart::Run(run), Some(changes)) => changes.push(PageChange::RestoreRun(run)),
+            (HistoryPart::End, Some(_)) => {
+                for change in self.changes.remove(&ordinal).into_iter().flatten() {
+                    catalog.apply_update(Update::ChangePage(ordinal, change));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Truncations take effect at once, in bounded time. Maintenance then visits their files and pages
+//! in steps, and any other use of a file or a page does that first.
+
+use surgepage_format::{FileId, Position, Truncation};
+use surgepage_protocol::shard::STRIPE_PAGES;
+
+use crate::catalog::{Catalog, Content, Ordinal, RangeDrop, SizeChange, Update, Version};
+use crate::pages::Pages;
+
+/// A drop of more files than this leaves the rest to maintenance.
+const FILES_PER_STEP: usize = 32;
+
+impl Pages {
+    /// Applies any unfinished truncation to the page. It must precede every other use of the page.
+    #[inline]
+    pub fn apply_truncations(&mut self, ordinal: Ordinal) {
+        if !self.catalog.truncations.is_empty() {
+            self.remove_page_if_truncated(ordinal);
+        }
+    }
+
+    /// Truncates every file in the range now.
+    pub fn truncate_files(&mut self, position: Position, truncation: Truncation) {
+        let mut remainder = Some(truncation);
+        while let Some(truncation) = remainder {
+            remainder = self.truncate_first_files(position, truncation);
+        }
+    }
+
+    /// Like [`Self::truncate_files`], in bounded time. `truncation` must keep no block, and so must
+    /// every earlier change at `position`.
+    pub fn drop_files(&mut self, position: Position, truncation: Truncation) {
+        if let Some(remainder) = self.truncate_first_files(position, truncation) {
+            let (first_file, last_file) = (remainder.first_file.0, remainder.last_file.0);
+            self.update_catalog(Update::StartRangeDrop(RangeDrop {
+                position,
+                first_file,
+                last_file,
+            }));
+        }
+    }
+
+    /// Applies `range_drop` to some files from `first_file` on. Returns where to continue.
+    pub fn continue_range_drop(
+        &mut self,
+        range_drop: RangeDrop,
+        mut first_file: FileId,
+    ) -> Option<FileId> {
+        for _ in 0..FILES_PER_STEP {
+            let file =
+                self.catalog.file_sizes.find_file(first_file..=FileId(range_drop.last_file))?;
+            self.apply_range_drops(file);
+            first_file = FileId(file.0.checked_add(1)?);
+        }
+        Some(first_file)
+    }
+
+    /// Returns the part of `truncation` that is left.
+    fn truncate_first_files(
+        &mut self,
+        position: Position,
+        mut truncation: Truncation,
+    ) -> Option<Truncation> {
+        for _ in 0..FILES_PER_STEP {
+            let file =
+                self.catalog.file_sizes.find_file(truncation.first_file..=truncation.last_file)?;
+            self.apply_range_drops(file);
+            self.truncate_file(file, position, truncation.block_count);
+            truncation.first_file = FileId(file.0.checked_add(1)?);
+        }
+        Some(truncation)
+    }
+
+    fn apply_range_drops(&mut self, file: FileId) {
+        if let Some(position) = self.catalog.find_unapplied_drop(file) {
+            self.truncate_file(file, position, 0);
+        }
+    }
+
+    /// Sets the file's size if it shrinks. Maintenance removes its pages.
+    fn truncate_file(&mut self, file: FileId, position: Position, block_count: u32) {
+        if self.catalog.file_sizes.get_size(file, Position::MAX) <= block_count.into() {
+            return;
+        }
+        let change =
+            SizeChange { block_count: self.find_size_below(file, block_count), is_shrinking: true };
+        self.update_catalog(Update::SetFileSize { file: file.0, position, change });
+        if self.directory.find_stripe_before(file, u32::MAX).is_some() {
+            self.update_catalog(Update::StartTruncation { file: file.0, position, block_count });
+        }
+    }
+
+    /// Returns 1 + the file's highest present block before `end_block`, or 0.
+    fn find_size_below(&mut self, file: FileId, mut end_block: u32) -> u64 {
+        while let Some(first_page) = self.directory.find_stripe_before(file, end_block) {
+            let first_ordinal = self.directory.find_page(first_page).expect("the stripe is in use");
+            for offset in (0..STRIPE_PAGES.min(end_block - first_page.block)).rev() {
+                self.apply_truncations(first_ordinal + offset);
+                if self.catalog.table.is_present(first_ordinal + offset) {
+                    return u64::from(first_page.block + offset) + 1;
+                }
+            }
+            end_block = first_page.block;
+        }
+        0
+    }
+
+    fn remove_page_if_truncated(&mut self, ordinal: Ordinal) {
+        self.apply_range_drops(self.catalog.table.get_page_id(ordinal).file);
+        let Catalog { table, truncations, .. } = &self.catalog;
+        let newest = table.get_active(ordinal).map_or(Position(0), |page| page.newest);
+        if table.is_present(ordinal)
+            && let Some(position) = truncations.find_removal(table.get_page_id(ordinal), newest)
+        {
+            self.supersede_page(ordinal, Version { position, content: Content::ABSENT });
+            self.remove_from_cache(ordinal);
+        }
+    }
+}
