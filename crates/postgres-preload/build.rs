@@ -14,6 +14,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     command.args(["--crate-name=surgepage", "--target", &env::var("TARGET")?]);
     command.args(["-Copt-level=3", "-Cpanic=abort", "-Clto", "-Cstrip=debuginfo"]);
     command.args(env::var("RUSTC_LINKER").map(|linker| format!("-Clinker={linker}")));
+    if cfg!(feature = "test-hooks") {
+        command.args(["--cfg", r#"feature="test-hooks""#]);
+    }
     let status = command.args(["--out-dir", &env::var("OUT_DIR")?]).status()?;
     if status.success() { Ok(()) } else { Err(format!("rustc failed with {status}").into()) }
 }

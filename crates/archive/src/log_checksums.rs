@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
-use crc_fast::{Digest, checksum, checksum_combine};
+use crc_fast::Digest;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use surgepage_format::Position;
+use surgepage_format::{Position, combine_checksums, compute_checksum};
 
 use crate::backend::MAX_SMALL_REQUESTS_IN_FLIGHT;
 use crate::envelope::HEADER_BYTES;
@@ -17,7 +17,7 @@ const MAX_BOUNDARY_COUNT: usize = 1 << 19;
 /// The CRC-32C and the length of consecutive batches, encoded as in a segment.
 #[derive(Clone, Copy)]
 pub struct BatchChecksum {
-    checksum: u64,
+    checksum: u32,
     length: u64,
 }
 
@@ -48,7 +48,7 @@ impl LogChecksums {
         if self.boundaries.len() == MAX_BOUNDARY_COUNT {
             self.boundaries.pop_front();
         }
-        let (checksum, length) = (self.digest.finalize(), self.digest.get_amount());
+        let (checksum, length) = (self.digest.finalize() as u32, self.digest.get_amount());
         self.boundaries.push_back((self.end, BatchChecksum { checksum, length }));
     }
 
@@ -66,7 +66,7 @@ impl LogChecksums {
         let (start, end) = (find_prefix(range.start)?, find_prefix(range.end)?);
         let length = end.length - start.length;
         // A CRC is linear, so combining a prefix a second time removes it.
-        let checksum = checksum_combine(Crc32Iscsi, start.checksum, end.checksum, length);
+        let checksum = combine_checksums(start.checksum, end.checksum, length as usize);
         Some(BatchChecksum { checksum, length })
     }
 }
@@ -92,11 +92,11 @@ impl Archive {
         let path = segment.range.to_path();
         let envelope = self.get_envelope(&path);
         let prefix = [envelope.id.as_bytes(), &segment.range.start.0.to_le_bytes()[..]].concat();
-        let prefix_checksum = checksum(Crc32Iscsi, &prefix);
+        let prefix_checksum = compute_checksum(&prefix);
         let checksum =
-            checksum_combine(Crc32Iscsi, prefix_checksum, batches.checksum, batches.length);
+            combine_checksums(prefix_checksum, batches.checksum, batches.length as usize);
         Ok(segment.object_bytes == HEADER_BYTES as u64 + 8 + batches.length
             && self.backend.get(&path, Some(0..HEADER_BYTES as u64)).await?
-                == envelope.build_header(&path, checksum as u32))
+                == envelope.build_header(&path, checksum))
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::Serialize;
 
 use crate::Options;
@@ -106,16 +106,6 @@ fn count_device_interrupts(table: &str) -> BTreeMap<usize, u64> {
         }
     }
     counts
-}
-
-/// Confines the calling thread, and the threads that it starts, to `cpus` if there are any.
-pub(crate) fn pin_thread(cpus: &[usize]) -> io::Result<()> {
-    if cpus.is_empty() {
-        return Ok(());
-    }
-    let mut mask = CpuSet::new();
-    cpus.iter().for_each(|cpu| mask.set(*cpu));
-    Ok(sched_setaffinity(None, &mask)?)
 }
 
 #[cfg(test)]

@@ -10,12 +10,12 @@ use std::path::Path;
 
 use memmap2::{Advice, MmapOptions};
 use rustix::fs::{FallocateFlags, fallocate};
+use surgepage_disk::pin_thread;
 use surgepage_format::PAGE_SIZE;
 use surgepage_local_cluster::{LocalCluster, NodeId};
 use surgepage_page_server::get_store_path;
 use tokio::task::JoinSet;
 
-use crate::cpus::pin_thread;
 use crate::error::{IoContext, Result};
 use crate::file_layout::estimate_file_bytes;
 use crate::temporary_cluster::get_free_bytes;

@@ -11,6 +11,7 @@ use surgepage_checker::history::{Header, History, Part, Settings};
 use surgepage_checker::{Verdict, check_history};
 use surgepage_client::Client;
 use surgepage_disk::Engine;
+use surgepage_disk::pin_thread;
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::config::ClusterConfig;
@@ -18,7 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use uuid::Uuid;
 
 use crate::capture::Capture;
-use crate::cpus::{list_allowed_cpus, pin_thread};
+use crate::cpus::list_allowed_cpus;
 use crate::error::{IoContext, Result};
 use crate::faults::{Fault, FaultInjector, load_schedule};
 use crate::load::{LoadPool, RunContext};

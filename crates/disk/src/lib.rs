@@ -6,6 +6,7 @@
 //! results with [`Disk::take_completion`]. With nothing else to do, it awaits
 //! [`Disk::wait_for_completion`] on a tokio `current_thread` runtime.
 
+mod affinity;
 mod backend;
 mod directory;
 mod file;
@@ -16,6 +17,7 @@ mod ring;
 mod usage;
 mod window;
 
+pub use affinity::pin_thread;
 pub use backend::Engine;
 pub use directory::{DataDirectory, DirectoryError, DiskSpace, Identity, sync_directory};
 pub use file::DiskFile;

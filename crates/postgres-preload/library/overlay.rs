@@ -81,7 +81,10 @@ pub fn append_pages<'a>(
     let end_index = first_index + pages.clone().count() as u64;
     let mut used_pages =
         (first_index..).zip(pages).filter(|(_, page)| !is_page_new(page)).peekable();
-    while PAUSE_FILE.as_ref().is_some_and(|path| path.exists()) && used_pages.peek().is_some() {
+    while cfg!(feature = "test-hooks")
+        && PAUSE_FILE.as_ref().is_some_and(|path| path.exists())
+        && used_pages.peek().is_some()
+    {
         std::thread::sleep(Duration::from_millis(10));
     }
     segment.file.extend_to(get_offset(end_index))?;

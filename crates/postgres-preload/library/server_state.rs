@@ -93,6 +93,7 @@ impl ServerState for RunningServer {
     fn is_rule_enabled(&self, rule: Rule) -> bool {
         static DISABLED_RULE: LazyLock<Option<String>> =
             LazyLock::new(|| std::env::var(DISABLED_RULE_VARIABLE).ok());
-        DISABLED_RULE.as_ref().is_none_or(|name| *name != format!("{rule:?}"))
+        !cfg!(feature = "test-hooks")
+            || DISABLED_RULE.as_ref().is_none_or(|name| *name != format!("{rule:?}"))
     }
 }

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::{Deserialize, Serialize};
 use surgepage_disk::get_thread_cpu_time;
 use surgepage_format::PAGE_SIZE;
@@ -77,17 +77,15 @@ fn measure_exchange(
 }
 
 /// Pins the calling thread to the allowed CPU with `index`, so that the two sides use two cores.
-fn pin_thread(index: usize) -> io::Result<()> {
+fn pin_to_allowed_cpu(index: usize) -> io::Result<()> {
     let allowed_cpus = sched_getaffinity(None)?;
     let mut cpus = (0..CpuSet::MAX_CPU).filter(|cpu| allowed_cpus.is_set(*cpu)).cycle();
-    let mut chosen_cpus = CpuSet::new();
-    chosen_cpus.set(cpus.nth(index).expect("a running thread has an allowed CPU"));
-    Ok(sched_setaffinity(None, &chosen_cpus)?)
+    surgepage_disk::pin_thread(cpus.nth(index).as_slice())
 }
 
 /// Answers the connections in turn until one closes. Returns the CPU time used.
 fn serve_requests(streams: Vec<TcpStream>, reply_bytes: usize) -> io::Result<Duration> {
-    pin_thread(0)?;
+    pin_to_allowed_cpu(0)?;
     let reply = vec![1; reply_bytes];
     let start = get_thread_cpu_time();
     for mut stream in streams.iter().cycle() {
@@ -105,7 +103,7 @@ fn send_requests(
     reply_bytes: usize,
     duration: Duration,
 ) -> io::Result<usize> {
-    pin_thread(1)?;
+    pin_to_allowed_cpu(1)?;
     let mut reply = vec![0; reply_bytes];
     streams.iter().try_for_each(|mut stream| stream.write_all(&[0; REQUEST_BYTES]))?;
     let (start, mut request_count) = (Instant::now(), 0);

@@ -5,6 +5,8 @@
 
 pub mod access;
 mod archive_config;
+pub mod backoff;
+pub mod byte_size;
 pub mod config;
 pub mod control;
 pub mod duration;

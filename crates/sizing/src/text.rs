@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use bytesize::ByteSize;
+use surgepage_protocol::byte_size::format_bytes;
 
 use crate::{NodeRequirements, Plan};
 
@@ -50,10 +50,6 @@ pub fn format_bounds(plans: &[Plan]) -> String {
         format!("{name:<18}{}", cells.concat())
     });
     lines.join("\n")
-}
-
-fn format_bytes(byte_count: u64) -> String {
-    ByteSize(byte_count).display().si().to_string()
 }
 
 fn format_column(title: &str, count: u32, node: &NodeRequirements) -> [String; ROW_NAMES.len()] {

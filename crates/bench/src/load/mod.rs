@@ -206,7 +206,7 @@ impl LoadPool {
                 let state = Rc::new(LoadThread {
                     run,
                     thread,
-                    has_own_cpu: cpu.is_some_and(|cpu| crate::cpus::pin_thread(&[cpu]).is_ok()),
+                    has_own_cpu: cpu.is_some_and(|cpu| surgepage_disk::pin_thread(&[cpu]).is_ok()),
                     counters,
                     appends: appends.into(),
                     reads: reads.into(),

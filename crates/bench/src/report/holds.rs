@@ -1,6 +1,8 @@
 //! The conditions under which a run holds its load.
 
-use super::text::{format_bytes, format_milliseconds};
+use surgepage_protocol::byte_size::format_bytes;
+
+use super::text::format_milliseconds;
 use super::{ArchiveReport, PhaseReport, Report};
 use crate::Action;
 use crate::archive_check::ARCHIVE_TIMEOUT;

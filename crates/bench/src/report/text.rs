@@ -2,17 +2,13 @@
 
 use std::fmt;
 
-use bytesize::ByteSize;
+use surgepage_protocol::byte_size::format_bytes;
 
 use super::holds::MAX_STEAL_FRACTION;
 use super::{ArchiveReport, DrainReport, PhaseReport, Report};
 
 /// Rows of cells. The first row is the heading.
 pub(super) type Table = Vec<Vec<String>>;
-
-pub(super) fn format_bytes(byte_count: u64) -> String {
-    ByteSize(byte_count).display().si().to_string()
-}
 
 pub(super) fn format_milliseconds(milliseconds: Option<f64>) -> String {
     format_number(milliseconds, " ms")

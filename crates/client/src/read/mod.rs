@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::backoff::Backoff;
 use surgepage_protocol::message::MAX_PAGES_PER_REQUEST;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -134,7 +135,7 @@ impl<'a> Read<'a> {
     /// Runs rounds until each of at most [`MAX_PAGES_PER_REQUEST`] slots has a body.
     async fn fill_slots(&self, slots: &mut [PageSlot]) -> Result<(), ClientError> {
         let mut round_start = self.start_time;
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         let mut retry_budget: Option<Arc<RetryBudget>> = None;
         let mut last_error = None;
         loop {
@@ -174,10 +175,9 @@ impl<'a> Read<'a> {
                     last_error = error.or(last_error);
                     let _ = timeout_at(
                         self.get_deadline(),
-                        self.wait_for_retry(retry_delay, retry_budget.as_deref()),
+                        self.wait_for_retry(backoff.take_delay(), retry_budget.as_deref()),
                     )
                     .await;
-                    retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
                 }
             }
             round_start = Instant::now();

@@ -4,7 +4,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use bytesize::ByteSize;
+use surgepage_protocol::byte_size::format_bytes;
 
 use super::{ClusterActivity, ServerActivity};
 
@@ -83,10 +83,6 @@ fn write_row(formatter: &mut fmt::Formatter<'_>, cells: [String; 11]) -> fmt::Re
         write!(formatter, "{cell:>width$}")?;
     }
     writeln!(formatter)
-}
-
-fn format_bytes(byte_count: u64) -> String {
-    ByteSize(byte_count).display().si().to_string()
 }
 
 fn format_millis(millis: Option<f64>) -> String {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use surgepage_client::Client;
+use surgepage_protocol::backoff::Backoff;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_worker::AssignedShards;
 use tokio::time::{sleep, timeout};
@@ -16,7 +17,7 @@ use crate::server::Server;
 
 /// How often a server that gets no records frames asks for the map.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const INITIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), POLL_INTERVAL);
 
 impl ClusterView {
     /// Takes the map `version` that a records frame names.
@@ -38,7 +39,7 @@ pub(crate) async fn follow_shard_map(
 ) {
     tokio::task::spawn_local(watch_own_address(server.clone()));
     let cluster = &server.cluster;
-    let mut retry_delay = MIN_RETRY_DELAY;
+    let mut backoff = INITIAL_BACKOFF;
     loop {
         let base = cluster.shard_map.borrow().clone();
         let version = base.version;
@@ -58,10 +59,9 @@ pub(crate) async fn follow_shard_map(
             }
         }
         if cluster.shard_map.borrow().version < announced_version.max(1) {
-            sleep(retry_delay).await;
-            retry_delay = (retry_delay * 2).min(POLL_INTERVAL);
+            sleep(backoff.take_delay()).await;
         } else {
-            retry_delay = MIN_RETRY_DELAY;
+            backoff = INITIAL_BACKOFF;
             let _ = timeout(POLL_INTERVAL, cluster.map_is_stale.notified()).await;
         }
     }

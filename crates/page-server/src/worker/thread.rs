@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use rustix::thread::{CpuSet, sched_setaffinity};
 use surgepage_protocol::WorkerId;
 use surgepage_store::{StoreConfig, StoreOwner};
 use surgepage_worker::{INDEX_STEP_BYTES, OpenedStore, Worker, WorkerSettings};
@@ -48,7 +47,7 @@ fn run_worker(
     transfers: mpsc::UnboundedSender<TransferRequest>,
 ) -> Result<(), ServerError> {
     if let Some(&cpu) = server.own_config.cpus.get(usize::from(mailbox.id.index)) {
-        pin_thread(cpu).map_err(|error| {
+        surgepage_disk::pin_thread(&[cpu]).map_err(|error| {
             ServerError::Config(format!("cannot pin {} to CPU {cpu}: {error}", mailbox.id))
         })?;
     }
@@ -61,15 +60,6 @@ fn run_worker(
             result = spawn_local(receive_messages(cell, mailbox)) => Ok(result.map_err(io::Error::from)?),
         }
     })
-}
-
-fn pin_thread(cpu: usize) -> io::Result<()> {
-    if cpu >= CpuSet::MAX_CPU {
-        return Err(io::ErrorKind::InvalidInput.into());
-    }
-    let mut cpus = CpuSet::new();
-    cpus.set(cpu);
-    Ok(sched_setaffinity(None, &cpus)?)
 }
 
 fn open_worker(server: &Arc<Server>, id: WorkerId) -> Result<Worker<MachineHost>, ServerError> {

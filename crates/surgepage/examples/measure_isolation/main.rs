@@ -2,7 +2,7 @@
 //! work. Each disturbance gets a new cluster whose reads have one worker, so that no second copy
 //! hides a stall. The exit status is 1 if any misses a limit.
 //!
-//! It needs 8 idle cores, 16 GB in `TMPDIR` and 20,000 file descriptors.
+//! It needs CPUs 0 to 7 to itself, 16 GB in `TMPDIR` and 20,000 file descriptors.
 //!
 //! ```sh
 //! cargo build --release --bin surgepage --example measure_isolation
@@ -21,12 +21,15 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use surgepage_disk::pin_thread;
+use surgepage_local_cluster::{ClusterLayout, LocalCluster, NodeId};
 use tokio::time::{sleep, timeout};
 
 use crate::disturbance::Disturbance;
-use crate::neighbour::{Neighbour, TIMEOUT};
+use crate::neighbour::{Neighbour, TIMEOUT, WORKER};
 use crate::reader::{Reader, find_p99};
+
+const NEIGHBOUR_CPU: usize = reader::CPU + 1;
 
 const MAX_P99: Duration = Duration::from_millis(4);
 
@@ -46,6 +49,17 @@ struct Arguments {
     /// The measured client's reads in each second
     #[arg(long, default_value_t = 5000.0)]
     read_rate: f64,
+    /// Also print the worst read of each second, and the final status of the page server
+    #[arg(long)]
+    verbose: bool,
+}
+
+fn list_node_cpus(node: NodeId) -> Vec<usize> {
+    match node {
+        NodeId::PageServer(id) if id == WORKER.server => vec![0, 1],
+        NodeId::PageServer(_) => vec![4],
+        NodeId::LogReplica(_) => vec![5, 6, 7],
+    }
 }
 
 /// Prints the row of `disturbance`. Returns whether it met every limit.
@@ -56,9 +70,13 @@ async fn measure_disturbance(disturbance: Disturbance, arguments: &Arguments) ->
         memory_limit: arguments.memory_limit.max(disturbance.get_min_memory_limit()),
         ..ClusterLayout::default()
     };
-    let cluster = LocalCluster::create(&arguments.binary, directory.path(), &layout, |config| {
-        disturbance.edit_config(config)
-    })?;
+    let mut cluster =
+        LocalCluster::create(&arguments.binary, directory.path(), &layout, |config| {
+            disturbance.edit_config(config)
+        })?;
+    for node in cluster.list_nodes() {
+        cluster.set_cpus(node, list_node_cpus(node));
+    }
     cluster.start_all()?;
     cluster.wait_until_ready(TIMEOUT).await?;
     let neighbour = Neighbour::connect(&cluster).await?;
@@ -72,7 +90,8 @@ async fn measure_disturbance(disturbance: Disturbance, arguments: &Arguments) ->
     let (mut reads, seconds) = (reader.finish()?, start_time.elapsed().as_secs());
     cluster.check_processes()?;
 
-    let peak_bytes = neighbour.get_server_status().await?.process.peak_memory_bytes;
+    let status = neighbour.get_server_status().await?;
+    let peak_bytes = status.process.peak_memory_bytes;
     let mut latencies = reads.latencies_by_second.concat();
     let p99 = find_p99(&mut latencies);
     let worst_second = reads.latencies_by_second.iter_mut().map(|second| find_p99(second)).max();
@@ -87,6 +106,11 @@ async fn measure_disturbance(disturbance: Disturbance, arguments: &Arguments) ->
         layout.memory_limit.0 >> 20,
         if holds { "yes" } else { "no" },
     );
+    if arguments.verbose {
+        let worst_reads =
+            Vec::from_iter(reads.latencies_by_second.iter().filter_map(|second| second.last()));
+        eprintln!("{worst_reads:.0?}\n{}", serde_json::to_string(&status)?);
+    }
     result.context("the disturbance timed out")??;
     Ok(holds)
 }
@@ -97,6 +121,7 @@ async fn main() -> Result<ExitCode> {
     if arguments.disturbances.is_empty() {
         arguments.disturbances = Disturbance::value_variants().to_vec();
     }
+    pin_thread(&[NEIGHBOUR_CPU])?;
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     println!(

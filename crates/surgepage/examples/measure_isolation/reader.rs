@@ -9,11 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use surgepage_client::native::{Operation, encode_record};
 use surgepage_client::{Client, ClusterConfig, PageId, Position, Writer};
+use surgepage_disk::pin_thread;
 use tokio::sync::oneshot;
 use tokio::task::{JoinSet, LocalSet};
 
 use crate::neighbour::{TIMEOUT, create_image};
 
+pub const CPU: usize = 2;
 pub const FILE: u128 = 1;
 pub const PAGE_COUNT: u32 = 8192;
 
@@ -43,6 +45,7 @@ impl Reader {
         let (start_sender, start_receiver) = oneshot::channel();
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread = std::thread::Builder::new().spawn(move || {
+            pin_thread(&[CPU])?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             LocalSet::new().block_on(&runtime, async {
                 let session = Rc::new(Session::open(&config).await?);

@@ -1,8 +1,8 @@
 //! `surgepage status`.
 
 use anyhow::bail;
-use bytesize::ByteSize;
 use surgepage_client::{ClusterStatus, NodeStatus};
+use surgepage_protocol::byte_size::format_bytes;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::page_server::ServerStatus;
@@ -73,7 +73,7 @@ fn format_replica(replica: &NodeStatus<ReplicaId, ReplicaStatus>) -> Vec<String>
             Some(_) => "follower",
             None => "electing",
         };
-        let log_size = format_size(status.saved.bytes_since(status.trimmed));
+        let log_size = format_bytes(status.saved.bytes_since(status.trimmed));
         let state = format!("{state}{}", if status.is_disk_full { ", disk full" } else { "" });
         [status.term.to_string(), status.saved.to_string(), log_size, state]
     })
@@ -90,12 +90,12 @@ fn format_server(server: &NodeStatus<ServerId, ServerStatus>) -> Vec<String> {
             0 => "serving".to_owned(),
         };
         let apply_lag = workers().map(|worker| worker.received.bytes_since(worker.applied)).max();
-        let memory = [status.process.memory_bytes, status.memory_limit_bytes].map(format_size);
+        let memory = [status.process.memory_bytes, status.memory_limit_bytes].map(format_bytes);
         [
             workers().map(|worker| worker.ready_shard_count).sum::<u32>().to_string(),
             workers().map(|worker| worker.stored_page_count).sum::<u64>().to_string(),
             workers().map(|worker| worker.received).min().unwrap_or_default().to_string(),
-            format_size(apply_lag.unwrap_or(0)),
+            format_bytes(apply_lag.unwrap_or(0)),
             memory.join(" of "),
             state,
         ]
@@ -116,8 +116,4 @@ fn format_row<Id, Status, const COLUMN_COUNT: usize>(
         row.push(format!("unreachable: {}", node.error.as_deref().unwrap_or_default()));
     }
     row
-}
-
-fn format_size(byte_count: u64) -> String {
-    ByteSize(byte_count).display().si().to_string()
 }
