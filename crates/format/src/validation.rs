@@ -16,6 +16,7 @@ pub fn split_and_validate_batch(
         start,
         end: start + batch.len() as u64,
         position: start + 1,
+        last_page_id: None,
         page_ids: Vec::new(),
         truncations: Vec::new(),
         error: None,
@@ -31,6 +32,8 @@ struct Validator<'a, Sink> {
     end: Position,
     /// The position of `page_ids` and `truncations`.
     position: Position,
+    /// The newest page at `position`. Most positions have one page, and never use `page_ids`.
+    last_page_id: Option<PageId>,
     page_ids: Vec<PageId>,
     truncations: Vec<Truncation>,
     error: Option<RecordError>,
@@ -41,6 +44,19 @@ impl<Sink> Validator<'_, Sink> {
     fn record_error(&mut self, reason: String) {
         let offset = self.position.bytes_since(self.start) as usize - 1;
         self.error.get_or_insert(RecordError { offset, reason });
+    }
+
+    #[inline(never)]
+    fn check_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
+        self.advance_position(position);
+        self.page_ids.extend(self.last_page_id.take());
+        let byte_count: usize = payload_parts.iter().map(|part| part.len()).sum();
+        if byte_count > MAX_PAGE_RECORD_BYTES {
+            self.record_error(format!(
+                "the payload for page {page_id} has {byte_count} bytes; the limit is \
+                 {MAX_PAGE_RECORD_BYTES}"
+            ));
+        }
     }
 
     #[inline]
@@ -59,6 +75,7 @@ impl<Sink> Validator<'_, Sink> {
 
     #[inline]
     fn finish_position(&mut self) {
+        self.page_ids.extend(self.last_page_id.take());
         if self.page_ids.len() + self.truncations.len() > 1
             && let Some(page_id) = self.find_repeated_page()
         {
@@ -86,15 +103,17 @@ impl<Sink> Validator<'_, Sink> {
 
 impl<Sink: RecordSink> RecordSink for Validator<'_, Sink> {
     fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
-        self.advance_position(position);
-        self.page_ids.push(page_id);
-        let byte_count: usize = payload_parts.iter().map(|part| part.len()).sum();
-        if byte_count > MAX_PAGE_RECORD_BYTES {
-            self.record_error(format!(
-                "the payload for page {page_id} has {byte_count} bytes; the limit is \
-                 {MAX_PAGE_RECORD_BYTES}"
-            ));
+        let is_trivially_valid = self.position < position
+            && position <= self.end
+            && self.page_ids.is_empty()
+            && self.truncations.is_empty()
+            && matches!(payload_parts, [payload] if payload.len() <= MAX_PAGE_RECORD_BYTES);
+        if is_trivially_valid {
+            self.position = position;
+        } else {
+            self.check_record(page_id, position, payload_parts);
         }
+        self.last_page_id = Some(page_id);
         self.sink.push_record(page_id, position, payload_parts);
     }
 

@@ -2,14 +2,17 @@
 //!
 //! Each subscriber has its own position, so its frames are gap-free whoever joins or leaves.
 
+mod sink;
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
-use surgepage_format::{PageId, Position, RecordError, RecordFormat, RecordSink, Truncation};
-use surgepage_protocol::records::{
-    RecordsFrame, RecordsHeader, encode_record_entry, encode_truncation_entry,
-};
+use surgepage_format::{PageId, Position, RecordError, RecordFormat};
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
+use self::sink::{BatchSink, UNCONDITIONAL_ROUTE_COUNT};
 use crate::entry::Entry;
 
 /// A frame ends at the first change of position after this many bytes.
@@ -114,15 +117,18 @@ struct Router<Target> {
     subscribers: Vec<Subscriber<Target>>,
     /// For each shard, where its subscribers start in `routes`. Empty when it needs a rebuild.
     route_starts: Vec<u32>,
-    /// Subscriber indexes by shard, and then those of the subscribers to whole batches.
+    /// Subscriber indexes by shard, then those of the subscribers to whole batches, then padding.
     routes: Vec<u32>,
+    /// The buffer of [`BatchSink::flush_records`], for record and subscriber indexes.
+    deliveries: Vec<(u32, u32)>,
 }
 
 impl<Target: FrameTarget> Fanout<Target> {
     /// Creates a fan-out without subscribers, whose next batch includes `position` or starts there.
     pub fn new(format: Arc<dyn RecordFormat>, shard_count: u32, position: Position) -> Self {
-        let (progress, subscribers, route_starts, routes) = Default::default();
-        let router = Router { shard_count, progress, subscribers, route_starts, routes };
+        let (progress, subscribers, route_starts, routes, deliveries) = Default::default();
+        let router =
+            Router { shard_count, progress, subscribers, route_starts, routes, deliveries };
         Self { format, position, router }
     }
 
@@ -193,8 +199,9 @@ impl<Target: FrameTarget> Fanout<Target> {
         if router.route_starts.is_empty() {
             router.build_routes();
         }
+        let route_count = router.routes.len() - UNCONDITIONAL_ROUTE_COUNT;
         let whole_batch_routes =
-            &router.routes[router.route_starts[router.shard_count as usize] as usize..];
+            &router.routes[router.route_starts[router.shard_count as usize] as usize..route_count];
         for &index in whole_batch_routes {
             if let Some(entries) =
                 router.subscribers[index as usize].prepare_entry(end, &router.progress)
@@ -203,7 +210,9 @@ impl<Target: FrameTarget> Fanout<Target> {
             }
         }
         if whole_batch_routes.len() < router.subscribers.len() {
-            self.format.split_batch(start, records, router)?;
+            let mut sink = BatchSink::new(router, records);
+            self.format.split_batch(start, records, &mut sink)?;
+            sink.flush_records();
         }
         Ok(())
     }
@@ -241,31 +250,10 @@ impl<Target> Router<Target> {
         starts.resize(self.shard_count as usize + 1, 0);
         pairs.iter().for_each(|(shard, _)| starts[*shard as usize] += 1);
         (1..starts.len()).for_each(|shard| starts[shard] += starts[shard - 1]);
-        self.routes.resize(pairs.len(), 0);
+        self.routes.resize(pairs.len() + UNCONDITIONAL_ROUTE_COUNT, 0);
         for (shard, index) in pairs {
             starts[shard as usize] -= 1;
             self.routes[starts[shard as usize] as usize] = index;
-        }
-    }
-}
-
-impl<Target: FrameTarget> RecordSink for Router<Target> {
-    fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
-        let shard = ShardId::for_page(page_id, self.shard_count).0 as usize;
-        let routes = self.route_starts[shard] as usize..self.route_starts[shard + 1] as usize;
-        for &index in &self.routes[routes] {
-            let subscriber = &mut self.subscribers[index as usize];
-            if let Some(entries) = subscriber.prepare_entry(position, &self.progress) {
-                encode_record_entry(entries, page_id, position, payload_parts);
-            }
-        }
-    }
-
-    fn push_truncation(&mut self, position: Position, truncation: Truncation) {
-        for subscriber in self.subscribers.iter_mut().filter(|entry| entry.shards.is_some()) {
-            if let Some(entries) = subscriber.prepare_entry(position, &self.progress) {
-                encode_truncation_entry(entries, position, truncation);
-            }
         }
     }
 }
