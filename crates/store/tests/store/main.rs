@@ -7,3 +7,4 @@ mod migration;
 mod model;
 mod random_history;
 mod scenarios;
+mod steps;
