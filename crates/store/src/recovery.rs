@@ -203,7 +203,13 @@ fn apply_journal(
             match entry {
                 Entry::Update(Update::MarkSweep(point)) => marks.push_back((point, chunk)),
                 Entry::Update(Update::StageHistory(ordinal, part)) => {
-                    histories.apply_part(catalog, ordinal, part)
+                    // An incomplete snapshot precedes the first mark, so the cycle has another.
+                    if !histories.apply_part(catalog, ordinal, part)
+                        && let Some(is_known) =
+                            known_stripes.get_mut((ordinal / STRIPE_PAGES) as usize)
+                    {
+                        *is_known = false;
+                    }
                 }
                 Entry::Update(Update::ResetStripe { stripe_index, .. })
                 | Entry::Stripe(stripe_index, _) => {
@@ -214,9 +220,6 @@ fn apply_journal(
             }
         }
     })?;
-    if let Some(ordinal) = histories.incomplete_page {
-        return Err(OpenError::Corrupt(format!("the journal lacks history of page {ordinal}")));
-    }
     match known_stripes.iter().position(|is_known| !is_known) {
         Some(index) => {
             Err(OpenError::Corrupt(format!("the journal has no snapshot of stripe {index}")))

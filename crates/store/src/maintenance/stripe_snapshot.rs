@@ -87,15 +87,19 @@ pub(crate) fn write_stripe_snapshot(catalog: &Catalog, storage: &mut Storage, st
 #[derive(Default)]
 pub(crate) struct StagedHistories {
     changes: BTreeMap<Ordinal, Vec<PageChange>>,
-    /// A page whose history has a part without a start.
-    pub incomplete_page: Option<Ordinal>,
 }
 
 impl StagedHistories {
-    pub fn apply_part(&mut self, catalog: &mut Catalog, ordinal: Ordinal, part: HistoryPart) {
+    /// Returns `false` at the end of a history whose start precedes the first chunk that was read.
+    pub fn apply_part(
+        &mut self,
+        catalog: &mut Catalog,
+        ordinal: Ordinal,
+        part: HistoryPart,
+    ) -> bool {
         match (part, self.changes.get_mut(&ordinal)) {
             (HistoryPart::Start, _) => _ = self.changes.insert(ordinal, Vec::new()),
-            (_, None) => self.incomplete_page = Some(ordinal),
+            (_, None) => return !matches!(part, HistoryPart::End),
             (HistoryPart::Version(version), Some(changes)) => {
                 changes.push(PageChange::RestoreVersion(version))
             }
@@ -106,5 +110,6 @@ impl StagedHistories {
                 }
             }
         }
+        true
     }
 }
