@@ -6,10 +6,13 @@ use std::sync::Arc;
 use surgepage_protocol::{ServiceError, WorkerId};
 use surgepage_transport::BacklogLimit;
 use surgepage_worker::{SnapshotPages, Worker};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::host::MachineHost;
 use crate::server::Server;
+
+/// It exceeds the one connection that a turn accepts.
+const CLOSES_PER_TURN: usize = 4;
 
 /// No borrow lasts across an `await`.
 pub(super) struct WorkerCell {
@@ -18,6 +21,8 @@ pub(super) struct WorkerCell {
     /// Only the scheduler borrows it directly.
     pub worker: RefCell<Worker<MachineHost>>,
     pub backlog_limit: Arc<BacklogLimit>,
+    /// Spreads the closing of many sockets over turns.
+    pub closing_permits: Semaphore,
     /// Wakes the scheduler.
     pub has_input: Notify,
     /// Notified after each turn.
@@ -35,6 +40,7 @@ impl WorkerCell {
             server,
             worker: RefCell::new(worker),
             backlog_limit,
+            closing_permits: Semaphore::new(CLOSES_PER_TURN),
             has_input,
             turn_finished,
             snapshot_reply,

@@ -93,6 +93,8 @@ pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: Box<Incomin
             .sender
             .send(|output| encode_error(output, 0, WHOLE_REQUEST, &error.into()));
     }
+    let _permit = reader.cell.closing_permits.acquire().await;
+    tokio::task::yield_now().await;
 }
 
 async fn open_connection(

@@ -4,6 +4,7 @@
 
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::collections::VecDeque;
 use std::task::Waker;
@@ -13,6 +14,7 @@ use slotmap::SlotMap;
 use surgepage_format::{PAGE_SIZE, PageId};
 use surgepage_protocol::control::page_server::WorkerLoad;
 
+use self::turns::{ClientClass, TurnQueue};
 use super::request::Request;
 use crate::host::ReplySink;
 
@@ -26,8 +28,11 @@ const MAX_WINDOW_PAGES: usize = 120;
 /// A client may queue this many windows of pages before its socket is no longer read.
 const QUEUED_WINDOWS: usize = 16;
 
-/// How many first turns may precede a turn of a client with a backlog.
-const MAX_CONSECUTIVE_FIRST_TURNS: usize = 64;
+/// A client is established after this many pages, which are more than its socket holds unread.
+const ESTABLISHING_PAGES: usize = 256;
+
+/// The backlogs of all new clients together keep this many reads at the disk.
+const MAX_NEW_STARTED_PAGES: usize = MAX_WINDOW_PAGES;
 
 /// The capacity that an empty queue keeps.
 const RETAINED_REQUESTS: usize = 4;
@@ -49,21 +54,37 @@ pub(crate) struct ClientState {
     pub load_watch: Option<(u64, WorkerLoad)>,
     /// Whether it waits for a turn or has the turn.
     is_scheduled: bool,
-    is_active: bool,
+    class: ClientClass,
+    served_page_count: usize,
+    /// Its part of the totals of its class.
+    counted_load: Load,
     /// Whether its socket was full at its last turn, and has not drained since.
     is_blocked: bool,
     turn_waker: Option<Waker>,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Load {
+    active_count: usize,
+    started_page_count: usize,
+}
+
+impl Load {
+    fn replace_part(&mut self, old: Self, new: Self) {
+        self.active_count = self.active_count - old.active_count + new.active_count;
+        self.started_page_count =
+            self.started_page_count - old.started_page_count + new.started_page_count;
+    }
+}
+
 pub(crate) struct ClientTable {
     clients: SlotMap<ClientId, ClientState>,
-    /// The clients that were inactive. They go first, so a lone read waits for no backlog.
-    first_turns: VecDeque<ClientId>,
-    turns: VecDeque<ClientId>,
-    consecutive_first_turns: usize,
-    active_count: usize,
+    turns: TurnQueue,
+    /// Indexed by class.
+    loads: [Load; 2],
     reply_bytes: usize,
-    window_pages: usize,
+    /// The queue length of the client that has the turn, at its start.
+    initial_queued_count: usize,
     /// The latest replies, which are all for `buffered_client`. One buffer for every client stays
     /// in the CPU cache.
     buffered_replies: BytesMut,
@@ -75,12 +96,10 @@ impl ClientTable {
         let (clients, turns, buffered_replies, buffered_client) = Default::default();
         Self {
             clients,
-            first_turns: VecDeque::new(),
             turns,
-            consecutive_first_turns: 0,
-            active_count: 0,
+            loads: Default::default(),
             reply_bytes,
-            window_pages: MAX_WINDOW_PAGES,
+            initial_queued_count: 0,
             buffered_replies,
             buffered_client,
         }
@@ -95,22 +114,31 @@ impl ClientTable {
             started_page_count: 0,
             load_watch: None,
             is_scheduled: false,
-            is_active: false,
+            class: ClientClass::New,
+            served_page_count: 0,
+            counted_load: Load::default(),
             is_blocked: false,
             turn_waker: None,
         })
     }
 
     pub fn remove_client(&mut self, client: ClientId) {
-        if self.clients.remove(client).is_some_and(|state| state.is_active) {
-            self.set_active_count(self.active_count - 1);
+        if let Some(state) = self.clients.remove(client) {
+            self.loads[state.class as usize].replace_part(state.counted_load, Load::default());
         }
     }
 
-    fn set_active_count(&mut self, active_count: usize) {
-        self.active_count = active_count;
-        let fair_page_count = self.reply_bytes / PAGE_SIZE / active_count.max(1);
-        self.window_pages = fair_page_count.clamp(MIN_WINDOW_PAGES, MAX_WINDOW_PAGES);
+    /// Returns how many pages a client may have started or unsent.
+    fn get_window_pages(&self, class: ClientClass) -> usize {
+        // New clients do not reduce the share of established ones.
+        let active_count: usize =
+            self.loads[..=class as usize].iter().map(|load| load.active_count).sum();
+        (self.reply_bytes / PAGE_SIZE / active_count.max(1))
+            .clamp(MIN_WINDOW_PAGES, MAX_WINDOW_PAGES)
+    }
+
+    fn get_max_queued_pages(&self, client: ClientId) -> usize {
+        self.get_window_pages(self.clients[client].class) * QUEUED_WINDOWS
     }
 
     pub fn get_client(&self, client: ClientId) -> Option<&ClientState> {
@@ -141,23 +169,23 @@ impl ClientTable {
 
     /// The limit leaves room for the frame headers of a full window.
     pub fn get_max_reply_bytes(&self) -> usize {
-        (self.window_pages + 1) * PAGE_SIZE
+        (self.get_window_pages(ClientClass::New) + 1) * PAGE_SIZE
     }
 
     /// Returns whether the client's requests and replies are within their limits.
     pub fn can_accept_request(&self, client: ClientId) -> bool {
         let state = &self.clients[client];
-        state.queued_page_count < self.window_pages * QUEUED_WINDOWS
+        state.queued_page_count < self.get_max_queued_pages(client)
             && state.sink.get_queued_bytes() <= self.get_max_reply_bytes()
     }
 
     /// Returns whether one more request would fill the queue even if each had only one page.
     pub fn is_full_of_requests(&self, client: ClientId) -> bool {
-        self.clients[client].requests.len() + 1 >= self.window_pages * QUEUED_WINDOWS
+        self.clients[client].requests.len() + 1 >= self.get_max_queued_pages(client)
     }
 
     pub fn has_short_queue(&self, client: ClientId) -> bool {
-        self.clients[client].queued_page_count <= self.window_pages * QUEUED_WINDOWS / 2
+        self.clients[client].queued_page_count <= self.get_max_queued_pages(client) / 2
     }
 
     /// Returns whether every accepted request has been answered and sent.
@@ -171,6 +199,10 @@ impl ClientTable {
     pub fn push_request(&mut self, client: ClientId, request: Request) {
         let state = &mut self.clients[client];
         state.queued_page_count += request.get_page_count();
+        if state.requests.is_empty() && !state.is_scheduled && !state.is_blocked {
+            state.is_scheduled = true;
+            self.turns.push_first_turn(state.class, client);
+        }
         state.requests.push_back(request);
         self.schedule_client(client);
     }
@@ -202,7 +234,7 @@ impl ClientTable {
             state.requests.shrink_to(RETAINED_REQUESTS);
         } else if !state.is_scheduled && !state.is_blocked {
             state.is_scheduled = true;
-            if state.is_active { &mut self.turns } else { &mut self.first_turns }.push_back(client);
+            self.turns.push_backlog_turn(state.class, client);
         }
         self.update_activity(client);
     }
@@ -210,19 +242,16 @@ impl ClientTable {
     fn update_activity(&mut self, client: ClientId) {
         let state = &mut self.clients[client];
         let is_active = !state.is_blocked && state.queued_page_count + state.started_page_count > 0;
-        if std::mem::replace(&mut state.is_active, is_active) != is_active {
-            self.set_active_count(if is_active {
-                self.active_count + 1
-            } else {
-                self.active_count - 1
-            });
-        }
+        let load =
+            Load { active_count: is_active.into(), started_page_count: state.started_page_count };
+        self.loads[state.class as usize]
+            .replace_part(std::mem::replace(&mut state.counted_load, load), load);
     }
 
     /// Returns the pages of the waiting clients' next turns, roughly in order.
     pub fn list_next_pages(&self) -> impl Iterator<Item = PageId> {
-        let clients = self.first_turns.iter().chain(&self.turns);
-        clients.filter_map(|client| self.clients.get(*client)).flat_map(|state| {
+        let clients = self.turns.list_clients();
+        clients.filter_map(|client| self.clients.get(client)).flat_map(|state| {
             let page_ids = state.requests.iter().flat_map(Request::get_unstarted_pages);
             page_ids.copied().take(PAGES_PER_TURN)
         })
@@ -231,19 +260,13 @@ impl ClientTable {
     /// The smallest windows of thousands of clients exceed the reply memory. So turns wait once
     /// started reads take twice that memory, and first turns once they take three times as much.
     fn pop_next_client(&mut self, total_started_count: usize) -> Option<ClientId> {
-        match total_started_count * PAGE_SIZE / self.reply_bytes {
-            0..2 => {}
-            2 => return self.first_turns.pop_front(),
-            _ => return None,
+        let started_bytes = total_started_count * PAGE_SIZE;
+        if started_bytes >= 3 * self.reply_bytes {
+            return None;
         }
-        if self.consecutive_first_turns < MAX_CONSECUTIVE_FIRST_TURNS
-            && let Some(client) = self.first_turns.pop_front()
-        {
-            self.consecutive_first_turns += 1;
-            return Some(client);
-        }
-        self.consecutive_first_turns = 0;
-        self.turns.pop_front().or_else(|| self.first_turns.pop_front())
+        let has_room = started_bytes < 2 * self.reply_bytes;
+        let new_count = self.loads[ClientClass::New as usize].started_page_count;
+        self.turns.pop_client([has_room, has_room && new_count < MAX_NEW_STARTED_PAGES])
     }
 
     /// Returns the next client, and how many pages it may start.
@@ -253,9 +276,12 @@ impl ClientTable {
             if let Some(state) = self.clients.get_mut(client) {
                 let send_window = state.sink.get_send_window();
                 state.is_blocked = send_window == 0;
-                let window_pages = self.window_pages.min(send_window.div_ceil(PAGE_SIZE));
+                self.initial_queued_count = state.queued_page_count;
+                let class = state.class;
                 let used_count =
                     state.started_page_count + state.sink.get_queued_bytes() / PAGE_SIZE;
+                let window_pages =
+                    self.get_window_pages(class).min(send_window.div_ceil(PAGE_SIZE));
                 return Some((client, window_pages.saturating_sub(used_count)));
             }
         }
@@ -265,6 +291,14 @@ impl ClientTable {
     pub fn finish_turn(&mut self, client: ClientId, had_room: bool) {
         let state = &mut self.clients[client];
         state.is_scheduled = false;
+        let page_count = self.initial_queued_count - state.queued_page_count;
+        self.turns.record_turn(state.class, page_count);
+        state.served_page_count += page_count;
+        if state.class == ClientClass::New && state.served_page_count >= ESTABLISHING_PAGES {
+            let load = std::mem::take(&mut state.counted_load);
+            self.loads[state.class as usize].replace_part(load, Load::default());
+            state.class = ClientClass::Established;
+        }
         if had_room {
             if let Some(waker) = state.turn_waker.take() {
                 waker.wake();

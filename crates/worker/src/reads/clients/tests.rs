@@ -10,6 +10,7 @@ use surgepage_format::Position;
 use surgepage_protocol::message::GetPages;
 use surgepage_store::ReadKind;
 
+use super::turns::{ESTABLISHED_WEIGHT, MAX_CONSECUTIVE_FIRST_TURNS};
 use super::*;
 
 const REPLY_BYTES: usize = 2 << 20;
@@ -101,6 +102,22 @@ fn started_reads_are_bounded_for_any_client_count() {
     }
     assert_eq!(started_count * PAGE_SIZE, 3 * REPLY_BYTES);
     assert!(table.start_turn(started_count - 1).is_some());
+}
+
+#[test]
+fn new_clients_take_a_fixed_share_from_an_established_one() {
+    let table = &mut ClientTable::new(REPLY_BYTES);
+    let client = add_client(table, &Rc::default(), 1000);
+    for _ in 0..ESTABLISHING_PAGES {
+        run_turn(table).unwrap();
+    }
+    for _ in 0..8000 {
+        add_client(table, &Rc::default(), 2);
+    }
+    let turns = (0..100 * (ESTABLISHED_WEIGHT + 1)).map(|_| run_turn(table).unwrap());
+    let own_turns = turns.filter(|turn| *turn == (client, MAX_WINDOW_PAGES));
+    assert_eq!(own_turns.count(), 100 * ESTABLISHED_WEIGHT);
+    assert!(table.can_accept_request(client));
 }
 
 #[test]
