@@ -7,7 +7,9 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-const MAX_POLL_TIME: Duration = Duration::from_micros(150);
+/// A sleeping worker's idle periods include its wake-ups. With half of this limit, it would keep
+/// sleeping at the rated load (journal/worker-loop.md).
+const MAX_POLL_TIME: Duration = Duration::from_micros(300);
 
 /// The idle periods over which the mean is taken.
 const SMOOTHING_COUNT: u32 = 16;
