@@ -14,9 +14,11 @@ use tokio::time::Sleep;
 use crate::backend::{Backend, FinishedPart, Job};
 use crate::file::count_finished_bytes;
 use crate::ring::MAX_IN_FLIGHT;
-use crate::window::BackgroundWindow;
+use crate::window::{BackgroundWindow, FOREGROUND_PER_BACKGROUND};
 use crate::{Completion, Engine, Operation, Priority, Request};
 
+const MAX_FOREGROUND_IN_FLIGHT: usize =
+    MAX_IN_FLIGHT * FOREGROUND_PER_BACKGROUND / (FOREGROUND_PER_BACKGROUND + 1);
 const MAX_FOREGROUND_PART_BYTES: usize = 64 << 20;
 const MAX_BACKGROUND_PART_BYTES: usize = 256 << 10;
 
@@ -105,7 +107,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
             return;
         }
         let now = Instant::now();
-        while self.in_flight_count < MAX_IN_FLIGHT
+        while self.can_start_foreground_part()
             && let Some(job) = self.foreground_jobs.pop_front()
         {
             self.start_part(job, now);
@@ -120,7 +122,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
 
     /// Returns whether [`Self::submit_requests`] would start anything.
     pub fn can_submit(&self) -> bool {
-        (!self.foreground_jobs.is_empty() && self.in_flight_count < MAX_IN_FLIGHT)
+        (!self.foreground_jobs.is_empty() && self.can_start_foreground_part())
             || (!self.background_jobs.is_empty() && self.can_start_background_part())
     }
 
@@ -178,8 +180,17 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
         if job.is_paced { &mut self.background_jobs } else { &mut self.foreground_jobs }
     }
 
+    fn get_foreground_count(&self) -> usize {
+        self.in_flight_count - self.window.transfer_count
+    }
+
+    fn can_start_foreground_part(&self) -> bool {
+        self.in_flight_count < MAX_IN_FLIGHT
+            && self.get_foreground_count() < MAX_FOREGROUND_IN_FLIGHT
+    }
+
     fn can_start_background_part(&self) -> bool {
-        self.in_flight_count < MAX_IN_FLIGHT && self.window.has_room()
+        self.in_flight_count < MAX_IN_FLIGHT && self.window.has_room(self.get_foreground_count())
     }
 
     fn start_part(&mut self, mut job: Job<Buffer>, now: Instant) {

@@ -13,6 +13,11 @@ const OPERATION_COST_BYTES: usize = 32 << 10;
 const MIN_WINDOW_BYTES: f64 = (128 << 10) as f64;
 const MAX_WINDOW_BYTES: f64 = (16 << 20) as f64;
 
+/// Beyond a burst of foreground requests, one background transfer may start for this many more. So
+/// reads that fill the device leave a share for the replay that makes them cheaper.
+pub(crate) const FOREGROUND_PER_BACKGROUND: usize = 3;
+const FOREGROUND_BURST_COUNT: usize = 32;
+
 /// The share of the window's error that one round trip corrects.
 const GAIN: f64 = 0.5;
 
@@ -23,6 +28,7 @@ pub(crate) struct BackgroundWindow {
     pub target_queue_delay: Duration,
     window_bytes: f64,
     used_bytes: usize,
+    pub transfer_count: usize,
     /// The smallest latencies of the current and the previous period.
     min_latencies: [Duration; 2],
     period_start: Instant,
@@ -34,16 +40,21 @@ impl BackgroundWindow {
             target_queue_delay: DEFAULT_QUEUE_DELAY,
             window_bytes: 2.0 * MIN_WINDOW_BYTES,
             used_bytes: 0,
+            transfer_count: 0,
             min_latencies: [Duration::MAX; 2],
             period_start: now,
         }
     }
 
-    pub fn has_room(&self) -> bool {
+    /// `foreground_count` is the number of other requests at the device.
+    pub fn has_room(&self, foreground_count: usize) -> bool {
         (self.used_bytes as f64) < self.window_bytes
+            || FOREGROUND_BURST_COUNT + FOREGROUND_PER_BACKGROUND * self.transfer_count
+                < foreground_count
     }
 
     pub fn start_transfer(&mut self, byte_count: usize) {
+        self.transfer_count += 1;
         self.used_bytes += OPERATION_COST_BYTES + byte_count;
     }
 
@@ -56,6 +67,7 @@ impl BackgroundWindow {
         now: Instant,
     ) {
         let cost_bytes = OPERATION_COST_BYTES + byte_count;
+        self.transfer_count -= 1;
         self.used_bytes -= cost_bytes;
         if now - self.period_start > BASE_LATENCY_PERIOD {
             self.min_latencies = [Duration::MAX, self.min_latencies[0]];
@@ -88,7 +100,7 @@ mod tests {
         let mut in_flight = VecDeque::new();
         let (mut transfer_count, mut total_queue_delay) = (0, Duration::ZERO);
         while now - start < Duration::from_secs(10) {
-            while window.has_room() {
+            while window.has_room(0) {
                 window.start_transfer(8192);
                 total_queue_delay += busy_until - now;
                 transfer_count += 1;

@@ -176,3 +176,15 @@ fn gradually_removed_file_is_unlinked_at_once_and_then_freed() {
         std::thread::sleep(Duration::from_millis(5));
     }
 }
+
+#[tokio::test]
+async fn background_requests_keep_a_share_of_a_device_that_foreground_requests_fill() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = DiskFile::open(&directory.path().join("file")).unwrap();
+    let mut disk = Disk::new(Engine::ThreadPool, || None).unwrap();
+    let reads = (0..6000).map(|index| create_request(&file, Operation::Read, 0, 4096, index as u8));
+    let completions = run_requests(&mut disk, reads).await;
+    let priorities = completions[..2500].iter().map(|completion| completion.request.priority);
+    let background_count = priorities.filter(|priority| *priority == Priority::Background).count();
+    assert!((100..1250).contains(&background_count), "{background_count}");
+}

@@ -154,6 +154,7 @@ impl ReplayDriver {
         state.store.set_spare_slot_fraction(controller.compute_spare_slot_fraction(&sample));
         let is_replay_stopped = state.disk_space.budget.is_replay_stopped;
         state.store.set_chain_limit(plan.chain_limit.filter(|_| !is_replay_stopped));
+        state.store.allow_spilling(plan.allows_spilling || is_replay_stopped);
         host.set_target_queue_delay(plan.disk_queue_delay);
         reads.set_load(self.controller.compute_load(&sample));
         self.hot_page_tracker.add_replays(now, state.store.take_urgent_replays());
@@ -198,6 +199,9 @@ impl ReplayDriver {
             image_count: state.store.get_counters().images_written,
             disk_busy_time: io.host.get_disk_counters().background_busy_time,
             read_count: counters.pages_served,
+            read_time: Duration::from_micros(counters.statistics.latency.sum_micros),
+            cache_miss_count: state.store.get_counters().cache_miss_reads,
+            run_read_count: state.store.get_counters().client_runs_read,
             read_waits: counters.statistics.waits,
             memory_usage: state.store.compute_memory_usage(),
             record_memory_usage: usage.record_memory_bytes as f64

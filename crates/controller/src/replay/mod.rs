@@ -73,6 +73,8 @@ pub struct ReplayPlan {
     pub cpu_share: f64,
     /// The queueing that background requests may add at the device.
     pub disk_queue_delay: Duration,
+    /// Whether pending records may leave memory without being replayed.
+    pub allows_spilling: bool,
     /// Whether oldest-first replay runs before reads that are ready, as long as it has budget.
     pub is_ahead_of_reads: bool,
     /// The policy's own limit on writers. Replay has no budget while there is one.

@@ -47,6 +47,12 @@ pub struct WorkerSample {
     pub oldest_replay_time: Duration,
     /// The page reads that it has answered.
     pub read_count: u64,
+    /// The sum of their latencies.
+    pub read_time: Duration,
+    /// Those of them that needed the disk.
+    pub cache_miss_count: u64,
+    /// The runs of records that they read from the disk.
+    pub run_read_count: u64,
     /// The reads that waited, by cause.
     pub read_waits: ReadWaitCounts,
     /// The used fraction of the memory that only replay or a checkpoint can free. At 1 the worker
@@ -83,6 +89,9 @@ pub(super) struct SampleDelta {
     pub urgent_replay_seconds: f64,
     pub oldest_replay_seconds: f64,
     pub read_count: f64,
+    pub read_seconds: f64,
+    pub cache_miss_count: f64,
+    pub run_read_count: f64,
     pub read_waits: ReadWaitCounts,
 }
 
@@ -110,6 +119,9 @@ impl SampleHistory {
             urgent_replay_seconds: subtract_times(|sample| sample.urgent_replay_time),
             oldest_replay_seconds: subtract_times(|sample| sample.oldest_replay_time),
             read_count: subtract_counts(|sample| sample.read_count) as f64,
+            read_seconds: subtract_times(|sample| sample.read_time),
+            cache_miss_count: subtract_counts(|sample| sample.cache_miss_count) as f64,
+            run_read_count: subtract_counts(|sample| sample.run_read_count) as f64,
             read_waits: ReadWaitCounts {
                 position: subtract_counts(|sample| sample.read_waits.position),
                 chain: subtract_counts(|sample| sample.read_waits.chain),

@@ -8,6 +8,7 @@ mod backlog;
 mod disk_budget;
 mod load;
 mod read_guard;
+mod spill_guard;
 mod write_limit;
 
 use std::ops::Range;
@@ -18,6 +19,7 @@ use self::backlog::Backlog;
 use self::disk_budget::compute_disk_queue_delay;
 use self::load::WriteLoad;
 use self::read_guard::ReadGuard;
+use self::spill_guard::SpillGuard;
 use self::write_limit::WriteRateLimiter;
 use super::ReplayPolicy;
 use crate::filter::{SmoothedRatio, normalize_to_range};
@@ -79,6 +81,7 @@ pub(super) struct FeedbackPolicy {
     cpu_seconds_per_page: SmoothedRatio,
     age_limit: AgeLimit,
     read_guard: ReadGuard,
+    spill_guard: SpillGuard,
     write_limiter: WriteRateLimiter,
     /// The pages that the pace has allowed and replay has not started.
     page_credit: f64,
@@ -130,10 +133,11 @@ impl ReplayPolicy for FeedbackPolicy {
                 backlog.get_lag(sample.replayed),
                 sample.write_buffer_usage,
             ),
+            allows_spilling: !self.spill_guard.is_over_cap(),
             write_limit,
             ..ReplayPlan::UNLIMITED
         };
-        if write_limit.is_some() || shortage >= 1.0 {
+        if write_limit.is_some() || shortage >= 1.0 || !plan.allows_spilling {
             return plan;
         }
         let cost = self.cpu_seconds_per_page.get_ratio().unwrap_or(0.0);
@@ -166,6 +170,8 @@ impl FeedbackPolicy {
         }
         self.age_limit.add_sample(delta.seconds, sample, settings.max_record_age);
         self.read_guard.add_sample(delta);
+        self.spill_guard
+            .add_sample(delta, sample.record_memory_usage > STARTING_RECORD_MEMORY_USAGES.start);
     }
 
     /// Returns the pages a second that meet every deadline. Young pages count with `urgency`.
