@@ -1,5 +1,7 @@
 //! Incoming connections from clients, page servers and other replicas.
 
+use std::sync::Arc;
+
 use surgepage_log::storage::ReadError;
 use surgepage_log::{Message, Replica, Request};
 use surgepage_protocol::control::archive::ChangeServers;
@@ -20,7 +22,7 @@ use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
 use surgepage_protocol::message::Append;
 use surgepage_protocol::{ReplicaId, ServiceError};
-use surgepage_transport::{Connection, FrameSender, Listener, TransportError, fault};
+use surgepage_transport::{BacklogLimit, Connection, FrameSender, Listener, TransportError, fault};
 
 use crate::driver::{Driver, Responder};
 use crate::subscription::{SubscriptionSession, Subscriptions};
@@ -29,16 +31,23 @@ use crate::{epoch_gate, peer, placement, repair};
 /// Requests are not read while this much of the connection's output is unsent.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 
+/// A connection that sends a request while this much is unsent counts towards [`MAX_BACKLOG_BYTES`]
+/// from then on. That limit closes connections, which replication must be spared.
+const MIN_BACKLOG_BYTES: usize = 16 << 10;
+const MAX_BACKLOG_BYTES: usize = 128 << 20;
+
 /// A connection lets other tasks run after this many bytes of appends, so that overload cannot
 /// starve replication and heartbeats.
 const YIELD_BYTES: usize = 64 << 10;
 
 pub(crate) async fn accept_connections(mut listener: Listener, subscriptions: Subscriptions) {
+    let backlog_limit = BacklogLimit::new(MAX_BACKLOG_BYTES);
     loop {
+        let backlog_limit = backlog_limit.clone();
         let (incoming, subscriptions) = (listener.accept().await, subscriptions.clone());
         tokio::spawn(async move {
             let error = match incoming.finish_handshake().await {
-                Ok(connection) => serve_connection(connection, subscriptions).await,
+                Ok(connection) => serve_connection(connection, subscriptions, backlog_limit).await,
                 Err(error) => error,
             };
             tracing::debug!(%error, "connection closed");
@@ -46,8 +55,12 @@ pub(crate) async fn accept_connections(mut listener: Listener, subscriptions: Su
     }
 }
 
-async fn serve_connection(connection: Connection, subscriptions: Subscriptions) -> TransportError {
-    let Connection { mut reader, sender, .. } = connection;
+async fn serve_connection(
+    mut connection: Connection,
+    subscriptions: Subscriptions,
+    backlog_limit: Arc<BacklogLimit>,
+) -> TransportError {
+    let (sender, mut backlog_limit) = (connection.sender.clone(), Some(backlog_limit));
     let mut session = Session {
         sender,
         subscriptions,
@@ -57,7 +70,7 @@ async fn serve_connection(connection: Connection, subscriptions: Subscriptions) 
     };
     let mut unyielded_bytes = 0;
     let error = loop {
-        let frame = match reader.read_frame().await {
+        let frame = match connection.reader.read_frame().await {
             Ok(frame) => frame,
             Err(error) => break error,
         };
@@ -70,7 +83,13 @@ async fn serve_connection(connection: Connection, subscriptions: Subscriptions) 
             unyielded_bytes = 0;
             tokio::task::yield_now().await;
         }
-        if session.sender.get_queued_bytes() > MAX_UNSENT_BYTES {
+        let unsent_bytes = session.sender.get_queued_bytes();
+        if let Some(limit) = backlog_limit.take_if(|_| unsent_bytes > MIN_BACKLOG_BYTES)
+            && let Err(error) = connection.limit_backlog(limit)
+        {
+            break error.into();
+        }
+        if unsent_bytes > MAX_UNSENT_BYTES {
             session.sender.wait_until_below(MAX_UNSENT_BYTES).await;
         }
     };

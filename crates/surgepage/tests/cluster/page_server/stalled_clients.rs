@@ -1,7 +1,9 @@
 //! Thousands of clients that stop reading their replies, or stop in the middle of a request.
 
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::frame::{WHOLE_REQUEST, encode_frame};
 
 use super::*;
 
@@ -40,4 +42,27 @@ async fn stalled_clients_neither_exceed_the_memory_limit_nor_fail_reads() {
     let usage = scenario.client.call_worker(WORKER, &GetServerStatus {}).await.unwrap().process;
     println!("peak memory: {}", ByteSize(usage.peak_memory_bytes));
     assert!(usage.peak_memory_bytes < memory_limit.as_u64(), "{usage:?}");
+}
+
+#[tokio::test]
+async fn stalled_clients_of_a_log_replica_share_one_memory_limit() {
+    let scenario = Scenario::start(1, LONG_HISTORY).await;
+    let mut request = BytesMut::new();
+    // The error repeats the method's name. Each connection alone may hold 32 MiB of replies.
+    let call = format!(r#"{{"method":"{}","params":{{}}}}"#, "x".repeat(100_000));
+    encode_frame(&mut request, FrameKind::Control, 1, WHOLE_REQUEST, |body| {
+        body.put_slice(call.as_bytes())
+    });
+    let (requests, mut connections) = (Bytes::from(request.repeat(300)), Vec::new());
+    for _ in 0..14 {
+        let endpoint = Endpoint::LogReplica(ReplicaId(0));
+        let connection =
+            connections.push_mut(open_connection(scenario.cluster.get_config(), endpoint).await);
+        connection.sender.send_parts([requests.clone()]);
+        connection.sender.wait_until_below(0).await;
+    }
+    let mut replicas = scenario.client.get_cluster_status().await.log_replicas;
+    let usage = replicas.remove(0).status.unwrap().process;
+    println!("peak memory: {}", ByteSize(usage.peak_memory_bytes));
+    assert!(usage.peak_memory_bytes < 320 << 20, "{usage:?}");
 }
