@@ -313,9 +313,9 @@ impl PendingRequest {
         poll_fn(|context| self.poll_reply(context)).await
     }
 
-    /// Returns whether the endpoint has answered no request at all since this one was sent.
-    pub fn is_endpoint_silent(&self) -> bool {
-        self.channel.lock_state().frame_count == self.initial_frame_count
+    /// Returns how many replies to any request have arrived since this one was sent.
+    pub fn count_later_replies(&self) -> u64 {
+        self.channel.lock_state().frame_count - self.initial_frame_count
     }
 }
 

@@ -52,8 +52,8 @@ pub trait RoundIo {
         copy: Self::Copy,
         page_ids: &[[u8; PageId::ENCODED_BYTES]],
     ) -> Self::Request;
-    /// Returns whether the worker has answered no request at all since `request` was sent.
-    fn is_worker_silent(&self, request: &Self::Request) -> bool;
+    /// Returns how many replies to any request the worker has sent since `request`.
+    fn count_later_replies(&self, request: &Self::Request) -> u64;
     /// Takes over `request`, and later passes its outcome to [`super::CopyHealth::finish_probe`].
     fn watch_probe(&mut self, copy: Self::Copy, request: Self::Request);
     /// Describes an invalid reply of `copy`.
@@ -118,6 +118,8 @@ struct Attempt<C, R> {
     /// The slot of each item of the request.
     slot_indexes: SlotIndexes,
     unanswered_count: usize,
+    /// The latest [`RoundIo::count_later_replies`], and the round's age when it last rose.
+    last_activity: (u64, Duration),
 }
 
 /// One round with the copies `C` and the requests `R` of a [`RoundIo`]. Each method takes the same
@@ -255,17 +257,22 @@ impl<C: ShardCopy, R> Round<C, R> {
     }
 
     fn should_hedge(
-        &self,
+        &mut self,
         io: &impl RoundIo<Copy = C, Request = R>,
         hedge_policy: &HedgePolicy,
         elapsed: Duration,
     ) -> bool {
-        let Some(Attempt { copy, request, .. }) = self.attempts.last() else { return false };
-        let is_overdue = elapsed >= SILENCE_FACTOR * self.hedge_delay;
+        let Some(Attempt { copy, request, last_activity, .. }) = self.attempts.last_mut() else {
+            return false;
+        };
+        let reply_count = io.count_later_replies(request);
+        if reply_count > last_activity.0 {
+            *last_activity = (reply_count, elapsed);
+        }
         let has_healthy_copy =
             self.untried_copies.iter().any(|copy| !copy.get_health().is_suspect());
-        let is_unresponsive = (is_overdue || copy.get_health().is_suspect() && has_healthy_copy)
-            && io.is_worker_silent(request);
+        let is_unresponsive = elapsed >= last_activity.1 + SILENCE_FACTOR * self.hedge_delay
+            || (reply_count == 0 && copy.get_health().is_suspect() && has_healthy_copy);
         !self.untried_copies.is_empty() && (is_unresponsive || hedge_policy.try_spend_budget())
     }
 
@@ -295,7 +302,13 @@ impl<C: ShardCopy, R> Round<C, R> {
         if PlantedBug::ReuseItemIndexes.is_active() {
             slot_indexes.clone_from(&self.slot_indexes);
         }
-        self.attempts.push(Attempt { copy, request, slot_indexes, unanswered_count });
+        self.attempts.push(Attempt {
+            copy,
+            request,
+            slot_indexes,
+            unanswered_count,
+            last_activity: (0, Duration::ZERO),
+        });
     }
 
     fn handle_reply(

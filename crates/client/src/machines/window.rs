@@ -166,6 +166,10 @@ impl<Sink: OutcomeSink> Window<Sink> {
         }
         self.unanswered_count -= 1;
         self.has_error_reply |= reply.is_err();
+        if reply.is_ok() {
+            // A rewind forgets this reply if an earlier append gets an error.
+            self.last_ambiguous_sequence = self.last_ambiguous_sequence.max(sequence);
+        }
         self.entries[index].reply = Some(reply);
         while let Some(&Entry { reply: Some(Ok(appended)), .. }) = self.entries.front() {
             let entry = self.entries.pop_front().expect("the window has a first entry");

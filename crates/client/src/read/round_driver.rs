@@ -93,8 +93,8 @@ impl<'a> RoundIo for RoundDriver<'a> {
         worker.channel.send(|output, request_id| message.encode(output, request_id))
     }
 
-    fn is_worker_silent(&self, request: &PendingRequest) -> bool {
-        request.is_endpoint_silent()
+    fn count_later_replies(&self, request: &PendingRequest) -> u64 {
+        request.count_later_replies()
     }
 
     fn watch_probe(&mut self, worker: Self::Copy, request: PendingRequest) {
