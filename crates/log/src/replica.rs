@@ -348,6 +348,7 @@ impl Replica {
             last_index: log.get_end().index,
             log_end: log.get_end().position,
             saved: log.get_commit().position,
+            trim_limit: self.get_trim_position(),
             horizon: log.get_state().horizon,
             pushback,
             overrides: self

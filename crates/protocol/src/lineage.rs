@@ -58,16 +58,6 @@ impl Lineage {
         epoch == ANY_EPOCH || self.epochs.iter().rev().any(|origin| origin.epoch == epoch)
     }
 
-    /// Returns whether a descendant of `epoch` wrote `position`.
-    #[inline]
-    pub fn has_epoch_ended_before(&self, epoch: u64, position: Position) -> bool {
-        let mut descendants = self.epochs.iter().rev().take_while(|first| first.epoch != epoch);
-        epoch != ANY_EPOCH
-            && descendants.any(|first| {
-                self.find_origin(position).is_some_and(|origin| origin.epoch == first.epoch)
-            })
-    }
-
     /// Records that `origin` writes the log after `start`.
     pub fn start_term(&mut self, start: Position, origin: Origin) {
         if !self.includes_epoch(origin.epoch) {
@@ -106,10 +96,5 @@ mod tests {
         assert!(!lineage.contains_history(Position(100), lost));
         assert!(lineage.contains_history(Position(101), recovered));
         assert_eq!([7, 8, 9].map(|epoch| lineage.includes_epoch(epoch)), [true, true, false]);
-        let has_ended = |(epoch, end)| lineage.has_epoch_ended_before(epoch, Position(end));
-        assert_eq!(
-            [(7, 100), (7, 101), (8, 101), (0, 101)].map(has_ended),
-            [false, true, false, false]
-        );
     }
 }

@@ -67,6 +67,15 @@ impl LogState {
     }
 }
 
+/// Returns whether `store` has shards that a restart would drop, because its last commit does not
+/// tell which log they came from.
+pub(crate) fn lacks_origin(store: &Store, log_start: Position) -> bool {
+    store.get_checkpointed_origin().is_none()
+        && !store.has_legacy_manifest()
+        && store.get_positions().checkpointed > log_start
+        && !store.list_shards().0.is_empty()
+}
+
 /// Returns the lineage of the records in a newly opened `store`, or `None` if it is unknown.
 /// `stored` is the content of the lineage file, and `log_start` the cluster's `start_position`.
 ///
@@ -78,7 +87,7 @@ pub fn recover_lineage(
     log_start: Position,
 ) -> Option<Lineage> {
     let (received, origin) = (store.get_positions().received, store.get_checkpointed_origin());
-    if origin.is_none() && !store.has_legacy_manifest() && received > log_start {
+    if lacks_origin(store, log_start) {
         store.drop_shards(store.list_shards().0);
     }
     let mut lineage = Lineage::default();

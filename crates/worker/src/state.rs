@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use surgepage_format::Position;
 use surgepage_protocol::config::ClusterConfig;
-use surgepage_protocol::lineage::Origin;
+use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
 use surgepage_protocol::{ServiceError, WorkerId};
 use surgepage_store::Store;
 
@@ -58,16 +58,16 @@ impl SharedState {
         }
     }
 
-    /// Refuses a client of a log that the worker has not compared its records with, or that differs
-    /// from the worker's log at `position`.
+    /// Refuses a client of any epoch but the worker's. An ended epoch may differ from this log even
+    /// before its end, since a forced recovery keeps entries that a later leader had replaced.
     #[inline]
-    pub fn check_epoch(&self, epoch: u64, position: Position) -> Result<(), ServiceError> {
-        let reason = if !self.log.lineage.includes_epoch(epoch) {
-            format!("{} has not joined log epoch {epoch}", self.id)
-        } else if self.log.lineage.has_epoch_ended_before(epoch, position) {
-            format!("log epoch {epoch} ended before position {position}")
-        } else {
+    pub fn check_epoch(&self, epoch: u64) -> Result<(), ServiceError> {
+        let reason = if epoch == self.log.lineage.get_epoch() || epoch == ANY_EPOCH {
             return Ok(());
+        } else if self.log.lineage.includes_epoch(epoch) {
+            format!("log epoch {epoch} has ended")
+        } else {
+            format!("{} has not joined log epoch {epoch}", self.id)
         };
         Err(ServiceError::Unavailable { reason })
     }

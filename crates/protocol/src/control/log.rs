@@ -240,6 +240,8 @@ pub struct ReplicaStatus {
     pub saved: Position,
     /// The start of the log on its disk.
     pub trimmed: Position,
+    /// The position up to which it may trim, because the page servers or the archive hold the log.
+    pub trim_limit: Position,
     /// The oldest position that page servers must keep readable.
     pub horizon: Position,
     /// The current limit on writers, if it is slowing them.

@@ -156,9 +156,9 @@ impl ReadQueue {
         wait_timeout: Duration,
     ) -> Result<(), ServiceError> {
         state.check_readiness(request.arrival_time)?;
-        state.check_epoch(request.epoch, request.position)?;
+        state.check_epoch(request.epoch)?;
         let received = state.get_received_position();
-        if request.position <= received {
+        if request.position <= received || PlantedBug::ServeUnreceivedPosition.is_active() {
             return self.push_ready_request(client, request);
         }
         let wait_timeout = wait_timeout.min(state.config.position_wait_timeout);
@@ -202,7 +202,7 @@ impl ReadQueue {
             connection.waiting_page_count -= request.get_page_count();
             let error = if request.position > received {
                 ServiceError::NotYetReceived { requested: request.position, received }
-            } else if let Err(error) = state.check_epoch(request.epoch, request.position)
+            } else if let Err(error) = state.check_epoch(request.epoch)
                 && !PlantedBug::SkipEpochCheckAfterWait.is_active()
             {
                 // The position came from an epoch that began during the wait.

@@ -22,6 +22,7 @@ use super::batch::{BatchCopy, COPIERS_PER_BATCH};
 use super::pacer::TransferPacer;
 use super::step::{Progress, StepContext, TransferError};
 use crate::commits::CommitTicket;
+use crate::log_state::lacks_origin;
 use crate::output::{Call, Output, PendingCall};
 use crate::readiness::Readiness;
 use crate::state::SharedState;
@@ -162,11 +163,10 @@ impl ShardLoader {
                     Phase::Planning
                 }
                 Some(Ok(_)) => {
-                    self.peer_outage_start = None;
                     start_load(state, &self.shards, self.leader.saved, self.leader.horizon, false);
-                    // Without an archive the page is lost, and must not cost its shard the second copy.
-                    let copies_damage = state.config.archive.is_none();
-                    Phase::CopyingFromPeer(BatchCopy::new(*peer, &self.shards, copies_damage, now))
+                    let is_last_resort = self.damaged_copies.contains(&(self.shards[0], *peer));
+                    self.peer_outage_start.take_if(|_| !is_last_resort);
+                    Phase::CopyingFromPeer(BatchCopy::new(*peer, &self.shards, is_last_resort, now))
                 }
             },
             Phase::CopyingFromPeer(batch) => {
@@ -196,8 +196,14 @@ impl ShardLoader {
                 if state.commits.has_finished(*ticket)
                     || PlantedBug::ReportUncommittedShards.is_active() =>
             {
-                state.assignment.record_durable_shards(&state.store);
-                Phase::Planning
+                if !lacks_origin(&state.store, state.config.start_position) {
+                    state.assignment.record_durable_shards(&state.store);
+                    Phase::Planning
+                } else if state.log.is_lineage_current {
+                    Phase::Committing(state.commits.request_commit())
+                } else {
+                    return Ok(Progress::Blocked);
+                }
             }
             Phase::Idle | Phase::Planning | Phase::Committing(_) => return Ok(Progress::Blocked),
         };
@@ -247,15 +253,33 @@ impl ShardLoader {
         self.random.shuffle(&mut self.shards);
         let log_start = state.config.start_position;
         let can_replay_whole_log = leader.trimmed.max(state.get_received_position()) <= log_start;
-        // A new store of a new cluster replays the log, which needs no peer to be ready.
-        let is_new_cluster = can_replay_whole_log && leader.horizon <= log_start;
+        // A new store of a new cluster replays the log, which needs no peer to be ready. Without an
+        // archive, that lasts until the log may be trimmed. Before that a shard may have no copy at
+        // all, and a store that has skipped ahead to copy the others could never create it.
+        let may_lack_copies = state.config.archive.is_none()
+            && leader.trim_limit <= log_start
+            && !assigned.serving.is_empty();
+        let is_new_cluster =
+            can_replay_whole_log && (leader.horizon <= log_start || may_lack_copies);
+        let has_outage_timed_out = self
+            .peer_outage_start
+            .is_some_and(|start| now - start >= state.config.rereplication_timeout);
         let find_peer = |shard: &ShardId| {
-            assigned.list_peers(*shard, state.id).find(|peer| {
-                !self.failed_peers.contains(peer) && !self.damaged_copies.contains(&(*shard, *peer))
-            })
+            let is_damaged = |peer: WorkerId| self.damaged_copies.contains(&(*shard, peer));
+            let list_peers = || assigned.list_peers(*shard, state.id);
+            // A page that nothing else provides is lost, and must not cost its shard the second copy.
+            let accepts_damage = state.config.archive.is_none()
+                && (has_outage_timed_out || list_peers().all(is_damaged));
+            let peers = list_peers().filter(|peer| !self.failed_peers.contains(peer));
+            let best = peers
+                .map(|peer| (peer, is_damaged(peer)))
+                .min_by_key(|(_, is_damaged)| *is_damaged);
+            best.filter(|(_, is_damaged)| accepts_damage || !is_damaged)
         };
-        if let Some(peer) = self.shards.iter().find_map(find_peer).filter(|_| !is_new_cluster) {
-            self.shards.retain(|shard| find_peer(shard) == Some(peer));
+        if let Some(source @ (peer, _)) =
+            self.shards.iter().find_map(find_peer).filter(|_| !is_new_cluster)
+        {
+            self.shards.retain(|shard| find_peer(shard) == Some(source));
             self.shards.truncate(self.batch_shard_count);
             let request = ListPages {
                 shard: self.shards[0],
@@ -268,6 +292,7 @@ impl ShardLoader {
                 state.outbox.start_call(Call::ListPages { peer, request }),
             ));
         }
+        self.peer_outage_start.get_or_insert(now);
         if state.config.archive.is_none() {
             if !can_replay_whole_log {
                 return Err(TransferError::NoSource);
@@ -277,10 +302,7 @@ impl ShardLoader {
         }
         // A load from the archive holds back the applied position of the store's other shards for much
         // longer than a copy does. So a store that has shards first waits for its peers to return.
-        if !is_new_cluster
-            && now - *self.peer_outage_start.get_or_insert(now) < state.config.rereplication_timeout
-            && state.assignment.get_ready_count() > 0
-        {
+        if !is_new_cluster && !has_outage_timed_out && state.assignment.get_ready_count() > 0 {
             return Err(TransferError::NoPeer);
         }
         Ok(Phase::CheckingArchive(state.outbox.start_call(Call::FindArchiveEnd)))
