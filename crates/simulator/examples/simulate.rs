@@ -12,13 +12,16 @@ struct Options {
     /// How many seeds to run
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
-    /// Prints the faults, restarts and elections of the first seed
+    /// Prints the faults, restarts, elections and workers' logs of the first seed
     #[arg(long)]
     trace: bool,
 }
 
 fn main() -> ExitCode {
     let Options { first_seed, seeds, trace } = Options::parse();
+    if trace {
+        tracing_subscriber::fmt().without_time().with_ansi(false).init();
+    }
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         eprintln!("seed {} fails", get_current_seed());

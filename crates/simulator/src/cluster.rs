@@ -4,25 +4,36 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use surgepage_format::Position;
-use surgepage_log::storage::{ReadError, ReadStart};
-use surgepage_protocol::config::{ClusterConfig, LogReplicaConfig, PageServerConfig};
-use surgepage_protocol::shard::ShardId;
+use surgepage_log::{Replica, Request};
+use surgepage_protocol::config::{
+    ArchiveConfig, ClusterConfig, LogReplicaConfig, PageServerConfig,
+};
+use surgepage_protocol::control::problem::Impact;
+use surgepage_protocol::shard::ShardCopies;
 use surgepage_protocol::{ReplicaId, ServerId};
 
 use crate::Summary;
-use crate::faults::{FaultInjector, heal_faults};
+use crate::environment::Environment;
+use crate::faults::{FaultInjector, cancel_disk_errors, heal_faults};
 use crate::log::checker::LogChecker;
 use crate::log::lease_holder::LeaseHolder;
+use crate::log::repair::{check_stored_log, repair_damage, scrub_random_entries};
 use crate::log::replica::ReplicaMachine;
 use crate::log::writer::SimulatedWriter;
+use crate::operator::forced_recovery::ForcedRecovery;
+use crate::operator::placement::propose_next_map;
+use crate::page_server::faults::{DataRisk, Fault};
 use crate::page_server::machine::ServerMachine;
-use crate::page_server::model::PageModel;
-use crate::world::{Address, Event, World};
+use crate::page_server::model::{LostEpoch, PageModel};
+use crate::reader::{Expectation, SimulatedReader};
+use crate::world::{Address, Event, MAX_PACKET_DELAY, ReplicaEvent, World};
 
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(12);
 
 /// How long a healed cluster may take to save more log, and then to settle.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
+
+const CONDITION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 const WRITER_COUNT: usize = 3;
 
@@ -32,6 +43,9 @@ pub struct Cluster {
     writers: Vec<SimulatedWriter>,
     lease_holder: LeaseHolder,
     servers: Vec<ServerMachine>,
+    reader: SimulatedReader,
+    forced_recovery: ForcedRecovery,
+    moves_shards: bool,
     pages: PageModel,
     log: LogChecker,
     faults: FaultInjector,
@@ -49,6 +63,11 @@ impl Cluster {
         let (replica_count, server_count) =
             (world.config.log_replicas.len(), world.config.page_servers.len());
         world.schedule_within(0..500_000, Event::Fault);
+        world.schedule_event(Duration::ZERO, Event::Tick(Address::Operator));
+        let servers: Vec<_> =
+            (0..server_count).map(|index| ServerMachine::new(index, &mut world)).collect();
+        let damaged_server_index =
+            servers.iter().position(|server| server.data_risk == DataRisk::Damage);
         Self {
             replicas: (0..replica_count)
                 .map(|index| ReplicaMachine::new(index, &mut world))
@@ -58,8 +77,17 @@ impl Cluster {
                 .collect(),
             lease_holder: LeaseHolder::new(&mut world),
             pages: PageModel::new(world.config.start_position),
-            servers: (0..server_count).map(|index| ServerMachine::new(index, &mut world)).collect(),
-            log: LogChecker::default(),
+            reader: SimulatedReader::new(damaged_server_index, &mut world),
+            servers,
+            // Without an archive, the operator may have to empty both copies of a shard.
+            forced_recovery: if replica_count > 1 && !world.config.no_archive && world.random.bool()
+            {
+                ForcedRecovery::Planned(FAULT_PHASE_DURATION.mul_f64(world.random.f64()))
+            } else {
+                ForcedRecovery::Finished
+            },
+            moves_shards: world.random.bool(),
+            log: LogChecker::new(world.config.start_position),
             faults: FaultInjector::new(&mut world),
             max_fault_interval_micros: [100_000, 400_000, 1_500_000][world.random.usize(..3)],
             server_fault_probability: [0.02, 0.15, 0.6][world.random.usize(..3)],
@@ -74,148 +102,202 @@ impl Cluster {
         while self.world.now < self.fault_phase_end {
             self.handle_next_event();
         }
-        heal_faults(&mut self.replicas, &mut self.world);
-        (self.world.network.loss_probability, self.world.network.anomaly_probability) = (0.0, 0.0);
-        for machine in &self.replicas {
-            machine.disk.lock_state().operations_until_failure = None;
-        }
-        let goal = self.log.get_commit().position.max(self.world.config.start_position) + 10_000;
-        self.run_until("more log is saved", |cluster| cluster.log.get_commit().position > goal);
+        self.heal_cluster();
+        self.require_more_log();
         self.is_loading = false;
         self.run_until("every node has caught up", Self::is_settled);
-        self.writers.iter().for_each(|writer| writer.check_fences(&self.log));
-        (0..self.replicas.len()).for_each(|index| self.check_stored_log(index));
+        self.fail_one_server();
+        self.check_stored_pages();
+        self.writers.iter().for_each(|writer| writer.check_final_log(&self.log));
+        for index in 0..self.replicas.len() {
+            check_stored_log(&mut self.replicas, index, &self.log, &mut self.world);
+        }
+        self.servers.iter().for_each(|server| server.count_rare_paths(&mut self.world));
         self.world.summary
+    }
+
+    fn heal_cluster(&mut self) {
+        self.world.write_trace(format_args!("the faults end"));
+        if !self.forced_recovery.is_running() {
+            self.forced_recovery = ForcedRecovery::Finished;
+        }
+        heal_faults(&mut self.replicas, &mut self.world);
+        (self.world.network.loss_probability, self.world.network.anomaly_probability) = (0.0, 0.0);
+        cancel_disk_errors(&self.replicas);
+        self.run_until("the forced recovery ends", |cluster| !cluster.forced_recovery.is_running());
+    }
+
+    fn require_more_log(&mut self) {
+        let goal = self.pages.saved + 20_000;
+        self.run_until("more log is saved", |cluster| cluster.pages.saved > goal);
+    }
+
+    /// Checks that one page server's failure fails no read and stops no writer.
+    fn fail_one_server(&mut self) {
+        // The other copies must be free of damage.
+        let is_first_damaged = self.servers[0].data_risk == DataRisk::Damage;
+        let index =
+            self.world.random.usize(..if is_first_damaged { 1 } else { self.servers.len() });
+        let fault = if self.world.random.bool() { Fault::Pause } else { Fault::Crash };
+        self.world.write_trace(format_args!("server {index} fails alone"));
+        self.servers[index].inject_fault(fault, 3 * RECOVERY_TIMEOUT, &mut self.world);
+        (self.is_loading, self.reader.load) = (true, Some(Expectation::Success));
+        self.require_more_log();
+        (self.is_loading, self.reader.load) = (false, None);
+        self.run_until("every read has ended", |cluster| cluster.reader.is_idle());
+        self.servers[index].inject_fault(Fault::Pause, Duration::ZERO, &mut self.world);
+        self.run_until("the failed server has caught up", Self::is_settled);
+    }
+
+    /// Checks that every copy has every page on its disk.
+    fn check_stored_pages(&mut self) {
+        for server in &mut self.servers {
+            server.inject_fault(Fault::PowerLoss, Duration::ZERO, &mut self.world);
+        }
+        let Self { world, replicas, log, pages, .. } = self;
+        self.reader.read_all_copies(&Environment { world, replicas, log, pages });
+        self.run_until("every copy returns every page", |cluster| cluster.reader.is_idle());
     }
 
     fn run_until(&mut self, description: &str, condition: impl Fn(&Self) -> bool) {
         let deadline = self.world.now + RECOVERY_TIMEOUT;
         while !condition(self) {
             if self.world.now > deadline {
-                let processes = self.replicas.iter().flat_map(|machine| &machine.process);
-                let statuses: Vec<_> =
-                    processes.map(|process| process.replica.get_status()).collect();
-                let servers: Vec<_> =
-                    self.servers.iter().map(ServerMachine::describe_state).collect();
+                let replicas = self.replicas.iter().flat_map(ReplicaMachine::get_replica);
+                let replicas: Vec<_> = replicas.map(Replica::get_status).collect();
+                let servers: Vec<_> = self.servers.iter().map(ServerMachine::get_status).collect();
                 panic!(
-                    "no progress after healing: expected that {description}; {servers:?}; {statuses:?}"
+                    "no progress after healing: expected that {description}; {servers:?}; {replicas:?}"
                 );
             }
-            self.handle_next_event();
+            let check_time = self.world.now + CONDITION_CHECK_INTERVAL;
+            while self.world.now < check_time {
+                self.handle_next_event();
+            }
         }
     }
 
     fn is_settled(&self) -> bool {
-        let saved = self.log.get_commit().position;
+        let (saved, map) = (self.log.get_commit().position, &self.log.shard_map);
         self.writers.iter().all(SimulatedWriter::is_idle)
-            && self.servers.iter().all(|server| server.verified == Some(saved))
-            && self.replicas.iter().all(|machine| {
-                let status = machine.process.as_ref().map(|process| process.replica.get_status());
-                status.is_some_and(|status| !status.is_recovering && status.saved == saved)
+            && !map.shards.iter().any(ShardCopies::is_moving)
+            && self.servers.iter().all(|server| {
+                let shard_count = map.count_shards(server.id.server);
+                server.is_free_of_faults(&self.world)
+                    && server.get_status().is_some_and(|status| {
+                        status.is_healthy()
+                            && status.ready_shard_count as usize == shard_count
+                            && (status.applied == saved || shard_count == 0)
+                    })
             })
+            && self.replicas.iter().all(|machine| {
+                let status = machine.get_replica().map(Replica::get_status);
+                self.world.now >= machine.paused_until
+                    && status.is_some_and(|status| !status.is_recovering && status.saved == saved)
+            })
+            && self.world.now > self.fault_phase_end + MAX_PACKET_DELAY
     }
 
     fn handle_next_event(&mut self) {
-        let Self { world, log, pages, .. } = self;
+        let Self { world, replicas, log, pages, .. } = self;
         match world.take_next_event() {
             Event::Replica(index, event) => {
-                self.replicas[index].handle_event(event, world, log);
+                if let ReplicaEvent::Request(_, _, Request::ReportProgress(report)) = &event
+                    && report.scarce_resource.is_some()
+                {
+                    self.lease_holder.handle_shortage(world);
+                }
+                replicas[index].handle_event(event, world, log);
+                repair_damage(replicas, index, world);
                 if log.get_commit().position > pages.saved {
                     pages.apply_saved_log(log);
                     self.check_apply_lag();
                 }
-                self.repair_damage(index);
             }
             Event::Tick(Address::Writer(index)) => {
-                self.writers[index].handle_tick(self.is_loading, world)
+                self.writers[index].handle_tick(self.is_loading, world, log)
             }
-            Event::Tick(Address::PageServer(index)) => self.servers[index].handle_tick(
-                self.is_loading,
-                &mut self.replicas,
-                pages,
-                log,
-                world,
-            ),
+            Event::Tick(Address::PageServer(index)) => {
+                self.servers[index].handle_tick(&mut Environment { world, replicas, log, pages })
+            }
+            Event::Tick(Address::Reader) => {
+                self.reader.handle_tick(&mut Environment { world, replicas, log, pages })
+            }
+            Event::Tick(Address::Operator) => self.run_operator(),
             Event::Tick(_) => self.lease_holder.handle_tick(world, log),
             Event::Reply(Address::Writer(index), token, reply) => {
                 self.writers[index].handle_reply(token, reply, world, log)
             }
-            Event::Reply(Address::PageServer(index), _, reply) => {
-                self.servers[index].handle_reply(reply, world)
+            Event::Reply(Address::PageServer(index), token, reply) => {
+                self.servers[index].handle_reply(token, reply, world)
             }
-            Event::Reply(_, token, reply) => self.lease_holder.handle_reply(token, reply, world),
-            Event::Fault if world.now < self.fault_phase_end => {
-                world.schedule_within(0..self.max_fault_interval_micros, Event::Fault);
-                // Faults often come together.
-                for _ in 0..[1, 1, 2, 3][world.random.usize(..4)] {
-                    self.faults.inject_fault(&mut self.replicas, world);
-                    if world.draw_bool(self.server_fault_probability) {
-                        let index = world.random.usize(..self.servers.len());
-                        self.servers[index].inject_fault(pages, world);
-                    }
-                }
+            Event::Reply(Address::LeaseHolder, token, reply) => {
+                self.lease_holder.handle_reply(token, reply, world)
             }
-            Event::Fault => {}
+            Event::Fault if world.now < self.fault_phase_end => self.inject_faults(),
+            Event::Reply(..) | Event::Fault => {}
+        }
+    }
+
+    fn inject_faults(&mut self) {
+        let world = &mut self.world;
+        world.schedule_within(0..self.max_fault_interval_micros, Event::Fault);
+        // Faults often come together.
+        for _ in 0..[1, 1, 2, 3][world.random.usize(..4)] {
+            if !self.forced_recovery.is_running() {
+                self.faults.inject_fault(&mut self.replicas, world);
+            }
+            if world.draw_bool(self.server_fault_probability) {
+                let index = world.random.usize(..self.servers.len());
+                self.servers[index].inject_random_fault(world);
+            }
+        }
+    }
+
+    fn run_operator(&mut self) {
+        let Self { world, replicas, servers, log, pages, .. } = self;
+        world.schedule_within(0..400_000, Event::Tick(Address::Operator));
+        propose_next_map(replicas, self.moves_shards && world.now < self.fault_phase_end, world);
+        if !self.forced_recovery.is_running() {
+            log.archived = pages.saved;
+        }
+        scrub_random_entries(replicas, world);
+        let epoch = log.epoch;
+        if let Some(surviving_end) = self.forced_recovery.run_step(replicas, servers, log, world) {
+            let lost_pages = std::mem::replace(pages, PageModel::new(world.config.start_position));
+            pages.lost_epoch =
+                epoch.map(|epoch| Box::new(LostEpoch { epoch, pages: lost_pages, surviving_end }));
+            pages.apply_saved_log(log);
+            world.handle_epoch_end();
+            self.faults.handle_epoch_end();
+            self.lease_holder.handle_epoch_end();
+            self.writers.iter_mut().for_each(SimulatedWriter::handle_epoch_end);
+        }
+        for server in servers {
+            let problems = server.get_status().unwrap_or_default().problems;
+            if problems.iter().any(|problem| problem.impact == Impact::Diverged) {
+                assert!(
+                    pages.lost_epoch.is_some(),
+                    "{} has diverged from an intact log",
+                    server.id
+                );
+                world.count_occurrence("diverged store emptied");
+                server.discard_files(world);
+            }
         }
     }
 
     /// Checks that some copy of each shard is within the lag bound.
     fn check_apply_lag(&self) {
         let (saved, bound) = (self.pages.saved, self.world.config.max_apply_lag.as_u64());
-        for shard in (0..self.world.config.shard_count).map(ShardId) {
-            let mut copies = self.servers.iter().filter(|server| server.shards.0.contains(&shard));
-            let is_bounded = copies.any(|server| saved <= server.applied + bound);
+        for (index, copies) in self.log.shard_map.shards.iter().enumerate() {
+            let mut workers = copies.serving.iter().chain(&copies.leaving);
+            let is_bounded = workers
+                .any(|id| saved <= self.servers[id.server.0 as usize].checker.applied + bound);
             assert!(
                 is_bounded,
-                "P4: every copy of {shard:?} is more than {bound} bytes behind {saved}"
+                "P4: every copy of shard {index} is more than {bound} bytes behind {saved}"
             );
-        }
-    }
-
-    /// Repairs the damage that the replica at `index` has found. Returns whether it did.
-    fn repair_damage(&mut self, index: usize) -> bool {
-        let Some(process) = &mut self.replicas[index].process else { return false };
-        let Some(damage) = process.damage.take() else { return false };
-        let start = ReadStart::AfterIndex(damage.get_index() - 1);
-        let peers = self.replicas.iter_mut().enumerate().filter(|(peer, _)| *peer != index);
-        let processes = peers.flat_map(|(_, machine)| &mut machine.process);
-        let replies: Vec<_> = processes.map(|peer| peer.read_committed(start)).collect();
-        let process = self.replicas[index].process.as_ref().expect("the process is running");
-        let is_repaired = replies.into_iter().any(|reply| match reply.as_deref() {
-            Ok(entries) => {
-                let last_index = process.replica.get_log().get_stable_index();
-                let entry_count = entries.partition_point(|entry| entry.end.index <= last_index);
-                process.storage.repair_entries(damage, &entries[..entry_count]).is_ok()
-            }
-            Err(ReadError::Trimmed { log_start }) if start.is_before(*log_start) => {
-                process
-                    .storage
-                    .advance_log_start(process.replica.get_log().clamp_to_segments(*log_start));
-                true
-            }
-            _ => false,
-        });
-        if is_repaired {
-            self.world.count_occurrence("repaired entry");
-        }
-        is_repaired
-    }
-
-    /// Checks that the replica at `index` holds all of the log that is not trimmed.
-    fn check_stored_log(&mut self, index: usize) {
-        let mut position = self.log.trim_position.max(self.world.config.start_position);
-        while position < self.log.get_commit().position {
-            let process = self.replicas[index].process.as_mut().expect("every replica is running");
-            match process.read_committed(ReadStart::AfterPosition(position)) {
-                Ok(entries) => {
-                    entries.iter().for_each(|entry| self.log.check_entry(entry));
-                    position = entries.last().expect("the replica has caught up").end.position;
-                }
-                Err(ReadError::Damaged(_)) if self.repair_damage(index) => {}
-                Err(error) => {
-                    panic!("P1: replica {index} cannot read position {position}: {error}")
-                }
-            }
         }
     }
 }
@@ -225,6 +307,7 @@ fn draw_config(random: &mut fastrand::Rng) -> ClusterConfig {
     let create_replica = |id| LogReplicaConfig { id: ReplicaId(id), ..Default::default() };
     let create_server =
         |id| PageServerConfig { id: ServerId(id), worker_count: 1, ..Default::default() };
+    let has_archive = random.bool();
     ClusterConfig {
         start_position: Position([0, 1 << 40][random.usize(..2)]),
         shard_count: 6,
@@ -232,9 +315,13 @@ fn draw_config(random: &mut fastrand::Rng) -> ClusterConfig {
         history: Duration::from_millis(500),
         max_record_age: Duration::from_millis([300, 3000][random.usize(..2)]),
         policy: ["feedback", "feedback", "eager"][random.usize(..3)].to_owned(),
-        no_archive: true,
+        position_wait_timeout: Duration::from_millis([100, 1000][random.usize(..2)]),
+        // Without an archive, a copy that is unreachable for this long may be given up.
+        rereplication_timeout: Duration::from_secs(if has_archive { 2 } else { 600 }),
+        no_archive: !has_archive,
+        archive: has_archive.then(|| ArchiveConfig::for_directory("/archive".as_ref())),
         log_replicas: (0..replica_count).map(create_replica).collect(),
-        page_servers: (0..random.u32(2..=3)).map(create_server).collect(),
+        page_servers: (0..random.u32(2..=4)).map(create_server).collect(),
         ..ClusterConfig::default()
     }
 }

@@ -76,9 +76,13 @@ impl FaultInjector {
         }
     }
 
+    /// Forgets the disks of an epoch that has ended.
+    pub fn handle_epoch_end(&mut self) {
+        self.backups.clear();
+    }
+
     pub fn inject_fault(&mut self, replicas: &mut [ReplicaMachine], world: &mut World) {
-        let get_replica =
-            |index: usize| replicas[index].process.as_ref().map(|process| &process.replica);
+        let get_replica = |index: usize| replicas[index].get_replica();
         let leader =
             (0..replicas.len()).find(|index| get_replica(*index).is_some_and(|r| r.is_leader()));
         self.stale_replica
@@ -134,11 +138,7 @@ impl FaultInjector {
             }
             Fault::SlowDisk => machine.max_write_micros = world.random.u64(10_000..600_000),
             Fault::FullDisk => machine.disk.lock_state().is_full = true,
-            Fault::Partition => {
-                for other in (0..replicas.len()).map(Address::Replica) {
-                    world.network.blocked_links.extend([(address, other), (other, address)]);
-                }
-            }
+            Fault::Partition => world.isolate_replica(index),
             Fault::OneWayPartition => {
                 let receiver = Address::Replica(world.draw_replica());
                 world.network.blocked_links.insert((address, receiver));
@@ -174,5 +174,12 @@ pub fn heal_faults(replicas: &mut [ReplicaMachine], world: &mut World) {
     for machine in replicas {
         machine.max_write_micros = ReplicaMachine::NORMAL_WRITE_MICROS;
         machine.disk.lock_state().is_full = false;
+    }
+}
+
+/// Cancels the disk errors that have been injected but have not occurred.
+pub fn cancel_disk_errors(replicas: &[ReplicaMachine]) {
+    for machine in replicas {
+        machine.disk.lock_state().operations_until_failure = None;
     }
 }

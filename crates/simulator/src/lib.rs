@@ -4,9 +4,13 @@
 //! requires progress. Checks are assertions, like the cores' own, so a violation is a panic.
 
 mod cluster;
+mod environment;
 mod faults;
 mod log;
+mod operator;
 mod page_server;
+mod reader;
+mod socket;
 mod world;
 
 use std::cell::Cell;

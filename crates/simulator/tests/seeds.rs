@@ -17,7 +17,19 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "pushback",
         "repaired entry",
         "snapshot sent",
-        "copied page",
+        "intervals copied from a peer",
+        "page loaded from the archive",
+        "shard map proposed",
+        "forced recovery",
+        "failed disk read",
+        "write to a full disk",
+        "memory exhausted",
+        "log from the standby source",
+        "reply window reopened",
+        "probe of a suspect copy",
+        "append with an unknown outcome",
+        "refused or aborted append",
+        "refusal: wrong server",
         "run read",
         "restart from a checkpoint",
         "corrupt store rebuilt",
@@ -26,7 +38,7 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "refusal: not yet received",
         "refusal: too old",
         "repaired page",
-        "store behind the trimmed log rebuilt",
+        "store behind the trimmed log",
     ] {
         assert!(summary.counters.contains_key(name), "no seed reached {name:?}");
     }
@@ -57,6 +69,15 @@ fn planted_bugs_are_detected() {
         PlantedBug::IgnoreHorizon,
         PlantedBug::ServeNewerCachedPage,
         PlantedBug::IgnoreLastCopy,
+        PlantedBug::KeepStaleSavedPosition,
+        PlantedBug::IgnoreLagBound,
+        PlantedBug::SkipEpochCheckAfterWait,
+        PlantedBug::ReportUncommittedShards,
+        PlantedBug::SkipHistoryCopy,
+        PlantedBug::ForgetRefusedWrites,
+        PlantedBug::NeverHedge,
+        PlantedBug::ReuseItemIndexes,
+        PlantedBug::ForgetLostReplies,
     ] {
         // These seeds pass without a planted bug, as the test above shows.
         let violation = (0..300).into_par_iter().find_map_any(|seed| {

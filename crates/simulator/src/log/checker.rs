@@ -6,8 +6,10 @@ use surgepage_format::Position;
 use surgepage_log::entry::{Batch, Entry, LogPoint};
 use surgepage_log::storage::StorageWrite;
 use surgepage_log::{Output, Replica};
+use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ReplicaId, WriterId};
 
+use super::decode_newer_map;
 use crate::world::World;
 
 #[derive(Default)]
@@ -22,9 +24,52 @@ pub struct LogChecker {
     /// The largest horizon and trim position that any replica has had.
     pub horizon: Position,
     pub trim_position: Position,
+    /// The horizon before a forced recovery.
+    lost_horizon: Option<Position>,
+    /// The end of the archived log.
+    pub archived: Position,
+    /// The current epoch, once it has committed an entry.
+    pub epoch: Option<u64>,
+    /// The newest committed map.
+    pub shard_map: ShardMap,
 }
 
 impl LogChecker {
+    pub fn new(start_position: Position) -> Self {
+        Self { archived: start_position, ..Self::default() }
+    }
+
+    pub fn has_lost_epoch(&self) -> bool {
+        self.lost_horizon.is_some()
+    }
+
+    /// Returns the largest horizon of any epoch.
+    pub fn get_highest_horizon(&self) -> Position {
+        self.horizon.max(self.lost_horizon.unwrap_or_default())
+    }
+
+    /// Returns the index of the first entry that ends at or after the saved `position`.
+    pub fn find_index(&self, position: Position) -> u64 {
+        1 + self.committed_entries.partition_point(|entry| entry.end.position < position) as u64
+    }
+
+    /// Forgets the committed entries that the surviving log, which ends at `log_end`, lacks.
+    pub fn end_epoch(&mut self, log_end: LogPoint) {
+        let LogPoint { mut term, mut index, .. } = log_end;
+        while self
+            .committed_entries
+            .get(index as usize - 1)
+            .is_none_or(|entry| entry.end.term != term)
+        {
+            (term, index) = (self.created_entries[&(term, index)].1, index - 1);
+        }
+        self.committed_entries.truncate(index as usize);
+        let batches = self.iterate_batches_after(Position(0));
+        self.last_sequences = batches.map(|batch| (batch.writer, batch.sequence)).collect();
+        (self.epoch, self.lost_horizon) = (None, Some(self.horizon));
+        self.horizon = self.horizon.min(self.get_commit().position);
+    }
+
     /// Returns the end of the saved log.
     pub fn get_commit(&self) -> LogPoint {
         self.committed_entries.last().map(|entry| entry.end).unwrap_or_default()
@@ -60,6 +105,14 @@ impl LogChecker {
                     self.created_entries.insert(key, (copy_entry(entry), previous_term));
                 assert!(duplicate.is_none(), "two entries have the term and index {key:?}");
                 previous_term = entry.end.term;
+            }
+        }
+        if replica.get_log().get_commit().index > self.get_commit().index {
+            // A new epoch may continue from an older map.
+            let version =
+                self.epoch.replace(replica.get_epoch()).map_or(0, |_| self.shard_map.version);
+            if let Some(map) = decode_newer_map(replica, version) {
+                self.shard_map = map;
             }
         }
         self.observe_commit(replica.get_log().get_commit());

@@ -17,6 +17,9 @@ const LEASE_DURATION: Duration = Duration::from_millis(1400);
 /// How long a lease lasts at least, on the fastest replica's clock.
 const GUARANTEED_DURATION: Duration = Duration::from_secs(1);
 
+/// How long a worker's report of a shortage may end leases, on the slowest replica's clock.
+const SHORTAGE_DURATION: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub struct LeaseHolder {
     leader: usize,
@@ -24,12 +27,24 @@ pub struct LeaseHolder {
     requests: BTreeMap<RequestToken, (Duration, Position)>,
     /// The end time and the position of each lease.
     leases: Vec<(Duration, Position)>,
+    shortage_end_time: Duration,
 }
 
 impl LeaseHolder {
     pub fn new(world: &mut World) -> Self {
         world.schedule_event(Duration::ZERO, Event::Tick(Address::LeaseHolder));
         Self::default()
+    }
+
+    /// Forgets the leases, which end with the log's epoch.
+    pub fn handle_epoch_end(&mut self) {
+        *self = Self::default();
+    }
+
+    /// Forgets the leases, which the leader may end to free a worker's memory or disk.
+    pub fn handle_shortage(&mut self, world: &World) {
+        self.leases.clear();
+        self.shortage_end_time = world.now + SHORTAGE_DURATION;
     }
 
     pub fn handle_tick(&mut self, world: &mut World, log: &LogChecker) {
@@ -63,11 +78,11 @@ impl LeaseHolder {
             Ok(Response::SavedPosition(SavedPosition { position: saved, .. })) => {
                 assert!(saved >= position, "the saved position {saved} is older than {position}")
             }
-            Ok(_) => {
+            Ok(_) if send_time >= self.shortage_end_time => {
                 world.count_occurrence("lease");
                 self.leases.push((send_time + GUARANTEED_DURATION, position));
             }
-            Err(_) => {}
+            _ => {}
         }
     }
 }

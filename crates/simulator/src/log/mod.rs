@@ -2,14 +2,25 @@
 
 pub mod checker;
 pub mod disk;
+mod frames;
 pub mod lease_holder;
+mod process;
+pub mod repair;
 pub mod replica;
+mod subscriber;
 pub mod writer;
 
-use surgepage_log::Reply;
+use surgepage_log::{Replica, Reply};
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::shard::ShardMap;
 
 use crate::world::World;
+
+/// Returns the committed shard map of `replica`, if its version is above `version`.
+pub fn decode_newer_map(replica: &Replica, version: u64) -> Option<ShardMap> {
+    let map = replica.get_log().get_state().get_shard_map();
+    (map.get_id().version > version).then(|| map.decode_map().expect("a committed map decodes"))
+}
 
 /// Updates a client's guess of the leader's index after `reply`.
 pub fn follow_redirect(leader: &mut usize, reply: &Reply, world: &mut World) {

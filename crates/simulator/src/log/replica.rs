@@ -1,62 +1,30 @@
 //! A log replica's machine: its disk, its clock and its process, which does what the log server does.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-use surgepage_format::Position;
+use bytes::BytesMut;
 use surgepage_format::native::NativeFormat;
-use surgepage_log::entry::Entry;
-use surgepage_log::fanout::{Fanout, FrameTarget, Subscriber};
-use surgepage_log::storage::{
-    DamagedEntry, LogDamage, LogStorage, ReadError, ReadStart, SegmentWriter, StorageError,
-    StorageWrite,
-};
-use surgepage_log::{Limits, Message, Output, Replica, RequestToken, TICK_INTERVAL};
-use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
-use surgepage_protocol::shard::ShardSet;
-use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_log::storage::{LogDamage, LogStorage, StorageError};
+use surgepage_log::{Output, Replica, TICK_INTERVAL};
+use surgepage_protocol::ReplicaId;
 
 use super::checker::LogChecker;
 use super::disk::SimulatedDisk;
+use super::process::{LIMITS, Process};
+use super::subscriber::SubscriberConnection;
 use crate::world::{Address, Event, ReplicaEvent, World};
-
-/// Small enough that every run recycles segments and reads old entries from disk.
-const LIMITS: Limits =
-    Limits { segment_bytes: 32 << 10, cache_bytes: 32 << 10, window_bytes: 8 << 10 };
 
 pub struct ReplicaMachine {
     index: usize,
     pub disk: Arc<SimulatedDisk>,
     pub process: Option<Process>,
+    subscribers: Vec<SubscriberConnection>,
     pub paused_until: Duration,
     pub max_write_micros: u64,
     /// How fast its clock runs.
     clock_rate: f64,
-}
-
-pub struct Process {
-    pub replica: Replica,
-    pub storage: Arc<LogStorage>,
-    /// Damage that a read has found, and that awaits another replica's copy.
-    pub damage: Option<DamagedEntry>,
-    writer: SegmentWriter,
-    start_time: Duration,
-    queued_writes: Vec<StorageWrite>,
-    is_write_scheduled: bool,
-    /// The client and the client's token for each token given to the replica.
-    requests: BTreeMap<RequestToken, (Address, RequestToken)>,
-}
-
-#[derive(Default)]
-struct FrameCollector(Vec<(RecordsHeader, Bytes)>);
-
-impl FrameTarget for FrameCollector {
-    fn send_frame(&mut self, frame: &RecordsFrame<'_>) {
-        self.0.push((frame.header, Bytes::copy_from_slice(frame.entries)));
-    }
 }
 
 impl ReplicaMachine {
@@ -69,6 +37,7 @@ impl ReplicaMachine {
             index,
             disk: Arc::default(),
             process: None,
+            subscribers: Vec::new(),
             paused_until: Duration::ZERO,
             max_write_micros: Self::NORMAL_WRITE_MICROS,
             clock_rate: 0.7 + 0.6 * world.random.f64(),
@@ -78,6 +47,7 @@ impl ReplicaMachine {
     /// Ends the process, and starts it again within `max_downtime_micros`.
     pub fn crash_process(&mut self, max_downtime_micros: u64, world: &mut World) {
         self.process = None;
+        self.subscribers.clear();
         world.schedule_within(
             0..max_downtime_micros,
             Event::Replica(self.index, ReplicaEvent::Start),
@@ -105,10 +75,11 @@ impl ReplicaMachine {
         }
         let result = match (&mut self.process, event) {
             (None, ReplicaEvent::Start) => self.start_process(world),
-            (None, _) => return,
+            (None, _) => return drop(world.accept_replica_connections(self.index)),
             (Some(process), event) => {
                 let elapsed = world.now - process.start_time;
                 process.replica.advance_time(elapsed.mul_f64(self.clock_rate));
+                process.replica.set_archived(checker.archived);
                 let result = process.apply_event(event, world);
                 // A step that ends in a disk error may have trimmed the log first.
                 checker.trim_position =
@@ -125,41 +96,19 @@ impl ReplicaMachine {
             return self.crash_process(500_000, world);
         }
         self.dispatch_output(world, checker);
+        self.feed_subscribers(world, checker);
     }
 
-    /// Returns the next frames of a subscription to `shards` after `start`.
-    pub fn read_frames(
-        &mut self,
-        start: Position,
-        shards: &ShardSet,
-        world: &World,
-    ) -> Result<Vec<(RecordsHeader, Bytes)>, ServiceError> {
-        let process = self.process.as_mut().filter(|_| world.now >= self.paused_until);
-        let process = process.ok_or_else(|| ServiceError::unavailable("no reply"))?;
-        process.replica.check_proven()?;
-        let entries = match process.read_committed(ReadStart::AfterPosition(start)) {
-            Err(ReadError::Trimmed { log_start }) => {
-                return Err(ServiceError::TooOld {
-                    requested: start,
-                    oldest_readable: log_start.position,
-                });
-            }
-            entries => entries?,
-        };
-        if entries.is_empty() && !process.replica.is_current() {
-            return Err(ServiceError::unavailable("the replica is behind"));
-        }
-        let mut fanout =
-            Fanout::new(Arc::new(NativeFormat::default()), world.config.shard_count, start);
-        fanout.add_subscriber(Subscriber::new(
-            FrameCollector::default(),
-            start,
-            Some(shards.clone()),
-        ));
-        fanout.set_progress(process.replica.get_log().get_progress());
-        fanout.push_entries(&entries).expect("saved batches are contiguous and valid");
-        fanout.send_frames(true);
-        Ok(fanout.remove_subscribers(|_| true).remove(0).target.0)
+    pub fn get_replica(&self) -> Option<&Replica> {
+        Some(&self.process.as_ref()?.replica)
+    }
+
+    fn feed_subscribers(&mut self, world: &mut World, checker: &LogChecker) {
+        let Some(process) = &mut self.process else { return };
+        let sockets = world.accept_replica_connections(self.index);
+        self.subscribers.extend(sockets.into_iter().map(SubscriberConnection::new));
+        self.subscribers
+            .retain_mut(|subscriber| subscriber.exchange_messages(process, checker, world));
     }
 
     fn start_process(&mut self, world: &mut World) -> Result<(), StorageError> {
@@ -198,7 +147,10 @@ impl ReplicaMachine {
         for (peer, message) in output.messages {
             let (peer, mut bytes) = (peer.0 as usize, BytesMut::new());
             message.encode(&mut bytes);
-            let event = Event::Replica(peer, ReplicaEvent::Message(bytes.freeze()));
+            let event = Event::Replica(
+                peer,
+                ReplicaEvent::Message(process.replica.get_epoch(), bytes.freeze()),
+            );
             world.send_packet(address, Address::Replica(peer), event);
         }
         for (token, reply) in output.replies {
@@ -217,72 +169,5 @@ impl ReplicaMachine {
                 Event::Replica(self.index, ReplicaEvent::Write),
             );
         }
-    }
-}
-
-impl Process {
-    pub fn read_committed(&mut self, start: ReadStart) -> Result<Vec<Entry>, ReadError> {
-        let log = self.replica.get_log();
-        match log.read_committed(start, LIMITS.window_bytes) {
-            Some(entries) => Ok(entries),
-            None => self.read_segments(start, log.get_stable_index()),
-        }
-    }
-
-    fn read_segments(
-        &mut self,
-        start: ReadStart,
-        last_index: u64,
-    ) -> Result<Vec<Entry>, ReadError> {
-        let result = self.storage.read_entries(start, last_index);
-        if let Err(ReadError::Damaged(damage)) = result {
-            self.damage = Some(damage);
-        }
-        result
-    }
-
-    fn apply_event(&mut self, event: ReplicaEvent, world: &mut World) -> io::Result<()> {
-        match event {
-            ReplicaEvent::Start => {}
-            ReplicaEvent::Tick => {
-                self.replica.handle_tick();
-                self.storage.trim_segments(self.replica.get_trim_position())?;
-                self.replica.set_has_space(self.storage.reserve_space()?);
-            }
-            ReplicaEvent::Write => {
-                self.is_write_scheduled = false;
-                let write_count = self.writer.perform_writes(&self.queued_writes)?;
-                self.queued_writes.drain(..write_count);
-                self.replica.handle_writes_completed(write_count);
-            }
-            // A read that an earlier process requested ends with that process.
-            ReplicaEvent::Read(read)
-                if read.last_index > self.replica.get_log().get_stable_index() => {}
-            ReplicaEvent::Read(read) => {
-                let result = self.read_segments(read.start, read.last_index);
-                if let Err(error) = &result {
-                    world.write_trace(format_args!("{read:?} fails: {error}"));
-                }
-                let is_trimmed = matches!(result, Err(ReadError::Trimmed { .. }));
-                world.count_occurrence(if is_trimmed {
-                    "snapshot sent"
-                } else {
-                    "catch-up from disk"
-                });
-                self.replica.handle_entries_read(read, result);
-            }
-            ReplicaEvent::Message(bytes) => {
-                self.replica.handle_message(Message::decode(bytes).expect("a sent message decodes"))
-            }
-            ReplicaEvent::Disconnect(peer) => {
-                self.replica.handle_disconnect(ReplicaId(peer as u32))
-            }
-            ReplicaEvent::Request(client, client_token, request) => {
-                let token = RequestToken(world.allocate_id());
-                self.requests.insert(token, (client, client_token));
-                self.replica.handle_request(token, request);
-            }
-        }
-        Ok(())
     }
 }

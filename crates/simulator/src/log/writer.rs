@@ -1,16 +1,19 @@
-//! A client that pipelines appends, retries them until they are saved, and checks each result.
+//! A client that appends through the shipped writer window, and checks each outcome.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use surgepage_client::ClientError;
+use surgepage_client::machines::{Outcome, OutcomeSink, Submission, Window};
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
-use surgepage_log::entry::Batch;
 use surgepage_log::{Reply, Request, RequestToken, Response};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::{CloseWriter, OpenWriter, OpenedWriter};
-use surgepage_protocol::message::{Append, Appended};
+use surgepage_protocol::message::Appended;
 
 use super::checker::LogChecker;
 use super::follow_redirect;
@@ -21,69 +24,100 @@ pub const BLOCK_COUNT: u32 = 128;
 pub const FILE_COUNT: u128 = 2;
 
 const MAX_UNACKNOWLEDGED_APPENDS: usize = 8;
+const RECONNECT_DELAY: Duration = Duration::from_millis(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 
+type OutcomeQueue = Rc<RefCell<Vec<(Bytes, Outcome)>>>;
+
+/// A batch, and the queue for its outcome.
+struct BatchSink(Bytes, OutcomeQueue);
+
+impl OutcomeSink for BatchSink {
+    fn send_outcome(self, outcome: Outcome) {
+        self.1.borrow_mut().push((self.0, outcome));
+    }
+}
+
+#[derive(Default)]
 pub struct SimulatedWriter {
-    address: Address,
+    index: usize,
     leader: usize,
-    session: Option<OpenedWriter>,
+    session: Option<(OpenedWriter, Window<BatchSink>)>,
     /// Whether the next session is exclusive. It is closed at once, having fenced the others.
     is_exclusive: bool,
-    next_sequence: u64,
-    /// Each append from the oldest unacknowledged one, and whether it is acknowledged.
-    appends: VecDeque<(Append, bool)>,
-    /// The sequence number of each request in flight, or 0 for a control request.
+    /// It is set only if the network duplicates nothing, like TCP. The window relies on that to
+    /// conclude from a refusal that an append is never saved.
+    provokes_refusals: bool,
+    outcomes: OutcomeQueue,
+    unfinished_count: usize,
+    observed_refusal_count: u64,
+    /// The end of the session's last saved batch.
+    last_end: Position,
+    /// The sequence number of each request on the current connection, or 0 for a control request.
     requests: BTreeMap<RequestToken, u64>,
     deadline: Duration,
+    resend_time: Duration,
     /// The exclusive sessions that it has opened.
     fences: Vec<OpenedWriter>,
+    /// The batches that the window has reported as not saved.
+    failed_batches: BTreeSet<Bytes>,
 }
 
 impl SimulatedWriter {
     pub fn new(index: usize, world: &mut World) -> Self {
-        let address = Address::Writer(index);
-        world.schedule_event(Duration::ZERO, Event::Tick(address));
-        let (leader, session, is_exclusive, appends, requests, deadline, fences) =
-            Default::default();
+        world.schedule_event(Duration::ZERO, Event::Tick(Address::Writer(index)));
         Self {
-            address,
-            leader,
-            session,
-            is_exclusive,
-            next_sequence: 1,
-            appends,
-            requests,
-            deadline,
-            fences,
+            index,
+            provokes_refusals: world.network.anomaly_probability == 0.0,
+            ..Self::default()
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.appends.is_empty()
+        self.unfinished_count == 0
     }
 
-    pub fn handle_tick(&mut self, is_loading: bool, world: &mut World) {
-        world.schedule_within(0..30_000, Event::Tick(self.address));
+    pub fn handle_epoch_end(&mut self) {
+        self.end_session(false);
+        self.fences.clear();
+        // A replica that never heard of a refusal may have survived with the batch.
+        self.failed_batches.clear();
+    }
+
+    pub fn handle_tick(&mut self, is_loading: bool, world: &mut World, log: &LogChecker) {
+        world.schedule_within(0..30_000, Event::Tick(Address::Writer(self.index)));
         if !self.requests.is_empty() && world.now >= self.deadline {
-            self.requests.clear();
             self.leader = world.draw_replica();
+            self.close_connection(world);
+            self.check_outcomes(world, log);
         }
-        let Some(OpenedWriter { writer, .. }) = self.session.filter(|_| !self.is_exclusive) else {
-            let request = match self.session {
-                Some(session) => Request::CloseWriter(CloseWriter { writer: session.writer }),
+        let Some((_, window)) = self.session.as_mut().filter(|_| !self.is_exclusive) else {
+            let request = match &self.session {
+                _ if !self.requests.is_empty() => return,
+                Some((session, _)) => Request::CloseWriter(CloseWriter { writer: session.writer }),
                 None => Request::OpenWriter(OpenWriter { is_exclusive: self.is_exclusive }.into()),
             };
             return self.send_request(0, request, world);
         };
-        while is_loading && self.appends.len() < MAX_UNACKNOWLEDGED_APPENDS && world.random.bool() {
-            let (sequence, batch) = (self.next_sequence, generate_batch(&mut world.random));
-            self.appends
-                .push_back((Append { writer, sequence, expected_start: None, batch }, false));
-            self.next_sequence += 1;
+        while is_loading
+            && self.unfinished_count < MAX_UNACKNOWLEDGED_APPENDS
+            && world.random.bool()
+        {
+            let batch = generate_batch(&mut world.random);
+            let is_conditional = self.provokes_refusals && world.draw_bool(0.02);
+            window.push_submission(Submission {
+                sink: BatchSink(batch.clone(), self.outcomes.clone()),
+                batch,
+                expected_start: is_conditional.then(|| log.get_commit().position),
+                observed_refusal_count: self.observed_refusal_count,
+            });
+            self.unfinished_count += 1;
         }
-        for (append, _) in self.appends.clone().into_iter().filter(|(_, is_saved)| !is_saved) {
-            self.send_request(append.sequence, Request::Append(append), world);
+        if window.needs_rewind() {
+            self.resend_time = world.now + window.rewind();
         }
+        self.check_outcomes(world, log);
+        self.send_appends(world);
     }
 
     pub fn handle_reply(
@@ -97,28 +131,32 @@ impl SimulatedWriter {
         follow_redirect(&mut self.leader, &reply, world);
         match reply {
             Ok(Response::Appended(appended)) => {
-                self.acknowledge_append(sequence, appended, world, log)
+                self.handle_append_reply(sequence, Ok(appended), world, log)
+            }
+            Err(error) if sequence > 0 => {
+                self.handle_append_reply(sequence, Err(error), world, log)
             }
             Ok(Response::OpenedWriter(session)) => {
-                (self.session, self.next_sequence) = (Some(session), 1);
+                self.session = Some((session, Window::new(session.writer)));
                 self.fences.extend(self.is_exclusive.then_some(session));
             }
-            Ok(_) => (self.session, self.is_exclusive) = (None, false),
+            Ok(_) => self.end_session(false),
             // An exclusive session whose reply was lost stays open until another replaces it.
-            Err(ServiceError::Fenced { .. }) if sequence == 0 => {
-                self.is_exclusive = world.draw_bool(0.05)
-            }
-            Err(ServiceError::Fenced { .. }) => {
-                world.count_occurrence("fenced append");
-                self.end_session(false);
-            }
-            Err(ServiceError::Pushback { .. }) => world.count_occurrence("pushback"),
-            Err(error) => assert!(error.is_retryable(), "append {sequence} failed: {error}"),
+            Err(ServiceError::Fenced { .. }) => self.is_exclusive = world.draw_bool(0.05),
+            Err(error) => assert!(error.is_retryable(), "a control request failed: {error}"),
         }
     }
 
-    /// Checks that no fenced session appended after one of this writer's exclusive sessions opened.
-    pub fn check_fences(&self, log: &LogChecker) {
+    /// Checks that no failed batch is saved, and that no fenced session appended after one of this
+    /// writer's exclusive sessions opened.
+    pub fn check_final_log(&self, log: &LogChecker) {
+        for batch in log.iterate_batches_after(Position(0)) {
+            assert!(
+                !self.failed_batches.contains(batch.records),
+                "the batch at {} was reported as not saved",
+                batch.start
+            );
+        }
         for fence in &self.fences {
             let mut later_batches = log.iterate_batches_after(fence.log_end);
             assert!(
@@ -128,56 +166,122 @@ impl SimulatedWriter {
         }
     }
 
-    fn acknowledge_append(
+    fn handle_append_reply(
         &mut self,
         sequence: u64,
-        appended: Appended,
+        reply: Result<Appended, ServiceError>,
         world: &mut World,
         log: &LogChecker,
     ) {
-        let pending = self.appends.iter_mut().find(|(append, _)| append.sequence == sequence);
-        let (append, is_saved) = pending.expect("a request in flight has its append");
-        let Append { writer, batch: records, .. } = &*append;
-        let expected_batch = Batch { writer: *writer, sequence, start: appended.start, records };
-        let saved_batch = log.iterate_batches_after(Position(appended.end.0 - 1)).next();
-        assert!(saved_batch == Some(expected_batch), "P1: the log lacks the batch at {appended:?}");
-        *is_saved = true;
-        while self.appends.pop_front_if(|(_, is_saved)| *is_saved).is_some() {
-            self.deadline = world.now + REQUEST_TIMEOUT;
+        if let Err(ServiceError::Pushback { .. }) = reply {
+            world.count_occurrence("pushback");
         }
-        world.count_occurrence("acknowledged append");
-        if world.draw_bool(0.001) {
-            self.end_session(true);
+        let (_, window) = self.session.as_mut().expect("an append in flight has its session");
+        if window.handle_reply(sequence, reply).is_err() {
+            self.close_connection(world);
+            self.resend_time = world.now + RECONNECT_DELAY;
+        }
+        self.check_outcomes(world, log);
+        self.send_appends(world);
+    }
+
+    fn check_outcomes(&mut self, world: &mut World, log: &LogChecker) {
+        let mut is_fenced = false;
+        for (batch, Outcome { result, refusal_count }) in self.outcomes.take() {
+            (self.unfinished_count, self.observed_refusal_count) =
+                (self.unfinished_count - 1, refusal_count);
+            match result {
+                Ok(Appended { start, end }) => {
+                    let saved_batch = log.iterate_batches_after(Position(end.0 - 1)).next();
+                    let is_saved = saved_batch
+                        .is_some_and(|saved| (saved.start, saved.records) == (start, &batch));
+                    assert!(is_saved, "P1: the log lacks the batch from {start} to {end}");
+                    assert!(
+                        start >= self.last_end,
+                        "P2: the batch at {start} overtook an earlier one"
+                    );
+                    (self.last_end, self.deadline) = (end, world.now + REQUEST_TIMEOUT);
+                    world.count_occurrence("acknowledged append");
+                    continue;
+                }
+                Err(ClientError::OutcomeUnknown { .. }) => {
+                    world.count_occurrence("append with an unknown outcome");
+                    continue;
+                }
+                Err(ClientError::Service(ServiceError::Fenced { .. })) => is_fenced = true,
+                Err(
+                    ClientError::Service(ServiceError::PositionMismatch { .. })
+                    | ClientError::Aborted { .. },
+                ) => world.count_occurrence("refused or aborted append"),
+                Err(error) => panic!("an append failed: {error}"),
+            }
+            self.failed_batches.insert(batch);
+        }
+        if is_fenced {
+            world.count_occurrence("fenced append");
+            self.end_session(false);
+        }
+    }
+
+    fn close_connection(&mut self, world: &mut World) {
+        self.requests.clear();
+        let Some((session, window)) = &mut self.session else { return };
+        window.handle_connection_loss();
+        // An operator may close the session of a silent writer, and the log then forgets its results.
+        if self.provokes_refusals && world.now >= self.deadline && world.draw_bool(0.05) {
+            for replica in 0..world.config.log_replicas.len() {
+                let request = Request::CloseWriter(CloseWriter { writer: session.writer });
+                world.send_request(Address::Operator, replica, request);
+            }
         }
     }
 
     fn end_session(&mut self, is_next_exclusive: bool) {
         (self.session, self.is_exclusive) = (None, is_next_exclusive);
-        self.appends.clear();
+        (self.unfinished_count, self.observed_refusal_count, self.last_end) = Default::default();
         self.requests.clear();
     }
 
-    /// Sends `request`, unless one for `sequence` is in flight.
+    fn send_appends(&mut self, world: &mut World) {
+        while world.now >= self.resend_time
+            && let Some(append) =
+                self.session.as_mut().and_then(|(_, window)| window.take_next_append())
+        {
+            self.send_request(append.sequence, Request::Append(append), world);
+            if world.draw_bool(0.001) {
+                self.end_session(true);
+            }
+        }
+    }
+
     fn send_request(&mut self, sequence: u64, request: Request, world: &mut World) {
         if self.requests.is_empty() {
             self.deadline = world.now + REQUEST_TIMEOUT;
         }
-        if self.requests.values().all(|sent_sequence| *sent_sequence != sequence) {
-            self.requests.insert(world.send_request(self.address, self.leader, request), sequence);
-        }
+        self.requests.insert(
+            world.send_request(Address::Writer(self.index), self.leader, request),
+            sequence,
+        );
     }
 }
 
+/// The nested draw makes the first blocks hot.
+pub fn draw_page_id(random: &mut fastrand::Rng) -> PageId {
+    let max_block = random.u32(..BLOCK_COUNT);
+    PageId::new(random.u128(..FILE_COUNT), random.u32(..=max_block))
+}
+
+/// The random key of its last record makes a batch unique.
 fn generate_batch(random: &mut fastrand::Rng) -> Bytes {
     let mut batch = Vec::new();
-    for _ in 0..random.usize(1..6) {
-        // The nested draw makes the first blocks hot.
-        let max_block = random.u32(..BLOCK_COUNT);
-        let page_id = PageId::new(random.u128(..FILE_COUNT), random.u32(..=max_block));
+    for remaining_count in (0..random.usize(1..6)).rev() {
+        let page_id = draw_page_id(random);
         let value = &vec![random.u8(..); random.usize(..100)];
-        let operation = match random.u32(..500) {
-            0 => Operation::Truncate,
-            1..10 if batch.is_empty() => Operation::Image(&[random.u8(..); PAGE_SIZE]),
+        let operation = match random.u32(..330) {
+            0 if remaining_count > 0 => Operation::Truncate,
+            1..8 if remaining_count > 0 && batch.is_empty() => {
+                Operation::Image(&[random.u8(..); PAGE_SIZE])
+            }
             _ => Operation::InsertOrSplit { key: random.u64(..), value },
         };
         encode_record(&mut batch, page_id, operation).expect("the operands are in range");

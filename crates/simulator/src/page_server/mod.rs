@@ -1,8 +1,12 @@
-//! Page servers: the real store and replay controller, on a disk that fails.
+//! Page servers: the shipped worker, on a disk that fails and with connections that stall.
 
-mod frames;
-mod loader;
+mod calls;
+mod checks;
+mod clients;
+pub mod faults;
+mod format;
+mod host;
+mod log_sources;
 pub mod machine;
 pub mod model;
-mod reads;
-mod worker;
+mod process;

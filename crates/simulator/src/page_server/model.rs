@@ -27,6 +27,15 @@ pub struct PageModel {
     pages: BTreeMap<PageId, PageHistory>,
     /// The end of the saved log.
     pub saved: Position,
+    pub lost_epoch: Option<Box<LostEpoch>>,
+}
+
+/// The log before a forced recovery.
+pub struct LostEpoch {
+    pub epoch: u64,
+    pub pages: PageModel,
+    /// The end of the surviving log. The recovery saves its records, even those that were not saved.
+    pub surviving_end: Position,
 }
 
 impl PageModel {
@@ -40,6 +49,20 @@ impl PageModel {
             result.expect("saved batches are valid");
             self.saved = batch.get_end();
         }
+    }
+
+    /// Checks the `page` that a reader in `epoch` got for `page_id` at `position`.
+    pub fn check_page(&self, page_id: PageId, position: Position, epoch: u64, page: Option<&[u8]>) {
+        let lost_epoch = self.lost_epoch.as_ref().filter(|lost| {
+            lost.epoch == epoch && !(lost.pages.saved + 1..=lost.surviving_end).contains(&position)
+        });
+        let model = lost_epoch.map_or(self, |lost| &lost.pages);
+        assert!(
+            position <= model.saved,
+            "P3: page {page_id} was read at unsaved position {position}"
+        );
+        let is_right = page.map(compute_checksum) == model.find_checksum(page_id, position);
+        assert!(is_right, "P2: page {page_id} is wrong at position {position} of epoch {epoch}");
     }
 
     /// Returns the page's checksum at `position`, if it exists there.

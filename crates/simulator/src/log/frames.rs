@@ -1,5 +1,7 @@
 //! Checks the frames that log replicas send to page servers.
 
+use std::ops::RangeInclusive;
+
 use surgepage_format::native::NativeFormat;
 use surgepage_format::{PageId, Position, RecordFormat, RecordSink, Truncation};
 use surgepage_protocol::records::{RecordsHeader, encode_record_entry, encode_truncation_entry};
@@ -18,8 +20,12 @@ pub fn check_frame(
 ) {
     let saved = log.get_commit().position.max(world.config.start_position);
     assert!(header.end <= saved, "P2: a frame ends at {}, past the saved log", header.end);
-    let mut expected =
-        ExpectedEntries { shards, shard_count: world.config.shard_count, entries: Vec::new() };
+    let mut expected = ExpectedEntries {
+        positions: header.start + 1..=header.end,
+        shards,
+        shard_count: world.config.shard_count,
+        entries: Vec::new(),
+    };
     for batch in
         log.iterate_batches_after(header.start).take_while(|batch| batch.start < header.end)
     {
@@ -30,6 +36,7 @@ pub fn check_frame(
 }
 
 struct ExpectedEntries<'a> {
+    positions: RangeInclusive<Position>,
     shards: &'a ShardSet,
     shard_count: u32,
     entries: Vec<u8>,
@@ -37,12 +44,16 @@ struct ExpectedEntries<'a> {
 
 impl RecordSink for ExpectedEntries<'_> {
     fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
-        if self.shards.0.contains(&ShardId::for_page(page_id, self.shard_count)) {
+        if self.positions.contains(&position)
+            && self.shards.0.contains(&ShardId::for_page(page_id, self.shard_count))
+        {
             encode_record_entry(&mut self.entries, page_id, position, payload_parts);
         }
     }
 
     fn push_truncation(&mut self, position: Position, truncation: Truncation) {
-        encode_truncation_entry(&mut self.entries, position, truncation);
+        if self.positions.contains(&position) {
+            encode_truncation_entry(&mut self.entries, position, truncation);
+        }
     }
 }

@@ -1,0 +1,159 @@
+//! Loses all log disks but one that is behind, and then does what `log force-recover` does.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_log::has_quorum;
+use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::control::page_server::WorkerStatus;
+
+use crate::faults::{cancel_disk_errors, heal_faults};
+use crate::log::checker::LogChecker;
+use crate::log::replica::ReplicaMachine;
+use crate::page_server::machine::ServerMachine;
+use crate::world::{MAX_PACKET_DELAY, World};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ForcedRecovery {
+    /// It starts at the first chance after this time.
+    Planned(Duration),
+    /// The replica `survivor` is cut off, and the others save more log until `wipe_time`.
+    Diverging {
+        survivor: usize,
+        wipe_time: Duration,
+    },
+    /// The operator acts after this time.
+    Wiped(Duration),
+    /// The wiped replicas copy the log.
+    Recovering,
+    Finished,
+}
+
+impl ForcedRecovery {
+    /// Returns whether the log service has no redundancy for other faults, and the archive stands still.
+    pub fn is_running(self) -> bool {
+        matches!(self, Self::Diverging { .. } | Self::Wiped(_) | Self::Recovering)
+    }
+
+    /// Takes the next step if it is due. If that ends the log's epoch, it returns the log's end.
+    pub fn run_step(
+        &mut self,
+        replicas: &mut [ReplicaMachine],
+        servers: &mut [ServerMachine],
+        log: &mut LogChecker,
+        world: &mut World,
+    ) -> Option<Position> {
+        match *self {
+            Self::Planned(time) if world.now >= time => {
+                let survivor = world.draw_replica();
+                if let Some(replica) = replicas[survivor].get_replica()
+                    && !replicas[survivor].disk.lock_state().was_damaged
+                    && Some(replica.get_epoch()) == log.epoch
+                    && replica.get_log().get_stable_index() >= log.find_index(log.archived)
+                    && log.archived > world.config.start_position
+                {
+                    world.write_trace(format_args!("replica {survivor} will be the only survivor"));
+                    world.isolate_replica(survivor);
+                    // Workers then hear of the lost log without receiving it, and need no rebuild.
+                    world.network.are_log_streams_stalled = world.draw_bool(0.7);
+                    let wipe_time = world.now + Duration::from_millis(world.random.u64(..1000));
+                    *self = Self::Diverging { survivor, wipe_time };
+                }
+            }
+            Self::Diverging { survivor, wipe_time } if world.now >= wipe_time => {
+                for (_, machine) in
+                    replicas.iter_mut().enumerate().filter(|(index, _)| *index != survivor)
+                {
+                    wipe_replica(machine, world);
+                }
+                heal_faults(replicas, world);
+                cancel_disk_errors(replicas);
+                *self = Self::Wiped(world.now + MAX_PACKET_DELAY);
+            }
+            Self::Wiped(time) if world.now >= time => {
+                let surviving_end = force_recovery(replicas, servers, log, world)?;
+                *self = Self::Recovering;
+                return Some(surviving_end);
+            }
+            Self::Recovering if replicas.iter().all(|machine| has_joined_epoch(machine, log)) => {
+                *self = Self::Finished
+            }
+            Self::Finished if world.draw_bool(0.2) => {
+                world.network.are_log_streams_stalled = false;
+                // A replica that has lost the end of its log may be back in the ended epoch.
+                for machine in replicas {
+                    if machine
+                        .get_replica()
+                        .zip(log.epoch)
+                        .is_some_and(|(replica, epoch)| !replica.accepts_peer_epoch(epoch))
+                    {
+                        assert!(log.has_lost_epoch(), "a replica refuses the only epoch");
+                        wipe_replica(machine, world);
+                    }
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+}
+
+fn wipe_replica(machine: &mut ReplicaMachine, world: &mut World) {
+    machine.disk.lock_state().files.clear();
+    machine.disk.lock_state().was_damaged = true;
+    machine.crash_process(500_000, world);
+}
+
+fn has_joined_epoch(machine: &ReplicaMachine, log: &LogChecker) -> bool {
+    machine.get_replica().is_some_and(|replica| {
+        Some(replica.get_epoch()) == log.epoch && replica.check_proven().is_ok()
+    })
+}
+
+/// Returns the end of the surviving log. It does nothing unless every node is running.
+fn force_recovery(
+    replicas: &mut [ReplicaMachine],
+    servers: &mut [ServerMachine],
+    log: &mut LogChecker,
+    world: &mut World,
+) -> Option<Position> {
+    let statuses: Vec<WorkerStatus> =
+        servers.iter().map(ServerMachine::get_status).collect::<Option<_>>()?;
+    let processes = replicas.iter_mut().map(|machine| Some(&mut machine.process.as_mut()?.replica));
+    let mut replicas: Vec<_> = processes.collect::<Option<_>>()?;
+    replicas.sort_by_key(|replica| {
+        let end = replica.get_log().get_end();
+        Reverse((end.term, end.index))
+    });
+    let (log_end, lineage) = (replicas[0].get_log().get_end(), replicas[0].compute_end_lineage());
+    world.write_trace(format_args!("forced recovery from {log_end:?} of {:?}", log.get_commit()));
+    world.count_occurrence("forced recovery");
+    let mut maps = Vec::new();
+    for (server, WorkerStatus { received, received_origin, .. }) in servers.iter_mut().zip(statuses)
+    {
+        if received <= log_end.position
+            && received_origin.is_none_or(|origin| lineage.contains_history(received, origin))
+        {
+            maps.push(server.get_stored_map());
+        } else {
+            server.discard_files(world);
+        }
+    }
+    if let Some(map) = maps.iter().filter(|map| map.version > 0).max_by_key(|map| map.version) {
+        for replica in &mut replicas {
+            replica.offer_shard_map((**map).clone()).expect("the map is this cluster's");
+        }
+    }
+    let mut trust_levels: Vec<_> =
+        replicas.iter().map(|replica| replica.get_status().disk_trust).collect();
+    for (index, replica) in replicas.iter_mut().enumerate() {
+        replica.force_trust();
+        trust_levels[index] = DiskTrust::Proven;
+        if has_quorum(trust_levels.iter().copied(), trust_levels.len(), false) {
+            break;
+        }
+    }
+    log.end_epoch(log_end);
+    Some(log_end.position)
+}

@@ -1,0 +1,4 @@
+//! What changes the cluster from outside its cores: shard moves and forced recovery.
+
+pub mod forced_recovery;
+pub mod placement;

@@ -1,0 +1,145 @@
+//! A worker's simulated clock, disk and memory.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use surgepage_protocol::lineage::Lineage;
+use surgepage_protocol::shard::ShardMap;
+use surgepage_store::simulated_disk::SimulatedDisk;
+use surgepage_store::{BlockingIo, IoKind, IoRequest, StoreFile};
+use surgepage_worker::{DiskCounters, DiskSpace, Host};
+
+use crate::world::World;
+
+const DISK_BYTES: u64 = 1 << 30;
+
+/// The contents of a data directory.
+#[derive(Clone, Default)]
+pub struct ServerFiles {
+    pub store: SimulatedDisk,
+    pub lineage: Option<Lineage>,
+    pub shard_map: Arc<ShardMap>,
+}
+
+/// The time at which each resource fault ends.
+#[derive(Clone, Copy, Default)]
+pub struct ResourceFaults {
+    pub stalled_disk: Duration,
+    pub failing_reads: Duration,
+    pub full_disk: Duration,
+    /// Other memory of the process leaves none for the cache and for pending records.
+    pub memory_pressure: Duration,
+}
+
+pub struct SimulatedHost {
+    pub files: Rc<RefCell<ServerFiles>>,
+    pub clock: Cell<Instant>,
+    /// The work between two readings of the clock. A large value leaves quanta half done.
+    step_time: Duration,
+    unfinished_requests: Vec<IoRequest>,
+    completions: VecDeque<(IoRequest, io::Result<()>)>,
+    is_disk_full: bool,
+    has_memory_pressure: bool,
+}
+
+impl SimulatedHost {
+    pub fn new(files: Rc<RefCell<ServerFiles>>, now: Instant, step_time: Duration) -> Self {
+        let (unfinished_requests, completions, is_disk_full, has_memory_pressure) =
+            Default::default();
+        Self {
+            files,
+            clock: now.into(),
+            step_time,
+            unfinished_requests,
+            completions,
+            is_disk_full,
+            has_memory_pressure,
+        }
+    }
+
+    /// Returns whether the disk has requests that it can work on.
+    pub fn is_disk_busy(&self, faults: &ResourceFaults, world: &World) -> bool {
+        !self.unfinished_requests.is_empty() && world.now >= faults.stalled_disk
+    }
+
+    /// Applies `faults`, and completes some of the disk's requests in a random order.
+    pub fn advance_hardware(&mut self, faults: &ResourceFaults, world: &mut World) {
+        self.is_disk_full = world.now < faults.full_disk;
+        self.has_memory_pressure = world.now < faults.memory_pressure;
+        while self.is_disk_busy(faults, world) && world.draw_bool(0.9) {
+            let index = world.random.usize(..self.unfinished_requests.len());
+            let mut request = self.unfinished_requests.swap_remove(index);
+            if (request.kind, request.file) == (IoKind::Read, StoreFile::Runs) {
+                world.count_occurrence("run read");
+            }
+            let result = match request.kind {
+                IoKind::Read if world.now < faults.failing_reads && world.draw_bool(0.8) => {
+                    world.count_occurrence("failed disk read");
+                    Err(io::Error::other("simulated failure"))
+                }
+                IoKind::Write if self.is_disk_full => {
+                    world.count_occurrence("write to a full disk");
+                    Err(ErrorKind::StorageFull.into())
+                }
+                _ => {
+                    self.files.borrow_mut().store.execute_request(&mut request);
+                    Ok(())
+                }
+            };
+            self.completions.push_back((request, result));
+        }
+    }
+}
+
+impl Host for SimulatedHost {
+    fn read_clock(&self) -> Instant {
+        self.clock.update(|time| time + self.step_time);
+        self.clock.get()
+    }
+
+    fn push_io(&mut self, request: IoRequest) {
+        self.unfinished_requests.push(request);
+    }
+
+    fn submit_io(&mut self) {}
+
+    fn take_io_completion(&mut self) -> Option<(IoRequest, io::Result<()>)> {
+        self.completions.pop_front()
+    }
+
+    fn get_background_backlog(&self) -> usize {
+        self.unfinished_requests.len()
+    }
+
+    fn set_target_queue_delay(&mut self, _: Duration) {}
+
+    fn get_disk_counters(&self) -> DiskCounters {
+        DiskCounters::default()
+    }
+
+    fn measure_disk_space(&self) -> io::Result<DiskSpace> {
+        let free_bytes = if self.is_disk_full { 0 } else { DISK_BYTES / 2 };
+        Ok(DiskSpace { free_bytes, total_bytes: DISK_BYTES })
+    }
+
+    fn reserve_space(&mut self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn release_reserved_space(&mut self) {}
+
+    fn punch_hole(&mut self, file: StoreFile, range: Range<u64>) -> io::Result<()> {
+        let disk = &mut self.files.borrow_mut().store;
+        let byte_count = range.end.min(disk.get_length(file)?).saturating_sub(range.start);
+        disk.run_operation(IoKind::Write, file, range.start, &mut vec![0; byte_count as usize])
+    }
+
+    fn update_evictable_limit(&mut self, _: u64, _: Instant) -> u64 {
+        if self.has_memory_pressure { 0 } else { u64::MAX }
+    }
+}
