@@ -6,25 +6,35 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use surgepage_format::{PAGE_SIZE, RecordFormat, compute_checksum};
+use surgepage_format::{PAGE_SIZE, Position, RecordFormat, compute_checksum};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
-use crate::backlog::Backlog;
-use crate::catalog::{Catalog, PageChange, ShardState, StripeDirectory, SweepPoint, Update};
+use crate::backlog::{Backlog, QueueState};
+use crate::catalog::{
+    Catalog, Ordinal, PageChange, ShardState, StripeDirectory, SweepPoint, Update,
+};
 use crate::maintenance::StagedHistories;
 use crate::memory::PageCache;
 use crate::migration::migrate_store;
 use crate::pages::Pages;
 use crate::position_queue::PositionQueue;
+use crate::prefetch::prefetch;
 use crate::storage::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, Entry, ImageMarker, IoKind, JournalCursor,
-    MANIFEST_FILE_BYTES, Manifest, Storage, StoreFile, StoredManifest, decode_stripe,
+    MANIFEST_FILE_BYTES, Manifest, Run, Storage, StoreFile, StoredManifest, decode_stripe,
     get_slot_offset, read_journal,
 };
 use crate::{OpenError, StoreConfig, StoreCounters};
 
 /// A smaller store would waste a large share of its last huge pages.
 const MIN_JOURNAL_BYTES_FOR_HUGE_PAGES: u64 = 128 << 20;
+
+#[derive(Clone, Copy)]
+#[repr(Rust, packed(4))]
+struct PendingPage {
+    position: Position,
+    ordinal: Ordinal,
+}
 
 pub(crate) type SweepMarks = VecDeque<(SweepPoint, JournalCursor)>;
 
@@ -265,24 +275,27 @@ fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError>
             catalog.table.prefetch_pages(ordinal..ordinal + STRIPE_PAGES);
         }
         if catalog.table.is_active(ordinal) {
+            // A page that the journal has unpacked has no queue entry yet either.
+            catalog.table.activate_page(ordinal).queue_state = QueueState::Unqueued;
             catalog.expire_page(ordinal, horizon);
         }
         claim_slot(catalog.table.get_content(ordinal).get_slot())?;
+        let mut add_run = |run: &Run| {
+            runs.add_reference(run.get_offset());
+            run_bytes = run_bytes.max(run.get_offset() + run.get_length() as u64);
+        };
+        catalog.table.get_packed(ordinal).inspect(|page| add_run(&page.run));
+        let oldest_pending = catalog.table.get_oldest_pending(ordinal);
+        pending_pages.extend(oldest_pending.map(|position| PendingPage { position, ordinal }));
         let Some(page) = catalog.table.get_active(ordinal) else { continue };
         page.older_versions
             .iter()
             .try_for_each(|version| claim_slot(version.content.get_slot()))?;
-        for run in &page.runs {
-            runs.add_reference(run.get_offset());
-            run_bytes = run_bytes.max(run.get_offset() + run.get_length() as u64);
-        }
+        page.runs.iter().for_each(add_run);
         let positions = page.list_versions().map(|version| version.position);
         versions.extend(
             positions.filter(|position| *position > horizon).map(|position| (position, ordinal)),
         );
-        if page.has_pending_records() {
-            pending_pages.push((page.oldest_pending, ordinal));
-        }
     }
     catalog.retired = Default::default();
     pages.directory.insert_all_stripes(&catalog.table);
@@ -290,12 +303,22 @@ fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError>
     versions
         .into_iter()
         .for_each(|(position, ordinal)| _ = pages.expiry_queue.push_entry(position, ordinal));
-    pending_pages.sort_unstable_by_key(|entry| entry.0);
-    for entries in pending_pages.chunks(64) {
-        catalog.table.prefetch_pages(entries.iter().map(|entry| entry.1));
-        for &(position, ordinal) in entries {
-            pages.backlog.enqueue_page(catalog.table.activate_page(ordinal), position);
+    enqueue_pending_pages(pages, pending_pages);
+    Ok(run_bytes)
+}
+
+fn enqueue_pending_pages(pages: &mut Pages, mut pending_pages: Vec<PendingPage>) {
+    let (table, backlog) = (&mut pages.catalog.table, &mut pages.backlog);
+    pending_pages.sort_unstable_by_key(|page| page.position);
+    for batch in pending_pages.chunks(64) {
+        table.prefetch_pages(batch.iter().map(|page| page.ordinal));
+        batch.iter().filter_map(|page| table.get_packed(page.ordinal)).for_each(prefetch);
+        for &PendingPage { position, ordinal } in batch {
+            if let Some(page) = table.get_packed_mut(ordinal) {
+                page.queue_handle = backlog.queued_pages.push_entry(position, ordinal);
+            } else {
+                backlog.enqueue_page(table.activate_page(ordinal), position);
+            }
         }
     }
-    Ok(run_bytes)
 }

@@ -11,9 +11,10 @@ use crate::pages::Pages;
 const FILES_PER_STEP: usize = 32;
 
 impl Pages {
-    /// Applies any unfinished truncation to the page. It must precede every other use of the page.
+    /// Unpacks the page and applies any unfinished truncation. It must precede every other use.
     #[inline]
     pub fn apply_truncations(&mut self, ordinal: Ordinal) {
+        self.catalog.table.unpack_page(ordinal);
         if !self.catalog.truncations.is_empty() {
             self.remove_page_if_truncated(ordinal);
         }

@@ -241,7 +241,7 @@ impl Catalog {
             let old_content = self.table.get_content(ordinal);
             self.retired.add_image(old_content);
             let mut old_totals = PageTotals::from_content(old_content);
-            if self.table.is_active(ordinal) {
+            if self.table.get_active_mut(ordinal).is_some() {
                 self.trim_buffer(ordinal, Position::MAX);
             }
             if let Some(mut page) = self.table.settle_page(ordinal, content) {
@@ -271,6 +271,13 @@ impl Catalog {
     pub fn apply_update(&mut self, update: Update) {
         match update {
             Update::ChangePage(ordinal, change) => self.change_page(ordinal, change),
+            Update::RestorePackedPage { ordinal, oldest_pending, run } => {
+                self.totals.present_count += u64::from(!self.table.has_history(ordinal));
+                self.totals.pending_count += 1;
+                self.totals.pending_cost_nanos += u64::from(run.cost_nanos);
+                *self.table.get_pending_count_mut(ordinal) += 1;
+                self.table.add_packed_page(ordinal, oldest_pending, run);
+            }
             Update::ResetStripe { stripe_index, first_page } => self.reset_stripe(
                 stripe_index,
                 PageId::from_bytes(&first_page),
@@ -341,12 +348,6 @@ impl Catalog {
             }
             PageChange::RestoreVersion(version) => page.older_versions.push(version),
             PageChange::RestoreRun(run) => page.runs.push(run),
-            PageChange::RestoreWithRun { latest, oldest_pending, run } => {
-                (page.latest.position, page.newest) = (latest, run.end);
-                (page.oldest_pending, page.pending_cost_nanos) =
-                    (oldest_pending, run.cost_nanos.into());
-                page.runs.push(run);
-            }
         }
         let new_totals = PageTotals::from_page(self.table.activate_page(ordinal));
         self.totals.replace_page(old_totals, new_totals);

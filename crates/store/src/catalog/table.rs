@@ -1,14 +1,17 @@
 //! The dense table of pages: 12 bytes for each page, plus an [`ActivePage`] for recent ones.
+//!
+//! Mutable access turns a [`PackedPage`] into an [`ActivePage`]. Until then it is not active.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use surgepage_format::PageId;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use super::page::{ActivePage, Content};
+use super::page::{ActivePage, Content, PackedPage};
 use crate::memory::{CacheHandle, MappedList, Reservation};
 use crate::prefetch::prefetch;
+use crate::storage::Run;
 
 /// A page's index in the table: its stripe's index times [`STRIPE_PAGES`], plus its offset.
 pub(crate) type Ordinal = u32;
@@ -20,6 +23,11 @@ pub(crate) fn list_ordinals(stripe_index: u32) -> Range<Ordinal> {
 /// The slot of an entry whose checksum is the index of an [`ActivePage`].
 const ACTIVE: u32 = Content::DAMAGED.slot - 1;
 
+/// The slot of an entry whose checksum is the index of a [`PackedPage`].
+const PACKED: u32 = ACTIVE - 1;
+
+const PACKED_PAGES_PER_RELEASE: usize = 4096;
+
 #[derive(Clone, Copy)]
 struct Entry {
     content: Content,
@@ -28,6 +36,11 @@ struct Entry {
 
 impl Entry {
     const EMPTY: Self = Self { content: Content::ABSENT, cache_handle: CacheHandle::UNCACHED };
+
+    #[inline]
+    fn get_packed_index(&self) -> Option<usize> {
+        (self.content.slot == PACKED).then_some(self.content.checksum as usize)
+    }
 
     #[inline]
     fn get_active_index(&self) -> Option<usize> {
@@ -51,6 +64,7 @@ pub(crate) struct PageTable {
     /// The elements of `active_pages` that belong to no page, and have the default value.
     /// Compaction leaves indexes that are past the end.
     unused_active_indexes: MappedList<u32>,
+    packed_pages: MappedList<PackedPage>,
 }
 
 impl PageTable {
@@ -64,6 +78,7 @@ impl PageTable {
             stripes: MappedList::new(Reservation::new(expected_bytes / 16)?),
             entries: MappedList::new(Reservation::new(expected_bytes)?),
             active_pages: MappedList::new(Reservation::new(expected_bytes)?),
+            packed_pages: MappedList::new(Reservation::new(expected_bytes)?),
             active_count: 0,
             unused_active_indexes: MappedList::new(Reservation::new(expected_bytes / 16)?),
         })
@@ -73,14 +88,21 @@ impl PageTable {
         self.stripes.use_huge_pages(uses_huge_pages);
         self.entries.use_huge_pages(uses_huge_pages);
         self.active_pages.use_huge_pages(uses_huge_pages);
+        self.packed_pages.use_huge_pages(uses_huge_pages);
     }
 
     pub fn get_stripe_count(&self) -> u32 {
         self.stripes.len() as u32
     }
 
+    /// Returns how many pages are active or packed.
     pub fn get_active_count(&self) -> usize {
-        self.active_count
+        self.active_count + self.packed_pages.len()
+    }
+
+    /// Returns the part of [`Self::get_active_bytes`] that belongs to pages.
+    pub fn get_used_active_bytes(&self) -> usize {
+        self.active_count * size_of::<ActivePage>() + size_of_val(&self.packed_pages[..])
     }
 
     pub fn get_index_bytes(&self) -> usize {
@@ -88,7 +110,9 @@ impl PageTable {
     }
 
     pub fn get_active_bytes(&self) -> usize {
-        size_of_val(&self.active_pages[..]) + size_of_val(&self.unused_active_indexes[..])
+        size_of_val(&self.active_pages[..])
+            + size_of_val(&self.unused_active_indexes[..])
+            + size_of_val(&self.packed_pages[..])
     }
 
     #[inline]
@@ -128,8 +152,63 @@ impl PageTable {
     /// Returns the content of the page's latest version.
     #[inline]
     pub fn get_content(&self, ordinal: Ordinal) -> Content {
-        self.get_active(ordinal)
-            .map_or(self.entries[ordinal as usize].content, |page| page.latest.content)
+        match self.entries[ordinal as usize].content {
+            Content { slot: ACTIVE, checksum: index } => {
+                self.active_pages[index as usize].latest.content
+            }
+            Content { slot: PACKED, checksum: index } => self.packed_pages[index as usize].content,
+            content => content,
+        }
+    }
+
+    /// Returns a position that no pending record of the page precedes, if it has any.
+    #[inline]
+    pub fn get_oldest_pending(&self, ordinal: Ordinal) -> Option<Position> {
+        match self.get_active(ordinal) {
+            Some(page) => page.has_pending_records().then_some(page.oldest_pending),
+            None => self.get_packed(ordinal).map(|page| page.oldest_pending),
+        }
+    }
+
+    /// Gives a settled page the pending records of `run`. The caller must set its queue handle.
+    pub fn add_packed_page(&mut self, ordinal: Ordinal, oldest_pending: Position, run: Run) {
+        let reference = Content { slot: PACKED, checksum: self.packed_pages.len() as u32 };
+        let content = std::mem::replace(&mut self.entries[ordinal as usize].content, reference);
+        assert!(!matches!(content.slot, ACTIVE | PACKED), "page {ordinal} is not settled");
+        let queue_handle = Default::default();
+        self.packed_pages.push(PackedPage { run, oldest_pending, content, queue_handle, ordinal });
+    }
+
+    #[inline]
+    pub fn get_packed(&self, ordinal: Ordinal) -> Option<&PackedPage> {
+        Some(&self.packed_pages[self.entries[ordinal as usize].get_packed_index()?])
+    }
+
+    pub fn get_packed_mut(&mut self, ordinal: Ordinal) -> Option<&mut PackedPage> {
+        Some(&mut self.packed_pages[self.entries[ordinal as usize].get_packed_index()?])
+    }
+
+    /// Makes the page active if it is packed.
+    #[inline(always)]
+    pub fn unpack_page(&mut self, ordinal: Ordinal) {
+        if let Some(index) = self.entries[ordinal as usize].get_packed_index() {
+            self.unpack_element(index);
+        }
+    }
+
+    #[cold]
+    fn unpack_element(&mut self, index: usize) {
+        let page = self.packed_pages[index];
+        let last_page = self.packed_pages.pop().expect("the list has the page");
+        if let Some(element) = self.packed_pages.get_mut(index) {
+            *element = last_page;
+            self.entries[last_page.ordinal as usize].content.checksum = index as u32;
+        }
+        if self.packed_pages.len().is_multiple_of(PACKED_PAGES_PER_RELEASE) {
+            self.packed_pages.release_unused_memory();
+        }
+        self.active_count += 1;
+        *self.assign_active_element(page.ordinal) = page.into();
     }
 
     /// Gives the page `content` at every retained position. Returns its state if it was active.
@@ -156,6 +235,7 @@ impl PageTable {
 
     #[inline]
     pub fn get_active_mut(&mut self, ordinal: Ordinal) -> Option<&mut ActivePage> {
+        self.unpack_page(ordinal);
         Some(&mut self.active_pages[self.entries[ordinal as usize].get_active_index()?])
     }
 
@@ -167,6 +247,7 @@ impl PageTable {
     /// Returns the page's [`ActivePage`], to which the caller must add a record or a version.
     #[inline(always)]
     pub fn activate_page(&mut self, ordinal: Ordinal) -> &mut ActivePage {
+        self.unpack_page(ordinal);
         let entry = self.entries[ordinal as usize];
         if let Some(index) = entry.get_active_index() {
             return &mut self.active_pages[index];

@@ -46,6 +46,12 @@ pub(crate) enum Update {
     FinishRangeDrop(RangeDrop),
     /// Journals a long history in parts, ahead of its stripe's snapshot. Only recovery applies it.
     StageHistory(Ordinal, HistoryPart),
+    /// Replaces [`PageChange::Restore`] for a page without history whose pending records are `run`.
+    RestorePackedPage {
+        ordinal: Ordinal,
+        oldest_pending: Position,
+        run: Run,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -99,10 +105,4 @@ pub(crate) enum PageChange {
     },
     RestoreVersion(Version),
     RestoreRun(Run),
-    /// A short form of [`Self::Restore`] for a page whose only run is all its pending records.
-    RestoreWithRun {
-        latest: Position,
-        oldest_pending: Position,
-        run: Run,
-    },
 }

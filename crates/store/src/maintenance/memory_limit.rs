@@ -1,6 +1,6 @@
 //! Gives the arena the memory that the catalog and the I/O buffers leave.
 
-use crate::catalog::{ActivePage, Catalog, PageTable};
+use crate::catalog::{Catalog, PageTable};
 use crate::memory::SLAB_BYTES;
 use crate::pages::Pages;
 use crate::storage::MAX_UNFINISHED_WRITE_BYTES;
@@ -36,10 +36,7 @@ impl MemoryLimit {
     /// See [`crate::Store::compute_memory_usage`].
     pub fn compute_usage(&self, pages: &Pages) -> f64 {
         let fixed_bytes = self.get_fixed_bytes(pages);
-        let recent_bytes = get_recent_bytes(
-            pages,
-            pages.catalog.table.get_active_count() * size_of::<ActivePage>(),
-        );
+        let recent_bytes = get_recent_bytes(pages, pages.catalog.table.get_used_active_bytes());
         let reusable_bytes =
             (pages.directory.unused_stripes.len() * PageTable::STRIPE_BYTES) as u64;
         let max_recent_bytes = self

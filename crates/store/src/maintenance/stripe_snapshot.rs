@@ -5,13 +5,15 @@
 
 use std::collections::BTreeMap;
 
+use surgepage_format::Position;
 use surgepage_protocol::shard::STRIPE_PAGES;
 
+use crate::backlog::DEFAULT_CHAIN_LIMIT_NANOS;
 use crate::catalog::{
-    ActivePage, Catalog, HistoryPart, Ordinal, PageChange, Update, list_ordinals,
+    ActivePage, Catalog, HistoryPart, Ordinal, PageChange, PageTable, Update, list_ordinals,
 };
 use crate::pages::Pages;
-use crate::storage::Storage;
+use crate::storage::{Run, Storage};
 
 /// A snapshot has at most this many versions of each page besides the staged ones.
 const MAX_UNSTAGED_VERSIONS: usize = 8;
@@ -60,17 +62,14 @@ pub(crate) fn write_stripe_snapshot(catalog: &Catalog, storage: &mut Storage, st
     let first_ordinal = stripe_index * STRIPE_PAGES;
     let contents = std::array::from_fn(|offset| table.get_content(first_ordinal + offset as u32));
     journal.append_stripe(stripe_index, table.get_page_id(first_ordinal), &contents, io);
-    for page in list_ordinals(stripe_index).filter_map(|ordinal| table.get_active(ordinal)) {
-        let &ActivePage { ordinal, oldest_pending, newest, pending_cost_nanos: cost_nanos, .. } =
-            page;
-        let latest = page.latest.position;
-        if let ([], &[run]) = (&page.older_versions[..], &page.runs[..])
-            && (run.end, run.cost_nanos.into()) == (newest, cost_nanos)
-        {
-            let change = PageChange::RestoreWithRun { latest, oldest_pending, run };
-            journal.append_update(&Update::ChangePage(ordinal, change), io);
+    for ordinal in list_ordinals(stripe_index) {
+        if let Some((oldest_pending, run)) = find_packed_form(table, ordinal) {
+            journal.append_update(&Update::RestorePackedPage { ordinal, oldest_pending, run }, io);
             continue;
         }
+        let Some(page) = table.get_active(ordinal) else { continue };
+        let &ActivePage { oldest_pending, newest, pending_cost_nanos: cost_nanos, .. } = page;
+        let latest = page.latest.position;
         let change = PageChange::Restore { latest, oldest_pending, newest, cost_nanos };
         journal.append_update(&Update::ChangePage(ordinal, change), io);
         let (version_count, run_count) = count_staged_items(catalog, page);
@@ -81,6 +80,18 @@ pub(crate) fn write_stripe_snapshot(catalog: &Catalog, storage: &mut Storage, st
             .chain(page.runs[run_count..].iter().copied().map(PageChange::RestoreRun))
             .for_each(|change| journal.append_update(&Update::ChangePage(ordinal, change), io));
     }
+}
+
+/// Returns the page's oldest pending position and its only run, if it can be restored packed.
+fn find_packed_form(table: &PageTable, ordinal: Ordinal) -> Option<(Position, Run)> {
+    let Some(page) = table.get_active(ordinal) else {
+        return table.get_packed(ordinal).map(|page| (page.oldest_pending, page.run));
+    };
+    let ([], &[run]) = (&page.older_versions[..], &page.runs[..]) else { return None };
+    let is_packable = page.latest.position == Position(0)
+        && (run.end, run.cost_nanos.into()) == (page.newest, page.pending_cost_nanos)
+        && run.cost_nanos < DEFAULT_CHAIN_LIMIT_NANOS;
+    is_packable.then_some((page.oldest_pending, run))
 }
 
 /// The staged histories that recovery has read, and that no snapshot has referred to yet.

@@ -323,7 +323,7 @@ pub(crate) fn sample_backlog(pages: &Pages, sample_count: usize) -> Vec<(Positio
     // A page of a dense stripe is replayed with the oldest one of that stripe.
     let mut positions = Vec::from_iter(samples.iter().map(|&(position, ordinal, _)| {
         let ordinals = list_pages_to_replay(pages, ordinal).into_iter();
-        let positions = ordinals.filter_map(|other| Some(table.get_active(other)?.oldest_pending));
+        let positions = ordinals.filter_map(|other| table.get_oldest_pending(other));
         positions.fold(position, Position::min)
     }));
     positions.sort_unstable();
@@ -338,9 +338,7 @@ fn list_pages_to_replay(
     let (table, stripe) = (&pages.catalog.table, list_ordinals(ordinal / STRIPE_PAGES));
     let is_dense = table.get_pending_count(ordinal) >= MIN_DENSE_STRIPE_PAGES;
     let candidates = if is_dense { stripe } else { ordinal..ordinal + 1 };
-    candidates
-        .filter(|other| table.get_active(*other).is_some_and(|page| page.has_pending_records()))
-        .collect()
+    candidates.filter(|other| table.get_oldest_pending(*other).is_some()).collect()
 }
 
 /// Makes the next oldest-first replays up to `max_position` cheaper. Returns how many.

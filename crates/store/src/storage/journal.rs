@@ -63,9 +63,10 @@ impl Entry<'_> {
     #[inline]
     pub fn get_ordinal(&self) -> Option<Ordinal> {
         match self {
-            Self::Record(ordinal, _) | Self::Update(Update::ChangePage(ordinal, _)) => {
-                Some(*ordinal)
-            }
+            Self::Record(ordinal, _)
+            | Self::Update(
+                Update::ChangePage(ordinal, _) | Update::RestorePackedPage { ordinal, .. },
+            ) => Some(*ordinal),
             _ => None,
         }
     }

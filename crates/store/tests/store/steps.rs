@@ -125,3 +125,20 @@ fn a_long_history_is_checkpointed_in_steps_while_it_grows_and_expires() {
     }
     assert!(harness.store.get_usage().checkpointed_journal_bytes > 2 << 20);
 }
+
+#[test]
+fn a_restart_restores_checkpointed_pending_pages_in_less_memory() {
+    let mut harness = Harness::new(4, 16 << 20);
+    (0..20_000).for_each(|block| harness.append_insert(PageId::new(1, block)));
+    for _ in 0..200 {
+        harness.log.append_synthetic_record(PageId::new(2, 0), 60_000, 0);
+        harness.ingest_frame(usize::MAX);
+        harness.run_until_idle(Position(0));
+    }
+    harness.commit();
+    let pinned_bytes = harness.store.get_usage().pinned_memory_bytes;
+    harness.restart(true);
+    assert!(harness.store.get_usage().pinned_memory_bytes + 20_000 * 60 < pinned_bytes);
+    let end = harness.log.end;
+    (0..200).for_each(|index| check_page(&mut harness, PageId::new(1, index * 100), end));
+}
