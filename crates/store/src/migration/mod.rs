@@ -3,12 +3,14 @@
 //! Images stay where they are. Records are copied to runs and the catalog to a new journal, and
 //! then one manifest write switches formats. An interrupted migration starts again.
 
+mod chains;
 mod format;
 mod reader;
 
 use surgepage_format::{PageId, Position, RecordFormat};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
+use self::chains::{Chain, ChainQueue};
 use self::format::{
     Address, CheckpointHeader, HISTORY_START, PageState, SegmentTable, Stamp, Stripe,
 };
@@ -56,12 +58,7 @@ pub(crate) fn migrate_store(
     let mut migration = Migration {
         old_manifest,
         format,
-        reader: JournalReader::new(
-            disk,
-            header.segment_tables,
-            segment_bytes,
-            config.memory_limit_bytes / 3 * 2,
-        ),
+        reader: JournalReader::new(disk, header.segment_tables, segment_bytes),
         catalog: Catalog::new(shard_count, config.memory_limit_bytes.max(old_checkpoint_bytes))?,
         storage: Storage::new(&first_manifest, 0.0),
         committer: Committer::new(first_manifest),
@@ -77,8 +74,10 @@ pub(crate) fn migrate_store(
         }
     }
     migration.apply_journal(&mut stripes)?;
+    let mut chains =
+        ChainQueue::new(list_chains(&stripes, horizon), config.memory_limit_bytes as usize / 2);
     for (stripe_index, stripe) in (0..).zip(stripes) {
-        migration.convert_stripe(stripe_index, stripe)?;
+        migration.convert_stripe(stripe_index, stripe, &mut chains)?;
         migration.run_requests()?;
     }
     let Migration { reader, storage, committer, .. } = &mut migration;
@@ -227,7 +226,12 @@ impl Migration<'_> {
         }
     }
 
-    fn convert_stripe(&mut self, stripe_index: u32, stripe: Stripe) -> Result<(), OpenError> {
+    fn convert_stripe(
+        &mut self,
+        stripe_index: u32,
+        stripe: Stripe,
+        chains: &mut ChainQueue,
+    ) -> Result<(), OpenError> {
         let contents = stripe.pages.each_ref().map(|state| match state {
             PageState::Settled(content) => Content::from(*content),
             PageState::Active(_) => Content::ABSENT,
@@ -236,7 +240,7 @@ impl Migration<'_> {
         contents.iter().for_each(|content| self.claim_image(*content));
         for (ordinal, state) in list_ordinals(stripe_index).zip(stripe.pages) {
             if let PageState::Active(page) = state {
-                self.convert_page(ordinal, *page)?;
+                self.convert_page(ordinal, *page, chains)?;
             }
         }
         write_stripe_snapshot(&self.catalog, &mut self.storage, stripe_index);
@@ -254,29 +258,15 @@ impl Migration<'_> {
         &mut self,
         ordinal: Ordinal,
         page: format::ActivePage,
+        chains: &mut ChainQueue,
     ) -> Result<(), OpenError> {
-        let format::ActivePage { head, pending, latest, older_versions: mut versions } = page;
-        versions.push(latest);
-        // The space of history behind the horizon may have been reused.
-        let old_count =
-            versions.partition_point(|version| version.stamp.position <= self.old_manifest.horizon);
-        let versions = &versions[old_count.saturating_sub(1)..];
+        let latest = page.latest;
         let (mut newest, mut oldest_pending, mut cost_nanos) =
             (latest.stamp.position, Position(0), 0);
-        for (index, base) in versions.iter().enumerate() {
-            let next_version = versions.get(index + 1);
-            let (last_record, lifetime) = match next_version {
-                Some(next) if next.group.last_record != 0 => {
-                    (next.group.last_record, RunLifetime::UntilHorizon)
-                }
-                Some(next) => (next.stamp.last_record, RunLifetime::UntilHorizon),
-                None => (
-                    if pending.record_count > 0 { head.last_record } else { 0 },
-                    RunLifetime::UntilReplay,
-                ),
-            };
-            let end = next_version.map(|next| next.stamp.position);
-            let chain = self.read_chain(ordinal, base.stamp, last_record)?;
+        let intervals = list_intervals(ordinal, &page, self.old_manifest.horizon);
+        for (index, (base, _, end)) in intervals.enumerate() {
+            let lifetime = end.map_or(RunLifetime::UntilReplay, |_| RunLifetime::UntilHorizon);
+            let chain = chains.pop_chain(&mut self.reader)?;
             // A page with an unreadable record is repaired from another copy, as it was before.
             let content = if chain.is_some() { base.content.into() } else { Content::DAMAGED };
             self.claim_image(base.content.into());
@@ -312,30 +302,6 @@ impl Migration<'_> {
     fn claim_image(&mut self, content: Content) {
         content.get_slot().inspect(|slot| _ = self.storage.images.slots.claim_slot(*slot));
     }
-
-    /// Returns the page's records from `address` back to `floor`, or `None` if one is damaged.
-    fn read_chain(
-        &mut self,
-        ordinal: Ordinal,
-        floor: Stamp,
-        mut address: Address,
-    ) -> std::io::Result<Option<Vec<OldRecord>>> {
-        let mut records = Vec::new();
-        while address > floor.last_record {
-            let Some((Entry::Record(record), _)) = self.reader.read_entry(address)? else {
-                return Ok(None);
-            };
-            if record.ordinal != ordinal || record.previous >= address {
-                return Ok(None);
-            }
-            if record.position <= floor.position {
-                break;
-            }
-            address = record.previous;
-            records.push(record);
-        }
-        Ok(Some(records))
-    }
 }
 
 /// Returns the page, unless its checkpoint already includes the journal entry at `address`.
@@ -347,4 +313,42 @@ fn find_outdated_page(
     let stripe = &mut stripes[(ordinal / STRIPE_PAGES) as usize];
     (address >= stripe.journal_end)
         .then(|| stripe.pages[(ordinal % STRIPE_PAGES) as usize].activate())
+}
+
+/// Returns each retained version of `page`, the chain after it and the next version's position.
+fn list_intervals(
+    ordinal: Ordinal,
+    page: &format::ActivePage,
+    horizon: Position,
+) -> impl Iterator<Item = (format::Version, Chain, Option<Position>)> {
+    let versions = page.older_versions.iter().chain([&page.latest]);
+    // The space of history behind the horizon may have been reused.
+    let old_count =
+        versions.clone().take_while(|version| version.stamp.position <= horizon).count();
+    let next_versions = versions.clone().skip(1).map(Some).chain([None]);
+    versions.zip(next_versions).skip(old_count.saturating_sub(1)).map(
+        move |(base, next_version)| {
+            let last_record = match next_version {
+                Some(next) if next.group.last_record != 0 => next.group.last_record,
+                Some(next) => next.stamp.last_record,
+                None if page.pending.record_count > 0 => page.head.last_record,
+                None => 0,
+            };
+            (
+                *base,
+                Chain { ordinal, floor: base.stamp, last_record },
+                next_version.map(|next| next.stamp.position),
+            )
+        },
+    )
+}
+
+/// Returns the chains of `stripes` in the order of their conversion.
+fn list_chains(stripes: &[Stripe], horizon: Position) -> impl Iterator<Item = Chain> {
+    let states = (0..).zip(stripes.iter().flat_map(|stripe| &stripe.pages));
+    let intervals = states.filter_map(move |(ordinal, state)| match state {
+        PageState::Active(page) => Some(list_intervals(ordinal, page, horizon)),
+        PageState::Settled(_) => None,
+    });
+    intervals.flatten().map(|(_, chain, _)| chain)
 }

@@ -16,7 +16,8 @@ use crate::recovery::read_bytes;
 use crate::storage::{AlignedBuffer, BlockingIo, StoreFile, compute_salted_checksum};
 
 const HEADER_BYTES: usize = 8;
-const CACHED_BLOCK_BYTES: u64 = 64 << 10;
+const CACHED_BLOCK_BYTES: u64 = 128 << 10;
+const CACHED_BLOCK_COUNT: usize = 4;
 
 pub(super) struct OldRecord {
     pub position: Position,
@@ -38,7 +39,6 @@ pub(super) struct JournalReader<'a> {
     pub disk: &'a mut dyn BlockingIo,
     pub segment_tables: [SegmentTable; 2],
     segment_bytes: u64,
-    max_block_count: usize,
     blocks: HashMap<Address, AlignedBuffer>,
     block_order: VecDeque<Address>,
 }
@@ -48,14 +48,11 @@ impl<'a> JournalReader<'a> {
         disk: &'a mut dyn BlockingIo,
         segment_tables: [SegmentTable; 2],
         segment_bytes: u64,
-        cache_bytes: u64,
     ) -> Self {
-        let max_block_count = (cache_bytes / CACHED_BLOCK_BYTES).max(16) as usize;
         Self {
             disk,
             segment_tables,
             segment_bytes,
-            max_block_count,
             blocks: HashMap::new(),
             block_order: VecDeque::new(),
         }
@@ -107,7 +104,7 @@ impl<'a> JournalReader<'a> {
                 }
                 None => AlignedBuffer::new(CACHED_BLOCK_BYTES as usize),
             };
-            if self.block_order.len() == self.max_block_count {
+            if self.block_order.len() == CACHED_BLOCK_COUNT {
                 self.blocks.remove(&self.block_order.pop_front().expect("the cache is full"));
             }
             self.block_order.push_back(address);

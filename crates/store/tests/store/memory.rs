@@ -126,3 +126,17 @@ fn image_is_cached_only_if_its_page_changes_before_it_is_written() {
     }
     assert_eq!(harness.store.get_counters().images_read, 40);
 }
+
+#[test]
+fn pending_records_stop_ingest_at_the_memory_limit_until_they_are_evicted() {
+    const LIMIT_BYTES: u64 = 4 << 20;
+    let mut harness = Harness::new(28, LIMIT_BYTES);
+    harness.append_uniform_records(1000, 60_000);
+    while harness.store.can_ingest() {
+        harness.ingest_frame(500);
+        while harness.complete_request() {}
+        assert!(harness.store.get_usage().record_memory_bytes < LIMIT_BYTES);
+    }
+    harness.run_until_idle(Position(0));
+    assert!(harness.store.can_ingest());
+}

@@ -127,3 +127,13 @@ fn a_version_1_store_without_one_of_its_files_is_refused() {
         );
     }
 }
+
+#[test]
+fn a_version_1_store_whose_records_exceed_memory_opens_whole() {
+    for memory_limit_bytes in [1 << 10, 64 << 10] {
+        let mut harness = Harness::new(1, memory_limit_bytes);
+        harness.disk = create_disk(None);
+        harness.restart(false);
+        check_contents(&mut harness);
+    }
+}

@@ -296,3 +296,20 @@ fn a_read_that_outlasts_a_repair_does_not_cache_its_page_before_the_installed_re
     harness.run_until_idle(Position(0));
     assert_eq!(harness.read_page(PAGE, old_position), Ok(()));
 }
+
+#[test]
+fn reads_and_replay_outlast_two_failed_disk_reads() {
+    let mut harness = Harness::new(1, 64 << 20);
+    harness.append_insert(PAGE);
+    harness.apply_everything();
+    for is_replayed in [false, true] {
+        harness.restart(false);
+        harness.failing_read_count = 2;
+        if is_replayed {
+            harness.append_insert(PAGE);
+            harness.apply_everything();
+        }
+        assert_eq!(harness.read_page(PAGE, harness.log.end), Ok(()));
+        assert_eq!((harness.failing_read_count, harness.store.poll_damaged_page()), (0, None));
+    }
+}
