@@ -114,12 +114,18 @@ impl Backend {
     }
 
     /// Returns whether the root holds log, snapshots or owners, with or without an identity.
+    /// It fails on a store without conditional writes.
     pub async fn has_archive_directory(&self) -> Result<bool, ArchiveError> {
         if self.directory.is_none() {
             // Some servers create a bucket at its first write, and cannot list it before.
-            let path = Path::from(STAGING_DIRECTORY).join("first-write");
+            let path = Path::from(STAGING_DIRECTORY).join(uuid::Uuid::new_v4().to_string());
             self.put(&path, Vec::new(), PutMode::Overwrite).await?;
-            self.delete(&path).await?;
+            let ignores_condition = self.put(&path, Vec::new(), PutMode::Create).await;
+            let deletion = self.delete(&path).await;
+            if ignores_condition? {
+                return Err(ArchiveError::Invalid("the object store ignores If-None-Match, so it cannot enforce the archive's owner".to_owned()));
+            }
+            deletion?;
         }
         let list = |timeout| wait_for_reply(timeout, self.store.list_with_delimiter(None));
         let directories = self.retry_request(STALL_TIMEOUT, list).await?.common_prefixes;

@@ -40,8 +40,9 @@ async fn request_without_a_reply_is_retried_and_then_fails() {
     assert_eq!(tokio::join!(backend.get(&path, None), end_outage).0.unwrap().len(), OBJECT_BYTES);
 }
 
-#[tokio::test]
-async fn s3_request_outlasts_a_series_of_503_replies() -> anyhow::Result<()> {
+/// Opens a server that answers its requests with `statuses`.
+async fn open_mock_s3(statuses: &[&'static str]) -> anyhow::Result<Backend> {
+    let statuses = statuses.to_vec();
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let credentials_file = tempfile::NamedTempFile::new()?;
     std::fs::write(&credentials_file, "access_key_id = 'id'\nsecret_access_key = 'secret'")?;
@@ -52,18 +53,33 @@ async fn s3_request_outlasts_a_series_of_503_replies() -> anyhow::Result<()> {
         ..ArchiveConfig::default()
     };
     tokio::spawn(async move {
-        for status in ["503 Slow Down"; 8].into_iter().chain(["200 OK"]) {
+        for status in statuses {
             let (mut stream, _) = listener.accept().await?;
             let mut lines = BufReader::new(&mut stream).lines();
             while lines.next_line().await?.is_some_and(|line| !line.is_empty()) {}
-            let reply =
-                format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 4\r\n\r\nbody");
+            let reply = format!(
+                "HTTP/1.1 {status}\r\nconnection: close\r\netag: 1\r\ncontent-length: 4\r\n\r\nbody"
+            );
             stream.write_all(reply.as_bytes()).await?;
         }
         anyhow::Ok(())
     });
-    let mut backend = Backend::open(config, false).await?;
+    Ok(Backend::open(config, false).await?)
+}
+
+#[tokio::test]
+async fn s3_request_outlasts_a_series_of_503_replies() -> anyhow::Result<()> {
+    let mut backend = open_mock_s3(&[&["503 Slow Down"; 8][..], &["200 OK"]].concat()).await?;
     backend.retry_timeout = Duration::from_mins(1);
     assert_eq!(backend.get(&"object".into(), None).await?, "body");
+    Ok(())
+}
+
+#[tokio::test]
+async fn store_that_ignores_conditional_writes_gets_no_archive() -> anyhow::Result<()> {
+    let backend = open_mock_s3(&["200 OK"; 4]).await?;
+    let error = backend.has_archive_directory().await.unwrap_err();
+    assert!(error.to_string().contains("ignores If-None-Match"), "{error}");
+    assert!(!Backend::new(InMemory::new(), None).has_archive_directory().await?);
     Ok(())
 }
