@@ -58,6 +58,11 @@ pub enum LogServerError {
     Directory(#[from] DirectoryError),
     #[error("the log was created with {stored}, which cannot change to {configured}")]
     ChangedSetting { stored: String, configured: String },
+    #[error(
+        "copies cannot fall to 1 with no_archive, because the log has been trimmed: one lost \
+         disk would lose saved records"
+    )]
+    LastCopy,
     #[error("data directory {path}: {reason}")]
     Damaged { path: PathBuf, reason: String },
     #[error("cannot open the log: {0}")]
@@ -120,6 +125,7 @@ async fn serve_replica(
     tracing::info!(%id, log_end, ?disk_trust, "log replica started");
 
     let replica = Replica::new(config.clone(), id, format.clone(), limits, recovered, replica_seed);
+    startup::check_copy_count(&config, &storage, &replica)?;
     let (write_sender, write_receiver) = std::sync::mpsc::channel();
     let handle = LogHandle::new(config, format, disk, storage, replica, write_sender)?;
     archive::require_archive_check(&handle);

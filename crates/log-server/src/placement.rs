@@ -223,7 +223,9 @@ impl PlacementDriver {
                 && self.are_replacements_reachable(),
             may_rebalance: !is_paused && self.term_start.elapsed() >= SILENCE_TIMEOUT,
             has_archive: config.archive.is_some(),
-            copy_count: Some(config.copies as usize),
+            // The previous leader may have trimmed since this replica started.
+            copy_count: (!crate::startup::is_copy_count_unsafe(config, status.trimmed))
+                .then_some(config.copies as usize),
         }
     }
 

@@ -77,6 +77,26 @@ pub(crate) async fn open_log(
     Ok((storage, recovered, segment_writer))
 }
 
+/// Returns whether `config` would leave the records up to `trimmed` on a single disk.
+pub(crate) fn is_copy_count_unsafe(config: &ClusterConfig, trimmed: Position) -> bool {
+    config.no_archive && config.copies == 1 && trimmed > config.start_position
+}
+
+/// Refuses to drop the second copies that trimming has relied on.
+pub(crate) fn check_copy_count(
+    config: &ClusterConfig,
+    storage: &LogStorage,
+    replica: &Replica,
+) -> Result<(), LogServerError> {
+    if is_copy_count_unsafe(config, storage.get_log_start().position)
+        && let Ok(map) = replica.get_log().get_state().get_shard_map().decode_map()
+        && map.shards.iter().map(|copies| copies.serving.len()).min() > Some(1)
+    {
+        return Err(LogServerError::LastCopy);
+    }
+    Ok(())
+}
+
 /// Returns whether the other replicas have a leader of the log `epoch`.
 async fn can_copy_log(
     config: &ClusterConfig,

@@ -263,3 +263,22 @@ async fn page_server_never_serves_the_history_of_a_lost_log() {
     let client = cluster.client.with_timeout(Duration::from_secs(3));
     assert!(client.get_page(page_id, position).await.is_err());
 }
+
+#[tokio::test]
+async fn single_copy_is_refused_once_the_log_is_trimmed_without_an_archive() {
+    let mut cluster = LogCluster::start_with(1, |_| {}).await;
+    append_megabytes(&cluster.client.open_writer().await.unwrap(), 40).await;
+    cluster.report_checkpoint(2, cluster.client.get_saved_position().await.unwrap()).await;
+    let id = cluster.list_replicas()[0];
+    cluster.wait_for_status(id, "has trimmed", |status| status.trimmed.0 > 0).await;
+    cluster.kill_replica(id);
+    cluster.cluster.update_config(|config| config.copies = 1).unwrap();
+    cluster.start_replica(id);
+    wait_until("the replica refuses to start", async || {
+        cluster
+            .read_log_tail(NodeId::LogReplica(id))
+            .contains("copies cannot fall to 1")
+            .then_some(())
+    })
+    .await;
+}
