@@ -15,13 +15,24 @@ use crate::shared::get_shared_state;
 struct Process {
     _links_and_xid: [u8; 56],
     xmin: u32,
-    _id: c_int,
+    id: c_int,
     array_index: c_int,
-    _identity_and_locks: [u8; 80],
+    number: c_int,
+    _identity_and_locks: [u8; 76],
     status_flags: u8,
 }
 
+/// The start of `PROC_HDR`.
+#[repr(C)]
+struct ProcessArrays {
+    _processes_and_xids: [usize; 3],
+    status_flags: *const u8,
+}
+
 unsafe extern "C" {
+    static MyProcPid: c_int;
+    static MyProcNumber: c_int;
+    static ProcGlobal: *const ProcessArrays;
     static MaxBackends: c_int;
     static max_prepared_xacts: c_int;
     static mut MyProc: *mut Process;
@@ -39,6 +50,14 @@ pub fn register_process() {
     unsafe {
         (*MyProc).status_flags |= PROC_AFFECTS_ALL_HORIZONS;
         InitProcessPhase2();
+        // That call has copied the flags from their true offset.
+        if ((*MyProc).id, (*MyProc).number) != (MyProcPid, MyProcNumber)
+            || *(*ProcGlobal).status_flags.add((*MyProc).array_index as usize)
+                != PROC_AFFECTS_ALL_HORIZONS
+        {
+            eprintln!("surgepage: stopping, because this PostgreSQL has an unknown PGPROC layout");
+            std::process::abort();
+        }
         pgstat_beinit();
         pgstat_bestart_initial();
         pgstat_bestart_final();

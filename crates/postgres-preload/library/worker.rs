@@ -1,6 +1,6 @@
 //! Registers and paces background workers that use shared memory but no database.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, c_int};
 use std::time::Duration;
 
 use crate::libc;
@@ -32,7 +32,7 @@ pub fn run_worker_loop(mut run_step: impl FnMut() -> Duration) {
     const WAIT_EVENT_EXTENSION: u32 = 0x0700_0000;
     // SAFETY: the caller is a background worker's main function, and the handlers only set flags.
     unsafe {
-        postgres::pqsignal_be(libc::SIGTERM, postgres::SignalHandlerForShutdownRequest);
+        libc::set_signal_handler(libc::SIGTERM, handle_termination);
         postgres::pqsignal_be(SIGHUP, postgres::SignalHandlerForConfigReload);
         postgres::BackgroundWorkerUnblockSignals();
     }
@@ -52,6 +52,19 @@ pub fn run_worker_loop(mut run_step: impl FnMut() -> Duration) {
                 (&raw mut postgres::ConfigReloadPending).write_volatile(0);
                 postgres::ProcessConfigFile(PGC_SIGHUP);
             }
+        }
+    }
+}
+
+/// Ignores `pg_terminate_backend`. The postmaster would not restart the worker, and the node cannot
+/// work without it.
+extern "C" fn handle_termination(signal: c_int, information: &libc::SignalInformation) {
+    // SAFETY: the variable is constant, and the function is a signal handler.
+    unsafe {
+        if information.sender_id == postgres::PostmasterPid {
+            let errno = *libc::__errno_location();
+            postgres::SignalHandlerForShutdownRequest(signal);
+            *libc::__errno_location() = errno;
         }
     }
 }

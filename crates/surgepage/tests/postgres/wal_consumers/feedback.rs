@@ -29,6 +29,10 @@ fn long_query_survives_failovers_while_all_slots_are_in_use() -> Result<()> {
     {
         failover.map_or(Ok(()), |failover| nodes.replace_primary(failover))?;
         let mut primary_session = Session::connect(&nodes.primary.endpoint)?;
+        primary_session.run_sql(
+            "select pg_terminate_backend(pid, 200) from pg_stat_activity
+             where backend_type = 'surgepage heartbeat'",
+        )?;
         primary_session.run_sql("update t set n = n + 1")?;
         primary_session.run_sql("vacuum (truncate off) t")?;
         query_node.endpoint.wait_for_replay(&nodes.primary.endpoint)?;
