@@ -59,7 +59,13 @@ impl ServerCertVerifier for LibpqVerifier {
             verify_unconstrained_chain(&certificate, intermediates, roots)?;
         } else {
             let mut store = RootCertStore::empty();
-            store.add_parsable_certificates(roots.iter().cloned());
+            // webpki takes only the name and the key of a root.
+            let is_usable = |encoded: &&CertificateDer| {
+                parse_certificate(encoded).is_ok_and(|root| {
+                    root.validity().is_valid() && (root == certificate || can_issue(&root, true))
+                })
+            };
+            store.add_parsable_certificates(roots.iter().filter(is_usable).cloned());
             let (certificate, algorithms) =
                 (ParsedCertificate::try_from(end_entity)?, self.algorithms.all);
             verify_server_cert_signed_by_trust_anchor(
@@ -178,6 +184,9 @@ fn verify_unconstrained_chain(
     intermediates: &[CertificateDer],
     roots: &[CertificateDer],
 ) -> Result<(), Error> {
+    // Each step may check the signature of every intermediate.
+    const MAX_INTERMEDIATE_COUNT: usize = 16;
+    let intermediates = &intermediates[..intermediates.len().min(MAX_INTERMEDIATE_COUNT)];
     let mut issuers: Vec<_> = roots.iter().flat_map(parse_certificate).collect();
     let root_count = issuers.len();
     issuers.extend(intermediates.iter().flat_map(parse_certificate));
@@ -203,6 +212,10 @@ fn verify_unconstrained_chain(
     Err(CertificateError::UnknownIssuer.into())
 }
 
+fn can_issue(certificate: &X509Certificate, is_root: bool) -> bool {
+    certificate.is_ca() || (is_root && certificate.version() == X509Version::V1)
+}
+
 /// Returns why `certificate` cannot be `depth` steps above the server's in a path.
 fn find_defect(certificate: &X509Certificate, depth: usize, is_root: bool) -> Option<&'static str> {
     const SHA1_WITH_RSA: [&str; 2] = ["1.2.840.113549.1.1.5", "1.3.14.3.2.29"];
@@ -214,8 +227,7 @@ fn find_defect(certificate: &X509Certificate, depth: usize, is_root: bool) -> Op
     {
         return Some("is signed with SHA-1");
     }
-    let is_version_1_root = is_root && certificate.version() == X509Version::V1;
-    if depth > 0 && !certificate.is_ca() && !is_version_1_root {
+    if depth > 0 && !can_issue(certificate, is_root) {
         return Some("is not a CA");
     }
     certificate.extensions().iter().find_map(|extension| match extension.parsed_extension() {

@@ -30,6 +30,10 @@ const CERTIFICATE_SCRIPT: &str = r#"
     create_signed other_name root localhost subjectAltName=DNS:other
     create_signed from_leaf address localhost
     create_signed from_impostor impostor localhost
+    openssl req $options -subj /CN=pinned -keyout pinned.key -out request
+    echo basicConstraints=CA:false > extensions
+    openssl x509 -req -in request -signkey pinned.key -extfile extensions -out pinned.crt
+    create_signed from_pinned pinned other subjectAltName=DNS:localhost
     create_signed client root certified basicConstraints=CA:false
     chmod 600 *.key
 "#;
@@ -124,6 +128,7 @@ fn stream_accepts_the_connections_that_libpq_accepts() -> Result<()> {
         ("other_name", "TLSv1.3", &[("", false), ("sslmode=verify-ca", true)]),
         ("from_leaf", "TLSv1.3", &[("", false)]),
         ("from_impostor", "TLSv1.3", &[("", false)]),
+        ("from_pinned", "TLSv1.3", &[("sslrootcert=pinned.crt", false)]),
     ] {
         server.stop_immediately()?;
         server.append_settings(&[
