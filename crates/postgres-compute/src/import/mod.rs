@@ -22,7 +22,9 @@ use self::pages::BackupPages;
 use self::wal::BackupWal;
 use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
-use crate::snapshot::{FileKind, FileSet, ListedFile, MetadataStore, Snapshot, list_files};
+use crate::snapshot::{
+    FileKind, FileSet, ListedFile, MetadataStore, ShutdownFiles, Snapshot, list_files,
+};
 use crate::xlog_record::{WalSummary, contains_backup_end};
 
 const CONCURRENT_WAL_UPLOADS: usize = 6;
@@ -34,6 +36,8 @@ pub struct Backup {
     files: Vec<ListedFile>,
     pages: Arc<BackupPages>,
     end: Position,
+    /// Whether the source is a stopped server, which has state that a base backup omits.
+    is_stopped_server: bool,
 }
 
 impl Backup {
@@ -42,6 +46,10 @@ impl Backup {
         check_version(directory)?;
         let mut control_file = ControlFile::read(directory)?;
         let consistent_position = apply_backup_label(directory, &mut control_file)?;
+        let is_stopped_server = !directory.join("backup_label").exists();
+        if is_stopped_server {
+            check_slots(directory)?;
+        }
         manifest::check_file_lengths(directory)?;
         let files = list_files(directory, FileKind::Database, true)?;
         let mut pages = BackupPages::new(directory, &files, &control_file)?;
@@ -68,7 +76,14 @@ impl Backup {
             );
         }
         pages.apply_pending_records()?;
-        Ok(Self { directory: directory.to_owned(), control_file, files, pages: pages.into(), end })
+        Ok(Self {
+            directory: directory.to_owned(),
+            control_file,
+            files,
+            pages: pages.into(),
+            end,
+            is_stopped_server,
+        })
     }
 
     /// Sets the keys of `config` that the backup determines.
@@ -80,7 +95,7 @@ impl Backup {
     /// Writes the backup to the archive of `config`, after [`Self::configure_cluster`]. Repeating
     /// an interrupted call resumes it.
     pub async fn upload(self, config: &ClusterConfig) -> Result<TransferSummary> {
-        let Self { directory, control_file, files, pages, .. } = self;
+        let Self { directory, control_file, files, pages, end, is_stopped_server } = self;
         let summary = import_pages(config, pages).await?;
         let store = MetadataStore::open(config).await?;
         if let Some((start, prefix)) = wal::read_segment_prefix(&directory, &control_file)? {
@@ -95,12 +110,29 @@ impl Backup {
         let no_files = FileSet::new();
         store.publish_free_space_maps(&directory, files.clone(), &no_files).await?;
         let mut snapshot =
-            Snapshot::capture(&store, &directory, control_file, files, &no_files).await?;
+            Snapshot::capture(&store, &directory, control_file.clone(), files, &no_files).await?;
+        if is_stopped_server {
+            snapshot.shutdown =
+                Some(ShutdownFiles::capture(&store, &directory, control_file, end, true).await?);
+        }
         let user_files = list_files(&directory, FileKind::User, true)?;
         snapshot.user_files = store.upload_files(&directory, &user_files, &no_files).await?;
         store.publish_initial_snapshot(snapshot).await?;
         Ok(summary)
     }
+}
+
+/// Refuses the slots of other consumers than the stream. They need WAL that the log will not have.
+fn check_slots(directory: &Path) -> Result<()> {
+    for file in list_files(directory, FileKind::Slot, true)? {
+        if let Some(name) = file.path.split('/').nth(1).filter(|name| *name != "surgepage") {
+            refuse!(
+                "the import would lose the replication slot {name}: let its consumer catch up and \
+                 drop it, or import a base backup, which has no slots"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn check_version(directory: &Path) -> Result<()> {

@@ -125,7 +125,7 @@ impl Publisher {
         let NodeContext { store, data_directory, .. } = context;
         let mut snapshot = self.capture_snapshot(context, control_file.clone()).await?;
         snapshot.shutdown =
-            Some(ShutdownFiles::capture(store, data_directory, control_file, saved).await?);
+            Some(ShutdownFiles::capture(store, data_directory, control_file, saved, false).await?);
         store.publish_snapshot(snapshot, saved).await
     }
 

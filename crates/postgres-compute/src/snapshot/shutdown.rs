@@ -29,15 +29,17 @@ pub struct ShutdownFiles {
 }
 
 impl ShutdownFiles {
-    /// Archives the files of a server that has shut down at `log_end`.
+    /// Archives the files of a server that has shut down at `log_end`. See [`ListedFile`] for
+    /// `follows_links`.
     pub async fn capture(
         store: &MetadataStore,
         data_directory: &Path,
         control_file: ControlFile,
         log_end: Position,
+        follows_links: bool,
     ) -> Result<Self> {
         let path = data_directory.to_owned();
-        let files = run_blocking(move || list_shutdown_files(&path)).await?;
+        let files = run_blocking(move || list_shutdown_files(&path, follows_links)).await?;
         let mut files = store.upload_files(data_directory, &files, &FileSet::new()).await?;
         let control_file = Contents::from_bytes(&control_file.encode_for_clean_start())?;
         files.insert(CONTROL_FILE_PATH.to_owned(), control_file);
@@ -64,17 +66,17 @@ impl ShutdownFiles {
     }
 }
 
-fn list_shutdown_files(data_directory: &Path) -> Result<Vec<ListedFile>> {
+fn list_shutdown_files(data_directory: &Path, follows_links: bool) -> Result<Vec<ListedFile>> {
     let find_relation = |file: &ListedFile| {
         let (file, _) = RelationFile::parse_path(&file.path)?;
         Some((file.tablespace, file.database, file.relation))
     };
     let (init_forks, other_files): (Vec<_>, Vec<_>) =
-        list_files(data_directory, FileKind::Database, false)?
+        list_files(data_directory, FileKind::Database, follows_links)?
             .into_iter()
             .partition(|file| get_fork(&file.path) == Some(Fork::Init));
     let unlogged_relations: HashSet<_> = init_forks.iter().filter_map(find_relation).collect();
-    let mut files = list_files(data_directory, FileKind::Statistics, false)?;
+    let mut files = list_files(data_directory, FileKind::Statistics, follows_links)?;
     for file in other_files {
         if let Some(relation) = find_relation(&file)
             && (unlogged_relations.contains(&relation) || is_local_sequence(data_directory, &file)?)
@@ -91,5 +93,8 @@ fn is_local_sequence(data_directory: &Path, file: &ListedFile) -> Result<bool> {
         return Ok(false);
     }
     let path = data_directory.join(&file.path);
-    Ok(read_piece(&path, 0, false).with_path(&path)?.as_array().is_some_and(is_sequence_page))
+    Ok(read_piece(&path, 0, file.follows_links)
+        .with_path(&path)?
+        .as_array()
+        .is_some_and(is_sequence_page))
 }

@@ -95,6 +95,35 @@ fn primary_starts_on_a_restore_from_before_a_drop() -> Result<()> {
 }
 
 #[test]
+fn import_of_a_stopped_server_keeps_unlogged_tables_and_refuses_slots() -> Result<()> {
+    const QUERY: &str = "select n_tup_ins from pg_stat_user_tables order by relname;
+        insert into cache default values returning id;
+        set enable_seqscan = off; select count(*) from cache where id > 10; table elsewhere";
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::start_new(&installation, &["fsync = off"])?;
+    let tablespace = server.directory.path().join("tablespace");
+    fs::create_dir(&tablespace)?;
+    installation.account.take_ownership(&tablespace)?;
+    server.endpoint.run_sql(&format!(
+        "create tablespace other location '{}';
+         create unlogged table elsewhere tablespace other as select 7;
+         create unlogged table cache (id serial primary key);
+         insert into cache select from generate_series(1, 50000);
+         select pg_create_physical_replication_slot('standby')",
+        tablespace.display()
+    ))?;
+    server.stop()?;
+    assert_error_contains(TestDatabase::import(&server, |_| {}).map(drop), "slot standby");
+    server.start()?;
+    server.endpoint.run_sql("select pg_drop_replication_slot('standby')")?;
+    server.stop()?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    server.start()?;
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(QUERY)?, server.endpoint.run_sql(QUERY)?);
+    Ok(())
+}
+
+#[test]
 fn rows_of_an_unlogged_table_do_not_reappear_when_it_grows() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let mut server = TemporaryServer::create(&installation, &["--no-data-checksums"])?;
@@ -102,6 +131,8 @@ fn rows_of_an_unlogged_table_do_not_reappear_when_it_grows() -> Result<()> {
     server.endpoint.run_sql("create unlogged table t as select generate_series(1, 100000)")?;
     server.stop()?;
     let database = TestDatabase::import(&server, |_| {})?;
+    // A crash empties the table.
+    drop(database.start_node(&[])?);
     // COPY extends the table by more pages than it fills, and those are never written.
     let script = "copy t from program 'seq 20000'; create extension pg_buffercache;
                   select from pg_buffercache_evict_all(); select count(*) from t";
