@@ -73,7 +73,7 @@ impl CompactMap {
 /// What a leader needs to know about a map.
 #[derive(Debug)]
 pub(crate) struct MapSummary {
-    servers: Vec<ServerEntry>,
+    pub servers: Vec<ServerEntry>,
     pub shard_count: usize,
     pub topology: ServingTopology,
     /// Whether every shard has two serving copies, and none that is being built.

@@ -86,15 +86,8 @@ impl Stubs {
         }
     }
 
-    async fn start_server(self: &Arc<Self>, server: ServerId) -> Result<JoinSet<Result<()>>> {
+    fn start_server(self: &Arc<Self>, server: ServerId) -> JoinSet<Result<()>> {
         let mut tasks = JoinSet::new();
-        let mut listener = Listener::bind(&self.config, NodeId::PageServer(server)).await?;
-        tasks.spawn(async move {
-            loop {
-                let incoming = listener.accept().await;
-                tokio::spawn(async { answer_calls(incoming.finish_handshake().await?).await });
-            }
-        });
         for index in 0..WORKERS_PER_SERVER {
             tasks.spawn(self.clone().report_progress(WorkerId { server, index }));
         }
@@ -102,8 +95,31 @@ impl Stubs {
             tasks.spawn(self.clone().poll_log_view(replica.id));
         }
         tasks.spawn(self.clone().follow_shard_map(ReplicaId(server.0 % 3)));
-        Ok(tasks)
+        tasks
     }
+}
+
+async fn accept_connections(mut listener: Listener) {
+    loop {
+        let incoming = listener.accept().await;
+        tokio::spawn(async { answer_calls(incoming.finish_handshake().await?).await });
+    }
+}
+
+/// Times the requests that go to every server. The first round includes connecting.
+async fn measure_requests(client: Client) -> Result<()> {
+    for _ in 0..3 {
+        let start_time = Instant::now();
+        let status = client.get_cluster_status().await;
+        let status_time = start_time.elapsed();
+        let answer_count = status.page_servers.iter().filter(|node| node.error.is_none()).count();
+        client.get_file_size(PageId::new(1, 0).file, Default::default()).await?;
+        let size_time = start_time.elapsed() - status_time;
+        println!(
+            "status of {answer_count} servers {status_time:.0?}; get_file_size {size_time:.0?}"
+        );
+    }
+    Ok(())
 }
 
 async fn answer_calls(mut connection: Connection) -> Result<()> {
@@ -187,6 +203,10 @@ async fn main() -> Result<()> {
     (0..3).try_for_each(|id| cluster.start(NodeId::LogReplica(ReplicaId(id))))?;
     let (client, config) = (cluster.create_client()?, cluster.get_config().clone());
     client.get_saved_position().await?;
+    for id in (0..options.servers).map(ServerId) {
+        tokio::spawn(accept_connections(Listener::bind(&config, NodeId::PageServer(id)).await?));
+    }
+    measure_requests(cluster.create_client()?).await?;
     let stubs = Arc::new(Stubs {
         connector: Connector::new(&config)?,
         config,
@@ -197,22 +217,11 @@ async fn main() -> Result<()> {
     tokio::spawn(announce_map_versions(client.clone(), stubs.clone()));
     let mut servers = Vec::new();
     for id in (0..options.servers).map(ServerId) {
-        servers.push(stubs.start_server(id).await?);
+        servers.push(stubs.start_server(id));
         sleep(Duration::from_millis(1)).await;
     }
     measure_phase("start", 3.0, &client, &stubs).await?;
     measure_phase("steady", 5.0, &client, &stubs).await?;
-    for _ in 0..3 {
-        let start_time = Instant::now();
-        let status = client.get_cluster_status().await;
-        let status_time = start_time.elapsed();
-        let answer_count = status.page_servers.iter().filter(|node| node.error.is_none()).count();
-        client.get_file_size(PageId::new(1, 0).file, Default::default()).await?;
-        let size_time = start_time.elapsed() - status_time;
-        println!(
-            "status of {answer_count} servers {status_time:.0?}; get_file_size {size_time:.0?}"
-        );
-    }
     servers.pop();
     measure_phase("one server silent", 7.0, &client, &stubs).await?;
     measure_phase("its shards move", 12.0, &client, &stubs).await

@@ -23,25 +23,32 @@ use super::reported_limits::{Shortages, widen_limit};
 /// The lag headroom for an early rejoin. Overload leaves more.
 const MIN_REJOIN_HEADROOM: f64 = 0.25;
 
-#[derive(Debug, Default)]
+/// It is small, since commits wait while all of them are scanned or moved.
+#[derive(Debug)]
 struct WorkerState {
     is_in_sync: bool,
     is_serving: bool,
-    report_time: Duration,
-    /// The end of the saved log at `report_time`.
-    report_saved: Position,
-    report_interval: Duration,
-    silence_time: Duration,
     /// Whether it is among the workers that report more often.
     is_urgent: bool,
     /// Whether it has not reported since the term began or since it left for silence.
     is_silent: bool,
-    /// Whether it throttled writers in its last report as a member.
+    silence_time: Duration,
+    report: Box<LatestReport>,
+}
+
+#[derive(Debug, Default)]
+struct LatestReport {
+    time: Duration,
+    /// The end of the saved log at `time`.
+    saved: Position,
+    /// When the worker was asked to report again.
+    interval: Duration,
+    /// Whether the worker throttled writers in its last report as a member.
     was_throttling: bool,
     limits: Vec<ResourceLimit>,
+    shortages: Shortages,
     receive_lag: ReceiveLagEstimator,
     receive_limit: Option<ResourceLimit>,
-    shortages: Shortages,
 }
 
 impl WorkerState {
@@ -52,10 +59,10 @@ impl WorkerState {
 
     /// Between slow reports, the worker is assumed to keep receiving.
     fn predict_receive_limit(&self, now: Duration) -> Option<ResourceLimit> {
-        let mut limit = self.receive_limit?;
-        if self.report_interval > MIN_REPORT_INTERVAL {
-            let age = now.min(self.silence_time).saturating_sub(self.report_time);
-            let byte_count = self.receive_lag.get_capacity() * age.as_secs_f64();
+        let mut limit = self.report.receive_limit?;
+        if self.report.interval > MIN_REPORT_INTERVAL {
+            let age = now.min(self.silence_time).saturating_sub(self.report.time);
+            let byte_count = self.report.receive_lag.get_capacity() * age.as_secs_f64();
             limit.position_limit = limit.position_limit + byte_count as u64;
         }
         Some(limit)
@@ -124,7 +131,11 @@ impl InSyncSet {
         }
         self.topology = topology.clone();
         let mut membership = Vec::from_iter(self.workers.iter().map(|state| state.is_in_sync));
-        for copy_set in topology.iterate_copy_sets() {
+        let absent_indexes =
+            Vec::from_iter((0..membership.len()).filter(|&index| !membership[index]));
+        for copy_set in
+            absent_indexes.iter().flat_map(|&index| topology.iterate_worker_copy_sets(index))
+        {
             if !copy_set.iter().any(|&index| membership[index as usize]) {
                 for &index in copy_set {
                     membership[index as usize] = true;
@@ -143,36 +154,45 @@ impl InSyncSet {
             position_limit: self.assumed_applied + self.max_apply_lag_bytes,
             window_bytes: self.max_apply_lag_bytes,
         };
-        let new_indexes = Vec::from_iter(
-            self.topology.get_workers().iter().map(|&id| topology.find_worker_index(id)),
-        );
-        let mut states = Vec::from_iter(topology.get_workers().iter().map(|_| None));
-        for (index, new_index) in new_indexes.into_iter().enumerate() {
-            if let Some(new_index) = new_index {
-                states[new_index] = Some(std::mem::take(&mut self.workers[index]));
-            } else {
-                self.set_membership(index, false);
-                self.set_urgency(index, false);
+        // Both lists of workers are in id order.
+        let mut new_ids = topology.get_workers().iter().peekable();
+        let previous_topology = self.topology.clone();
+        for (index, id) in previous_topology.get_workers().iter().enumerate() {
+            while new_ids.next_if(|new_id| *new_id < id).is_some() {}
+            if new_ids.peek() != Some(&id) {
+                self.remove_member(index);
             }
         }
         self.topology = topology.clone();
-        self.workers.clear();
-        let silence_time = now + compute_silence_timeout(compute_report_interval(states.len()));
-        for (index, state) in states.into_iter().enumerate() {
-            let is_new = state.is_none();
-            self.workers.push(state.unwrap_or_else(|| WorkerState {
-                is_serving: true,
-                report_time: now,
-                report_saved: Position::MAX,
-                silence_time,
-                is_silent: true,
-                limits: vec![assumed_limit],
-                ..WorkerState::default()
-            }));
-            if is_new {
-                self.set_membership(index, true);
+        let mut previous_entries = previous_topology
+            .get_workers()
+            .iter()
+            .zip(std::mem::take(&mut self.workers))
+            .peekable();
+        let interval = compute_report_interval(topology.get_workers().len());
+        for (index, id) in topology.get_workers().iter().enumerate() {
+            while previous_entries.next_if(|entry| entry.0 < id).is_some() {}
+            if let Some((_, state)) = previous_entries.next_if(|entry| entry.0 == id) {
+                self.workers.push(state);
+                continue;
             }
+            let (saved, limits) = (Position::MAX, vec![assumed_limit]);
+            self.workers.push(WorkerState {
+                is_in_sync: false,
+                is_serving: true,
+                is_urgent: false,
+                is_silent: true,
+                silence_time: now + compute_silence_timeout(interval),
+                report: Box::new(LatestReport { time: now, saved, limits, ..Default::default() }),
+            });
+            self.set_membership(index, true);
         }
+    }
+
+    fn remove_member(&mut self, index: usize) {
+        self.set_membership(index, false);
+        self.set_urgency(index, false);
+        self.workers[index].report.receive_limit = None;
     }
 
     /// Returns when the worker should report again.
@@ -186,12 +206,12 @@ impl InSyncSet {
             return self.get_report_interval();
         };
         let limits = if self.get_report_interval() > MIN_REPORT_INTERVAL {
-            self.workers[index].shortages.select_limits(now, report)
+            self.workers[index].report.shortages.select_limits(now, report)
         } else {
             report.limits.clone()
         };
         let state = &self.workers[index];
-        let is_eligible = if state.is_silent || (state.was_throttling && !state.is_in_sync) {
+        let is_eligible = if state.is_silent || (state.report.was_throttling && !state.is_in_sync) {
             // A short absence must not cost the slowest copy its membership during an overload.
             // Outside the set it would only lose more headroom.
             let mut limits = limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);
@@ -202,27 +222,34 @@ impl InSyncSet {
         let is_in_sync = (report.is_serving && is_eligible) || self.is_last_copy(index);
         self.set_membership(index, false);
         let state = &mut self.workers[index];
-        let elapsed = now.saturating_sub(state.report_time).max(MIN_REPORT_INTERVAL);
-        let log_rate = saved.bytes_since(state.report_saved) as f64 / elapsed.as_secs_f64();
+        let elapsed = now.saturating_sub(state.report.time).max(MIN_REPORT_INTERVAL);
+        let log_rate = saved.bytes_since(state.report.saved) as f64 / elapsed.as_secs_f64();
         (state.is_serving, state.is_silent) = (report.is_serving, false);
-        (state.report_time, state.silence_time, state.report_saved) = (now, now, saved);
+        (state.report.time, state.silence_time, state.report.saved) = (now, now, saved);
         if is_in_sync && report.is_serving {
-            state.was_throttling = limits.iter().any(|limit| get_headroom(limit, saved) < 1.0);
+            state.report.was_throttling =
+                limits.iter().any(|limit| get_headroom(limit, saved) < 1.0);
         }
-        state.limits = limits;
+        state.report.limits = limits;
         if report.is_serving {
-            state.receive_lag.add_report(now, report.saved, report.received, state.report_interval);
+            state.report.receive_lag.add_report(
+                now,
+                report.saved,
+                report.received,
+                state.report.interval,
+            );
         } else {
-            state.receive_lag = ReceiveLagEstimator::default();
+            state.report.receive_lag = ReceiveLagEstimator::default();
         }
         let lag = self.find_longest_shard_lag(now, index);
         let state = &mut self.workers[index];
-        let receive_limit = state.receive_lag.update_limit(lag, saved);
+        let receive_limit = state.report.receive_lag.update_limit(lag, saved);
         let is_urgent = receive_limit.is_some()
-            || state.receive_lag.has_backlog()
-            || (is_in_sync && state.limits.iter().any(|limit| is_urgent(limit, saved, log_rate)));
+            || state.report.receive_lag.has_backlog()
+            || (is_in_sync
+                && state.report.limits.iter().any(|limit| is_urgent(limit, saved, log_rate)));
         let interval = self.schedule_report(now, index, is_urgent);
-        for limit in &mut self.workers[index].limits {
+        for limit in &mut self.workers[index].report.limits {
             widen_limit(limit, report.received, interval);
         }
         self.set_membership(index, is_in_sync);
@@ -236,8 +263,8 @@ impl InSyncSet {
             compute_report_interval(if is_urgent { self.urgent_count } else { self.workers.len() });
         let state = &mut self.workers[index];
         // If the reply is lost, the worker keeps its previous interval.
-        state.silence_time = now + compute_silence_timeout(interval.max(state.report_interval));
-        state.report_interval = interval;
+        state.silence_time = now + compute_silence_timeout(interval.max(state.report.interval));
+        state.report.interval = interval;
         interval
     }
 
@@ -264,14 +291,12 @@ impl InSyncSet {
             });
         // The longest silent go first, so that a shard keeps the copy that reported last.
         let mut failed_workers: Vec<_> =
-            failed_entries.map(|(index, state)| (state.report_time, index)).collect();
+            failed_entries.map(|(index, state)| (state.report.time, index)).collect();
         failed_workers.sort_unstable();
         for (_, index) in failed_workers {
             if !self.is_last_copy(index) {
                 self.workers[index].is_silent = self.workers[index].is_serving;
-                self.set_membership(index, false);
-                self.workers[index].receive_limit = None;
-                self.set_urgency(index, false);
+                self.remove_member(index);
             }
         }
     }
@@ -279,19 +304,19 @@ impl InSyncSet {
     /// Returns the longest lag among the worker's shards, each at its most current copy, or zero
     /// if none can be long enough to throttle writers.
     fn find_longest_shard_lag(&self, now: Duration, index: usize) -> Duration {
-        if self.workers[index].receive_lag.get_lag() < MIN_THROTTLED_LAG {
+        if self.workers[index].report.receive_lag.get_lag() < MIN_THROTTLED_LAG {
             return Duration::ZERO;
         }
         let shard_lags = self.topology.iterate_worker_copy_sets(index).filter_map(|copy_set| {
             let copies = copy_set.iter().map(|&index| &self.workers[index as usize]);
             let available_copies = copies.filter(|state| state.is_available(now));
-            available_copies.map(|state| state.receive_lag.get_lag()).min()
+            available_copies.map(|state| state.report.receive_lag.get_lag()).min()
         });
         shard_lags.max().unwrap_or_default()
     }
 
     fn set_receive_limit(&mut self, now: Duration, index: usize, limit: Option<ResourceLimit>) {
-        self.workers[index].receive_limit = limit;
+        self.workers[index].report.receive_limit = limit;
         let worker = self.topology.get_workers()[index];
         if self.lowest_receive_limit.is_some_and(|(lowest_worker, _)| lowest_worker == worker) {
             return self.update_lowest_receive_limit(now);
@@ -328,7 +353,7 @@ impl InSyncSet {
     fn set_membership(&mut self, index: usize, is_in_sync: bool) {
         let (worker, state) = (self.topology.get_workers()[index], &mut self.workers[index]);
         state.is_in_sync = is_in_sync;
-        for limit in &state.limits {
+        for limit in &state.report.limits {
             let ordered_limits = self.limits.entry(limit.resource).or_default();
             if is_in_sync {
                 ordered_limits.insert((limit.position_limit, worker), *limit);

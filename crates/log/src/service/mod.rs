@@ -379,10 +379,7 @@ impl LeaderService {
         let mut reply = self.admission.limiter.handle_report(now, saved, &report);
         reply.overrides = consensus.log.get_state().get_overrides();
         (reply.horizon, reply.epoch) = (consensus.log.get_state().horizon, self.epoch);
-        let scarce_resource = report.scarce_resource;
-        report.limits = Vec::new();
-        let previous_entry = self.reports.latest.insert(worker, (now, report));
-        if previous_entry.and_then(|(_, report)| report.scarce_resource) != scarce_resource {
+        if self.reports.add_report(now, report) {
             // Leases must end before the shortage grows into pushback.
             self.next_retention_time = now;
         }

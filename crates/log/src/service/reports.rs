@@ -1,13 +1,13 @@
 //! The workers' latest reports, and how much log they still need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use surgepage_format::Position;
-use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::{ReportProgress, Resource};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ServingTopology;
+use surgepage_protocol::{ServerId, WorkerId};
 
 use crate::shard_map::MapSummary;
 
@@ -17,25 +17,55 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// An older report does not prove a shortage.
 const MAX_SHORTAGE_REPORT_AGE: Duration = Duration::from_secs(2);
 
+#[derive(Default)]
 pub(crate) struct WorkerReports {
     start_time: Duration,
+    server_ids: Vec<ServerId>,
     topology: ServingTopology,
     is_redundant: bool,
     /// Each worker's latest report, with its arrival time. It has no limits, so a copy is cheap.
     pub latest: BTreeMap<WorkerId, (Duration, ReportProgress)>,
+    /// The arrival times and checkpoints of `latest`, in id order, for a scan that commits wait for.
+    checkpoints: Vec<(WorkerId, (Duration, Position))>,
+    /// The workers whose latest report has a scarce resource.
+    short_workers: BTreeSet<WorkerId>,
 }
 
 impl WorkerReports {
     pub fn new(now: Duration, map: &MapSummary) -> Self {
-        let (topology, latest) = Default::default();
-        let mut reports = Self { start_time: now, topology, is_redundant: false, latest };
+        let mut reports = Self { start_time: now, ..Self::default() };
         reports.set_shard_map(map);
         reports
     }
 
     pub fn set_shard_map(&mut self, map: &MapSummary) {
         (self.topology, self.is_redundant) = (map.topology.clone(), map.is_redundant);
-        self.latest.retain(|worker, _| map.find_server(worker.server).is_some());
+        let previous_ids = std::mem::take(&mut self.server_ids);
+        self.server_ids = map.servers.iter().map(|server| server.id).collect();
+        for server in
+            previous_ids.into_iter().filter(|id| self.server_ids.binary_search(id).is_err())
+        {
+            let workers = WorkerId { server, index: 0 }..=WorkerId { server, index: u16::MAX };
+            self.checkpoints.retain(|(worker, _)| worker.server != server);
+            self.latest.extract_if(workers, |_, _| true).for_each(drop);
+        }
+    }
+
+    /// Returns whether the worker's scarce resource has changed.
+    pub fn add_report(&mut self, now: Duration, report: ReportProgress) -> bool {
+        let ReportProgress { worker, scarce_resource, .. } = report;
+        match scarce_resource {
+            Some(_) => self.short_workers.insert(worker),
+            None => self.short_workers.remove(&worker),
+        };
+        let checkpoint = (worker, (now, report.checkpointed));
+        match self.checkpoints.binary_search_by_key(&worker, |entry| entry.0) {
+            Ok(index) => self.checkpoints[index] = checkpoint,
+            Err(index) => self.checkpoints.insert(index, checkpoint),
+        }
+        let entry = (now, ReportProgress { limits: Vec::new(), ..report });
+        let previous_entry = self.latest.insert(worker, entry);
+        previous_entry.and_then(|(_, report)| report.scarce_resource) != scarce_resource
     }
 
     pub fn get_worker_count(&self) -> usize {
@@ -44,8 +74,11 @@ impl WorkerReports {
 
     /// Returns a worker that is about to throttle writers for a resource that history occupies.
     pub fn find_shortage(&self, now: Duration) -> Option<(WorkerId, Resource)> {
-        let mut reports =
-            self.latest.values().filter(|(time, _)| now - *time < MAX_SHORTAGE_REPORT_AGE);
+        let mut reports = self
+            .short_workers
+            .iter()
+            .filter_map(|worker| self.latest.get(worker))
+            .filter(|(time, _)| now - *time < MAX_SHORTAGE_REPORT_AGE);
         reports.find_map(|(_, report)| Some((report.worker, report.scarce_resource?)))
     }
 
@@ -57,9 +90,12 @@ impl WorkerReports {
         if !has_archive && !self.is_redundant {
             return Position(0);
         }
+        let mut entries = self.checkpoints.iter().peekable();
         let positions = self.topology.get_workers().iter().filter_map(|worker| {
-            let report = self.latest.get(worker).map(|(time, report)| (*time, report.checkpointed));
-            let (time, checkpointed) = report.unwrap_or((self.start_time, Position(0)));
+            while entries.next_if(|(id, _)| id < worker).is_some() {}
+            let entry = entries.next_if(|(id, _)| id == worker);
+            let (time, checkpointed) =
+                entry.map_or((self.start_time, Position(0)), |entry| entry.1);
             (!has_archive || now - time < SILENCE_TIMEOUT).then_some(checkpointed)
         });
         if PlantedBug::TrimEarly.is_active() { positions.max() } else { positions.min() }

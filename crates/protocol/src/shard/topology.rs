@@ -73,12 +73,6 @@ impl ServingTopology {
         self.0.workers.binary_search(&worker).ok()
     }
 
-    /// Iterates over all copy sets.
-    #[inline]
-    pub fn iterate_copy_sets(&self) -> impl Iterator<Item = &[u32]> {
-        (0..self.0.copy_sets.ranges.len()).map(|index| self.0.copy_sets.get_list(index))
-    }
-
     /// Iterates over the copy sets that contain `worker_index`.
     #[inline]
     pub fn iterate_worker_copy_sets(&self, worker_index: usize) -> impl Iterator<Item = &[u32]> {
