@@ -200,7 +200,7 @@ impl DataDirectory {
         }
         text += &format_checksum_line(text.as_bytes());
         let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
-        let mut file = File::create(&temporary_path)?;
+        let mut file = crate::wait_for_descriptor(|| File::create(&temporary_path))?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(temporary_path, self.path.join(name))?;
@@ -214,5 +214,5 @@ fn format_checksum_line(text: &[u8]) -> String {
 
 /// Makes the creation, renaming and removal of the files in `directory` durable. It blocks.
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
+    crate::wait_for_descriptor(|| File::open(directory))?.sync_all()
 }

@@ -50,7 +50,7 @@ impl DiskFile {
 
     fn open_with(path: &Path, options: &OpenOptions) -> io::Result<Self> {
         let open_file = || -> io::Result<OpenFile> {
-            let file = options.open(path)?;
+            let file = crate::wait_for_descriptor(|| options.open(path))?;
             let is_direct = !is_memory_backed(&rustix::fs::fstatfs(&file)?);
             if is_direct {
                 rustix::fs::fcntl_setfl(&file, OFlags::DIRECT)

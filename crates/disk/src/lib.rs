@@ -8,6 +8,7 @@
 
 mod affinity;
 mod backend;
+mod descriptors;
 mod directory;
 mod file;
 mod queue;
@@ -19,6 +20,7 @@ mod window;
 
 pub use affinity::pin_thread;
 pub use backend::Engine;
+pub use descriptors::wait_for_descriptor;
 pub use directory::{DataDirectory, DirectoryError, DiskSpace, Identity, sync_directory};
 pub use file::DiskFile;
 pub use queue::{Disk, DiskStatistics};

@@ -40,7 +40,7 @@ static UNLINKED_FILES: LazyLock<mpsc::SyncSender<File>> = LazyLock::new(|| {
 /// Unlinks `path` now, and frees its space in small steps on a background thread. Other open
 /// handles see the file shrink.
 pub fn remove_file_gradually(path: &Path) -> io::Result<()> {
-    let file = File::options().write(true).open(path)?;
+    let file = crate::wait_for_descriptor(|| File::options().write(true).open(path))?;
     fs::remove_file(path)?;
     QUEUED_FILE_COUNT.fetch_add(1, Relaxed);
     if UNLINKED_FILES.try_send(file).is_err() {

@@ -149,7 +149,9 @@ fn apply_injected_delay() {
 impl LogDisk for FileDisk {
     fn list_segment_files(&self) -> io::Result<Vec<u32>> {
         let mut numbers = Vec::new();
-        for entry in fs::read_dir(self.directory.get_path())? {
+        for entry in
+            surgepage_disk::wait_for_descriptor(|| fs::read_dir(self.directory.get_path()))?
+        {
             let name = entry?.file_name();
             let stem = name.to_str().and_then(|name| name.strip_suffix(SEGMENT_SUFFIX));
             numbers.extend(stem.and_then(|stem| stem.parse::<u32>().ok()));

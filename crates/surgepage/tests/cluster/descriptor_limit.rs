@@ -7,6 +7,7 @@ use surgepage_protocol::config::TlsConfig;
 use surgepage_transport::{Connector, Endpoint};
 use tokio::net::TcpStream;
 
+use crate::checked_load::CheckedLoad;
 use crate::harness::{TestCluster, wait_until};
 use crate::monitoring::fetch_path;
 use crate::page_history::PageHistory;
@@ -80,4 +81,25 @@ async fn idle_plaintext_connections_are_refused_before_descriptors_run_out() {
 #[tokio::test]
 async fn idle_tls_connections_are_refused_before_descriptors_run_out() {
     check_idle_connections(Some(TlsConfig::default())).await;
+}
+
+#[tokio::test]
+async fn nodes_outlast_a_time_without_any_free_descriptor() {
+    let cluster = TestCluster::start().await;
+    let load = CheckedLoad::start(cluster.connect());
+    load.wait_for_progress().await;
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    let set_limits = |current| {
+        for node in cluster.list_nodes() {
+            let pid = Pid::from_raw(cluster.get_pid(node).unwrap() as i32);
+            prlimit(pid, Resource::Nofile, Rlimit { current, maximum }).unwrap();
+        }
+    };
+    set_limits(Some(3));
+    // A replica lists its directory every second.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    cluster.check_processes().unwrap();
+    set_limits(maximum);
+    load.finish().await;
+    cluster.check_processes().unwrap();
 }
