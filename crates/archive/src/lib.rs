@@ -32,6 +32,7 @@ mod owner;
 mod page_directory;
 mod page_window;
 mod reconstruct;
+mod reconstruct_options;
 mod record_spill;
 mod retention;
 mod shard_log;
@@ -51,7 +52,8 @@ pub use log_segment::{
 pub use owner::Claimant;
 pub use page_directory::PageDirectory;
 pub use page_window::PageHistory;
-pub use reconstruct::{ReconstructOptions, Reconstruction};
+pub use reconstruct::Reconstruction;
+pub use reconstruct_options::ReconstructOptions;
 pub use shard_log::compute_chunk_bytes;
 pub use shard_tasks::TransferSummary;
 pub use snapshot::{MAX_BLOCK_PAGES, SnapshotWriter, StoredPage};

@@ -5,11 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
-use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use surgepage_format::{PageId, Position, RecordFormat};
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::records::{Change, decode_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
@@ -17,21 +15,11 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 use crate::catalog::ShardSnapshot;
 use crate::log_download::download_log;
 use crate::page_window::{PageHistory, PageWindow};
+use crate::reconstruct_options::ReconstructOptions;
 use crate::record_spill::RecordSpill;
 use crate::{Archive, ArchiveError, SegmentRange, StoredPage};
 
 const MAX_BLOCK_READS_IN_FLIGHT: usize = 4;
-
-/// The resources of a reconstruction.
-#[derive(Clone)]
-pub struct ReconstructOptions {
-    /// The cluster's record format.
-    pub format: Arc<dyn RecordFormat>,
-    /// An existing directory with room for the shards' log since their snapshots.
-    pub scratch_directory: PathBuf,
-    /// The memory for buffered records, and for the pages of one [`Reconstruction::read_pages`].
-    pub memory_limit_bytes: usize,
-}
 
 /// Shards whose pages can be read over a range of positions. Reads may run in parallel.
 pub struct Reconstruction {

@@ -15,11 +15,8 @@ use surgepage_format::Position;
 
 use crate::backend::STAGING_DIRECTORY;
 use crate::log_segment::LOG_START_PATH;
-use crate::snapshot::{PACK_DIRECTORY, build_pack_directory};
+use crate::snapshot::{ABANDONED_AGE, PACK_DIRECTORY, build_pack_directory};
 use crate::{Archive, ArchiveError};
-
-/// A snapshot without a manifest is abandoned once it has had no new pack for this long.
-pub(crate) const ABANDONED_AGE: Duration = Duration::from_hours(24);
 
 /// How many ends of the log are remembered over one retention.
 const SAMPLE_COUNT: u32 = 200;

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, BufMut};
 use object_store::PutMode;
@@ -22,8 +22,10 @@ use surgepage_protocol::shard::ShardId;
 use uuid::Uuid;
 
 use crate::archive::parse_name_fields;
-use crate::retention::ABANDONED_AGE;
 use crate::{Archive, ArchiveError, envelope};
+
+/// A snapshot without a manifest is abandoned once it has had no new pack for this long.
+pub(crate) const ABANDONED_AGE: Duration = Duration::from_hours(24);
 
 /// The largest page count of a block, which is the unit of checksums and reads.
 pub const MAX_BLOCK_PAGES: usize = 128;

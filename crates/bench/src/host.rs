@@ -10,6 +10,9 @@ use surgepage_disk::{AlignedBuffer, DiskFile, Operation};
 use surgepage_format::PAGE_SIZE;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+/// A run with more steal time is void for latency and pushback.
+pub(super) const MAX_STEAL_FRACTION: f64 = 0.005;
+
 const STEAL_INTERVAL: Duration = Duration::from_millis(100);
 const WAKEUP_INTERVAL: Duration = Duration::from_millis(2);
 const DISK_INTERVAL: Duration = Duration::from_millis(10);

@@ -9,7 +9,7 @@ use rcgen::KeyPair;
 use surgepage_protocol::config::{read_text, write_text};
 use x509_parser::prelude::{GeneralName, parse_x509_certificate};
 
-use crate::{CertificateError, describe_file_error};
+use crate::error::{CertificateError, describe_file_error};
 
 pub const PRIVATE_MODE: u32 = 0o600;
 

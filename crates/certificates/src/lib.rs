@@ -9,11 +9,12 @@
 //! Each file is replaced atomically, and a certificate shares a file with its key, so a running
 //! node never loads half of a change.
 
+mod error;
 mod files;
 
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
-use std::{fmt, fs};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -25,6 +26,8 @@ use surgepage_protocol::control::Role;
 use uuid::Uuid;
 
 use crate::files::{PRIVATE_MODE, read_certificate, read_file, read_private_key, write_file};
+pub use error::CertificateError;
+use error::describe_file_error;
 
 /// How long a credential is valid, unless the caller chooses.
 pub const DEFAULT_VALIDITY: Duration = Duration::from_hours(365 * 24);
@@ -34,26 +37,7 @@ const AUTHORITY_VALIDITY: Duration = Duration::from_hours(20 * 365 * 24);
 /// A certificate is valid from this long ago, for machines whose clocks differ.
 const CLOCK_TOLERANCE: Duration = Duration::from_hours(24);
 
-/// A failed operation on the certificate directory.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message describes its fields")]
-pub enum CertificateError {
-    /// The operation would break a rule.
-    #[error("{0}")]
-    Invalid(String),
-    /// A file cannot be read, parsed or written.
-    #[error("{path}: {reason}")]
-    File { path: PathBuf, reason: String },
-    /// Generating a key or a signature failed.
-    #[error(transparent)]
-    Signing(#[from] rcgen::Error),
-}
-
 type Result<T = ()> = std::result::Result<T, CertificateError>;
-
-fn describe_file_error<E: fmt::Display>(path: &Path) -> impl Fn(E) -> CertificateError {
-    |error| CertificateError::File { path: path.to_owned(), reason: error.to_string() }
-}
 
 /// A credential in the certificate directory.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{Resource, ResourceLimit};
 
-use crate::pushback::THROTTLE_FRACTION;
+use crate::pushback::lag_bound::THROTTLE_FRACTION;
 
 /// Such a resource has a window of this much recent log.
 pub(crate) const WINDOW_SECONDS: f64 = 2.0;

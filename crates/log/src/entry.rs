@@ -13,6 +13,7 @@
 //! An entry has the same bytes on every replica.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,13 @@ use surgepage_protocol::{DecodeError, LeaseId, WriterId};
 
 use crate::annotations::Annotation;
 use crate::shard_map::EncodedShardMap;
-use crate::state::Lease;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lease {
+    pub position: Position,
+    pub duration: Duration,
+    pub tag: Option<u64>,
+}
 
 /// The size of an entry without commands.
 pub const ENTRY_HEADER_BYTES: usize = 40;

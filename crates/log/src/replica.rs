@@ -16,8 +16,9 @@ use surgepage_protocol::{ReplicaId, ServiceError};
 
 use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::Entry;
+use crate::output::Output;
 use crate::service::{LeaderService, SavedHistory};
-use crate::storage::{ReadError, RecoveredLog, StorageWrite};
+use crate::storage::{ReadError, RecoveredLog};
 use crate::{
     EncodedShardMap, EntryRead, Limits, LocalLog, Message, PeerProcesses, Reply, Request,
     RequestToken,
@@ -29,19 +30,6 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// A replica that has not been at the end of the log for this long sends its subscribers away. It
 /// outlasts an election, during which no other replica would be better.
 const MAX_STALENESS: Duration = Duration::from_millis(900);
-
-/// What a replica asks its shell to do.
-#[derive(Debug, Default)]
-pub struct Output {
-    /// Messages to send, each with its receiver.
-    pub messages: Vec<(ReplicaId, Message)>,
-    /// Writes to perform in order, and to confirm with [`Replica::handle_writes_completed`].
-    pub writes: Vec<StorageWrite>,
-    /// Reads to perform, and to answer with [`Replica::handle_entries_read`].
-    pub reads: Vec<EntryRead>,
-    /// Replies to requests.
-    pub replies: Vec<(RequestToken, Reply)>,
-}
 
 /// One log replica.
 pub struct Replica {

@@ -19,7 +19,7 @@ use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ServiceError, WriterId};
 
 use crate::annotations::{Annotations, JsonState};
-use crate::entry::{Batch, Command, ControlCommand, Entry};
+use crate::entry::{Batch, Command, ControlCommand, Entry, Lease};
 use crate::shard_map::EncodedShardMap;
 
 /// How many sessions the table holds. Opening another expires the least recently used one.
@@ -32,13 +32,6 @@ struct Session {
     recent_results: VecDeque<Appended>,
     /// The value of [`LogState::session_use_count`] at the session's last use.
     last_use: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Lease {
-    pub position: Position,
-    pub duration: Duration,
-    pub tag: Option<u64>,
 }
 
 /// The state after a prefix of the log.

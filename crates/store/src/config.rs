@@ -1,8 +1,26 @@
 //! The settings of a store.
 
-use surgepage_format::Position;
+use std::fmt;
 
-use crate::StoreOwner;
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+use surgepage_protocol::WorkerId;
+use uuid::Uuid;
+
+/// The worker to which a store belongs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreOwner {
+    /// The cluster.
+    pub cluster_id: Uuid,
+    /// The worker.
+    pub worker: WorkerId,
+}
+
+impl fmt::Display for StoreOwner {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} of cluster {}", self.worker, self.cluster_id)
+    }
+}
 
 /// The settings of a [`crate::Store`].
 #[derive(Clone, Copy, Debug)]

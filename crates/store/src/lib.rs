@@ -23,10 +23,12 @@ mod ingest;
 mod maintenance;
 mod memory;
 mod migration;
+mod open_checks;
 mod pages;
 mod position_queue;
 mod prefetch;
 mod read;
+mod readability;
 mod reconstruction;
 mod record;
 mod recovery;
@@ -39,12 +41,12 @@ mod transfer;
 mod truncation;
 
 pub use catalog::ShardState;
-pub use config::StoreConfig;
+pub use config::{StoreConfig, StoreOwner};
 pub use error::{IngestError, InstallError, OpenError, ReadError};
 pub use read::{ReadKind, ReadReply, ReadRequest, WaitCause};
 pub use status::{StoreCounters, StorePositions, StoreUsage};
 pub use storage::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, IoBuffer, IoKind, IoPriority, IoRequest, IoTag,
-    StoreFile, StoreOwner,
+    StoreFile,
 };
 pub use store::Store;

@@ -16,6 +16,7 @@ use crate::catalog::{
 use crate::maintenance::StagedHistories;
 use crate::memory::PageCache;
 use crate::migration::migrate_store;
+use crate::open_checks::{check_length, check_shard_count, read_bytes};
 use crate::pages::Pages;
 use crate::position_queue::PositionQueue;
 use crate::prefetch::prefetch;
@@ -64,16 +65,6 @@ pub(crate) fn open_manifest(
     Ok(manifest)
 }
 
-pub(crate) fn check_shard_count(shard_count: u32, config: &StoreConfig) -> Result<(), OpenError> {
-    if shard_count == config.shard_count {
-        return Ok(());
-    }
-    Err(OpenError::Incompatible(format!(
-        "it was created with shard_count = {shard_count}, not {}",
-        config.shard_count
-    )))
-}
-
 /// Returns the pages as of `manifest`.
 pub(crate) fn recover_pages(
     manifest: &Manifest,
@@ -119,17 +110,6 @@ pub(crate) fn recover_pages(
     Ok((pages, marks))
 }
 
-pub(crate) fn read_bytes(
-    disk: &mut dyn BlockingIo,
-    file: StoreFile,
-    offset: u64,
-    byte_count: usize,
-) -> std::io::Result<AlignedBuffer> {
-    let mut buffer = AlignedBuffer::new(byte_count);
-    disk.run_operation(IoKind::Read, file, offset, &mut buffer)?;
-    Ok(buffer)
-}
-
 /// Writes the first manifest before any other file gets data, so that its absence means damage.
 fn create_manifest(config: &StoreConfig, disk: &mut dyn BlockingIo) -> Result<Manifest, OpenError> {
     for file in StoreFile::ALL.into_iter().chain(StoreFile::OBSOLETE) {
@@ -144,20 +124,6 @@ fn create_manifest(config: &StoreConfig, disk: &mut dyn BlockingIo) -> Result<Ma
     disk.run_operation(IoKind::Write, StoreFile::Manifest, offset, &mut buffer)?;
     disk.run_operation(IoKind::Sync, StoreFile::Manifest, 0, &mut [])?;
     Ok(manifest)
-}
-
-pub(crate) fn check_length(
-    disk: &mut dyn BlockingIo,
-    file: StoreFile,
-    min_bytes: u64,
-) -> Result<(), OpenError> {
-    let (name, byte_count) = (file.get_name(), disk.get_length(file)?);
-    if byte_count >= min_bytes {
-        return Ok(());
-    }
-    Err(OpenError::Corrupt(format!(
-        "the file {name} has {byte_count} bytes, but the last commit needs {min_bytes}"
-    )))
 }
 
 /// Finds an outdated or foreign file now, and not only once each of its pages has been read.

@@ -25,7 +25,7 @@ use crate::storage::{
 use crate::{
     BLOCK_BYTES, BlockingIo, IngestError, InstallError, IoBuffer, IoKind, IoRequest, IoTag,
     OpenError, ReadError, ReadReply, ReadRequest, ShardState, StoreConfig, StoreCounters,
-    StoreFile, StorePositions, StoreUsage, transfer,
+    StoreFile, StorePositions, StoreUsage, readability, transfer,
 };
 
 /// The pages of one worker's shards at every retained position. See the crate's documentation.
@@ -216,14 +216,14 @@ impl Store {
         position: Position,
         shards: impl IntoIterator<Item = ShardId>,
     ) -> Result<u64, ReadError> {
-        read::check_position(&self.pages, position)?;
+        readability::check_position(&self.pages, position)?;
         shards.into_iter().try_for_each(|shard| self.check_readable(shard, position))?;
         Ok(self.pages.catalog.get_file_size(file, position))
     }
 
     /// Checks that the store can answer for `shard` at `position`.
     pub fn check_readable(&self, shard: ShardId, position: Position) -> Result<(), ReadError> {
-        read::check_readable(&self.pages, shard, position)
+        readability::check_readable(&self.pages, shard, position)
     }
 
     /// Returns the memory of the records that running reads have gathered.

@@ -12,7 +12,7 @@ use crate::catalog::{Content, Ordinal, PageChange, Update, Version, list_ordinal
 use crate::ingest::Ingest;
 use crate::maintenance::finish_shard_sweep;
 use crate::pages::Pages;
-use crate::read::get_oldest_readable;
+use crate::readability::get_oldest_readable;
 use crate::record::Record;
 use crate::storage::RunLifetime;
 use crate::{InstallError, ShardState};

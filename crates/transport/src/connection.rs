@@ -10,26 +10,13 @@ use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::{DecodeError, ServiceError};
 
 use crate::backlog::{BacklogLimit, BacklogShare};
+use crate::error::TransportError;
 use crate::peers::PeerSlot;
 use crate::stream::Stream;
 use crate::{FrameReader, FrameSender};
 
 /// With a backlog limit, the kernel holds this much beyond the peer's window, instead of megabytes.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
-
-/// The failure of a connection or of a request on it.
-#[derive(Debug, thiserror::Error)]
-pub enum TransportError {
-    /// The socket failed, or the peer closed it.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    /// The peer sent invalid bytes.
-    #[error(transparent)]
-    Decode(#[from] DecodeError),
-    /// The peer refused the connection or the request.
-    #[error(transparent)]
-    Service(#[from] ServiceError),
-}
 
 /// A connection whose handshake is complete.
 pub struct Connection {

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use surgepage_controller::replay::{CHAIN_LIMIT, STEADY_LAG_FRACTION};
+use surgepage_format::PAGE_SIZE;
 
-use super::PAGE_BYTES;
 use super::popularity::Popularity;
 use crate::{Phase, Workload};
+
+pub(super) const PAGE_BYTES: f64 = PAGE_SIZE as f64;
 
 /// The fractions of `max_record_age` at which a record is replayed, and below which it can wait.
 const DUE_AGE_FRACTION: f64 = 0.5;

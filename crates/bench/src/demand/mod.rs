@@ -8,13 +8,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use surgepage_controller::replay::STEADY_LAG_FRACTION;
-use surgepage_format::PAGE_SIZE;
 
-use self::backlog::{Backlog, get_chain_length};
+use self::backlog::{Backlog, PAGE_BYTES, get_chain_length};
 use crate::load::compute_mean_record_count;
 use crate::{Phase, Workload};
-
-const PAGE_BYTES: f64 = PAGE_SIZE as f64;
 
 /// A store writes a record to its journal, and later to a run.
 const WRITES_PER_RECORD: f64 = 2.0;

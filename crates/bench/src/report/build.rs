@@ -58,7 +58,7 @@ impl Measurements {
         let mut report = Report {
             holds: false,
             unmet_conditions: Vec::new(),
-            is_void: self.host.steal_fraction > holds::MAX_STEAL_FRACTION,
+            is_void: self.host.steal_fraction > crate::host::MAX_STEAL_FRACTION,
             host_steal_fraction: self.host.steal_fraction,
             verdict,
             max_apply_lag_bytes: lag_bounds.max().unwrap_or(config.max_apply_lag.as_u64()),

@@ -11,9 +11,6 @@ use crate::archive_check::ARCHIVE_TIMEOUT;
 pub const READ_P99_LIMIT_MS: f64 = 4.0;
 pub(super) const COMMIT_P99_LIMIT_MS: f64 = 10.0;
 
-/// A run with more steal time is void for latency and pushback.
-pub(super) const MAX_STEAL_FRACTION: f64 = 0.005;
-
 /// A kind of read must meet the limit by itself in a phase that has this many of them.
 const MIN_READS_OF_KIND: u64 = 1000;
 

@@ -4,8 +4,8 @@ use std::fmt;
 
 use surgepage_protocol::byte_size::format_bytes;
 
-use super::holds::MAX_STEAL_FRACTION;
 use super::{ArchiveReport, DrainReport, PhaseReport, Report};
+use crate::host::MAX_STEAL_FRACTION;
 
 /// Rows of cells. The first row is the heading.
 pub(super) type Table = Vec<Vec<String>>;

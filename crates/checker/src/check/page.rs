@@ -1,12 +1,43 @@
 //! Checks the reads of one page, in one pass over its records.
 
 use super::Verdict;
-use super::partition::PageKey;
 use super::refusals::{describe_read, is_premature};
 use crate::generator::RecordSeed;
 use crate::history::{History, Outcome, Read};
 use crate::replay::{apply_operation, opcode};
 use crate::{PAGE_SIZE, compute_digest};
+
+pub(super) const BUCKET_BITS: u32 = 9;
+
+/// A page, in an order that keeps the pages of one bucket together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct PageKey(u64);
+
+impl PageKey {
+    pub fn new(file_index: u32, block: u32) -> Self {
+        Self((u64::from(file_index) << 32 | u64::from(block)).rotate_right(BUCKET_BITS))
+    }
+
+    pub fn for_read(read: &Read) -> Self {
+        Self::new(read.file_index, read.block)
+    }
+
+    pub fn get_bucket(self) -> usize {
+        (self.0 >> (64 - BUCKET_BITS)) as usize
+    }
+
+    pub fn get_file_and_block(self) -> (u32, u32) {
+        (self.get_file_index(), self.get_block())
+    }
+
+    pub(super) fn get_file_index(self) -> u32 {
+        (self.0.rotate_left(BUCKET_BITS) >> 32) as u32
+    }
+
+    pub(super) fn get_block(self) -> u32 {
+        self.0.rotate_left(BUCKET_BITS) as u32
+    }
+}
 
 /// A record or a truncation.
 #[derive(Clone, Copy)]

@@ -8,12 +8,11 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use super::Verdict;
-use super::page::{Change, Operation, PageCheck};
+use super::page::{BUCKET_BITS, Change, Operation, PageCheck, PageKey};
 use crate::generator::BatchSeed;
-use crate::history::{Append, Batch, History, Part, Read};
+use crate::history::{Append, Batch, History, Part};
 use crate::replay::{opcode, parse_batch};
 
-const BUCKET_BITS: u32 = 9;
 const BUCKET_COUNT: usize = 1 << BUCKET_BITS;
 
 /// The records that one pass holds in memory, at 40 bytes each.
@@ -21,36 +20,6 @@ const RECORDS_PER_PASS: usize = 40_000_000;
 
 /// Into how many parallel tasks a pass divides the appends.
 const TASK_COUNT: usize = 128;
-
-/// A page, in an order that keeps the pages of one bucket together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct PageKey(u64);
-
-impl PageKey {
-    fn new(file_index: u32, block: u32) -> Self {
-        Self((u64::from(file_index) << 32 | u64::from(block)).rotate_right(BUCKET_BITS))
-    }
-
-    fn for_read(read: &Read) -> Self {
-        Self::new(read.file_index, read.block)
-    }
-
-    fn get_bucket(self) -> usize {
-        (self.0 >> (64 - BUCKET_BITS)) as usize
-    }
-
-    fn get_file_and_block(self) -> (u32, u32) {
-        (self.get_file_index(), self.get_block())
-    }
-
-    pub(super) fn get_file_index(self) -> u32 {
-        (self.0.rotate_left(BUCKET_BITS) >> 32) as u32
-    }
-
-    pub(super) fn get_block(self) -> u32 {
-        self.0.rotate_left(BUCKET_BITS) as u32
-    }
-}
 
 /// Checks every page of `part`. The appends are sorted by position.
 pub(super) fn check_pages(history: &mut History, part: Part) -> Verdict {

@@ -13,11 +13,11 @@ use surgepage_format::Position;
 use surgepage_protocol::control::log::OpenedWriter;
 use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT, check_batch_size};
 use surgepage_protocol::{ServiceError, WriterId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
-use self::session::Session;
-use crate::machines::{Outcome, OutcomeSink, Submission};
+use self::session::{OutcomeSender, Session};
+use crate::machines::{Outcome, Submission};
 use crate::{Client, ClientError};
 
 /// A batch takes one slot of the window for each started unit of this size.
@@ -65,21 +65,6 @@ impl SharedState {
         failure
             .filter(|outcome| outcome.refusal_count > self.observed_refusal_count.load(Relaxed))
             .map_or(Ok(()), |outcome| outcome.result.map(drop))
-    }
-}
-
-/// The other end of a [`PendingAppend`].
-struct OutcomeSender {
-    sender: oneshot::Sender<Outcome>,
-    state: Arc<SharedState>,
-    _window_slots: OwnedSemaphorePermit,
-}
-
-impl OutcomeSink for OutcomeSender {
-    fn send_outcome(self, outcome: Outcome) {
-        if let Err(outcome) = self.sender.send(outcome) {
-            self.state.record_dropped_outcome(outcome);
-        }
     }
 }
 

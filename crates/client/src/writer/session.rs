@@ -12,14 +12,29 @@ use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::message::Appended;
 use surgepage_protocol::{ServiceError, WriterId};
 use surgepage_transport::{Connection, TransportError};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{OutcomeSender, SharedState};
+use super::SharedState;
 use crate::log_service::{LEADER_CHECK_INTERVAL, LogService};
-use crate::machines::{Submission, Window};
+use crate::machines::{Outcome, OutcomeSink, Submission, Window};
 use crate::{Client, ClientError};
+
+/// The other end of a [`PendingAppend`].
+pub(super) struct OutcomeSender {
+    pub sender: oneshot::Sender<Outcome>,
+    pub state: Arc<SharedState>,
+    pub _window_slots: OwnedSemaphorePermit,
+}
+
+impl OutcomeSink for OutcomeSender {
+    fn send_outcome(self, outcome: Outcome) {
+        if let Err(outcome) = self.sender.send(outcome) {
+            self.state.record_dropped_outcome(outcome);
+        }
+    }
+}
 
 /// How long appends may stay unanswered before the connection is replaced. It doubles with each
 /// replacement that gets no answer either, so that a large batch passes a slow link.

@@ -13,7 +13,7 @@ use surgepage_protocol::control::progress::{ReportProgress, Resource, ResourceLi
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ServingTopology;
 
-use super::get_headroom;
+use super::lag_bound::get_headroom;
 use super::receive_lag::{MIN_THROTTLED_LAG, ReceiveLagEstimator};
 use super::report_pacing::{
     MIN_REPORT_INTERVAL, compute_report_interval, compute_silence_timeout, is_urgent,

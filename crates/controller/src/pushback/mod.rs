@@ -8,6 +8,7 @@
 
 mod fair_queue;
 mod in_sync;
+pub(crate) mod lag_bound;
 mod receive_lag;
 mod report_pacing;
 mod reported_limits;
@@ -19,25 +20,20 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{
-    ProgressReply, PushbackStatus, ReportProgress, Resource, ResourceLimit,
+    ProgressReply, PushbackStatus, ReportProgress, ResourceLimit,
 };
 use surgepage_protocol::shard::ServingTopology;
 use surgepage_protocol::{ServiceError, WorkerId, WriterId};
 
 use self::fair_queue::FairQueue;
 use self::in_sync::InSyncSet;
+pub use self::lag_bound::LAG_THROTTLE_FRACTION;
+use self::lag_bound::{allows_append, get_headroom, get_throttle_bytes};
 use self::stall::Stall;
 pub use self::truncation::TRUNCATION_RESERVE_BYTES;
 use self::truncation::TruncationReserve;
 use crate::filter::SmoothedRatio;
 use crate::token_bucket::TokenBucket;
-
-/// The last fraction of a resource's window, in which the write rate is limited. Sustained
-/// overload settles in the middle of it.
-pub(crate) const THROTTLE_FRACTION: f64 = 0.25;
-
-/// The same for the apply lag, of which replay uses the rest to combine writes.
-pub const LAG_THROTTLE_FRACTION: f64 = 0.1;
 
 /// How much unused write rate accumulates. It lets Poisson arrivals below the limit pass undelayed.
 const BURST_DURATION: Duration = Duration::from_millis(20);
@@ -262,31 +258,5 @@ impl<T> WriteLimiter<T> {
         // With an infinite rate, only the hard limit can delay an append.
         let allowed_bytes_per_second = if rate.is_finite() { rate } else { 0.0 };
         Some(PushbackStatus::new(worker, limit.resource, allowed_bytes_per_second))
-    }
-}
-
-fn get_throttle_bytes(limit: &ResourceLimit) -> f64 {
-    let is_lag = limit.resource == Resource::ApplyLag;
-    limit.window_bytes.max(1) as f64
-        * if is_lag { LAG_THROTTLE_FRACTION } else { THROTTLE_FRACTION }
-}
-
-/// Returns the free part of a resource: 1 where throttling starts, and 0 at the limit.
-fn get_headroom(limit: &ResourceLimit, log_end: Position) -> f64 {
-    limit.position_limit.bytes_since(log_end) as f64 / get_throttle_bytes(limit)
-}
-
-/// The hard limit.
-fn allows_append(limit: &ResourceLimit, log_end: Position, byte_count: u64) -> bool {
-    let free_bytes = limit.position_limit.bytes_since(log_end);
-    match limit.resource {
-        Resource::ApplyLag => free_bytes >= byte_count.min(limit.window_bytes),
-        Resource::LogSpace => free_bytes >= byte_count,
-        // These are not measured in log bytes, so only exhaustion is exact.
-        Resource::Memory
-        | Resource::DiskSpace
-        | Resource::PageChain
-        | Resource::ReplayCpu
-        | Resource::ReceiveLag => free_bytes > 0,
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{ReportProgress, Resource, ResourceLimit};
 
-use super::get_headroom;
+use super::lag_bound::get_headroom;
 use super::report_pacing::MIN_REPORT_INTERVAL;
 
 /// How long a limit outlasts its shortage. Without it, every delayed append would be admitted at once.

@@ -6,7 +6,8 @@ use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::Resource;
 
-use super::{THROTTLE_FRACTION, WriteLimiter, allows_append};
+use super::WriteLimiter;
+use super::lag_bound::{THROTTLE_FRACTION, allows_append};
 
 /// Writers count as stopped once a limit has admitted nothing for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);

@@ -8,7 +8,8 @@ use surgepage_format::Position;
 use surgepage_protocol::WriterId;
 use surgepage_protocol::control::progress::{Resource, ResourceLimit};
 
-use super::{THROTTLE_FRACTION, WriteLimiter, allows_append};
+use super::WriteLimiter;
+use super::lag_bound::{THROTTLE_FRACTION, allows_append};
 use crate::token_bucket::TokenBucket;
 
 /// How much log with page records may accompany truncations during one shortage. It is also the

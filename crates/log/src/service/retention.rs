@@ -15,8 +15,7 @@ use surgepage_protocol::{LeaseId, ServiceError};
 use super::proposer::Proposer;
 use super::reports::WorkerReports;
 use crate::annotations::Annotation;
-use crate::entry::ControlCommand;
-use crate::state::Lease;
+use crate::entry::{ControlCommand, Lease};
 
 const MAX_LEASES: usize = 4096;
 

@@ -11,12 +11,19 @@ use surgepage_postgres::Lsn;
 use surgepage_postgres_process::{MAJOR_VERSION, is_supported_version};
 use tokio::time::timeout;
 
-use super::StreamOptions;
 use super::authentication::Authentication;
 use super::parameters::ConnectionParameters;
 use super::socket::open_socket;
 use super::wire::{MessageStream, get_timestamp};
 use crate::error::{ComputeError, Result, refuse};
+
+/// Where a stream comes from.
+pub struct StreamOptions {
+    /// The primary's address and credentials. `application_name` defaults to `surgepage`.
+    pub primary: ConnectionParameters,
+    /// The physical replication slot, which is created if it does not exist.
+    pub slot: String,
+}
 
 /// How long a primary may send nothing before its connection counts as failed.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);

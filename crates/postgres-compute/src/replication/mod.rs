@@ -11,5 +11,6 @@ mod socket;
 mod stream;
 mod wire;
 
+pub use connection::StreamOptions;
 pub use parameters::ConnectionParameters;
-pub use stream::{StreamOptions, stream_wal};
+pub use stream::stream_wal;

@@ -14,9 +14,8 @@ use surgepage_protocol::config::ClusterConfig;
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use super::connection::{PrimaryConnection, SILENCE_TIMEOUT, StreamMessage};
+use super::connection::{PrimaryConnection, SILENCE_TIMEOUT, StreamMessage, StreamOptions};
 use super::continuity::SavedWal;
-use super::parameters::ConnectionParameters;
 use super::wire::get_timestamp;
 use crate::error::{ComputeError, Result, refuse};
 use crate::node::watch_reader_xmin;
@@ -25,14 +24,6 @@ use crate::snapshot::MetadataStore;
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
-
-/// Where a stream comes from.
-pub struct StreamOptions {
-    /// The primary's address and credentials. `application_name` defaults to `surgepage`.
-    pub primary: ConnectionParameters,
-    /// The physical replication slot, which is created if it does not exist.
-    pub slot: String,
-}
 
 /// Appends the primary's WAL to the log, and reconnects after the primary fails. Returns only when
 /// continuing is impossible, as when another writer has fenced this one.

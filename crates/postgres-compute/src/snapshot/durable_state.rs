@@ -10,7 +10,8 @@ use surgepage_format::Position;
 
 use super::MetadataStore;
 use super::file_set::FileSet;
-use super::objects::{Manifest, format_name};
+use super::objects::Manifest;
+use super::store::format_name;
 use crate::error::{Result, refuse};
 
 const PRIMARY_DIRECTORY: &str = "primaries";

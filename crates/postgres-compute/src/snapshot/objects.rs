@@ -14,6 +14,7 @@ use surgepage_archive::ArchiveError;
 use super::file_set::{
     ChunkId, Piece, PieceLocation, compress_bytes, compute_checksum, decompress_piece,
 };
+use super::store::format_name;
 use super::{MetadataStore, run_blocking};
 use crate::error::{ComputeError, Result, refuse};
 
@@ -163,16 +164,6 @@ impl MetadataStore {
     fn add_prefix(&self, name: &str) -> String {
         format!("{}/{name}", self.prefix)
     }
-}
-
-/// Returns whether `error` reports an object without a usable copy, which no retry can fix.
-pub fn is_damage(error: &ComputeError) -> bool {
-    matches!(error, ComputeError::Archive(ArchiveError::Corrupt { .. }))
-}
-
-pub fn format_name(directory: &str, fields: &[u64]) -> String {
-    let fields: Vec<_> = fields.iter().map(|field| format!("{field:016x}")).collect();
-    format!("{directory}/{}", fields.join("-"))
 }
 
 pub fn format_chunk_name(id: ChunkId) -> String {

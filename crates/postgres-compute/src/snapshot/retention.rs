@@ -11,8 +11,8 @@ use surgepage_postgres::WalIdentity;
 
 use super::durable_state::PrimaryId;
 use super::file_set::{CONCURRENT_PIECE_COUNT, ChunkId, FileSet, list_chunks};
-use super::objects::{CHUNK_DIRECTORY, format_chunk_name, is_damage};
-use super::store::SnapshotName;
+use super::objects::{CHUNK_DIRECTORY, format_chunk_name};
+use super::store::{SnapshotName, is_damage};
 use super::{MetadataStore, Snapshot};
 use crate::error::Result;
 

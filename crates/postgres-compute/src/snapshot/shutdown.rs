@@ -15,7 +15,7 @@ use surgepage_postgres_preload::retention::{PAGE_BYTES, is_sequence_page};
 
 use super::file_set::{Contents, FileSet};
 use super::listing::{FileKind, ListedFile, list_files};
-use super::objects::is_damage;
+use super::store::is_damage;
 use super::upload::read_piece;
 use super::{MetadataStore, get_fork, run_blocking};
 use crate::control_file::{CONTROL_FILE_PATH, ControlFile};

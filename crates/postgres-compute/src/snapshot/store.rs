@@ -24,9 +24,18 @@ use surgepage_postgres::{Fork, Lsn};
 use surgepage_protocol::config::ClusterConfig;
 
 use super::file_set::ChunkId;
-use super::objects::{format_name, is_damage};
 use super::{FileSet, ListedFile, Snapshot, get_fork};
-use crate::error::{Result, refuse};
+use crate::error::{ComputeError, Result, refuse};
+
+/// Returns whether `error` reports an object without a usable copy, which no retry can fix.
+pub fn is_damage(error: &ComputeError) -> bool {
+    matches!(error, ComputeError::Archive(ArchiveError::Corrupt { .. }))
+}
+
+pub fn format_name(directory: &str, fields: &[u64]) -> String {
+    let fields: Vec<_> = fields.iter().map(|field| format!("{field:016x}")).collect();
+    format!("{directory}/{}", fields.join("-"))
+}
 
 const FREE_SPACE_NAME: &str = "free-space";
 

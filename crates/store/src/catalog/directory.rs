@@ -78,13 +78,20 @@ impl StripeDirectory {
 
     /// Fills an empty directory.
     pub fn insert_all_stripes(&mut self, table: &PageTable) {
+        let (mut keys, mut by_shard) = (Vec::new(), vec![Vec::new(); self.by_shard.len()]);
         for stripe_index in 0..table.get_stripe_count() {
             if table.is_stripe_empty(stripe_index) {
                 self.unused_stripes.insert(stripe_index);
-            } else {
-                self.insert_stripe(table, stripe_index);
+                continue;
             }
+            let first_page = table.get_page_id(stripe_index * STRIPE_PAGES);
+            self.insert_hash_entry(first_page, stripe_index);
+            keys.push(StripeKey::from(first_page));
+            let shard = ShardId::for_page(first_page, self.by_shard.len() as u32);
+            by_shard[shard.0 as usize].push(stripe_index);
         }
+        self.by_file = BTreeSet::from_iter(keys);
+        self.by_shard = by_shard.into_iter().map(BTreeSet::from_iter).collect();
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -124,6 +131,12 @@ impl StripeDirectory {
 
     pub fn insert_stripe(&mut self, table: &PageTable, stripe_index: u32) {
         let first_page = table.get_page_id(stripe_index * STRIPE_PAGES);
+        self.insert_hash_entry(first_page, stripe_index);
+        self.by_file.insert(first_page.into());
+        self.get_shard_stripes_mut(first_page).insert(stripe_index);
+    }
+
+    fn insert_hash_entry(&mut self, first_page: PageId, stripe_index: u32) {
         let hash = hash_page(first_page);
         let stripes = &mut self.by_page[get_table_index(hash)];
         self.stripe_bytes -= stripes.allocation_size();
@@ -131,8 +144,6 @@ impl StripeDirectory {
             hash_page(PageId::from_bytes(&entry.0))
         });
         self.stripe_bytes += stripes.allocation_size() + SET_BYTES_PER_STRIPE;
-        self.by_file.insert(first_page.into());
-        self.get_shard_stripes_mut(first_page).insert(stripe_index);
     }
 
     /// Makes an empty stripe's index available for another stripe.

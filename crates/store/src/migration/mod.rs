@@ -19,8 +19,8 @@ use crate::catalog::{
     Catalog, Content, Ordinal, PageChange, SizeChange, Update, Version, list_ordinals,
 };
 use crate::maintenance::write_stripe_snapshot;
+use crate::open_checks::{check_length, check_shard_count, read_bytes};
 use crate::record::Record;
-use crate::recovery::{check_length, check_shard_count, read_bytes};
 use crate::storage::{
     BlockingIo, Committer, IoPurpose, MANIFEST_FILE_BYTES, Manifest, RunLifetime, Storage,
     StoreFile, decode_envelope, get_slot_offset,

@@ -12,7 +12,7 @@ use surgepage_format::Position;
 
 use super::format::{Address, HISTORY_START, SegmentTable, Update};
 use crate::catalog::Ordinal;
-use crate::recovery::read_bytes;
+use crate::open_checks::read_bytes;
 use crate::storage::{AlignedBuffer, BlockingIo, StoreFile, compute_salted_checksum};
 
 const HEADER_BYTES: usize = 8;

@@ -3,9 +3,9 @@
 use surgepage_format::PageId;
 use surgepage_protocol::page_interval::{MAX_INTERVAL_RECORD_BYTES, PageContent, PageInterval};
 
-use super::get_oldest_readable;
 use crate::catalog::Content;
 use crate::pages::Pages;
+use crate::readability::get_oldest_readable;
 use crate::reconstruction::{PageData, Reconstruction};
 use crate::record::{get_first_position, iter_records};
 

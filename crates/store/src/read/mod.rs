@@ -9,19 +9,19 @@ use arrayvec::ArrayVec;
 use slotmap::SlotMap;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::planted_bug::PlantedBug;
-use surgepage_protocol::shard::ShardId;
 
 use self::interval::build_interval;
 pub(crate) use self::request::OpenRead;
 pub use self::request::{ReadKind, ReadReply, ReadRequest, WaitCause};
+use crate::ReadError;
 use crate::catalog::{Content, Ordinal};
 use crate::memory::Admission;
 use crate::pages::Pages;
 use crate::prefetch::BATCH_PAGES;
+use crate::readability::{check_position, check_readable, check_shard};
 use crate::reconstruction::{MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction};
 use crate::replay::Replay;
 use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner};
-use crate::{ReadError, ShardState};
 
 /// While running reads hold more records than this, a read of a page with records waits.
 const MAX_RECORD_BYTES: usize = 2 << 20;
@@ -206,48 +206,6 @@ impl Reads {
             state = Reconstruction::from_marker(Content::DAMAGED, state.target);
         }
         send_reply(pages, read, state, reply);
-    }
-}
-
-/// Checks that the store can answer for `shard` at `position`.
-#[inline]
-pub(crate) fn check_readable(
-    pages: &Pages,
-    shard: ShardId,
-    position: Position,
-) -> Result<(), ReadError> {
-    check_shard(pages, shard, position)?;
-    check_position(pages, position)
-}
-
-#[inline]
-fn check_shard(pages: &Pages, shard: ShardId, position: Position) -> Result<(), ReadError> {
-    match pages.catalog.get_shard_state(shard) {
-        ShardState::Absent => Err(ReadError::ShardAbsent),
-        ShardState::Loading { .. } | ShardState::Backfilling { .. } => Err(ReadError::ShardLoading),
-        ShardState::Ready { complete_from, .. } if position < complete_from => {
-            Err(ReadError::TooOld { oldest_readable: complete_from.max(pages.horizon) })
-        }
-        ShardState::Ready { .. } => Ok(()),
-    }
-}
-
-#[inline]
-pub(crate) fn check_position(pages: &Pages, position: Position) -> Result<(), ReadError> {
-    if position > pages.received && !PlantedBug::ServeUnreceivedPosition.is_active() {
-        Err(ReadError::NotYetReceived { received: pages.received })
-    } else if position < pages.horizon {
-        Err(ReadError::TooOld { oldest_readable: pages.horizon })
-    } else {
-        Ok(())
-    }
-}
-
-/// Returns the oldest position at which a ready `shard` can be read.
-pub(crate) fn get_oldest_readable(pages: &Pages, shard: ShardId) -> Position {
-    match pages.catalog.get_shard_state(shard) {
-        ShardState::Ready { complete_from, .. } => complete_from.max(pages.horizon),
-        _ => pages.received,
     }
 }
 

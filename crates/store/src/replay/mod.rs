@@ -11,6 +11,7 @@ use hashbrown::HashMap;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
+pub(crate) use self::task::ReplayCause;
 use self::task::ReplayTask;
 use crate::backlog::Urgency;
 use crate::catalog::{Ordinal, list_ordinals};
@@ -45,17 +46,6 @@ const OVERDUE_URGENCY: Urgency = 2;
 const MAX_LISTED_PAGES: usize = 2048;
 
 const MAX_URGENT_HISTORY: usize = 256;
-
-/// Why a task started.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ReplayCause {
-    /// The page's chain is above the limit, or a read waits for it.
-    LongChain,
-    /// The page's buffer must leave memory. The task runs as maintenance.
-    Memory,
-    /// The page has the oldest pending record, or shares a dense stripe with that page.
-    Age,
-}
 
 /// The index in [`Replay::runnable_tasks`] of the tasks that reads wait for.
 const AWAITED: usize = 3;

@@ -2,7 +2,6 @@
 
 use surgepage_format::Position;
 
-use super::ReplayCause;
 use crate::backlog::QueueState;
 use crate::catalog::{ActivePage, Content, Ordinal, PageChange, Version};
 use crate::memory::Admission;
@@ -10,6 +9,17 @@ use crate::pages::{Merge, Pages};
 use crate::read::OpenRead;
 use crate::reconstruction::{MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction};
 use crate::storage::{IoPriority, LoadOwner, RunLifetime};
+
+/// Why a task started.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReplayCause {
+    /// The page's chain is above the limit, or a read waits for it.
+    LongChain,
+    /// The page's buffer must leave memory. The task runs as maintenance.
+    Memory,
+    /// The page has the oldest pending record, or shares a dense stripe with that page.
+    Age,
+}
 
 pub(super) struct ReplayTask {
     pub cause: ReplayCause,

@@ -17,9 +17,8 @@ use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
-use surgepage_format::PageId;
+use surgepage_format::{PageId, compute_checksum, mix_bits};
 
-use super::manifest::compute_salted_checksum;
 use super::segments::SegmentAllocator;
 use super::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, IoKind, IoPurpose, IoQueue, RetiredSpace, StoreFile,
@@ -28,6 +27,12 @@ use super::{
 use crate::OpenError;
 use crate::catalog::{Content, Ordinal, StripeContents, Update};
 use crate::record::Record;
+
+/// Returns the checksum that belongs in the first 4 bytes of `bytes`.
+#[inline]
+pub(crate) fn compute_salted_checksum(bytes: &[u8], salt: u64) -> [u8; 4] {
+    (compute_checksum(&bytes[4..]) ^ mix_bits(salt) as u32).to_le_bytes()
+}
 
 const CHUNK_HEADER_BYTES: usize = 16;
 

@@ -5,15 +5,13 @@
 //! an envelope: a `u32` CRC-32C of the rest, a `u32` length, and a body in the postcard encoding.
 //! The body is the format version and a [`Manifest`].
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
-use surgepage_format::{Position, compute_checksum, mix_bits};
-use surgepage_protocol::WorkerId;
+use surgepage_format::Position;
 use surgepage_protocol::lineage::Origin;
-use uuid::Uuid;
 
+use super::journal::compute_salted_checksum;
 use super::{BLOCK_BYTES, JournalCursor, Run};
+use crate::config::StoreOwner;
 use crate::{OpenError, StoreConfig};
 
 /// The version of all of a store's files.
@@ -23,12 +21,6 @@ pub(crate) const MANIFEST_FILE_BYTES: usize = 4 * BLOCK_BYTES;
 
 const ENVELOPE_HEADER_BYTES: usize = 8;
 
-/// Returns the checksum that belongs in the first 4 bytes of `bytes`.
-#[inline]
-pub(crate) fn compute_salted_checksum(bytes: &[u8], salt: u64) -> [u8; 4] {
-    (compute_checksum(&bytes[4..]) ^ mix_bits(salt) as u32).to_le_bytes()
-}
-
 /// Removes the first envelope from `input` and returns its body, unless it is damaged.
 pub(crate) fn decode_envelope<'a>(input: &mut &'a [u8], salt: u64) -> Option<&'a [u8]> {
     let [_, _, _, _, length @ ..] = *input.first_chunk::<ENVELOPE_HEADER_BYTES>()?;
@@ -36,21 +28,6 @@ pub(crate) fn decode_envelope<'a>(input: &mut &'a [u8], salt: u64) -> Option<&'a
     envelope
         .get(ENVELOPE_HEADER_BYTES..)
         .filter(|_| envelope[..4] == compute_salted_checksum(envelope, salt))
-}
-
-/// The worker to which a store belongs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoreOwner {
-    /// The cluster.
-    pub cluster_id: Uuid,
-    /// The worker.
-    pub worker: WorkerId,
-}
-
-impl fmt::Display for StoreOwner {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} of cluster {}", self.worker, self.cluster_id)
-    }
 }
 
 /// A slot of the image file that is filled with `token`. Each commit of images writes a new one.

@@ -22,11 +22,11 @@ pub use io::{
 };
 pub(crate) use io::{IoPurpose, TRANSFER_BYTES};
 pub(crate) use io_queue::{IoQueue, Load, LoadOwner, MAX_UNFINISHED_WRITE_BYTES};
-pub(crate) use journal::{Entry, Journal, JournalCursor, decode_stripe, read_journal};
-pub use manifest::StoreOwner;
+pub(crate) use journal::{
+    Entry, Journal, JournalCursor, compute_salted_checksum, decode_stripe, read_journal,
+};
 pub(crate) use manifest::{
-    ImageMarker, MANIFEST_FILE_BYTES, Manifest, StoredManifest, compute_salted_checksum,
-    decode_envelope,
+    ImageMarker, MANIFEST_FILE_BYTES, Manifest, StoredManifest, decode_envelope,
 };
 pub(crate) use runs::{Run, RunLifetime, RunWriter};
 pub(crate) use slots::SlotAllocator;

@@ -1,0 +1,19 @@
+//! What a replica asks its driver to do.
+
+use surgepage_protocol::ReplicaId;
+
+use crate::storage::StorageWrite;
+use crate::{EntryRead, Message, Reply, RequestToken};
+
+/// What a replica asks its shell to do.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// Messages to send, each with its receiver.
+    pub messages: Vec<(ReplicaId, Message)>,
+    /// Writes to perform in order, and to confirm with [`Replica::handle_writes_completed`].
+    pub writes: Vec<StorageWrite>,
+    /// Reads to perform, and to answer with [`Replica::handle_entries_read`].
+    pub reads: Vec<EntryRead>,
+    /// Replies to requests.
+    pub replies: Vec<(RequestToken, Reply)>,
+}
