@@ -11,7 +11,32 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use rustix::fs::{FallocateFlags, OFlags, StatFs};
 use rustix::io::ReadWriteFlags;
 
-use crate::{BLOCK_BYTES, Operation, sync_directory};
+use crate::{BLOCK_BYTES, sync_directory};
+
+/// What a request does. Requests complete in any order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    /// Fills the whole buffer. Bytes past the end of the file are zero.
+    Read,
+    /// Writes the whole buffer.
+    Write,
+    /// Writes the whole buffer and makes it durable, as with `O_DSYNC`.
+    DurableWrite,
+    /// Makes every completed write to the file durable. It ignores the buffer and the offset.
+    Sync,
+    /// Reserves this many bytes at the offset and extends the file. It ignores the buffer.
+    Allocate(u64),
+}
+
+impl Operation {
+    pub(crate) fn is_write(self) -> bool {
+        matches!(self, Self::Write | Self::DurableWrite)
+    }
+
+    pub(crate) fn is_transfer(self) -> bool {
+        self == Self::Read || self.is_write()
+    }
+}
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const MIN_PREALLOCATION_BYTES: u64 = 2 << 20;

@@ -3,31 +3,7 @@
 use std::io;
 
 use crate::DiskFile;
-
-/// What a request does. Requests complete in any order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Operation {
-    /// Fills the whole buffer. Bytes past the end of the file are zero.
-    Read,
-    /// Writes the whole buffer.
-    Write,
-    /// Writes the whole buffer and makes it durable, as with `O_DSYNC`.
-    DurableWrite,
-    /// Makes every completed write to the file durable. It ignores the buffer and the offset.
-    Sync,
-    /// Reserves this many bytes at the offset and extends the file. It ignores the buffer.
-    Allocate(u64),
-}
-
-impl Operation {
-    pub(crate) fn is_write(self) -> bool {
-        matches!(self, Self::Write | Self::DurableWrite)
-    }
-
-    pub(crate) fn is_transfer(self) -> bool {
-        self == Self::Read || self.is_write()
-    }
-}
+use crate::file::Operation;
 
 /// The scheduling class of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

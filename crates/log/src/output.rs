@@ -10,9 +10,9 @@ use crate::{EntryRead, Message, Reply, RequestToken};
 pub struct Output {
     /// Messages to send, each with its receiver.
     pub messages: Vec<(ReplicaId, Message)>,
-    /// Writes to perform in order, and to confirm with [`Replica::handle_writes_completed`].
+    /// Writes to perform in order, and to confirm with [`crate::Replica::handle_writes_completed`].
     pub writes: Vec<StorageWrite>,
-    /// Reads to perform, and to answer with [`Replica::handle_entries_read`].
+    /// Reads to perform, and to answer with [`crate::Replica::handle_entries_read`].
     pub reads: Vec<EntryRead>,
     /// Replies to requests.
     pub replies: Vec<(RequestToken, Reply)>,

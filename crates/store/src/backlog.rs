@@ -11,26 +11,11 @@ use std::collections::VecDeque;
 
 use surgepage_format::Position;
 
-use crate::catalog::{ActivePage, Ordinal, PageTable};
+use crate::catalog::{ActivePage, Ordinal, PageTable, QueueState, Urgency};
 use crate::position_queue::PositionQueue;
-
-/// The chain cost from which a page is urgent, unless the caller sets another.
-pub(crate) const DEFAULT_CHAIN_LIMIT_NANOS: u32 = 250_000;
-
-/// 0 for a page that is not urgent, and n for a chain of at least 2^(n - 1) times the limit.
-pub(crate) type Urgency = u8;
+use crate::record::DEFAULT_CHAIN_LIMIT_NANOS;
 
 const MAX_URGENCY: Urgency = 8;
-
-/// Which age queue has a page's entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum QueueState {
-    #[default]
-    Unqueued,
-    Queued,
-    /// The page was due while its shard was loading.
-    Blocked,
-}
 
 pub(crate) struct Backlog {
     pub chain_limit_nanos: Option<u32>,

@@ -24,6 +24,7 @@ mod maintenance;
 mod memory;
 mod migration;
 mod open_checks;
+mod ordinal;
 mod pages;
 mod position_queue;
 mod prefetch;

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use surgepage_format::Position;
 
-use crate::catalog::Ordinal;
+use crate::ordinal::Ordinal;
 
 const CHUNK_ENTRIES: u32 = 512;
 const REMOVED: Ordinal = Ordinal::MAX;

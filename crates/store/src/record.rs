@@ -6,6 +6,9 @@
 
 use surgepage_format::{MAX_PAGE_RECORD_BYTES, Position, RecordFormat};
 
+/// The chain cost from which a page is urgent, unless the caller sets another.
+pub(crate) const DEFAULT_CHAIN_LIMIT_NANOS: u32 = 250_000;
+
 pub(crate) const HEADER_BYTES: usize = 12;
 
 const LENGTH_MASK: u32 = (1 << 17) - 1;

@@ -1,4 +1,4 @@
-//! Opening a store: read the manifest, and apply the journal of the checkpoint's last cycle.
+//! Opening a store: read the manifest, and apply the journal of journal compaction's last cycle.
 //!
 //! The work is proportional to the catalog's size. Older pending records stay on disk, where each
 //! page's are side by side.
@@ -9,9 +9,9 @@ use std::sync::Arc;
 use surgepage_format::{PAGE_SIZE, Position, RecordFormat, compute_checksum};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
-use crate::backlog::{Backlog, QueueState};
+use crate::backlog::Backlog;
 use crate::catalog::{
-    Catalog, Ordinal, PageChange, ShardState, StripeDirectory, SweepPoint, Update,
+    Catalog, Ordinal, PageChange, QueueState, ShardState, StripeDirectory, SweepPoint, Update,
 };
 use crate::maintenance::StagedHistories;
 use crate::memory::PageCache;

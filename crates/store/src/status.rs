@@ -79,7 +79,7 @@ pub struct StoreUsage {
     pub max_record_memory_bytes: u64,
     /// The part of the journal that a restart reads.
     pub journal_bytes: u64,
-    /// The earlier part, which the checkpoint has replaced.
+    /// The earlier part, which compaction has replaced.
     pub checkpointed_journal_bytes: u64,
     /// The size of the data files.
     pub disk_bytes: u64,

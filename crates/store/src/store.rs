@@ -13,7 +13,7 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::catalog::{Catalog, Update};
 use crate::ingest::Ingest;
-use crate::maintenance::{Checkpointer, Maintenance, MemoryLimit, get_index_bytes};
+use crate::maintenance::{JournalCompactor, Maintenance, MemoryLimit, get_index_bytes};
 use crate::memory::SLAB_BYTES;
 use crate::pages::Pages;
 use crate::read::{self, OpenRead, Reads};
@@ -55,13 +55,13 @@ impl Store {
         let (mut pages, marks) = recover_pages(&manifest, &config, format, disk)?;
         let memory_limit = MemoryLimit::new(config.memory_limit_bytes);
         memory_limit.update_arena_limit(&mut pages);
-        let checkpointer = Checkpointer::new(&pages, marks, config.memory_limit_bytes);
+        let compactor = JournalCompactor::new(&pages, marks, config.memory_limit_bytes);
         Ok(Self {
             ingest: Ingest::new(&pages),
             pages,
             reads: Reads::default(),
             replay: Replay::default(),
-            maintenance: Maintenance::new(memory_limit, checkpointer),
+            maintenance: Maintenance::new(memory_limit, compactor),
             committer: Committer::new(manifest),
             received_origin: manifest.origin,
         })
@@ -298,9 +298,9 @@ impl Store {
     }
 
     /// Has maintenance free a journal that is much longer than the catalog. Otherwise only new
-    /// records advance the checkpoint, and a full disk admits none.
+    /// records advance its compaction, and a full disk admits none.
     pub fn shorten_journal(&mut self) {
-        self.maintenance.checkpointer.request_cycle(&self.pages);
+        self.maintenance.compactor.request_cycle(&self.pages);
     }
 
     /// Sets whether pending records may leave memory without being replayed, which is the default.

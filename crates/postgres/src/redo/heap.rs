@@ -3,7 +3,11 @@
 use surgepage_format::Page;
 
 use super::heap_prune::prune_and_freeze;
-use crate::bytes::{Cursor, Fields, Result, check_field, reject_field};
+use super::heap_tuple::{
+    COMMAND_ID, CTID, DATA_OFFSET, INFOMASK, INFOMASK2, TUPLE_HEADER_BYTES, TupleHeader, XMAX,
+    XMIN, get_tuple_header,
+};
+use crate::bytes::{Cursor, Fields, Result, check_field};
 use crate::page::{self, Tid, encode_tid};
 use crate::payload::Delta;
 use crate::wal::{Record, manager};
@@ -40,15 +44,6 @@ const FIRST_NORMAL_XID: u32 = 3;
 /// The length of the longest fixed part of a record of the first heap resource manager.
 const MAX_FIXED_MAIN_DATA_BYTES: usize = 14;
 
-// Offsets in a tuple header.
-const XMIN: usize = 0;
-pub(super) const XMAX: usize = 4;
-pub(super) const COMMAND_ID: usize = 8;
-const CTID: usize = 12;
-pub(super) const INFOMASK2: usize = 18;
-const INFOMASK: usize = 20;
-const DATA_OFFSET: usize = 22;
-const TUPLE_HEADER_BYTES: usize = 23;
 /// The WAL holds a tuple from `INFOMASK2` on.
 const LOGGED_HEADER_BYTES: usize = TUPLE_HEADER_BYTES - INFOMASK2;
 
@@ -65,8 +60,6 @@ const XMAX_MODE: u16 = XMAX_IS_MULTIXACT | XMAX_EXCLUSIVE_LOCK | XMAX_KEY_SHARE_
 // Bits of `INFOMASK2`.
 const KEYS_UPDATED: u16 = 0x2000;
 const HOT_UPDATED: u16 = 0x4000;
-
-type TupleHeader = [u8; TUPLE_HEADER_BYTES];
 
 /// Returns the main data without old rows and cache invalidations, which redo does not read.
 #[inline(always)]
@@ -123,15 +116,6 @@ impl XmaxChange {
         let main = delta.main_data.get_range(0, 8)?;
         let (xmax, item_number) = (main.read_u32(0)?, main.read_u16(4)?);
         Ok(Self { xmax, item_number, lock_bits: main[6], flags: main[7] })
-    }
-}
-
-#[inline(always)]
-pub(super) fn get_tuple_header(page: &mut Page, item_number: u16) -> Result<&mut TupleHeader> {
-    let is_tuple = page::get_line_pointer(page, item_number)?.is_normal();
-    match page::get_item_mut(page, item_number)?.first_chunk_mut() {
-        Some(header) if is_tuple => Ok(header),
-        _ => reject_field("item number of a heap tuple", item_number),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use surgepage_format::Page;
 
-use super::heap::{COMMAND_ID, INFOMASK2, XMAX, get_tuple_header};
+use super::heap_tuple::{COMMAND_ID, INFOMASK2, XMAX, get_tuple_header};
 use crate::bytes::{Cursor, Fields, Result, U16Array};
 use crate::page::{self, LinePointer};
 use crate::payload::Delta;

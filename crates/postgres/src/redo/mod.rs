@@ -13,6 +13,7 @@ pub(crate) mod gist;
 pub(crate) mod hash;
 pub(crate) mod heap;
 mod heap_prune;
+mod heap_tuple;
 mod spgist;
 mod spgist_page;
 pub(crate) mod visibility_map;

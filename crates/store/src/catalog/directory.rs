@@ -8,7 +8,8 @@ use hashbrown::HashTable;
 use surgepage_format::{FileId, PageId};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
-use super::table::{Ordinal, PageTable};
+use super::table::PageTable;
+use crate::ordinal::Ordinal;
 use crate::prefetch::{BATCH_PAGES, prefetch};
 
 /// The memory of one stripe in the two ordered sets.

@@ -1,7 +1,7 @@
 //! The history of each file's size: 1 + its highest block that is present in this store.
 //!
 //! Each update sets or removes entries by key, so applying the journal gives the right result from
-//! any point that precedes a checkpoint of every entry.
+//! any point that precedes compaction's copy of every entry.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};

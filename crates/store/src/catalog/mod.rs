@@ -17,13 +17,14 @@ use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 pub(crate) use directory::{StripeDirectory, get_first_page};
 use file_sizes::FileSizes;
 pub(crate) use file_sizes::SizeChange;
-pub(crate) use page::{ActivePage, Content, Version};
-pub(crate) use table::{Ordinal, PageTable, list_ordinals};
+pub(crate) use page::{ActivePage, Content, QueueState, Urgency, Version};
+pub(crate) use table::{CacheHandle, PageTable};
 pub(crate) use truncations::RangeDrop;
 use truncations::UnfinishedTruncations;
 pub(crate) use update::{HistoryPart, PageChange, SweepItem, SweepPoint, Update};
 
 use crate::memory::{Arena, RecordBuffers, Reservation};
+pub(crate) use crate::ordinal::{Ordinal, list_ordinals};
 use crate::prefetch::prefetch_bytes;
 use crate::record::{Record, get_first_position, split_records, sum_cost_nanos};
 use crate::storage::{RetiredSpace, Run};
@@ -99,7 +100,7 @@ pub(crate) struct Catalog {
     pub arena: Arena,
     /// The disk space that the catalog no longer names, but the last commit may.
     pub retired: RetiredSpace,
-    /// For pages of the checkpoint's current stripe, the version up to which their history is
+    /// For pages of journal compaction's current stripe, the version up to which their history is
     /// staged in the journal. Any change to that history, other than expiry, removes the entry.
     pub staged_positions: BTreeMap<Ordinal, Position>,
 }

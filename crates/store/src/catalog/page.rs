@@ -5,11 +5,23 @@ use smallvec::SmallVec;
 use surgepage_format::Position;
 
 use super::Ordinal;
-use crate::backlog::{QueueState, Urgency};
 use crate::memory::Buffer;
 use crate::position_queue::QueueHandle;
 use crate::prefetch::prefetch;
 use crate::storage::{RetiredSpace, Run};
+
+/// 0 for a page that is not urgent, and n for a chain of at least 2^(n - 1) times the limit.
+pub(crate) type Urgency = u8;
+
+/// Which age queue has a page's entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum QueueState {
+    #[default]
+    Unqueued,
+    Queued,
+    /// The page was due while its shard was loading.
+    Blocked,
+}
 
 /// The state of a page in one version: a stored image, or one of the constants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

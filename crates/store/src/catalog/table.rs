@@ -3,21 +3,28 @@
 //! Mutable access turns a [`PackedPage`] into an [`ActivePage`]. Until then it is not active.
 
 use std::hint::select_unpredictable;
-use std::ops::Range;
 
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use super::page::{ActivePage, Content, PackedPage};
-use crate::memory::{CacheHandle, MappedList, Reservation};
+use crate::memory::{MappedList, Reservation};
+use crate::ordinal::{Ordinal, list_ordinals};
 use crate::prefetch::prefetch;
 use crate::storage::Run;
 
-/// A page's index in the table: its stripe's index times [`STRIPE_PAGES`], plus its offset.
-pub(crate) type Ordinal = u32;
+/// A page's frame index or, with the top bit set, the cache's miss count at the page's last miss.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct CacheHandle(pub u32);
 
-pub(crate) fn list_ordinals(stripe_index: u32) -> Range<Ordinal> {
-    stripe_index * STRIPE_PAGES..(stripe_index + 1) * STRIPE_PAGES
+impl CacheHandle {
+    pub const UNCACHED: Self = Self(u32::MAX);
+    pub const MISS_BIT: u32 = 1 << 31;
+
+    #[inline]
+    pub fn get_frame_index(self) -> Option<usize> {
+        (self.0 < Self::MISS_BIT).then_some(self.0 as usize)
+    }
 }
 
 /// The slot of an entry whose checksum is the index of an [`ActivePage`].

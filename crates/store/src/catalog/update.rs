@@ -40,7 +40,7 @@ pub(crate) enum Update {
         file: u128,
         position: Position,
     },
-    /// Records the checkpoint's progress, and changes nothing.
+    /// Records journal compaction's progress, and changes nothing.
     MarkSweep(SweepPoint),
     StartRangeDrop(RangeDrop),
     FinishRangeDrop(RangeDrop),
@@ -64,7 +64,7 @@ pub(crate) enum HistoryPart {
     End,
 }
 
-/// The next item of the checkpoint's cycle.
+/// The next item of journal compaction's cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum SweepItem {
     Shard(u32),

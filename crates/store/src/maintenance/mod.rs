@@ -1,7 +1,7 @@
 //! The work that no replay budget may hold back: keeping memory within its limit, removing
-//! truncated pages and expired history, and checkpointing.
+//! truncated pages and expired history, and compacting the journal.
 
-mod checkpoint;
+mod compaction;
 mod eviction;
 mod memory_limit;
 mod shard_sweep;
@@ -12,7 +12,7 @@ use arrayvec::ArrayVec;
 use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-pub(crate) use self::checkpoint::Checkpointer;
+pub(crate) use self::compaction::JournalCompactor;
 use self::eviction::Evictor;
 pub(crate) use self::memory_limit::{MemoryLimit, get_index_bytes};
 pub(crate) use self::shard_sweep::finish_shard_sweep;
@@ -28,7 +28,7 @@ const TRUNCATED_STRIPES_PER_STEP: usize = 4;
 pub(crate) struct Maintenance {
     pub memory_limit: MemoryLimit,
     pub evictor: Evictor,
-    pub checkpointer: Checkpointer,
+    pub compactor: JournalCompactor,
     size_expiry: SizeExpiry,
     /// A truncation, and the block from which it has removed every page.
     truncation_progress: Option<((Position, PageId), u32)>,
@@ -37,11 +37,11 @@ pub(crate) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn new(memory_limit: MemoryLimit, checkpointer: Checkpointer) -> Self {
+    pub fn new(memory_limit: MemoryLimit, compactor: JournalCompactor) -> Self {
         Self {
             memory_limit,
             evictor: Evictor::new(),
-            checkpointer,
+            compactor,
             size_expiry: SizeExpiry::default(),
             truncation_progress: None,
             range_drop_progress: None,
@@ -59,7 +59,7 @@ impl Maintenance {
             | (self.continue_truncation(pages) || self.continue_range_drop(pages))
             | shard_sweep::run_step(pages)
             | self.size_expiry.run_step(pages)
-            | self.checkpointer.run_step(pages)
+            | self.compactor.run_step(pages)
     }
 
     /// Starts the truncations of some files of the oldest range drop.

@@ -1,4 +1,4 @@
-//! The checkpoint's copy of one stripe.
+//! Journal compaction's copy of one stripe.
 //!
 //! A snapshot replaces the stripe's state, so one step writes all of it. The old part of a long
 //! history is staged in earlier steps, and has no effect until a snapshot refers to it.
@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use surgepage_format::Position;
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use crate::backlog::DEFAULT_CHAIN_LIMIT_NANOS;
 use crate::catalog::{
     ActivePage, Catalog, HistoryPart, Ordinal, PageChange, PageTable, Update, list_ordinals,
 };
 use crate::pages::Pages;
+use crate::record::DEFAULT_CHAIN_LIMIT_NANOS;
 use crate::storage::{Run, Storage};
 
 /// A snapshot has at most this many versions of each page besides the staged ones.

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::arena::{Arena, SLAB_BYTES, Slab};
-use crate::catalog::Ordinal;
+use crate::ordinal::Ordinal;
 use crate::prefetch::prefetch;
 
 const OWNER_BYTES: usize = size_of::<Ordinal>();

@@ -7,7 +7,7 @@ use surgepage_format::{PAGE_SIZE, Page, Position};
 
 use super::arena::{Arena, SLAB_BYTES, Slab};
 use crate::BLOCK_BYTES;
-use crate::catalog::{Ordinal, PageTable};
+use crate::catalog::{CacheHandle, Ordinal, PageTable};
 use crate::prefetch::prefetch;
 
 const FRAMES_PER_SLAB: usize = SLAB_BYTES / PAGE_SIZE;
@@ -18,20 +18,6 @@ const MAX_USE_COUNT: u8 = 3;
 const MAX_SWEEP_FRAMES: usize = 256;
 
 const NO_PAGE: Ordinal = Ordinal::MAX;
-
-/// A page's frame index or, with the top bit set, the cache's miss count at the page's last miss.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct CacheHandle(u32);
-
-impl CacheHandle {
-    pub const UNCACHED: Self = Self(u32::MAX);
-    const MISS_BIT: u32 = 1 << 31;
-
-    #[inline]
-    fn get_frame_index(self) -> Option<usize> {
-        (self.0 < Self::MISS_BIT).then_some(self.0 as usize)
-    }
-}
 
 #[derive(Clone, Copy)]
 struct Frame {

@@ -8,6 +8,6 @@ mod reservation;
 
 pub(crate) use arena::{Arena, SLAB_BYTES};
 pub(crate) use buffers::{Buffer, MAX_BUFFER_BYTES, RecordBuffers};
-pub(crate) use cache::{Admission, CacheHandle, PageCache};
+pub(crate) use cache::{Admission, PageCache};
 pub(crate) use mapped_list::MappedList;
 pub(crate) use reservation::Reservation;

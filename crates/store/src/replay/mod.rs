@@ -13,8 +13,7 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 
 pub(crate) use self::task::ReplayCause;
 use self::task::ReplayTask;
-use crate::backlog::Urgency;
-use crate::catalog::{Ordinal, list_ordinals};
+use crate::catalog::{Ordinal, Urgency, list_ordinals};
 use crate::pages::Pages;
 use crate::read::OpenRead;
 use crate::storage::{AlignedBuffer, Load};

@@ -2,8 +2,7 @@
 
 use surgepage_format::Position;
 
-use crate::backlog::QueueState;
-use crate::catalog::{ActivePage, Content, Ordinal, PageChange, Version};
+use crate::catalog::{ActivePage, Content, Ordinal, PageChange, QueueState, Version};
 use crate::memory::Admission;
 use crate::pages::{Merge, Pages};
 use crate::read::OpenRead;

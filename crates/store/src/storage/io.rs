@@ -19,7 +19,7 @@ pub enum StoreFile {
     Images,
     /// Records, grouped by page.
     Runs,
-    /// Recent records, changes to the catalog and its checkpoint.
+    /// Recent records, changes to the catalog and its compacted copy.
     Journal,
     /// The journal of format version 1.
     ObsoleteJournal,

@@ -11,7 +11,7 @@ use super::io::{
     AlignedBuffer, BLOCK_BYTES, IoBuffer, IoKind, IoPriority, IoPurpose, IoRequest, IoTag,
     StoreFile, TRANSFER_BYTES,
 };
-use crate::catalog::Ordinal;
+use crate::ordinal::Ordinal;
 use crate::read::ReadId;
 
 /// Ingest and urgent replay pause while this many bytes wait to be written.

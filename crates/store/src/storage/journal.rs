@@ -1,4 +1,4 @@
-//! The journal: every change to the catalog, and its checkpoint. Only recovery reads it.
+//! The journal: every change to the catalog, and its compacted copy. Only recovery reads it.
 //!
 //! It is a linked list of chunks, each of which is one write of whole blocks within a segment. No
 //! block is written twice in a segment's life, so a torn write cannot damage committed chunks.

@@ -31,9 +31,8 @@ pub(crate) use manifest::{
 pub(crate) use runs::{Run, RunLifetime, RunWriter};
 pub(crate) use slots::SlotAllocator;
 
-use crate::backlog::DEFAULT_CHAIN_LIMIT_NANOS;
 use crate::catalog::Content;
-use crate::record::Record;
+use crate::record::{DEFAULT_CHAIN_LIMIT_NANOS, Record};
 
 /// Disk space that is waiting to become free.
 #[derive(Default)]

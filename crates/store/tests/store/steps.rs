@@ -99,7 +99,7 @@ fn overlapping_unfinished_range_drops_match_the_model() {
 }
 
 #[test]
-fn a_long_history_is_checkpointed_in_steps_while_it_grows_and_expires() {
+fn a_long_history_is_compacted_in_steps_while_it_grows_and_expires() {
     const RETAINED_VERSION_COUNT: usize = 2500;
     let (mut harness, page_id) = (Harness::new(3, 4 << 20), PageId::new(1, 0));
     let mut positions = Vec::new();
@@ -127,7 +127,7 @@ fn a_long_history_is_checkpointed_in_steps_while_it_grows_and_expires() {
 }
 
 #[test]
-fn a_restart_restores_checkpointed_pending_pages_in_less_memory() {
+fn a_restart_restores_compacted_pending_pages_in_less_memory() {
     let mut harness = Harness::new(4, 16 << 20);
     (0..20_000).for_each(|block| harness.append_insert(PageId::new(1, block)));
     for _ in 0..200 {

@@ -1,4 +1,4 @@
-//! The rolling checkpoint, which bounds how much journal a restart reads.
+//! Journal compaction, which bounds how much journal a restart reads.
 //!
 //! A sweep copies the whole catalog into the journal over and over, paced by the journal's growth.
 //! It first writes each page's buffered records to a run. So the journal of the last full cycle
@@ -34,7 +34,7 @@ const BYTES_PER_ACTIVE_PAGE: usize = 70;
 const BYTES_PER_SIZE_CHANGE: usize = 16;
 const MIN_BYTES_PER_STEP: u64 = 64;
 
-pub(crate) struct Checkpointer {
+pub(crate) struct JournalCompactor {
     point: SweepPoint,
     /// The chunks from which recovery can start, once the sweep is a cycle past their points.
     marks: VecDeque<(SweepPoint, JournalCursor)>,
@@ -45,7 +45,7 @@ pub(crate) struct Checkpointer {
     journal_address: u64,
 }
 
-impl Checkpointer {
+impl JournalCompactor {
     /// Continues after the `marks` that recovery found.
     pub fn new(
         pages: &Pages,
