@@ -125,7 +125,7 @@ Profiles of the generator at 25,000 reads and 22,000 appends a second, one run e
 | TLS | 54% | 9% | 6% | 5% | 7% | 4% | 8% |
 
 `send` alone is over a third. A record layer of our own, decrypting in place, could save at most the 5% of rustls and 2% of
-copies. That is too little to replace a reviewed implementation, so it was not built.
+copies. That seemed too little to replace a reviewed implementation. It was built later, for the workers (`transport-security.md`).
 
 Three-core client machines that saturated at 6,250 reads a second also sent 8,400 appends a second of eight records each.
 On such machines the tunnel and the VM's agent take over twice the client's own CPU, so the remedy is fewer writers.

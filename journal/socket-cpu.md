@@ -53,6 +53,37 @@ Not built:
 
 A worker now spends about 21 us on each read outside the store, against the C program's 14.
 
+## With TLS
+
+`month-end.toml` at `--scale 0.2 --data-scale 0.001 --tls --no-archive`, with four workers, in memory, on an 8-core Zen 5 VM.
+Each connection carries 260 reads a second. The table divides five seconds of `perf` samples by the reads, so it includes
+receiving the log and, in the generator, appends. "Before" spans three profiles and "after" three, in us:
+
+| | Worker before | Worker after | Generator before | Generator after |
+|---|--:|--:|--:|--:|
+| Kernel: `send`, `recv` and `epoll_wait` | 10.1-11.0 | 10.3-10.9 | 18.0-18.7 | 18.6-19.2 |
+| AES-GCM | 1.0-1.2 | 1.0-1.1 | 1.2-1.3 | 1.3-1.4 |
+| The rest of TLS | 2.3-3.2 | 0.7 | 3.4-4.2 | 1.0-1.2 |
+| tokio | 1.0-1.2 | 1.0-1.3 | 3.3-3.6 | 3.3-3.6 |
+| Transport, clock and unclassified | 1.9-2.1 | 2.3-2.5 | 2.4-3.3 | 3.0-3.3 |
+| `malloc` and copies | Mostly the store's | | 3.3-3.7 | 1.7-1.8 |
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Our own TLS record layer (`transport-security.md`) | About 2 us in a worker and 3 us in the generator. Busy CPU in the burst: 60.3, 56.5 and 58.1 s before, 58.7, 55.6 and 54.1 after. Log replicas: 25.5, 24.9 and 25.6 s, then 24.6, 24.8 and 24.1. Steal was 1-7%. | Yes |
+| Polling at this rate | See `worker-loop.md` | Yes |
+| mimalloc, preloaded, one run | 0.4 us less `malloc` in a worker and 0.7 in the generator, but page faults raised the log replicas' CPU from 24 to 28 s | No |
+| Huge pages for glibc's heap, one run | None | No |
+| Fat LTO with one codegen unit, six alternating pairs | None: 30.7-35.1 s against 32.2-33.7. The build takes three times as long. | No |
+
+The goal was 150 ms of a worker's second at 15,600 reads, or 9.6 us for each. The record layer gives about 30 ms. It was a wrong
+guess that the runtime held the rest: a worker spends 16 us on a read's sockets, and 11.5 of them are the kernel and AES-GCM.
+A poll loop without tasks was not built, because all of tokio is 1.1 us. Polling the sockets less often would only move time from
+"busy" to "polling", and delay reads.
+
+In most of these runs the image files outgrew the part that `bench` had written through, because the machine's tmpfs was small.
+`pwrite` then cost 18 to 30 us for each read instead of 5. The runs on polling and LTO avoid that with 1 s of history.
+
 ## One core's read rate
 
 In the disk stage of `stages`, half of the server's core went to `send`, and almost half of that to one unlock, which we

@@ -25,8 +25,26 @@ is a rotation of the authority. That is heavy, but needs no list to be kept fres
 |---|---|---|---|
 | `get-page` took 68 ms with TLS, and 12 ms without | AWS-LC seeds its generator from CPU jitter, once in each process. The first guess had included a delayed ACK. | Build it to seed from the kernel, in `.cargo/config.toml` | 19 ms. `cargo install --git` ignores that file, and keeps the delay. |
 | A pipelined append cost 13.7 us of CPU in Python, and 2.6 us in Rust | Guess: releasing the GIL and setting a timer in each call | Poll once before blocking | 11.2 us, which is within the noise. The rest is probably the hop to the writer's thread. |
-| A pipelined page costs 1.6 to 2.8 us more with TLS | Decryption, and rustls's copies | Shared receive buffers (`client-reads.md`) | No change when pipelined. Kernel TLS and rustls's unbuffered interface were not tried. |
+| A pipelined page costs 1.6 to 2.8 us more with TLS | Decryption, and rustls's copies | Shared receive buffers (`client-reads.md`) | No change when pipelined. See "The record layer" below. |
 
 Python reads run on a runtime that the calling thread drives, so a single read costs what it costs in
 Rust. Writers have a background thread, because a submitted batch must be retried between calls. That
 adds about 100 us of CPU to a lone append.
+
+## The record layer
+
+For a lone read, rustls's buffered interface cost a worker 2.3 to 3.2 us, and AES-GCM only 1.0 to 1.2. It allocates and
+copies each record that it sends, copies each one that it receives several times, and its state is cold and behind a lock.
+
+| Option | Result |
+|---|---|
+| Another cipher suite | AES-128-GCM already came first, and runs on AVX-512 with VAES. |
+| Kernel TLS | Not tried: the test machines' kernel has no `tls` protocol. |
+| rustls 0.23's unbuffered interface | Not built. Its source still allocates and copies each record. 0.24 is not released. |
+| rustls's kernel interface, with our own framing | Kept. `socket-cpu.md` has the gain. |
+
+rustls still runs the handshake, checks certificates and derives every key. AWS-LC encrypts, with the same key type that
+rustls uses, which refuses a nonce that does not increase. Our part, `transport/src/tls_session`, parses record headers,
+counts records, and sends and obeys `KeyUpdate` and alerts. It is tested against rustls's own record layer in both roles, and
+with modified, repeated, missing and oversized records. Python's OpenSSL also connected in a benchmark. It has had no
+security review. It refuses session tickets, which no node sends, and a `KeyUpdate` that is split over records.

@@ -35,7 +35,18 @@ Three alternating runs, with other work on the machine:
 | Final (ffef6f0, which also shares receive buffers) | 165,000, 225,000, 192,000 | 47,000, 54,000, 56,000 |
 
 **Polling before sleeping** has no measured gain. With it and without it, four one-core servers at `--scale 0.2` used 88 and 86 CPU seconds, and the latencies of those two runs were dominated by other work on the machine.
-It is limited to pinned workers whose idle periods average under 75 us, where a wake-up costs about as much as the poll.
+It was limited to pinned workers whose idle periods average under 75 us, where a wake-up costs about as much as the poll.
+
+That limit kept workers asleep at 12,500 reads a second, probably because a sleeping worker's idle periods include its wake-ups.
+Three alternating runs of the benchmark in `socket-cpu.md`, with steal time in parentheses:
+
+| Longest poll | Busy CPU in the burst, s | Read p50 in the burst, ms | CPU of the whole run with polling, s |
+|---|---|---|---|
+| 150 us | 33.9 (0.6%), 37.4 (6.7%), 35.1 (33%) | 0.30, 0.59, 17 | 42, 46, 42 |
+| 500 us | 34.0 (3.2%), 29.8 (0.1%), 32.2 (1.3%) | 0.38, 0.23, 0.27 | 73, 74, 74 |
+
+Steal raises busy time, so the gain is between 3 and 12%. It adds no capacity, since a saturated worker never sleeps, and it
+spends the idle time of a pinned core. The limit is now 300 us, for idle periods under 150 us, so that a lighter load still sleeps.
 
 ## Indexing misses its target
 
