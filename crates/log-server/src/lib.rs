@@ -40,10 +40,10 @@ pub use disk::get_mark_path;
 pub use handle::LogHandle;
 pub use offline::OfflineLog;
 
-/// More threads than this only contend for the replica, unless there are many workers to feed.
+/// More threads than this only contend for the replica, unless thousands of workers report to it.
 const BASE_NETWORK_THREADS: usize = 2;
 
-const WORKERS_PER_EXTRA_THREAD: usize = 500;
+const WORKERS_PER_EXTRA_THREAD: usize = 2500;
 
 /// The longest that a leader delays its exit to hand over.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);

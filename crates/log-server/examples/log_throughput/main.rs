@@ -128,9 +128,9 @@ async fn run_load(
         let server_runtime = &runtimes[server.id.0 as usize / followers.len() % runtimes.len()];
         let multiplexer = should_multiplex(server.worker_count, options.subscribers as usize)
             .then(|| Arc::new(Multiplexer::new(server_runtime.clone())));
-        let sources = [followers[0], statuses[0].leader.unwrap()]
-            [..if options.kill_follower { 2 } else { 1 }]
-            .to_vec();
+        let mut sources = vec![followers[0]];
+        // As in a cluster of over 100 page servers, the leader replaces a failed follower.
+        sources.extend(statuses[0].leader.filter(|_| options.kill_follower));
         for worker in (0..server.worker_count).map(|index| WorkerId { server: server.id, index }) {
             let runtime = match multiplexer {
                 Some(_) => server_runtime,

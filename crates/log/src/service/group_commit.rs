@@ -10,6 +10,8 @@ use std::time::Duration;
 use surgepage_protocol::WriterId;
 
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
+
+/// With 5 ms, commit p99 is above 10 ms in a large cluster.
 const MAX_INTERVAL: Duration = Duration::from_millis(3);
 
 /// A frame costs its sender about 15 us, so each of two followers spends a quarter of a core on them.
