@@ -51,7 +51,13 @@ impl LogState {
     }
 
     pub fn apply_progress_reply(&mut self, reply: ProgressReply, store: &mut Store) {
-        if ![ANY_EPOCH, reply.epoch].contains(&self.progress.epoch) {
+        // Before the first reply, only frames have raised `saved`.
+        let known_epoch = if self.progress.epoch == ANY_EPOCH {
+            self.lineage.get_epoch()
+        } else {
+            self.progress.epoch
+        };
+        if ![ANY_EPOCH, reply.epoch].contains(&known_epoch) {
             // A new epoch may be shorter, and the frames that are still buffered may be lost ones.
             if !PlantedBug::KeepStaleSavedPosition.is_active() {
                 self.saved = store.get_positions().received;
