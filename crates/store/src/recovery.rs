@@ -119,8 +119,9 @@ fn create_manifest(config: &StoreConfig, disk: &mut dyn BlockingIo) -> Result<Ma
     }
     let manifest = Manifest::new(config);
     let (offset, bytes) = manifest.encode();
-    let mut buffer = AlignedBuffer::new(bytes.len());
-    buffer.copy_from_slice(&bytes);
+    // The file gets its full length now, so that a torn first commit does not look like a cut.
+    let mut buffer = AlignedBuffer::new(MANIFEST_FILE_BYTES);
+    buffer[..bytes.len()].copy_from_slice(&bytes);
     disk.run_operation(IoKind::Write, StoreFile::Manifest, offset, &mut buffer)?;
     disk.run_operation(IoKind::Sync, StoreFile::Manifest, 0, &mut [])?;
     Ok(manifest)
