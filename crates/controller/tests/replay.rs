@@ -37,34 +37,41 @@ fn end_of_a_raised_bound_never_throttles_writers() {
     assert_eq!(controller.get_max_apply_lag_bytes(), 1000);
 }
 
-/// Returns the seconds of slow reads and the final runs a second, on a disk that serves 4,000
-/// images and `max_run_rate` runs a second, and stalls for 200 ms every 5 s.
-fn simulate_spilling(max_run_rate: f64) -> (f64, f64) {
+/// Evicts records for 60 s on a disk that has 3,000 operations a second for runs and replay.
+/// Returns the seconds in which runs needed more, and their final rate.
+fn simulate_eviction(mut run_rate: f64) -> (f64, f64) {
     let settings =
         ReplaySettings { max_apply_lag_bytes: 1 << 40, max_record_age: Duration::from_hours(2) };
     let mut controller = ReplayController::new(parse_policy("feedback").unwrap(), settings);
-    let mut sample = WorkerSample { record_memory_usage: 0.65, ..Default::default() };
-    let (mut now, mut run_rate, mut slow_seconds) = (Duration::ZERO, 0.0, 0.0);
-    for step in 1..=6000 {
-        let (is_stalled, is_overloaded) = (step % 500 == 0, run_rate > max_run_rate);
-        now += Duration::from_millis(if is_stalled { 200 } else { 10 });
+    let (mut sample, mut slow_seconds) = (WorkerSample::default(), 0.0);
+    for now in (0..6000).map(|step| step * Duration::from_millis(10)) {
+        let plan = controller.update_plan(now, &sample, &[]);
         sample.read_count += 40;
-        sample.cache_miss_count += 40;
         sample.run_read_count += (run_rate / 100.0) as u64;
-        if is_stalled || is_overloaded {
+        if run_rate > 3000.0 {
             sample.read_time += 40 * Duration::from_millis(100);
             sample.read_waits.disk += 40;
+            slow_seconds += 0.01;
         }
-        slow_seconds += if is_overloaded { 0.01 } else { 0.0 };
-        let plan = controller.update_plan(now, &sample, &[]);
-        run_rate += if plan.allows_spilling { 5.0 } else { -5.0 };
+        if plan.replay_up_to == Position::MAX {
+            run_rate -= 5.0;
+        } else if plan.allows_spilling {
+            run_rate += 5.0;
+        } else {
+            sample.image_count += ((3000.0 - run_rate) / 100.0) as u64;
+        }
     }
     (slow_seconds, run_rate)
 }
 
 #[test]
-fn spilling_stops_below_the_capacity_of_the_disk_but_not_for_a_stall() {
-    let (slow_seconds, run_rate) = simulate_spilling(3000.0);
-    assert!(slow_seconds < 1.0 && run_rate > 1500.0, "{slow_seconds} {run_rate}");
-    assert_eq!(simulate_spilling(f64::INFINITY), (0.0, 30_000.0));
+fn spilling_stops_before_the_reads_of_runs_fill_the_disk() {
+    let (slow_seconds, run_rate) = simulate_eviction(0.0);
+    assert!(slow_seconds == 0.0 && run_rate > 800.0, "{slow_seconds} {run_rate}");
+}
+
+#[test]
+fn replay_removes_runs_whose_reads_fill_the_disk() {
+    let (slow_seconds, _) = simulate_eviction(4000.0);
+    assert!(slow_seconds < 3.0, "{slow_seconds}");
 }

@@ -133,11 +133,11 @@ impl ReplayPolicy for FeedbackPolicy {
                 backlog.get_lag(sample.replayed),
                 sample.write_buffer_usage,
             ),
-            allows_spilling: !self.spill_guard.is_over_cap(),
+            allows_spilling: self.spill_guard.allows_spilling(),
             write_limit,
             ..ReplayPlan::UNLIMITED
         };
-        if write_limit.is_some() || shortage >= 1.0 || !plan.allows_spilling {
+        if write_limit.is_some() || shortage >= 1.0 || self.spill_guard.needs_replay() {
             return plan;
         }
         let cost = self.cpu_seconds_per_page.get_ratio().unwrap_or(0.0);
@@ -170,8 +170,7 @@ impl FeedbackPolicy {
         }
         self.age_limit.add_sample(delta.seconds, sample, settings.max_record_age);
         self.read_guard.add_sample(delta);
-        self.spill_guard
-            .add_sample(delta, sample.record_memory_usage > STARTING_RECORD_MEMORY_USAGES.start);
+        self.spill_guard.add_sample(delta);
     }
 
     /// Returns the pages a second that meet every deadline. Young pages count with `urgency`.

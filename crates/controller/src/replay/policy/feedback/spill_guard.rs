@@ -1,7 +1,8 @@
 //! Keeps the reads of spilled records within what the disk can serve.
 //!
-//! Each spilled run costs its page's reads one more disk read. Once those fill the device, they
-//! take the time of the replay that would remove them. So slow reads set a cap on their rate.
+//! Each spilled run costs its page's reads one more disk read. Latency gives no warning before those
+//! fill a device with a quota. So spilling continues only while replay, which gets what reads leave,
+//! uses more of the disk than they do.
 
 use crate::filter::SmoothedRatio;
 use crate::replay::UPDATE_INTERVAL;
@@ -9,49 +10,44 @@ use crate::replay::sample::SampleDelta;
 
 const FILTER_SECONDS: f64 = 0.5;
 
+/// The images that replay must write for each run that clients read.
+const MIN_IMAGES_PER_RUN: f64 = 2.0;
+
 /// The mean latency from which a sample is slow. Background requests alone add less.
 const SLOW_READ_SECONDS: f64 = 0.0025;
 
-/// The fraction of slow samples that sets a cap. One stall of any length makes only a few.
+/// The fraction of slow samples in an overload. One stall of any length makes only a few.
 const MAX_SLOW_SAMPLE_FRACTION: f64 = 0.3;
 
-/// Runs count as a cause only above this many for each cache miss.
-const MIN_RUNS_PER_MISS: f64 = 0.15;
-
-/// The cap, as a fraction of the rate at which reads were slow.
-const CAP_FRACTION: f64 = 0.6;
-const CAP_DOUBLING_SECONDS: f64 = 120.0;
+/// Runs count as its cause only above this many for each read.
+const MIN_RUNS_PER_READ: f64 = 0.15;
 
 #[derive(Default)]
 pub(super) struct SpillGuard {
-    run_rate: SmoothedRatio,
-    runs_per_miss: SmoothedRatio,
+    /// The images a second beyond [`MIN_IMAGES_PER_RUN`].
+    surplus_image_rate: SmoothedRatio,
+    runs_per_read: SmoothedRatio,
     slow_sample_fraction: SmoothedRatio,
-    max_run_rate: Option<f64>,
 }
 
 impl SpillGuard {
-    /// Takes the next sample. `is_memory_full` says whether records are being evicted.
-    pub fn add_sample(&mut self, delta: &SampleDelta, is_memory_full: bool) {
+    pub fn add_sample(&mut self, delta: &SampleDelta) {
         let age = delta.seconds.min(UPDATE_INTERVAL.as_secs_f64()) / FILTER_SECONDS;
         let is_slow = delta.read_seconds > SLOW_READ_SECONDS * delta.read_count
             && delta.read_waits.disk as f64 > delta.read_count / 4.0;
+        let surplus_count = delta.image_count - MIN_IMAGES_PER_RUN * delta.run_read_count;
+        self.surplus_image_rate.add_sample(surplus_count, delta.seconds, age);
+        self.runs_per_read.add_sample(delta.run_read_count, delta.read_count, age);
         self.slow_sample_fraction.add_sample(is_slow.into(), 1.0, age);
-        self.run_rate.add_sample(delta.run_read_count, delta.seconds, age);
-        self.runs_per_miss.add_sample(delta.run_read_count, delta.cache_miss_count, age);
-        self.max_run_rate =
-            self.max_run_rate.map(|rate| rate * (delta.seconds / CAP_DOUBLING_SECONDS).exp2());
-        if is_memory_full
-            && self.slow_sample_fraction.get_ratio() > Some(MAX_SLOW_SAMPLE_FRACTION)
-            && self.runs_per_miss.get_ratio() > Some(MIN_RUNS_PER_MISS)
-        {
-            let rate = CAP_FRACTION * self.run_rate.get_ratio().unwrap_or(0.0);
-            self.max_run_rate = Some(self.max_run_rate.unwrap_or(rate).min(rate).max(1.0));
-        }
     }
 
-    /// Returns whether runs must be replayed instead of added.
-    pub fn is_over_cap(&self) -> bool {
-        self.max_run_rate.is_some_and(|max_rate| self.run_rate.get_ratio() > Some(max_rate))
+    pub fn allows_spilling(&self) -> bool {
+        self.surplus_image_rate.get_ratio().is_none_or(|rate| rate >= 0.0) && !self.needs_replay()
+    }
+
+    /// Returns whether reads are slow because of runs, as after a restart or a rise in reads.
+    pub fn needs_replay(&self) -> bool {
+        self.slow_sample_fraction.get_ratio() > Some(MAX_SLOW_SAMPLE_FRACTION)
+            && self.runs_per_read.get_ratio() > Some(MIN_RUNS_PER_READ)
     }
 }
