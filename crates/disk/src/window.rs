@@ -15,8 +15,8 @@ const MAX_WINDOW_BYTES: f64 = (16 << 20) as f64;
 
 /// Beyond a burst of foreground requests, one background transfer may start for this many more. So
 /// reads that fill the device leave a share for the replay that makes them cheaper.
-pub(crate) const FOREGROUND_PER_BACKGROUND: usize = 3;
-const FOREGROUND_BURST_COUNT: usize = 32;
+pub(crate) const FOREGROUND_PER_BACKGROUND: usize = 7;
+const FOREGROUND_BURST_COUNT: usize = 64;
 
 /// The share of the window's error that one round trip corrects.
 const GAIN: f64 = 0.5;
