@@ -47,6 +47,7 @@ fn simulate_eviction(mut run_rate: f64) -> (f64, f64) {
     for now in (0..6000).map(|step| step * Duration::from_millis(10)) {
         let plan = controller.update_plan(now, &sample, &[]);
         sample.read_count += 40;
+        sample.cache_miss_count += 4;
         sample.run_read_count += (run_rate / 100.0) as u64;
         if run_rate > 3000.0 {
             sample.read_time += 40 * Duration::from_millis(100);

@@ -200,6 +200,7 @@ impl ReplayDriver {
             disk_busy_time: io.host.get_disk_counters().background_busy_time,
             read_count: counters.pages_served,
             read_time: Duration::from_micros(counters.statistics.latency.sum_micros),
+            cache_miss_count: state.store.get_counters().cache_miss_reads,
             run_read_count: state.store.get_counters().client_runs_read,
             read_waits: counters.statistics.waits,
             memory_usage: state.store.compute_memory_usage(),

@@ -49,6 +49,8 @@ pub struct WorkerSample {
     pub read_count: u64,
     /// The sum of their latencies.
     pub read_time: Duration,
+    /// Those of them that needed the disk.
+    pub cache_miss_count: u64,
     /// The runs of records that they read from the disk.
     pub run_read_count: u64,
     /// The reads that waited, by cause.
@@ -88,6 +90,7 @@ pub(super) struct SampleDelta {
     pub oldest_replay_seconds: f64,
     pub read_count: f64,
     pub read_seconds: f64,
+    pub cache_miss_count: f64,
     pub run_read_count: f64,
     pub read_waits: ReadWaitCounts,
 }
@@ -117,6 +120,7 @@ impl SampleHistory {
             oldest_replay_seconds: subtract_times(|sample| sample.oldest_replay_time),
             read_count: subtract_counts(|sample| sample.read_count) as f64,
             read_seconds: subtract_times(|sample| sample.read_time),
+            cache_miss_count: subtract_counts(|sample| sample.cache_miss_count) as f64,
             run_read_count: subtract_counts(|sample| sample.run_read_count) as f64,
             read_waits: ReadWaitCounts {
                 position: subtract_counts(|sample| sample.read_waits.position),

@@ -2,7 +2,7 @@
 //!
 //! Each spilled run costs its page's reads one more disk read. Latency gives no warning before those
 //! fill a device with a quota. So spilling continues only while replay, which gets what reads leave,
-//! uses more of the disk than they do.
+//! uses more of the disk than all reads do.
 
 use crate::filter::SmoothedRatio;
 use crate::replay::UPDATE_INTERVAL;
@@ -10,8 +10,8 @@ use crate::replay::sample::SampleDelta;
 
 const FILTER_SECONDS: f64 = 0.5;
 
-/// The images that replay must write for each run that clients read.
-const MIN_IMAGES_PER_RUN: f64 = 2.0;
+/// The images that replay must write for each disk read of a client.
+const MIN_IMAGES_PER_DISK_READ: f64 = 1.25;
 
 /// The mean latency from which a sample is slow. Background requests alone add less.
 const SLOW_READ_SECONDS: f64 = 0.0025;
@@ -24,7 +24,7 @@ const MIN_RUNS_PER_READ: f64 = 0.15;
 
 #[derive(Default)]
 pub(super) struct SpillGuard {
-    /// The images a second beyond [`MIN_IMAGES_PER_RUN`].
+    /// The images a second beyond [`MIN_IMAGES_PER_DISK_READ`].
     surplus_image_rate: SmoothedRatio,
     runs_per_read: SmoothedRatio,
     slow_sample_fraction: SmoothedRatio,
@@ -35,7 +35,8 @@ impl SpillGuard {
         let age = delta.seconds.min(UPDATE_INTERVAL.as_secs_f64()) / FILTER_SECONDS;
         let is_slow = delta.read_seconds > SLOW_READ_SECONDS * delta.read_count
             && delta.read_waits.disk as f64 > delta.read_count / 4.0;
-        let surplus_count = delta.image_count - MIN_IMAGES_PER_RUN * delta.run_read_count;
+        let surplus_count = delta.image_count
+            - MIN_IMAGES_PER_DISK_READ * (delta.cache_miss_count + delta.run_read_count);
         self.surplus_image_rate.add_sample(surplus_count, delta.seconds, age);
         self.runs_per_read.add_sample(delta.run_read_count, delta.read_count, age);
         self.slow_sample_fraction.add_sample(is_slow.into(), 1.0, age);
