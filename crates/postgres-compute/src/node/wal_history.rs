@@ -24,8 +24,16 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const PIN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Writes the WAL from the start of the segment of `redo_start` up to that position.
+///
+/// It also restores the segment in which the WAL summaries end, because the summarizer would
+/// otherwise skip to the oldest segment that exists.
 pub async fn restore_segment_prefix(context: &NodeContext, redo_start: Position) -> Result<()> {
     let start = context.identity.get_segment_start(redo_start);
+    let summary_segment =
+        find_summary_end(context).map(|end| context.identity.get_segment_start(end));
+    if let Some(segment) = summary_segment.filter(|segment| *segment < start) {
+        restore_segment(context, &mut create_reader(context, segment), segment).await?;
+    }
     match create_reader(context, start).read_range(redo_start).await? {
         Some(wal) => WalDirectory::open_for_writing(&context.data_directory, context.identity)
             .write_at(start, &wal),
@@ -142,6 +150,15 @@ pub async fn pin_retained_wal(context: Arc<NodeContext>) -> Result<()> {
             }
         }
     }
+}
+
+/// A summary's name is its timeline, its start and its end, in 8, 16 and 16 hexadecimal digits.
+fn find_summary_end(context: &NodeContext) -> Option<Position> {
+    let entries = fs::read_dir(context.data_directory.join("pg_wal/summaries")).ok()?;
+    let parse_end = |entry: fs::DirEntry| {
+        u64::from_str_radix(entry.file_name().to_str()?.get(24..40)?, 16).ok()
+    };
+    entries.flatten().filter_map(parse_end).max().map(Position)
 }
 
 fn create_reader(context: &NodeContext, start: Position) -> LogReader {

@@ -248,6 +248,9 @@ fn wal_summaries_have_no_gap_after_a_failover() -> Result<()> {
         nodes.remove_old_wal()?;
         nodes.replace_primary(failover)?;
     }
+    // The last summary ends several segments before this shutdown checkpoint.
+    nodes.run_sql(&"select pg_logical_emit_message(true, '', ''), pg_switch_wal();".repeat(3))?;
+    nodes.replace_primary(Failover::CleanRestart)?;
     let manifest_path = full_backup.data_directory.join("backup_manifest");
     let mut backup = (nodes.primary.endpoint)
         .take_base_backup(&["--incremental", &manifest_path.to_string_lossy()])?;
