@@ -1,7 +1,8 @@
 # The replay controller
 
 **Problem.** Choose how much background replay runs, so that reads stay fast, writers see no
-pushback at rated load, and few page images are written. docs/controller.md has the result, and
+pushback at rated load, and few page images are written. This is the first release's policy.
+deadline-replay.md has its successor, and
 policy-comparison.md the comparisons of policies.
 
 Figures are from 8-core VMs on shared hosts, at `--scale 0.02` without an archive, and are single

@@ -22,9 +22,11 @@ const MAX_LAG_FRACTION: f64 = 0.93;
 
 const FILTER_SECONDS: f64 = 1.0;
 
-/// The admitted rate over the recent one. A stall lowers it gradually, and the end of a pass does
-/// not release every delayed append at once.
-const RATE_FACTORS: Range<f64> = 0.5..1.15;
+/// The admitted rate over the recent one, so that a stall lowers it gradually.
+const RATE_FACTORS: Range<f64> = 0.5..2.0;
+
+/// The same while appends wait, so that the end of a pass does not release them all at once.
+const MAX_THROTTLED_RATE_FACTOR: f64 = 1.15;
 
 /// The debt, in seconds at the admitted rate, from which writers are throttled and at which they stop.
 const THROTTLED_DEBT_SECONDS: Range<f64> = 0.0..0.5;
@@ -57,7 +59,9 @@ impl WriteRateLimiter {
         self.oldest_replay_rate.add_sample(delta.oldest_replay_count, delta.seconds, age);
         self.image_rate.add_sample(delta.image_count, delta.seconds, age);
 
-        let rate = self.compute_admitted_rate(backlog)?;
+        let max_factor =
+            if sample.next_append_bytes > 0 { MAX_THROTTLED_RATE_FACTOR } else { RATE_FACTORS.end };
+        let rate = self.compute_admitted_rate(backlog, max_factor)?;
         self.debt_seconds = (self.debt_seconds + delta.received_bytes / rate - delta.seconds)
             .clamp(0.0, THROTTLED_DEBT_SECONDS.end);
         let debt = Duration::from_secs_f64(self.debt_seconds);
@@ -68,7 +72,7 @@ impl WriteRateLimiter {
 
     /// Divides the capacity in images by the images that a log byte needs. Long chains and eviction
     /// count on both sides, because slower writers leave their share to oldest-first replay.
-    fn compute_admitted_rate(&self, backlog: &Backlog) -> Option<f64> {
+    fn compute_admitted_rate(&self, backlog: &Backlog, max_factor: f64) -> Option<f64> {
         let ingest_rate = self.ingest_rate.get_ratio()?.max(1.0);
         let oldest_replay_rate = self.oldest_replay_rate.get_ratio()?;
         let other_rate = (self.image_rate.get_ratio()? - oldest_replay_rate).max(0.0);
@@ -76,6 +80,6 @@ impl WriteRateLimiter {
             backlog.points.iter().map(|&point| backlog.compute_density(point, MAX_LAG_FRACTION));
         let required_rate = other_rate + ingest_rate * densities.fold(0.0, f64::max);
         let factor = (other_rate + oldest_replay_rate) / required_rate.max(f64::EPSILON);
-        Some(ingest_rate * factor.clamp(RATE_FACTORS.start, RATE_FACTORS.end))
+        Some(ingest_rate * factor.clamp(RATE_FACTORS.start, max_factor))
     }
 }
