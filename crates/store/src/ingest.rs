@@ -229,6 +229,7 @@ fn write_record_as_image(
 /// Accounts for a page that becomes present at `position`.
 fn extend_file(pages: &mut Pages, ordinal: Ordinal, position: Position) {
     let PageId { file, block } = pages.catalog.table.get_page_id(ordinal);
+    pages.absent_ranges.remove_page(PageId { file, block });
     let change = SizeChange { block_count: u64::from(block) + 1, is_shrinking: false };
     if change.block_count > pages.catalog.file_sizes.get_size(file, Position::MAX) {
         pages.update_catalog(Update::SetFileSize { file: file.0, position, change });

@@ -15,6 +15,7 @@
 //!    replay budget, [`Store::run_oldest_step`];
 //! 4. [`Store::start_commit`] periodically, and [`Store::poll_io`] until it returns `None`.
 
+mod absent_ranges;
 mod backlog;
 mod catalog;
 mod config;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use surgepage_format::{Page, PageId, Position, RecordFormat, RedoError};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
+use crate::absent_ranges::AbsentRanges;
 use crate::backlog::Backlog;
 use crate::catalog::{
     Catalog, Content, Ordinal, PageChange, StripeDirectory, Update, Version, get_first_page,
@@ -38,6 +39,7 @@ pub(crate) struct Pages {
     pub awaited_positions: BTreeMap<Position, usize>,
     pub catalog: Catalog,
     pub directory: StripeDirectory,
+    pub absent_ranges: AbsentRanges,
     pub cache: PageCache,
     pub storage: Storage,
     pub backlog: Backlog,

@@ -87,6 +87,7 @@ pub(crate) fn recover_pages(
         awaited_positions: Default::default(),
         catalog,
         directory: StripeDirectory::new(manifest.shard_count),
+        absent_ranges: Default::default(),
         cache: PageCache::default(),
         storage,
         backlog: Backlog::new(),

@@ -94,6 +94,7 @@ pub(crate) fn install_page(
     }
     let ordinal = pages.find_or_add_page(page_id);
     pages.apply_truncations(ordinal);
+    pages.absent_ranges.remove_page(page_id);
     let is_damaged =
         |version: &Version| version.position > position && version.content == Content::DAMAGED;
     if let Some(version) = find_newest_version(pages, ordinal, is_damaged) {

@@ -80,11 +80,14 @@ impl Pages {
 
     /// Sets the file's size if it shrinks. Maintenance removes its pages.
     fn truncate_file(&mut self, file: FileId, position: Position, block_count: u32) {
-        if self.catalog.file_sizes.get_size(file, Position::MAX) <= block_count.into() {
+        let old_size = self.catalog.file_sizes.get_size(file, Position::MAX);
+        if old_size <= block_count.into() {
             return;
         }
         let change =
             SizeChange { block_count: self.find_size_below(file, block_count), is_shrinking: true };
+        let end_block = old_size.try_into().unwrap_or(u32::MAX);
+        self.absent_ranges.add_truncation(file, change.block_count as u32, end_block);
         self.update_catalog(Update::SetFileSize { file: file.0, position, change });
         if self.directory.find_stripe_before(file, u32::MAX).is_some() {
             self.update_catalog(Update::StartTruncation { file: file.0, position, block_count });
@@ -93,7 +96,10 @@ impl Pages {
 
     /// Returns 1 + the file's highest present block before `end_block`, or 0.
     fn find_size_below(&mut self, file: FileId, mut end_block: u32) -> u64 {
-        while let Some(first_page) = self.directory.find_stripe_before(file, end_block) {
+        while let Some(first_page) = self
+            .directory
+            .find_stripe_before(file, self.absent_ranges.skip_backwards(file, end_block))
+        {
             let first_ordinal = self.directory.find_page(first_page).expect("the stripe is in use");
             for offset in (0..STRIPE_PAGES.min(end_block - first_page.block)).rev() {
                 self.apply_truncations(first_ordinal + offset);

@@ -142,3 +142,15 @@ fn a_restart_restores_compacted_pending_pages_in_less_memory() {
     let end = harness.log.end;
     (0..200).for_each(|index| check_page(&mut harness, PageId::new(1, index * 100), end));
 }
+
+#[test]
+fn a_truncation_above_dropped_pages_does_not_visit_them() {
+    let mut harness = Harness::new(5, 64 << 20);
+    (0..5000).for_each(|block| harness.append_insert(PageId::new(1, block)));
+    harness.log.append_record(PageId::new(1, 0), Operation::Truncate);
+    [70, 9000].into_iter().for_each(|block| harness.append_insert(PageId::new(1, block)));
+    harness.log.append_record(PageId::new(1, 9000), Operation::Truncate);
+    harness.ingest_frame(usize::MAX);
+    assert_eq!(harness.store.get_file_size(FileId(1), harness.log.end, list_all_shards()), Ok(71));
+    assert!(harness.store.get_usage().stored_page_count > 4900);
+}
