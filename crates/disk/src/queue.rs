@@ -35,6 +35,10 @@ pub struct DiskStatistics {
     pub write_count: u64,
     /// The time during which background transfers were in flight.
     pub background_busy_time: Duration,
+    /// The finished system calls of any kind.
+    pub operation_count: u64,
+    /// The sum of their latencies, without the time in this queue.
+    pub operation_time: Duration,
 }
 
 /// A queue of asynchronous disk requests. See the crate's documentation.
@@ -217,7 +221,11 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
         }
     }
 
-    fn delay_or_finish_part(&mut self, part: FinishedPart<Buffer>, now: Instant) {
+    fn delay_or_finish_part(&mut self, mut part: FinishedPart<Buffer>, now: Instant) {
+        if matches!(self.backend, Backend::Inline(_)) {
+            // It ran at once, without a reading of the clock.
+            part.0.part_start_time = now;
+        }
         match (self.get_delay)() {
             Some(delay) => self.delayed_parts.push_back((now + delay, part)),
             None => self.finish_part(part, now),
@@ -226,6 +234,8 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
 
     fn finish_part(&mut self, (mut job, result): FinishedPart<Buffer>, now: Instant) {
         self.in_flight_count -= 1;
+        self.statistics.operation_count += 1;
+        self.statistics.operation_time += now - job.part_start_time;
         let operation = job.request.operation;
         if job.is_paced {
             let is_limiting = !self.background_jobs.is_empty();

@@ -65,6 +65,10 @@ pub struct DiskCounters {
     pub write_count: u64,
     /// The time during which background requests were in flight.
     pub background_busy_time: Duration,
+    /// The finished operations of any kind.
+    pub operation_count: u64,
+    /// The sum of their latencies at the device.
+    pub operation_time: Duration,
 }
 
 /// The size of a store's file system.

@@ -10,6 +10,7 @@
 
 mod assignment;
 mod commits;
+mod disk_latency;
 mod disk_space;
 mod follower;
 mod host;

@@ -6,9 +6,11 @@
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
+use surgepage_protocol::control::progress::DiskCondition;
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_store::{IoKind, IoRequest, Store, StoreFile};
 
+use crate::disk_latency::DiskLatencyMonitor;
 use crate::host::Host;
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -31,6 +33,9 @@ pub struct DiskFailure {
 pub(crate) struct StoreIo<H> {
     pub host: H,
     worker_index: u16,
+    /// The requests that the host has not returned yet.
+    pending_count: usize,
+    latency: DiskLatencyMonitor,
     /// The writes that found the disk full. The store bounds its unfinished writes.
     refused_writes: Vec<IoRequest>,
     last_refusal: Option<Instant>,
@@ -46,6 +51,8 @@ impl<H: Host> StoreIo<H> {
         Self {
             host,
             worker_index,
+            pending_count: 0,
+            latency: DiskLatencyMonitor::new(now),
             refused_writes: Vec::new(),
             last_refusal: None,
             punch_cursor: (0, 0),
@@ -56,6 +63,13 @@ impl<H: Host> StoreIo<H> {
 
     pub fn has_refused_writes(&self) -> bool {
         self.last_refusal.is_some()
+    }
+
+    /// Returns the condition of the disk, of which the fraction `usage` is in use.
+    pub fn measure_condition(&mut self, usage: f64) -> DiskCondition {
+        let (now, counters) = (self.host.read_clock(), self.host.get_disk_counters());
+        self.latency.add_sample(now, counters, self.pending_count > 0);
+        self.latency.build_condition(usage)
     }
 
     /// Submits the store's new requests.
@@ -77,6 +91,7 @@ impl<H: Host> StoreIo<H> {
 
     fn queue_requests(&mut self, store: &mut Store) {
         while let Some(request) = store.poll_io() {
+            self.pending_count += 1;
             self.host.push_io(request);
         }
     }
@@ -86,6 +101,7 @@ impl<H: Host> StoreIo<H> {
         let mut has_delivered = false;
         while let Some((request, result)) = self.host.take_io_completion() {
             has_delivered = true;
+            self.pending_count -= 1;
             match result {
                 Ok(()) => store.complete_io(request.tag, request.buffer, true),
                 Err(error) => self.handle_failure(store, request, error),
@@ -141,6 +157,7 @@ impl<H: Host> StoreIo<H> {
             tracing::info!("the disk has room again");
             self.last_refusal = None;
         } else if elapsed > WRITE_RETRY_INTERVAL && !PlantedBug::ForgetRefusedWrites.is_active() {
+            self.pending_count += self.refused_writes.len();
             self.refused_writes.drain(..).for_each(|request| self.host.push_io(request));
         }
     }

@@ -26,6 +26,7 @@ use surgepage_protocol::shard::ServingTopology;
 use surgepage_protocol::{ServiceError, WorkerId, WriterId};
 
 use self::fair_queue::FairQueue;
+pub use self::in_sync::DiskFault;
 use self::in_sync::InSyncSet;
 pub use self::lag_bound::LAG_THROTTLE_FRACTION;
 use self::lag_bound::{allows_append, get_headroom, get_throttle_bytes};
@@ -125,7 +126,8 @@ impl<T> WriteLimiter<T> {
         saved: Position,
         report: &ReportProgress,
     ) -> ProgressReply {
-        let report_interval = self.workers.handle_report(now, saved, report);
+        let next_append_bytes = self.queue.peek_next_size().unwrap_or(0);
+        let report_interval = self.workers.handle_report(now, saved, next_append_bytes, report);
         ProgressReply {
             is_in_sync: self.is_in_sync(report.worker),
             report_interval_micros: report_interval.as_micros() as u64,
@@ -146,6 +148,11 @@ impl<T> WriteLimiter<T> {
     /// Returns whether the limits of `worker` apply to writers.
     pub fn is_in_sync(&self, worker: WorkerId) -> bool {
         self.workers.contains(worker)
+    }
+
+    /// Returns the workers that are outside the in-sync set because of their disks.
+    pub fn list_excluded_workers(&self) -> impl Iterator<Item = (WorkerId, DiskFault)> {
+        self.workers.list_excluded_workers(self.tick_time)
     }
 
     /// Updates the rate estimate, the in-sync set and the status. Call it about every 10 ms.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use surgepage_controller::pushback::DiskFault;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::Resource;
@@ -20,6 +21,18 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many workers a status names for each kind of problem.
 const MAX_NAMED_WORKERS: usize = 8;
 
+fn describe_exclusion((worker, fault): (WorkerId, DiskFault)) -> Problem {
+    let (kind, condition) = match fault {
+        DiskFault::Slow => ("slow_copy", "much slower than those of the other copies"),
+        DiskFault::Full => ("full_copy", "full"),
+    };
+    let cause = format!(
+        "{worker} left the in-sync set because its disk was {condition}; it rejoins once it has \
+         caught up"
+    );
+    Problem::new(kind, Impact::Degraded, cause)
+}
+
 impl LeaderService {
     /// Returns the problems of the cluster that this leader sees.
     pub fn list_problems(&self, now: Duration) -> Vec<Problem> {
@@ -28,6 +41,8 @@ impl LeaderService {
             .flat_map(|workers| workers.iterate_problems().take(MAX_NAMED_WORKERS).cloned())
             .chain(self.sessions.find_problem(&self.proposer.state))
             .collect();
+        let excluded_workers = self.admission.limiter.list_excluded_workers();
+        problems.extend(excluded_workers.take(MAX_NAMED_WORKERS).map(describe_exclusion));
         let mut add_stop =
             |kind, cause: String| problems.push(Problem::new(kind, Impact::WritesStopped, cause));
         if let Some((worker, resource)) = self.admission.limiter.find_stall() {

@@ -109,9 +109,18 @@ impl Host for MachineHost {
             read_count,
             write_count,
             background_busy_time,
-            ..
+            operation_count,
+            operation_time,
         } = self.disk.get_statistics();
-        DiskCounters { read_bytes, written_bytes, read_count, write_count, background_busy_time }
+        DiskCounters {
+            read_bytes,
+            written_bytes,
+            read_count,
+            write_count,
+            background_busy_time,
+            operation_count,
+            operation_time,
+        }
     }
 
     fn measure_disk_space(&self) -> io::Result<DiskSpace> {

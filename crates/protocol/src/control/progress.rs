@@ -48,8 +48,22 @@ pub struct ReportProgress {
     /// The sender's own address, if the shard map sends clients to another process.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub superseded_address: Option<String>,
+    /// The condition of its disk. Release 0.1.0 states none.
+    #[serde(default)]
+    pub disk: Option<DiskCondition>,
 }
 define_method!(ReportProgress, "report_progress", Node, ProgressReply);
+
+/// The measurements by which the leader compares the disks of a shard's copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskCondition {
+    /// The lowest mean latency among the latest three windows of at least 150 ms.
+    pub min_latency_micros: u64,
+    /// The highest one.
+    pub max_latency_micros: u64,
+    /// The used fraction of the disk.
+    pub usage: f64,
+}
 
 /// The leader's answer to a [`ReportProgress`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

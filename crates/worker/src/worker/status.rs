@@ -42,6 +42,7 @@ impl<H: Host> Worker<H> {
             epoch: state.log.lineage.get_epoch(),
             is_diverged: state.readiness == Readiness::Diverged,
             superseded_address: None,
+            disk: Some(self.io.measure_condition(self.replay.get_sample().disk_usage)),
         }
     }
 

@@ -105,6 +105,36 @@ async fn full_disk_stops_commits_until_it_has_room() {
     scenario.assert_server_is_complete().await;
 }
 
+async fn assert_fault_stops_no_writer(fault: InjectedFault, expected_problem: &str) {
+    let mut scenario = Scenario::start(2, LONG_HISTORY).await;
+    scenario.inject_fault(fault, LONG_HISTORY).await;
+    scenario.append_records(3 * MAX_APPLY_LAG_BYTES).await;
+    let status = scenario.wait_for_status("it is not in sync", |status| !status.is_in_sync).await;
+    assert!(status.received.bytes_since(status.applied) <= MAX_APPLY_LAG_BYTES, "{status:?}");
+    crate::harness::wait_until("the status names the server", async || {
+        let output = scenario.cluster.run_command(&["status"]).stdout;
+        output.contains(&format!("({expected_problem}): page-server:0")).then_some(())
+    })
+    .await;
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+
+    scenario.inject_fault(fault, Duration::ZERO).await;
+    let status = scenario.wait_for_status("it has rejoined", |status| status.is_in_sync).await;
+    assert!(scenario.history.end.bytes_since(status.applied) < MAX_APPLY_LAG_BYTES, "{status:?}");
+    scenario.assert_server_is_complete().await;
+}
+
+#[tokio::test]
+async fn copy_with_a_slow_disk_stops_no_writer_and_catches_up() {
+    let fault = InjectedFault::SlowDisk { delay_micros: 2_000_000 };
+    assert_fault_stops_no_writer(fault, "slow_copy").await;
+}
+
+#[tokio::test]
+async fn copy_with_a_full_disk_stops_no_writer_and_catches_up() {
+    assert_fault_stops_no_writer(InjectedFault::FullDisk, "full_copy").await;
+}
+
 #[tokio::test]
 async fn failed_sync_stops_the_server_and_loses_nothing() {
     let mut scenario = Scenario::start(2, LONG_HISTORY).await;

@@ -1,18 +1,23 @@
 //! The in-sync set: the workers whose limits apply to writers.
 //!
-//! Invariant: every shard has a serving copy in the set. Subject to that, a silent or recovering
-//! worker leaves it, so one failure never stops writers. Only the limit on receive lag ignores
-//! membership: it follows whichever copy of a shard can answer the newest reads.
+//! Invariant: every shard has a serving copy in the set. Subject to that, a worker leaves it if it
+//! is silent, recovering, or has a faulty disk, so one failure never stops writers. Only the limit on
+//! receive lag ignores membership: it follows whichever copy of a shard can answer the newest reads.
+
+mod exclusion;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
-use surgepage_protocol::control::progress::{ReportProgress, Resource, ResourceLimit};
+use surgepage_protocol::control::progress::{
+    DiskCondition, ReportProgress, Resource, ResourceLimit,
+};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ServingTopology;
 
+pub use self::exclusion::DiskFault;
 use super::lag_bound::get_headroom;
 use super::receive_lag::{MIN_THROTTLED_LAG, ReceiveLagEstimator};
 use super::report_pacing::{
@@ -49,6 +54,9 @@ struct LatestReport {
     shortages: Shortages,
     receive_lag: ReceiveLagEstimator,
     receive_limit: Option<ResourceLimit>,
+    disk: Option<DiskCondition>,
+    /// The disk's condition in a general overload, and until when such a latency is no fault.
+    overload_latency: Option<(Duration, DiskCondition)>,
 }
 
 impl WorkerState {
@@ -78,6 +86,8 @@ pub(super) struct InSyncSet {
     /// In the order of `topology`.
     workers: Vec<WorkerState>,
     urgent_count: usize,
+    /// Since when, and for which fault, each excluded worker is outside the set.
+    exclusions: BTreeMap<WorkerId, (Duration, DiskFault)>,
     /// The reported limits in force, lowest first.
     limits: BTreeMap<Resource, BTreeMap<(Position, WorkerId), ResourceLimit>>,
     lowest_receive_limit: Option<(WorkerId, ResourceLimit)>,
@@ -92,6 +102,7 @@ impl InSyncSet {
             topology: ServingTopology::default(),
             workers: Vec::new(),
             urgent_count: 0,
+            exclusions: BTreeMap::new(),
             limits: BTreeMap::new(),
             lowest_receive_limit: None,
             next_scan_time: Duration::ZERO,
@@ -161,6 +172,7 @@ impl InSyncSet {
             while new_ids.next_if(|new_id| *new_id < id).is_some() {}
             if new_ids.peek() != Some(&id) {
                 self.remove_member(index);
+                self.exclusions.remove(id);
             }
         }
         self.topology = topology.clone();
@@ -200,6 +212,7 @@ impl InSyncSet {
         &mut self,
         now: Duration,
         saved: Position,
+        next_append_bytes: u64,
         report: &ReportProgress,
     ) -> Duration {
         let Some(index) = self.topology.find_worker_index(report.worker) else {
@@ -210,8 +223,13 @@ impl InSyncSet {
         } else {
             report.limits.clone()
         };
+        // A large append can wait for a limit that is not throttling yet.
+        let eligibility =
+            self.update_exclusion(now, saved..saved + next_append_bytes, index, report, &limits);
         let state = &self.workers[index];
-        let is_eligible = if state.is_silent || (state.report.was_throttling && !state.is_in_sync) {
+        let is_eligible = if let Some(is_eligible) = eligibility {
+            is_eligible
+        } else if state.is_silent || (state.report.was_throttling && !state.is_in_sync) {
             // A short absence must not cost the slowest copy its membership during an overload.
             // Outside the set it would only lose more headroom.
             let mut limits = limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);

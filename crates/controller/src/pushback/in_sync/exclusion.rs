@@ -1,0 +1,143 @@
+//! Excludes a copy whose disk is slow or full, so that it costs writers no more than a dead one.
+//!
+//! Headroom cannot identify such a copy: in a general overload the slowest copy also throttles
+//! alone, and the others regain all of theirs. So the disks themselves are compared.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_protocol::WorkerId;
+use surgepage_protocol::control::progress::{DiskCondition, ReportProgress, ResourceLimit};
+
+use super::{InSyncSet, LatestReport, MIN_REJOIN_HEADROOM};
+use crate::pushback::lag_bound::get_headroom;
+use crate::pushback::receive_lag::MIN_THROTTLED_LAG;
+
+/// A slow disk has at least this latency, and this multiple of another copy's.
+const MIN_SLOW_LATENCY_MICROS: u64 = 10_000;
+const MIN_LATENCY_RATIO: u64 = 8;
+
+/// A full disk is this far from one with room, so that disks that fill together stay in the set.
+const MIN_FULL_USAGE: f64 = 0.98;
+const MAX_SPACIOUS_USAGE: f64 = 0.95;
+
+/// While its fault lasts, a copy rejoins only after this time and with this headroom.
+const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(5);
+const FAULTY_REJOIN_HEADROOM: f64 = 1.25;
+
+/// How long a copy is not excluded again, after the load made another copy's disk as slow.
+const OVERLOAD_HOLD_DURATION: Duration = Duration::from_secs(60);
+
+/// Why a copy is excluded from the in-sync set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// Its disk is much slower than another copy's.
+    Slow,
+    /// Its disk is full, and another copy's is not.
+    Full,
+}
+
+impl DiskFault {
+    fn is_evident(self, disk: DiskCondition, other: DiskCondition) -> bool {
+        match self {
+            Self::Slow => {
+                disk.min_latency_micros >= MIN_SLOW_LATENCY_MICROS
+                    && disk.min_latency_micros / MIN_LATENCY_RATIO >= other.max_latency_micros
+            }
+            Self::Full => disk.usage >= MIN_FULL_USAGE && other.usage <= MAX_SPACIOUS_USAGE,
+        }
+    }
+}
+
+impl InSyncSet {
+    /// Returns the excluded workers that still report.
+    pub fn list_excluded_workers(
+        &self,
+        now: Duration,
+    ) -> impl Iterator<Item = (WorkerId, DiskFault)> {
+        self.exclusions.iter().filter_map(move |(&worker, &(_, fault))| {
+            let state = &self.workers[self.topology.find_worker_index(worker)?];
+            (state.is_available(now) && !state.is_in_sync).then_some((worker, fault))
+        })
+    }
+
+    /// Starts or ends the exclusion of the sender of `report`. Returns whether it may be in the set,
+    /// or `None` if no exclusion decides that.
+    pub(super) fn update_exclusion(
+        &mut self,
+        now: Duration,
+        next_append: Range<Position>,
+        index: usize,
+        report: &ReportProgress,
+        limits: &[ResourceLimit],
+    ) -> Option<bool> {
+        self.workers[index].report.disk = report.disk;
+        if self.workers[index].is_in_sync || !report.is_serving {
+            self.exclusions.remove(&report.worker);
+        }
+        let disk = report.disk.filter(|_| report.is_serving)?;
+        let headroom = limits
+            .iter()
+            .map(|limit| get_headroom(limit, next_append.end))
+            .fold(f64::INFINITY, f64::min);
+        let Some(&(start_time, _)) = self.exclusions.get(&report.worker) else {
+            let fault = (headroom < 1.0).then(|| self.find_fault(now, index, disk)).flatten()?;
+            self.exclusions.insert(report.worker, (now, fault));
+            return Some(false);
+        };
+        let may_rejoin = if self.workers[index].report.receive_lag.get_lag() >= MIN_THROTTLED_LAG {
+            false
+        } else if self.find_fault(now, index, disk).is_some() {
+            now >= start_time + MIN_EXCLUSION_DURATION && headroom >= FAULTY_REJOIN_HEADROOM
+        } else if headroom >= MIN_REJOIN_HEADROOM && self.is_overload_general(now, index, disk) {
+            self.workers[index].report.overload_latency =
+                Some((now + OVERLOAD_HOLD_DURATION, disk));
+            true
+        } else {
+            self.has_headroom_to_join(next_append.start, limits)
+        };
+        Some(may_rejoin)
+    }
+
+    /// Returns a fault of `disk` if each shard has a copy without it that keeps up with writers.
+    fn find_fault(&self, now: Duration, index: usize, disk: DiskCondition) -> Option<DiskFault> {
+        let overload = self.workers[index].report.overload_latency;
+        let is_explained_by_load = overload.is_some_and(|(expiry_time, overloaded_disk)| {
+            now < expiry_time && !DiskFault::Slow.is_evident(disk, overloaded_disk)
+        });
+        let faults = [Some(DiskFault::Full), (!is_explained_by_load).then_some(DiskFault::Slow)];
+        faults.into_iter().flatten().find(|fault| {
+            self.has_other_copies(now, index, |other| {
+                !other.was_throttling
+                    && other.receive_lag.get_lag() < MIN_THROTTLED_LAG
+                    && other.disk.is_some_and(|other_disk| fault.is_evident(disk, other_disk))
+            })
+        })
+    }
+
+    /// A rate-limited disk is fast until it reaches its limit, so an overload may show on the other
+    /// copies only once this one has stopped throttling.
+    fn is_overload_general(&self, now: Duration, index: usize, disk: DiskCondition) -> bool {
+        let slow_micros = MIN_SLOW_LATENCY_MICROS.max(disk.min_latency_micros / 2);
+        let is_faster = |other: &LatestReport| {
+            other.disk.is_none_or(|other_disk| other_disk.min_latency_micros < slow_micros)
+        };
+        self.has_other_copies(now, index, |_| true) && !self.has_other_copies(now, index, is_faster)
+    }
+
+    /// Returns whether each of the worker's shards has another available member that `is_suitable`.
+    fn has_other_copies(
+        &self,
+        now: Duration,
+        index: usize,
+        is_suitable: impl Fn(&LatestReport) -> bool,
+    ) -> bool {
+        self.topology.iterate_worker_copy_sets(index).all(|copy_set| {
+            let other_indexes = copy_set.iter().filter(|&&other| other as usize != index);
+            other_indexes.map(|&other| &self.workers[other as usize]).any(|state| {
+                state.is_in_sync && state.is_available(now) && is_suitable(&state.report)
+            })
+        })
+    }
+}
