@@ -11,9 +11,9 @@ use anyhow::{Context, Result, ensure};
 use surgepage_archive::{
     Archive, LogUploader, ReconstructOptions, StoredPage, compute_chunk_bytes,
 };
+use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::native::{NativeFormat, Operation, encode_record};
 use surgepage_format::{PageId, Position, mix_bits};
-use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 /// The pages of 3 TB.

@@ -8,8 +8,8 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::Position;
-use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use uuid::Uuid;
 

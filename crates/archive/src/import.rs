@@ -6,8 +6,8 @@
 use std::io;
 use std::sync::Arc;
 
+use surgepage_config::ClusterConfig;
 use surgepage_format::{PAGE_SIZE, Page, PageId};
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
 use crate::shard_tasks::run_shard_tasks;

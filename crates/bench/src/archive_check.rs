@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use surgepage_archive::{Archive, ArchiveError, ReconstructOptions};
 use surgepage_checker::generator::Random;
 use surgepage_client::Client;
+use surgepage_config::ClusterConfig;
 use surgepage_format::native::NativeFormat;
 use surgepage_format::{PageId, Position, RecordFormat};
 use surgepage_postgres::PostgresFormat;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::load::RunContext;

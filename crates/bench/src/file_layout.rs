@@ -1,8 +1,8 @@
 //! Estimates how large the stores' files grow during a run. `journal/page-faults.md` has the
 //! measurements behind the factors.
 
+use surgepage_config::ClusterConfig;
 use surgepage_format::PAGE_SIZE;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_store::StoreFile;
 
 use crate::Workload;

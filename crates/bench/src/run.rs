@@ -10,11 +10,11 @@ use surgepage_checker::generator::{Generator, GeneratorConfig};
 use surgepage_checker::history::{Header, History, Part, Settings};
 use surgepage_checker::{Verdict, check_history};
 use surgepage_client::Client;
+use surgepage_config::ClusterConfig;
 use surgepage_disk::Engine;
 use surgepage_disk::pin_thread;
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::config::ClusterConfig;
 use tokio::signal::unix::{SignalKind, signal};
 use uuid::Uuid;
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use surgepage_config::ClusterConfig;
 use surgepage_controller::replay::parse_policy;
 use surgepage_format::PAGE_SIZE;
 use surgepage_local_cluster::{ClusterLayout, LocalCluster, LocalClusterError, NodeId};
-use surgepage_protocol::config::ClusterConfig;
 use tempfile::TempDir;
 
 use crate::capture::Capture;

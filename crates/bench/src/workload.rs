@@ -107,7 +107,7 @@ pub struct ReadLag {
 }
 
 fn get_default_max_apply_lag() -> ByteSize {
-    surgepage_protocol::config::ClusterConfig::default().max_apply_lag
+    surgepage_config::ClusterConfig::default().max_apply_lag
 }
 
 fn get_default_record_bytes() -> [u16; 2] {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use rcgen::KeyPair;
-use surgepage_protocol::config::{read_text, write_text};
+use surgepage_config::{read_text, write_text};
 use x509_parser::prelude::{GeneralName, parse_x509_certificate};
 
 use crate::error::{CertificateError, describe_file_error};

@@ -20,8 +20,8 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use surgepage_config::{ClusterConfig, PUBLIC_MODE, TlsConfig, format_certificate_name};
 use surgepage_protocol::NodeId;
-use surgepage_protocol::config::{ClusterConfig, PUBLIC_MODE, TlsConfig, format_certificate_name};
 use surgepage_protocol::control::Role;
 use uuid::Uuid;
 

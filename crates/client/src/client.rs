@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::log::{GetSavedPosition, ShardMapUpdate};

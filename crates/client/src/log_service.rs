@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::select_ok;
+use surgepage_config::ClusterConfig;
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_transport::{Connector, Endpoint};

@@ -7,8 +7,8 @@ use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use surgepage_config::ClusterConfig;
 use surgepage_format::PageId;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::{
     GetShardMap, GetShardMapUpdate, GetShardMapVersion, ShardMapUpdate,

@@ -12,8 +12,8 @@ use std::{fs, io};
 use rustix::process::{Signal, kill_process};
 use surgepage_certificates::CertificateAuthority;
 use surgepage_client::Client;
+use surgepage_config::ClusterConfig;
 use surgepage_log_server::get_mark_path;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::{NodeId, ServerId};
 
 use crate::process::{find_process, spawn_process};

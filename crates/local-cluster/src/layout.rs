@@ -6,9 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytesize::ByteSize;
-use surgepage_protocol::config::{
-    ArchiveConfig, ClusterConfig, LogReplicaConfig, PageServerConfig,
-};
+use surgepage_config::{ArchiveConfig, ClusterConfig, LogReplicaConfig, PageServerConfig};
 use surgepage_protocol::{NodeId, ReplicaId, ServerId};
 use tokio::net::TcpSocket;
 

@@ -16,8 +16,8 @@ use std::time::Duration;
 pub use cluster::LocalCluster;
 pub use layout::{ClusterLayout, PortReservation};
 pub use process::spawn_process;
+use surgepage_config::ConfigError;
 pub use surgepage_protocol::NodeId;
-use surgepage_protocol::config::ConfigError;
 
 /// The failure of an operation on a local cluster.
 #[derive(Debug, thiserror::Error)]

@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use bytes::{BufMut, Bytes};
+use surgepage_config::ClusterConfig;
 use surgepage_disk::{AlignedBuffer, DataDirectory, DiskFile, Identity, Operation};
 use surgepage_format::compute_checksum;
 use surgepage_log::storage::{BLOCK_BYTES, FORMAT_VERSION, LogDisk, LogFile, RECORD_BYTES};
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::get_disk_delay;
 

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use surgepage_config::ClusterConfig;
 use surgepage_disk::DataDirectory;
-use surgepage_protocol::config::ClusterConfig;
 
 use crate::LogServerError;
 

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
 use surgepage_client::Client;
+use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{LogStorage, ReadError, ReadStart, StorageWrite};
 use surgepage_log::{EntryRead, Replica, Reply, Request};
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::archive::PlacementStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::problem::ProblemSet;

@@ -26,11 +26,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use surgepage_config::ClusterConfig;
 use surgepage_disk::DirectoryError;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_log::storage::StorageError;
 use surgepage_log::{Limits, Replica};
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::Listener;
 use tokio::signal::unix::{SignalKind, signal};

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_log::Limits;
 use surgepage_log::entry::{Entry, LogPoint};
 use surgepage_log::storage::{LogStorage, ReadError, ReadStart};
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::config::ClusterConfig;
 
 use crate::LogServerError;
 use crate::disk::FileDisk;

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use surgepage_config::ClusterConfig;
 use surgepage_log::{EncodedShardMap, Replica, Request};
-use surgepage_protocol::config::ClusterConfig;
+use surgepage_placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::control::archive::{ChangeServers, PlacementStatus};
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::overrides::Override;
 use surgepage_protocol::control::progress::ReportProgress;
-use surgepage_protocol::placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{NodeId, ServerId, ServiceError, WorkerId};
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surgepage_client::Client;
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_log::storage::{LogDamage, LogStorage, RecoveredLog, SegmentWriter};
 use surgepage_log::{Limits, Replica, TICK_INTERVAL};
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::GetSavedPosition;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::lineage::ANY_EPOCH;

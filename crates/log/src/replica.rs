@@ -5,8 +5,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::{DiskTrust, ReplicaStatus};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::ReportProgress;

@@ -196,9 +196,9 @@ impl TryFrom<Bytes> for EncodedShardMap {
 
 #[cfg(test)]
 mod tests {
+    use surgepage_config::{ClusterConfig, PageServerConfig};
     use surgepage_format::Position;
-    use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
-    use surgepage_protocol::placement::{PlannerInput, plan_next_map};
+    use surgepage_placement::{PlannerInput, plan_next_map};
 
     use super::*;
     use crate::LogState;
@@ -212,7 +212,7 @@ mod tests {
             .collect();
         let config = ClusterConfig { page_servers, shard_count, ..Default::default() };
         let input = PlannerInput { failed_servers: [ServerId(1)].into(), ..Default::default() };
-        plan_next_map(&ShardMap::build_initial(&config), &input).unwrap()
+        plan_next_map(&surgepage_placement::build_initial_map(&config), &input).unwrap()
     }
 
     #[test]

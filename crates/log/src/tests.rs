@@ -9,9 +9,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
+use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::WriterId;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::lineage::Origin;
 

@@ -4,8 +4,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use surgepage_config::{ClusterConfig, PageServerConfig};
 use surgepage_disk::{DataDirectory, Identity};
-use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
 use surgepage_protocol::shard::ShardMap;
 
 use crate::ServerError;

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use surgepage_protocol::config::PageServerConfig;
+use surgepage_config::PageServerConfig;
 
 use crate::ServerError;
 

@@ -3,7 +3,7 @@
 use std::io;
 
 use rustix::thread::{CpuSet, sched_getaffinity};
-use surgepage_protocol::config::{ClusterConfig, PageServerConfig, is_loopback_host, parse_host};
+use surgepage_config::{ClusterConfig, PageServerConfig, is_loopback_host, parse_host};
 
 /// The CPUs that are left to each log replica on the same host.
 const CPUS_PER_LOG_REPLICA: usize = 2;
@@ -57,8 +57,8 @@ fn select_cpus(
 
 #[cfg(test)]
 mod tests {
+    use surgepage_config::LogReplicaConfig;
     use surgepage_protocol::ServerId;
-    use surgepage_protocol::config::LogReplicaConfig;
 
     use super::*;
 

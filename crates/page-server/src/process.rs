@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use surgepage_client::Client;
+use surgepage_config::{ClusterConfig, PageServerConfig};
 use surgepage_disk::Engine;
 use surgepage_format::RecordFormat;
-use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
 use surgepage_protocol::control::problem::ProblemSet;
 use surgepage_protocol::{NodeId, ServerId, WorkerId};
 use surgepage_transport::{Connector, Endpoint, Listener};

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use surgepage_client::{Client, Multiplexer};
+use surgepage_config::{ClusterConfig, PageServerConfig};
 use surgepage_disk::{DataDirectory, Engine};
 use surgepage_format::RecordFormat;
-use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
 use surgepage_protocol::control::problem::ProblemSet;
 use surgepage_transport::Connector;
 use tokio::sync::OnceCell;

@@ -7,7 +7,6 @@
 mod control_file;
 mod error;
 mod import;
-pub mod local;
 mod log_reader;
 mod node;
 mod replication;

@@ -1,9 +1,9 @@
 //! PostgreSQL's part of a point-in-time restore: a metadata snapshot and the WAL that follows it.
 
 use surgepage_archive::ArchiveError;
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalCutter};
-use surgepage_protocol::config::ClusterConfig;
 
 use crate::error::{ComputeError, Result, refuse};
 use crate::log_reader::LogReader;

@@ -3,11 +3,8 @@
 //! Every message is one checksummed [`frame`]. Appends, page reads and the record stream have
 //! binary bodies ([`message`], [`records`]). Infrequent requests are JSON ([`control`]).
 
-pub mod access;
-mod archive_config;
 pub mod backoff;
 pub mod byte_size;
-pub mod config;
 pub mod control;
 pub mod duration;
 mod error;
@@ -15,15 +12,11 @@ pub mod frame;
 mod ids;
 pub mod lineage;
 pub mod message;
-mod node_config;
 pub mod page_interval;
-pub mod placement;
 #[doc(hidden)]
 pub mod planted_bug;
 pub mod records;
 pub mod shard;
-mod text_file;
-mod tls_config;
 
 pub use error::{DecodeError, ServiceError};
 pub use ids::{LeaseId, NodeId, ReplicaId, ServerId, WorkerId, WriterId};

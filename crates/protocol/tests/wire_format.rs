@@ -9,8 +9,7 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use surgepage_format::{FileId, PageId, Position, Truncation};
 use surgepage_protocol::WriterId;
-use surgepage_protocol::control::Role;
-use surgepage_protocol::frame::{Frame, FrameKind, MAX_BODY_BYTES, encode_frame};
+use surgepage_protocol::frame::{Frame, MAX_BODY_BYTES, encode_frame};
 use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::message::{Append, Appended, GetPages};
 use surgepage_protocol::records::{
@@ -120,9 +119,6 @@ proptest! {
         prop_assert_eq!(Appended::decode(&body).is_ok(), length >= 16);
         prop_assert_eq!(GetPages::decode(&body).is_ok(), length > 20 && length % 20 == 0);
         prop_assert_eq!(RecordsFrame::decode(&body).is_ok(), length >= 48);
-        let frame =
-            Frame { kind: FrameKind::Control, request_id: 0, item_index: 0, body: body.into() };
-        prop_assert!(Role::Admin.authorize_frame(&frame).is_err());
     }
 }
 

@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use surgepage_config::{ArchiveConfig, ClusterConfig, LogReplicaConfig, PageServerConfig};
 use surgepage_format::Position;
 use surgepage_log::{Replica, Request};
-use surgepage_protocol::config::{
-    ArchiveConfig, ClusterConfig, LogReplicaConfig, PageServerConfig,
-};
 use surgepage_protocol::control::problem::Impact;
 use surgepage_protocol::shard::ShardCopies;
 use surgepage_protocol::{ReplicaId, ServerId};
@@ -91,7 +89,7 @@ impl Cluster {
             faults: FaultInjector::new(&mut world),
             max_fault_interval_micros: [100_000, 400_000, 1_500_000][world.random.usize(..3)],
             server_fault_probability: [0.02, 0.15, 0.6][world.random.usize(..3)],
-            // Only a long run writes enough for a store to checkpoint its catalog.
+            // Only a long run writes enough for a store to compact its journal.
             fault_phase_end: FAULT_PHASE_DURATION * if world.draw_bool(0.1) { 6 } else { 1 },
             is_loading: true,
             world,

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use surgepage_config::ClusterConfig;
 use surgepage_format::mix_bits;
 use surgepage_log::{EntryRead, Reply, Request, RequestToken};
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::frame::Frame;
 use surgepage_worker::{LogCommand, LogEvent};
 

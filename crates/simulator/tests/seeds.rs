@@ -31,7 +31,7 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "refused or aborted append",
         "refusal: wrong server",
         "run read",
-        "restart from a checkpoint",
+        "restart from a compacted journal",
         "corrupt store rebuilt",
         "page checked",
         "refusal: damaged",

@@ -80,7 +80,7 @@ pub struct StoreUsage {
     /// The part of the journal that a restart reads.
     pub journal_bytes: u64,
     /// The earlier part, which compaction has replaced.
-    pub checkpointed_journal_bytes: u64,
+    pub compacted_journal_bytes: u64,
     /// The size of the data files.
     pub disk_bytes: u64,
     /// The part of `disk_bytes` that is free for reuse.

@@ -462,7 +462,7 @@ impl Store {
             record_memory_bytes: buffers.get_used_bytes() as u64,
             max_record_memory_bytes: arena.get_limit_bytes() as u64,
             journal_bytes: journal.get_end_address() - journal.start.address,
-            checkpointed_journal_bytes: journal.start.address,
+            compacted_journal_bytes: journal.start.address,
             disk_bytes: images.slots.get_slot_count() * PAGE_SIZE as u64
                 + runs.space.get_file_bytes()
                 + journal.space.get_file_bytes(),

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use surgepage_client::Client;
+use surgepage_config::{ClusterConfig, ConfigError};
 use surgepage_controller::replay::parse_policy;
 use surgepage_page_server::check_server_config;
 use surgepage_protocol::NodeId;
-use surgepage_protocol::config::{ClusterConfig, ConfigError};
 use surgepage_protocol::duration::parse_duration;
 
 use crate::exit_status::UsageError;

@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 use std::{fmt, io};
 
+use surgepage_config::ConfigError;
 use surgepage_local_cluster::LocalClusterError;
-use surgepage_protocol::config::ConfigError;
 
 /// An invalid argument or input file. As an error or as its context, it gives exit status 2.
 #[derive(Debug)]

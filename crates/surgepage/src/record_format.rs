@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use surgepage_config::ClusterConfig;
 use surgepage_format::RecordFormat;
 use surgepage_format::native::NativeFormat;
 use surgepage_postgres::PostgresFormat;
-use surgepage_protocol::config::ClusterConfig;
 
 use crate::exit_status::UsageError;
 

@@ -7,9 +7,9 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use surgepage_archive::{Archive, ReconstructOptions, TransferSummary};
 use surgepage_client::Client;
+use surgepage_config::{ClusterConfig, PUBLIC_MODE, read_text, write_text};
 use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
-use surgepage_protocol::config::{ClusterConfig, PUBLIC_MODE, read_text, write_text};
 use surgepage_protocol::control::log::GetReplicaStatus;
 
 use crate::record_format::create_record_format;

@@ -6,8 +6,8 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::BufMut;
+use surgepage_config::ClusterConfig;
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::Role;
 use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::SockRef;
-use surgepage_protocol::config::ClusterConfig;
+use surgepage_config::ClusterConfig;
 use surgepage_protocol::control::node::PeerKind;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;

@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{LazyLock, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
+use surgepage_config::ClusterConfig;
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::node::{InjectFault, InjectedFault, PeerKind};
 
 /// A limited disk may catch up by this much, because the timers that delay operations fire late.

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use surgepage_protocol::config::ClusterConfig;
+use surgepage_config::ClusterConfig;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;

@@ -6,6 +6,7 @@
 //! With TLS, a [`Listener`]'s connections deliver only the frames that the peer's role may send.
 
 mod acceptor;
+mod access;
 mod backlog;
 mod batch;
 mod connection;

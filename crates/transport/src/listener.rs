@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use surgepage_protocol::config::ClusterConfig;
+use surgepage_config::ClusterConfig;
 use surgepage_protocol::{NodeId, WorkerId};
 use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::task::AbortHandle;

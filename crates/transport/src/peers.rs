@@ -5,8 +5,8 @@ use std::net::{IpAddr, Shutdown, TcpStream};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use slab::Slab;
+use surgepage_config::ClusterConfig;
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::Role;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 

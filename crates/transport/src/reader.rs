@@ -10,6 +10,7 @@ use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{Frame, MAX_BODY_BYTES, WHOLE_REQUEST, encode_error};
 use tokio::net::tcp::OwnedReadHalf;
 
+use crate::access::{authorize_frame, get_max_body_bytes};
 use crate::peers::PeerSlot;
 use crate::receive_buffer::ReceiveBuffer;
 use crate::send_queue::SendQueue;
@@ -41,7 +42,7 @@ impl FrameReader {
         queue: Arc<SendQueue>,
     ) -> Self {
         let role = slot.as_ref().and_then(|slot| slot.role);
-        let max_body_bytes = role.map_or(MAX_BODY_BYTES, Role::get_max_body_bytes);
+        let max_body_bytes = role.map_or(MAX_BODY_BYTES, get_max_body_bytes);
         buffer.set_max_body_bytes(max_body_bytes);
         Self {
             stream,
@@ -121,7 +122,7 @@ impl FrameReader {
     pub fn take_buffered_frame(&mut self) -> Result<Option<Frame>, DecodeError> {
         while let Some(frame) = Frame::decode(&mut self.buffer.bytes, self.max_body_bytes)? {
             if let Some(role) = self.role
-                && let Err(error) = role.authorize_frame(&frame)
+                && let Err(error) = authorize_frame(role, &frame)
             {
                 self.queue.push_frames(|output| {
                     encode_error(output, frame.request_id, WHOLE_REQUEST, &error)

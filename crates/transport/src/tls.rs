@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
+use surgepage_config::{ClusterConfig, format_certificate_name, read_text};
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::config::{ClusterConfig, format_certificate_name, read_text};
 use surgepage_protocol::control::Role;
 use tokio_rustls::rustls::client::{Resumption, verify_server_name};
 use tokio_rustls::rustls::crypto::CryptoProvider;

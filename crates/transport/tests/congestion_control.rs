@@ -5,8 +5,8 @@ use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
 };
+use surgepage_config::{ClusterConfig, LogReplicaConfig};
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::config::{ClusterConfig, LogReplicaConfig};
 use surgepage_transport::{Connector, Endpoint, Listener};
 
 /// Makes `setsockopt(TCP_CONGESTION)` fail on the calling thread.

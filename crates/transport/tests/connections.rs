@@ -2,8 +2,8 @@
 
 use bytes::{Bytes, BytesMut};
 use surgepage_certificates::CertificateAuthority;
+use surgepage_config::{ClusterConfig, LogReplicaConfig, TlsConfig};
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::config::{ClusterConfig, LogReplicaConfig, TlsConfig};
 use surgepage_protocol::frame::{FrameKind, encode_frame};
 use surgepage_transport::{BacklogLimit, Connection, Connector, Endpoint, FrameSender, Listener};
 use tokio::task::JoinSet;

@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
+use surgepage_config::ClusterConfig;
 use surgepage_controller::replay::{
     BACKLOG_POINT_COUNT, PolicyError, ReplayController, ReplayPlan, ReplaySettings, WorkerSample,
     parse_policy,
 };
 use surgepage_format::Position;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::progress::ResourceLimit;
 use surgepage_protocol::control::statistics::ReplayStatistics;
 use surgepage_store::Store;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
 use surgepage_protocol::{ServiceError, WorkerId};
 use surgepage_store::Store;

@@ -20,7 +20,8 @@ use futures_util::stream::BoxStream;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
-use surgepage_protocol::config::ArchiveConfig;
+use surgepage_config::ArchiveConfig;
+use surgepage_protocol::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
 use crate::ArchiveError;
@@ -241,7 +242,8 @@ impl Backend {
             // A system call cannot be cancelled, so each retry would block another thread.
             return send_request(Duration::MAX).await;
         }
-        let (mut timeout_count, mut delay, mut first_failure_time) = (0, MIN_RETRY_DELAY, None);
+        let (mut timeout_count, mut first_failure_time) = (0, None);
+        let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
             match send_request(first_timeout * (1 << timeout_count)).await {
                 Err(ArchiveError::Timeout(_)) if timeout_count + 1 < MAX_TIMEOUT_COUNT => {
@@ -252,8 +254,7 @@ impl Backend {
                         < self.retry_timeout => {}
                 result => return result,
             }
-            sleep(delay).await;
-            delay = (delay * 2).min(MAX_RETRY_DELAY);
+            sleep(backoff.take_delay()).await;
         }
     }
 }

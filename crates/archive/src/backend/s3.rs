@@ -9,7 +9,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, RetryConfig};
 use serde::Deserialize;
-use surgepage_protocol::config::{ArchiveConfig, read_text};
+use surgepage_config::{ArchiveConfig, read_text};
 
 use crate::ArchiveError;
 

@@ -5,9 +5,9 @@ use std::process::Command;
 
 use anyhow::Result;
 use surgepage_archive::{Archive, LogUploader};
+use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
-use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
 
 use crate::fixture::{Fixture, build_config};
 use crate::ownership::check_concurrent_claims;

@@ -9,9 +9,9 @@ use anyhow::Result;
 use surgepage_archive::{
     Archive, ArchiveError, LogUploader, ReconstructOptions, SnapshotWriter, StoredPage,
 };
+use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::native::{NativeFormat, Operation, RECORD_HEADER_BYTES, encode_record};
 use surgepage_format::{PAGE_SIZE, Page, PageId, Position, RecordFormat, mix_bits};
-use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use tempfile::TempDir;
 use uuid::Uuid;

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 
 use anyhow::Result;
 use surgepage_archive::Archive;
-use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
+use surgepage_config::{ArchiveConfig, ClusterConfig};
 use uuid::Uuid;
 
 use crate::fixture::{Fixture, assert_error};

@@ -5,9 +5,9 @@ use std::fs;
 use anyhow::Result;
 use futures_util::future::join_all;
 use surgepage_archive::{Archive, Claimant, LogChecksums, LogUploader};
+use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::Position;
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
 use surgepage_protocol::lineage::{Lineage, Origin};
 
 use crate::fixture::{Fixture, assert_error};

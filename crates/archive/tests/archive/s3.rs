@@ -8,9 +8,9 @@ use std::{fs, io};
 
 use anyhow::Result;
 use surgepage_archive::Archive;
+use surgepage_config::ArchiveConfig;
 use surgepage_format::Position;
 use surgepage_local_cluster::PortReservation;
-use surgepage_protocol::config::ArchiveConfig;
 use tokio::process::{Child, Command};
 
 use crate::fixture::{Fixture, assert_error, build_config};

@@ -8,8 +8,8 @@ use surgepage_archive::{
     Archive, Extent, PageDirectory, PageSource, SnapshotWriter, StoredPage, export_pages,
     import_pages, restore_cluster,
 };
+use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::{Page, PageId, Position};
-use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
 use surgepage_protocol::shard::ShardId;
 
 use crate::fixture::{Fixture, Pages, SHARD_COUNT, assert_error, build_config};

@@ -11,10 +11,10 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use surgepage_client::{Bytes, Writer};
+use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_postgres::capture::{CaptureError, CapturedWal, PageSet};
 use surgepage_postgres::{Lsn, PostgresFormat, encode_import_record};
-use surgepage_protocol::config::ClusterConfig;
 
 use self::numbering::{PageNumbering, RecordCounts};
 use crate::error::Result;

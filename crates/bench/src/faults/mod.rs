@@ -12,9 +12,9 @@ use std::{fs, io};
 
 use futures_util::future::{join_all, try_join_all};
 use surgepage_client::Client;
+use surgepage_config::ClusterConfig;
 use surgepage_local_cluster::{LocalCluster, NodeId};
 use surgepage_protocol::WorkerId;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::GetShardMap;
 use surgepage_protocol::control::node::{InjectFault, InjectedFault};
 use surgepage_protocol::shard::ShardCopies;

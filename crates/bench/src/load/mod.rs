@@ -24,8 +24,8 @@ use surgepage_checker::compute_digest;
 use surgepage_checker::generator::{BatchSeed, Generator};
 use surgepage_checker::history::{Append, Batch, Outcome, Part, Read};
 use surgepage_client::{Appended, Client, ClientError, ServiceError};
+use surgepage_config::ClusterConfig;
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::config::ClusterConfig;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use surgepage_checker::Verdict;
-use surgepage_protocol::config::ClusterConfig;
+use surgepage_config::ClusterConfig;
 use surgepage_protocol::control::statistics::{LatencyHistogram, ReadWaitCounts};
 
 use super::{ArchiveReport, DrainReport, FaultReport, PhaseReport, Report, WindowReport, holds};

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
+use surgepage_config::{ClusterConfig, PUBLIC_MODE, write_text};
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::config::{ClusterConfig, PUBLIC_MODE, write_text};
 use surgepage_protocol::control::discovery::MovedReplica;
 use tokio::sync::watch;
 
@@ -126,7 +126,7 @@ fn read_entries(path: &Path) -> Vec<Entry> {
 
 #[cfg(test)]
 mod tests {
-    use surgepage_protocol::config::LogReplicaConfig;
+    use surgepage_config::LogReplicaConfig;
 
     use super::*;
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use surgepage_protocol::config::ClusterConfig;
+use surgepage_config::ClusterConfig;
 use surgepage_protocol::control::discovery::{
     GetLogView, LogView, MAX_POLL_INTERVAL, MovedReplica,
 };

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use surgepage_client::{Client, ClusterConfig, Endpoint, ServiceError};
-use surgepage_protocol::config::{LogReplicaConfig, PageServerConfig};
+use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_protocol::control::discovery::{GetLogView, LogView};
 use surgepage_protocol::control::log::{
     CloseWriter, GetShardMap, GetShardMapVersion, OpenWriter, OpenedWriter,
@@ -93,7 +93,8 @@ impl MockCluster {
                 }
             });
         }
-        *shard_map.lock().unwrap() = ShardMap { epoch: 1, ..ShardMap::build_initial(&config) };
+        *shard_map.lock().unwrap() =
+            ShardMap { epoch: 1, ..surgepage_placement::build_initial_map(&config) };
         let cluster = Self {
             client: Client::new(&config).unwrap().with_timeout(TIMEOUT),
             shard_map,

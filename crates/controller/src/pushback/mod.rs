@@ -264,6 +264,6 @@ impl<T> WriteLimiter<T> {
         let rate = self.compute_rate(&limit, log_end);
         // With an infinite rate, only the hard limit can delay an append.
         let allowed_bytes_per_second = if rate.is_finite() { rate } else { 0.0 };
-        Some(PushbackStatus::new(worker, limit.resource, allowed_bytes_per_second))
+        Some(PushbackStatus { worker, resource: limit.resource, allowed_bytes_per_second })
     }
 }

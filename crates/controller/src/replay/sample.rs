@@ -55,7 +55,7 @@ pub struct WorkerSample {
     pub run_read_count: u64,
     /// The reads that waited, by cause.
     pub read_waits: ReadWaitCounts,
-    /// The used fraction of the memory that only replay or a checkpoint can free. At 1 the worker
+    /// The used fraction of the memory that only replay or expiry can free. At 1 the worker
     /// cannot index more log.
     pub memory_usage: f64,
     /// The pending records, as a fraction of the memory for them. Eviction starts at 0.65, and at 1

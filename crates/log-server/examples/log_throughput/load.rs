@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use surgepage_client::Client;
+use surgepage_config::ClusterConfig;
 use surgepage_format::native::{Operation, RECORD_HEADER_BYTES, encode_record};
 use surgepage_format::{PageId, Position, mix_bits};
-use surgepage_protocol::config::ClusterConfig;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::Options;

@@ -10,9 +10,9 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use surgepage_archive::{Archive, ArchiveError, Batch, LogChecksums, SEGMENT_BYTES};
+use surgepage_config::ArchiveConfig;
 use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::config::ArchiveConfig;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, watch};

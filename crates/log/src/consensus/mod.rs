@@ -13,9 +13,9 @@ pub mod quorum;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, mix_bits};
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::DiskTrust;
 
 use self::election::Election;

@@ -7,11 +7,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(super) use surgepage_config::MAX_LOG_END;
 use surgepage_controller::pushback::{Admission, TRUNCATION_RESERVE_BYTES, WriteLimiter};
 use surgepage_format::{
     PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
 };
-pub(super) use surgepage_protocol::config::MAX_LOG_END;
 use surgepage_protocol::message::{Append, Appended};
 use surgepage_protocol::{ServiceError, WriterId};
 

@@ -15,10 +15,10 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
+use surgepage_config::ClusterConfig;
 use surgepage_controller::pushback::WriteLimiter;
 use surgepage_format::RecordFormat;
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::holders::WithHolder;
 use surgepage_protocol::control::log::{OpenWriter, OpenedWriter, SavedPosition};
 use surgepage_protocol::control::overrides::TimedOverride;
@@ -93,7 +93,7 @@ fn propose_term_start(
         let is_offer_newer = offered_map.version > map.get_id().version;
         let map = if is_offer_newer { offered_map.clone() } else { map.decode_logged_map() };
         let version = map.version + 1;
-        let map = if version == 1 { ShardMap::build_initial(config) } else { map };
+        let map = if version == 1 { surgepage_placement::build_initial_map(config) } else { map };
         let map = EncodedShardMap::new(&ShardMap { version, epoch, ..map }, allows_compact_map);
         proposer.propose_control(ControlCommand::SetShardMap(map));
     }

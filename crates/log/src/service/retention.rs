@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::holders::{LeaseEntry, WithHolder};
 use surgepage_protocol::control::log::AcquireLease;
 use surgepage_protocol::{LeaseId, ServiceError};

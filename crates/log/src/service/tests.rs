@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_format::native::{NativeFormat, Operation, encode_record};
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::config::{LogReplicaConfig, PageServerConfig};
 use surgepage_protocol::message::{Append, MAX_BATCH_BYTES};
 use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
 

@@ -5,8 +5,8 @@
 
 use std::sync::{Arc, Mutex};
 
+use surgepage_config::ClusterConfig;
 use surgepage_format::compute_checksum;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::planted_bug::PlantedBug;
 

@@ -55,7 +55,7 @@ pub(super) fn write_metrics(writer: &mut MetricWriter, status: &ReplicaStatus) -
         writer.write_value("surgepage_archive_failing", help, archive.error.is_some().into())?;
     }
     let pushback_sample = status.pushback.as_ref().map(|pushback| {
-        let mut labels = vec![("resource", pushback.get_resource().to_string())];
+        let mut labels = vec![("resource", pushback.resource.to_string())];
         labels.extend(pushback.worker.map(|worker| ("server", worker.server.to_string())));
         (labels, pushback.allowed_bytes_per_second)
     });

@@ -67,7 +67,7 @@ fn open_worker(server: &Arc<Server>, id: WorkerId) -> Result<Worker<MachineHost>
     let path = get_store_path(server.directory.get_path(), id.index);
     let store_config = StoreConfig {
         owner: StoreOwner { cluster_id: config.cluster_id, worker: id },
-        // A larger seed would lengthen every address in a checkpoint.
+        // A larger seed would lengthen every address in the journal.
         checksum_seed: fastrand::u32(..),
         ..StoreConfig::new(config.shard_count, config.start_position, server.memory.store_bytes)
     };

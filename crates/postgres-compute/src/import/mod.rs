@@ -13,10 +13,10 @@ use std::sync::Arc;
 
 use futures_util::{TryStreamExt, stream};
 use surgepage_archive::{TransferSummary, import_pages};
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
 use surgepage_postgres_process::MAJOR_VERSION;
-use surgepage_protocol::config::ClusterConfig;
 
 use self::pages::BackupPages;
 use self::wal::BackupWal;

@@ -31,11 +31,11 @@ pub(crate) use lease::watch_reader_xmin;
 use nix::sys::signal::Signal;
 pub use promotion::request_promotion;
 use surgepage_client::Client;
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalIdentity};
 use surgepage_postgres_preload::message::{PAGE_SOCKET_NAME, SOCKET_NAME, ServerPhase};
 use surgepage_postgres_process::Installation;
-use surgepage_protocol::config::ClusterConfig;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use surgepage_client::Client;
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalIdentity};
-use surgepage_protocol::config::ClusterConfig;
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 

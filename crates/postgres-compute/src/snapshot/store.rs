@@ -19,9 +19,9 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use surgepage_archive::{Archive, ArchiveError, Batch};
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Fork, Lsn};
-use surgepage_protocol::config::ClusterConfig;
 
 use super::file_set::ChunkId;
 use super::{FileSet, ListedFile, Snapshot, get_fork};

@@ -12,13 +12,14 @@ pub mod overrides;
 pub mod page_server;
 pub mod problem;
 pub mod progress;
+pub mod role;
 pub mod statistics;
 
 use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use crate::access::Role;
+pub use self::role::Role;
 use crate::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame, write_json};
 use crate::{DecodeError, ServiceError};
 
@@ -86,7 +87,10 @@ macro_rules! define_method {
             const METHOD: &'static str = $method;
             type Response = $response;
         }
-        inventory::submit!($crate::access::MethodAccess($method, $crate::access::Role::$role));
+        inventory::submit!($crate::control::role::MethodAccess(
+            $method,
+            $crate::control::Role::$role
+        ));
     };
 }
 use define_method;

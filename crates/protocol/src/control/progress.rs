@@ -131,31 +131,10 @@ pub enum Resource {
 pub struct PushbackStatus {
     /// The limiting worker, unless the log service is the limit.
     pub worker: Option<WorkerId>,
-    /// The limiting resource, unless `is_receive_lag`.
-    resource: Resource,
-    /// Release 0.1.0 cannot parse [`Resource::ReceiveLag`], so it is sent as a kind of apply lag.
-    #[serde(default)]
-    is_receive_lag: bool,
+    /// The limiting resource.
+    pub resource: Resource,
     /// The log rate that all writers together may have.
     pub allowed_bytes_per_second: f64,
-}
-
-impl PushbackStatus {
-    /// Creates the status of a limit by `resource`.
-    pub fn new(
-        worker: Option<WorkerId>,
-        resource: Resource,
-        allowed_bytes_per_second: f64,
-    ) -> Self {
-        let is_receive_lag = resource == Resource::ReceiveLag;
-        let resource = if is_receive_lag { Resource::ApplyLag } else { resource };
-        Self { worker, resource, is_receive_lag, allowed_bytes_per_second }
-    }
-
-    /// Returns the limiting resource.
-    pub fn get_resource(&self) -> Resource {
-        if self.is_receive_lag { Resource::ReceiveLag } else { self.resource }
-    }
 }
 
 impl fmt::Display for Resource {
@@ -174,7 +153,7 @@ impl fmt::Display for Resource {
 
 impl fmt::Display for PushbackStatus {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (megabytes, resource) = (self.allowed_bytes_per_second / 1e6, self.get_resource());
+        let (megabytes, resource) = (self.allowed_bytes_per_second / 1e6, self.resource);
         write!(formatter, "limited to {megabytes:.2} MB/s by {resource}")?;
         self.worker.map_or(Ok(()), |worker| write!(formatter, " on {worker}"))
     }

@@ -1,6 +1,7 @@
 //! Placement: pages form stripes, stripes hash to shards, and shards have copies on servers.
 
 mod delta;
+mod membership;
 mod topology;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use surgepage_log::{EncodedShardMap, Replica, Request};
+use surgepage_placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::control::archive::ChangeServers;
-use surgepage_protocol::placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::shard::ShardMap;
 
 use crate::log::decode_newer_map;

@@ -197,8 +197,8 @@ impl ServerMachine {
     fn start_process(&mut self, world: &mut World) -> Process {
         let opened = self.open_store(&mut self.files.borrow_mut(), world);
         world.write_trace(format_args!("{} starts at {:?}", self.id, opened.store.get_positions()));
-        if opened.store.get_usage().checkpointed_journal_bytes > 0 {
-            world.count_occurrence("restart from a checkpoint");
+        if opened.store.get_usage().compacted_journal_bytes > 0 {
+            world.count_occurrence("restart from a compacted journal");
         }
         let settings = WorkerSettings {
             id: self.id,

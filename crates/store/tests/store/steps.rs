@@ -10,7 +10,7 @@ use crate::harness::{Harness, SHARD_COUNT, list_all_shards};
 
 fn get_journal_end(harness: &Harness) -> u64 {
     let usage = harness.store.get_usage();
-    usage.checkpointed_journal_bytes + usage.journal_bytes
+    usage.compacted_journal_bytes + usage.journal_bytes
 }
 
 /// Compares a page with the model, without running maintenance.
@@ -123,7 +123,7 @@ fn a_long_history_is_compacted_in_steps_while_it_grows_and_expires() {
             }
         }
     }
-    assert!(harness.store.get_usage().checkpointed_journal_bytes > 2 << 20);
+    assert!(harness.store.get_usage().compacted_journal_bytes > 2 << 20);
 }
 
 #[test]

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use serde::Deserialize;
+use surgepage_config::read_text;
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
-use surgepage_protocol::config::read_text;
 use surgepage_protocol::message::{MAX_BATCH_BYTES, check_batch_size};
 
 use crate::arguments::{ClientArguments, OutputArguments};

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use surgepage_certificates::{CertificateAuthority, CertificateError};
-use surgepage_protocol::config::ClusterConfig;
+use surgepage_config::ClusterConfig;
 use surgepage_protocol::control::Role;
 use surgepage_protocol::duration::parse_duration;
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde_json::json;
+use surgepage_config::{ClusterConfig, PageServerConfig};
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
-use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
 
 use crate::arguments::{OutputArguments, check_node_settings};
 use crate::exit_status::UsageError;

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use surgepage_archive::{Extent, PageDirectory, PageSource, TransferSummary, import_pages};
 use surgepage_client::{Client, PendingAppend};
+use surgepage_config::ClusterConfig;
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
-use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::exit_status::UsageError;

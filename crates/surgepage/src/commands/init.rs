@@ -9,10 +9,10 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use surgepage_certificates::CertificateAuthority;
-use surgepage_protocol::config::{
+use surgepage_config::{
     ArchiveConfig, ClusterConfig, LogReplicaConfig, PageServerConfig, TlsConfig, parse_host,
 };
-use surgepage_protocol::placement::choose_shard_count;
+use surgepage_placement::choose_shard_count;
 use surgepage_protocol::{NodeId, ReplicaId, ServerId};
 
 use crate::arguments::{OutputArguments, check_node_settings};

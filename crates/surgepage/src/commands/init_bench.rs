@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use surgepage_bench::{Scales, Workload, configure_cluster};
+use surgepage_config::{ClusterConfig, TlsConfig, parse_host};
 use surgepage_protocol::NodeId;
-use surgepage_protocol::config::{ClusterConfig, TlsConfig, parse_host};
 
 use super::bench::convert_error;
 use super::init::{self, link_credential_files, strip_port, write_cluster};

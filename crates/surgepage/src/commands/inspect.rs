@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
+use surgepage_config::ClusterConfig;
 use surgepage_page_server::{ServerInspection, inspect_server};
-use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::OutputArguments;
 use crate::record_format::create_record_format;

@@ -7,8 +7,8 @@ use bytesize::ByteSize;
 use clap::value_parser;
 use serde::Serialize;
 use surgepage_bench::{Options, Scales, Workload};
+use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_probe::{ProbeOptions, probe_machine};
-use surgepage_protocol::config::{ArchiveConfig, ClusterConfig};
 use surgepage_sizing::{
     CostModel, Plan, SizingOptions, TrialResult, calibrate_model, compute_plan, format_bounds,
     predict_load_factor, suggest_bounds,

@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use anyhow::Context;
 use surgepage_archive::restore_cluster;
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres_compute::RestoredDatabase;
-use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::transfer::{

@@ -1,9 +1,9 @@
 //! Idle connections beyond the limit on open files are refused, and cost nothing else.
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use surgepage_config::TlsConfig;
 use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_protocol::WorkerId;
-use surgepage_protocol::config::TlsConfig;
 use surgepage_transport::{Connector, Endpoint};
 use tokio::net::TcpStream;
 

@@ -8,6 +8,7 @@ mod checked_load;
 mod client_failover;
 mod commands;
 mod copy_count;
+mod crate_layers;
 mod damage;
 mod descriptor_limit;
 mod fuzz;

@@ -38,7 +38,7 @@ async fn write_until_limited(client: &Client, page_count: u32, resource: Resourc
     };
     let limit = wait_until("the resource limits writers", async || {
         let pushback = client.get_cluster_status().await.find_leader()?.pushback.clone();
-        pushback.filter(|pushback| pushback.get_resource() == resource)?.worker
+        pushback.filter(|pushback| pushback.resource == resource)?.worker
     });
     tokio::select! {
         () = append_batches => {}

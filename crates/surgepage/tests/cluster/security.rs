@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use surgepage_certificates::CertificateAuthority;
 use surgepage_client::{Client, ClusterConfig, Endpoint};
+use surgepage_config::TlsConfig;
 use surgepage_local_cluster::ClusterLayout;
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::access::{MethodAccess, Role, list_methods};
-use surgepage_protocol::config::TlsConfig;
+use surgepage_protocol::control::role::{MethodAccess, Role, list_methods};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_transport::{Connection, Connector};
 use tokio::io::AsyncReadExt;

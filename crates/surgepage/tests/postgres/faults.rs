@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
-use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_compute::request_promotion;
 use surgepage_protocol::control::node::{InjectFault, InjectedFault};
 use surgepage_protocol::{NodeId, WorkerId};

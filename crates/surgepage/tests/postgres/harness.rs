@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use postgres::SimpleQueryMessage;
+use surgepage_config::ClusterConfig;
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
-use surgepage_postgres_compute::local::LocalDatabase;
+use surgepage_local_postgres::LocalDatabase;
 use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer};
-use surgepage_protocol::config::ClusterConfig;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 

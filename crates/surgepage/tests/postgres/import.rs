@@ -7,10 +7,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
+use surgepage_config::ClusterConfig;
 use surgepage_local_cluster::LocalCluster;
-use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
-use surgepage_protocol::config::ClusterConfig;
 
 use crate::harness::{BINARY, TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 

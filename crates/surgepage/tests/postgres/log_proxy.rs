@@ -1,7 +1,7 @@
 //! A TCP proxy between one compute node and the log replicas, with which a test partitions them.
 
 use anyhow::Result;
-use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::BIN_DIRECTORY_VARIABLE;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};

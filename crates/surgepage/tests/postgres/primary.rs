@@ -7,7 +7,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use surgepage_client::{ClientError, ServiceError};
-use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 use surgepage_protocol::control::holders::ListWriters;
 

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::Endpoint;
 use surgepage_protocol::NodeId;
 

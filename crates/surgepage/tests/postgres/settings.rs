@@ -4,7 +4,7 @@ use std::io::Write;
 use std::thread;
 
 use anyhow::Result;
-use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
 use crate::harness::{Session, TestDatabase, assert_error_contains, wait_until, wait_until_true};

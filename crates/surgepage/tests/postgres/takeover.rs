@@ -1,7 +1,7 @@
 //! A node that cannot take over fences nobody, and no command waits without end.
 
 use anyhow::Result;
-use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_compute::request_promotion;
 
 use crate::harness::{

@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BytesMut};
 use surgepage_certificates::CertificateAuthority;
-use surgepage_protocol::config::{ClusterConfig, LogReplicaConfig, TlsConfig};
+use surgepage_config::{ClusterConfig, LogReplicaConfig, TlsConfig};
 use surgepage_protocol::{NodeId, ReplicaId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
+use surgepage_protocol::backoff::Backoff;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::control::statistics::LatencyHistogram;
@@ -27,8 +28,7 @@ use crate::output::{Call, Output, PendingCall};
 use crate::readiness::Readiness;
 use crate::state::SharedState;
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const INITIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(25), Duration::from_secs(1));
 
 /// How often a load checks whether the store has deleted the pages of dropped shards.
 const DROP_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -57,7 +57,7 @@ pub(crate) struct ShardLoader {
     /// The leader's status before the current load.
     leader: Box<ReplicaStatus>,
     next_plan_time: Instant,
-    retry_delay: Duration,
+    backoff: Backoff,
     batch_shard_count: usize,
     pacer: TransferPacer,
     random: fastrand::Rng,
@@ -81,7 +81,7 @@ impl ShardLoader {
             shards: Vec::new(),
             leader: Box::default(),
             next_plan_time: now,
-            retry_delay: MIN_RETRY_DELAY,
+            backoff: INITIAL_BACKOFF,
             batch_shard_count: COPIERS_PER_BATCH,
             pacer: TransferPacer::new(now),
             random,
@@ -232,8 +232,8 @@ impl ShardLoader {
         if let Some((start, shard_count)) = self.shortfall.take() {
             tracing::info!(worker = state.id.index, shard_count, elapsed = ?*now - start, "loaded shards");
         }
-        (self.peer_outage_start, self.archive_failure, self.retry_delay) =
-            (None, None, MIN_RETRY_DELAY);
+        (self.peer_outage_start, self.archive_failure, self.backoff) =
+            (None, None, INITIAL_BACKOFF);
         self.failed_peers.clear();
         self.damaged_copies.clear();
         Phase::Idle
@@ -325,8 +325,7 @@ impl ShardLoader {
             _ => {}
         }
         self.failed_peers.clear();
-        self.next_plan_time = *now + self.retry_delay;
-        self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
+        self.next_plan_time = *now + self.backoff.take_delay();
     }
 
     fn finish_load(&mut self, state: &mut SharedState) {

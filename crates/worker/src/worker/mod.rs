@@ -7,9 +7,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use surgepage_config::ClusterConfig;
 use surgepage_controller::replay::PolicyError;
 use surgepage_format::{PageId, Position, RecordFormat};
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::ControlCall;
 use surgepage_protocol::control::page_server::PageList;
 use surgepage_protocol::frame::Frame;

@@ -4,9 +4,9 @@ use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use surgepage_archive::Archive;
 use surgepage_client::{Client, ClusterStatus, NodeStatus};
+use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_log::has_quorum;
-use surgepage_protocol::config::ClusterConfig;
 use surgepage_protocol::control::log::{
     DiskTrust, ForceTrust, GetLineage, OfferShardMap, ReplicaStatus,
 };

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
-use surgepage_postgres_compute::local::{LocalDatabase, NodeProcess};
+use surgepage_local_postgres::{LocalDatabase, NodeProcess};
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
 use crate::arguments::OutputArguments;

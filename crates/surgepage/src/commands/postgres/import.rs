@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use serde_json::json;
+use surgepage_config::ClusterConfig;
 use surgepage_postgres::Lsn;
 use surgepage_postgres_compute::Backup;
-use surgepage_protocol::config::ClusterConfig;
 
 use crate::arguments::OutputArguments;
 use crate::transfer::{prepare_local_cluster, update_config_file};

@@ -144,7 +144,7 @@ async fn outage_costs_log_space_and_then_pushback() {
             replica
                 .pushback
                 .as_ref()
-                .is_some_and(|pushback| pushback.get_resource() == Resource::LogSpace)
+                .is_some_and(|pushback| pushback.resource == Resource::LogSpace)
         })
         .await;
         let replica = &list_replicas(&client).await[0];

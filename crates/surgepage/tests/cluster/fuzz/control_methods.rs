@@ -6,7 +6,7 @@ use fastrand::Rng;
 use serde_json::{Value, json};
 use surgepage_client::PageId;
 use surgepage_local_cluster::ClusterLayout;
-use surgepage_protocol::access::{Role, list_methods};
+use surgepage_protocol::control::role::{Role, list_methods};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::shard::ShardMap;
 use tokio::time::{sleep, timeout};

@@ -131,7 +131,7 @@ async fn full_disk_pushes_back_until_two_copies_allow_trimming() {
     let free_space = async {
         let leader = wait_until("the log's disk limits writers", async || {
             let leader = cluster.client.get_cluster_status().await.find_leader()?.clone();
-            (leader.pushback.as_ref()?.get_resource() == Resource::LogSpace).then_some(leader)
+            (leader.pushback.as_ref()?.resource == Resource::LogSpace).then_some(leader)
         })
         .await;
         cluster.report_checkpoint(1, leader.saved).await;

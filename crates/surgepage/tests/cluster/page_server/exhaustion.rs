@@ -120,7 +120,7 @@ impl Scenario {
             self.append_batch(batch).await;
             let pushback = self.client.call_leader(&GetReplicaStatus {}).await.unwrap().pushback;
             let result = self.client.renew_lease(lease, Position(0), LONG_HISTORY).await;
-            let is_throttled = pushback.is_some_and(|status| status.get_resource() == resource);
+            let is_throttled = pushback.is_some_and(|status| status.resource == resource);
             assert!(!(is_throttled && result.is_ok()), "the lease has caused pushback");
             result.err()
         })

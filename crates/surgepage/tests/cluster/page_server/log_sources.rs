@@ -96,7 +96,7 @@ async fn last_copy_on_a_slow_link_keeps_its_source_and_limits_writers() {
     };
     let limit = wait_until("receive lag limits writers", async || {
         let pushback = client.get_cluster_status().await.find_leader()?.pushback.clone();
-        pushback.filter(|pushback| pushback.get_resource() == Resource::ReceiveLag)?.worker
+        pushback.filter(|pushback| pushback.resource == Resource::ReceiveLag)?.worker
     });
     tokio::select! {
         () = append_batches => {}

@@ -12,8 +12,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres::Lsn;
-use surgepage_postgres_compute::local::NodeProcess;
 
 use crate::harness::{TestDatabase, wait_until};
 

@@ -5,7 +5,7 @@ use std::{fs, thread};
 
 use anyhow::Result;
 use surgepage_local_cluster::LocalCluster;
-use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::run_command;
 
 use super::{list_objects, promote_node, publish_snapshot};

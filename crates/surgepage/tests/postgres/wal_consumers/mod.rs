@@ -10,10 +10,10 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use nix::sys::signal::Signal;
-use surgepage_postgres_compute::local::NodeProcess;
+use surgepage_config::ClusterConfig;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_compute::request_promotion;
 use surgepage_postgres_process::{Installation, TemporaryServer};
-use surgepage_protocol::config::ClusterConfig;
 
 use crate::harness::TestDatabase;
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use surgepage_protocol::config::{ClusterConfig, PageServerConfig};
+use surgepage_config::{ClusterConfig, PageServerConfig};
+use surgepage_placement::{PlannerInput, choose_shard_count, plan_next_map};
 use surgepage_protocol::control::archive::ChangeServers;
-use surgepage_protocol::placement::{PlannerInput, choose_shard_count, plan_next_map};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ServerId, WorkerId};
 
@@ -21,7 +21,10 @@ fn build_server(id: u32, worker_count: u16, zone_count: u32) -> PageServerConfig
 fn build_map(worker_counts: &[u16], zone_count: u32) -> ShardMap {
     let page_servers =
         (0..).zip(worker_counts).map(|(id, &count)| build_server(id, count, zone_count)).collect();
-    ShardMap::build_initial(&ClusterConfig { page_servers, ..ClusterConfig::default() })
+    surgepage_placement::build_initial_map(&ClusterConfig {
+        page_servers,
+        ..ClusterConfig::default()
+    })
 }
 
 /// Returns the largest minus the smallest number of occurrences of a worker.
@@ -218,7 +221,10 @@ fn assert_within_ten_percent(map: &ShardMap, worker_count: usize) {
 fn build_map_with_chosen_shard_count(server_count: u32) -> ShardMap {
     let page_servers = (0..server_count).map(|id| build_server(id, 4, 3)).collect();
     let config = ClusterConfig { page_servers, ..ClusterConfig::default() };
-    ShardMap::build_initial(&ClusterConfig { shard_count: choose_shard_count(&config), ..config })
+    surgepage_placement::build_initial_map(&ClusterConfig {
+        shard_count: choose_shard_count(&config),
+        ..config
+    })
 }
 
 #[test]

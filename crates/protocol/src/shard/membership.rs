@@ -1,7 +1,7 @@
 //! An operator's changes to the set of page servers.
 
 use crate::control::archive::ChangeServers;
-use crate::shard::{ServerEntry, ShardMap};
+use crate::shard::{ServerEntry, ShardCopies, ShardMap};
 use crate::{ServerId, ServiceError};
 
 impl ShardMap {
@@ -72,5 +72,12 @@ impl ShardMap {
         }
         self.servers.retain(|server| server.id != id);
         Ok(())
+    }
+}
+
+impl ShardCopies {
+    /// Returns whether a copy is being built or dropped.
+    pub fn is_moving(&self) -> bool {
+        !self.loading.is_empty() || !self.leaving.is_empty()
     }
 }

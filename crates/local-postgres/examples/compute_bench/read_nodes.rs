@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use nix::sys::signal::Signal;
-use surgepage_postgres_compute::local::{LocalDatabase, NodeProcess};
+use surgepage_local_postgres::{LocalDatabase, NodeProcess};
 use surgepage_postgres_process::Endpoint;
 use tokio::sync::mpsc;
 use tokio_postgres::types::PgLsn;

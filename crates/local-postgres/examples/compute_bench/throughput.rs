@@ -1,7 +1,7 @@
 //! pgbench on a compute node and on stock PostgreSQL with a synchronous standby.
 
 use anyhow::{Result, ensure};
-use surgepage_postgres_compute::local::LocalDatabase;
+use surgepage_local_postgres::LocalDatabase;
 use surgepage_postgres_process::TemporaryServer;
 
 /// Alternate read-write pgbench runs with stock PostgreSQL and its synchronous standby

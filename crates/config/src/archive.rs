@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-use crate::config::serialize_exact_size;
+use crate::size::serialize_exact_size;
 
 /// The `[archive]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,10 +22,10 @@ pub struct ArchiveConfig {
     /// path starts at the configuration file's directory.
     pub credentials_file: Option<PathBuf>,
     /// How long a position stays restorable.
-    #[serde(with = "crate::duration")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub retention: Duration,
     /// The longest that saved log waits for its segment to fill before it is uploaded.
-    #[serde(with = "crate::duration")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub upload_interval: Duration,
     /// The least log between two snapshots of a shard. A larger database waits for its own size.
     #[serde(serialize_with = "serialize_exact_size")]

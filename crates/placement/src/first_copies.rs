@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::WorkerId;
-use crate::shard::ShardCopies;
+use surgepage_protocol::WorkerId;
+use surgepage_protocol::shard::ShardCopies;
 
 /// A worker may differ from its fair share by this part of it. Reordering cools caches.
 const TOLERANCE_DIVISOR: i64 = 20;

@@ -8,17 +8,18 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use humantime_serde::re::humantime::format_duration;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+use surgepage_protocol::duration::MAX_DURATION;
+use surgepage_protocol::shard::ServerEntry;
+use surgepage_protocol::{ReplicaId, ServerId};
 use uuid::Uuid;
 
-pub use crate::archive_config::ArchiveConfig;
-use crate::duration::MAX_DURATION;
-use crate::node_config::validate_addresses;
-pub use crate::node_config::{NodeConfig, is_loopback_host, parse_host};
-pub use crate::text_file::{PUBLIC_MODE, read_text, write_text};
-pub use crate::tls_config::{TlsConfig, format_certificate_name};
-use crate::{ReplicaId, ServerId};
+use crate::archive::ArchiveConfig;
+use crate::node::validate_addresses;
+use crate::size::serialize_exact_size;
+use crate::text_file::{PUBLIC_MODE, read_text, write_text};
+use crate::tls::TlsConfig;
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
@@ -58,13 +59,13 @@ pub struct ClusterConfig {
     #[serde(serialize_with = "serialize_exact_size")]
     pub max_apply_lag: ByteSize,
     /// How long a record may stay pending when there is capacity to apply it.
-    #[serde(with = "crate::duration")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub max_record_age: Duration,
     /// How long a position stays readable without a lease.
-    #[serde(with = "crate::duration")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub history: Duration,
     /// The longest that a lease lasts without a renewal.
-    #[serde(with = "crate::duration")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub max_lease_duration: Duration,
     /// A lease ends when its position is this many log bytes behind the end of the log.
     #[serde(serialize_with = "serialize_exact_size")]
@@ -73,10 +74,10 @@ pub struct ClusterConfig {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_log_size: Option<ByteSize>,
     /// The longest that a read waits for its position.
-    #[serde(with = "crate::duration")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub position_wait_timeout: Duration,
     /// How long a page server may be silent before its shards are copied to other servers.
-    #[serde(with = "crate::duration")]
+    #[serde(with = "surgepage_protocol::duration")]
     pub rereplication_timeout: Duration,
     /// The name of the replay policy.
     pub policy: String,
@@ -176,18 +177,6 @@ pub struct PageServerConfig {
     /// Without `cpus`, pins each worker to a CPU of its own if the host has enough for its nodes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub pin_workers: bool,
-}
-
-/// Writes the text form of `size`, or a byte count if that form is rounded.
-pub(crate) fn serialize_exact_size<S: Serializer>(
-    size: &ByteSize,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    let texts = [size.display().si().to_string(), size.display().iec().to_string()];
-    match texts.iter().find(|text| text.parse() == Ok(*size)) {
-        Some(text) => serializer.serialize_str(&text.replace(".0 ", " ")),
-        None => serializer.serialize_u64(size.as_u64()),
-    }
 }
 
 impl ClusterConfig {
@@ -346,4 +335,16 @@ fn check_unique<T: Ord + std::fmt::Display>(
         }
     }
     Ok(())
+}
+
+impl From<&PageServerConfig> for ServerEntry {
+    fn from(server: &PageServerConfig) -> Self {
+        Self {
+            id: server.id,
+            address: server.address.clone(),
+            zone: server.zone.clone(),
+            worker_count: server.worker_count,
+            is_draining: false,
+        }
+    }
 }

@@ -10,7 +10,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Parser;
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
-use surgepage_postgres_compute::local::LocalDatabase;
+use surgepage_local_postgres::LocalDatabase;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
 #[derive(Parser)]

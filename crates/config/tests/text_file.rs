@@ -4,7 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{PermissionsExt, symlink};
 
-use surgepage_protocol::config::{PUBLIC_MODE, write_text};
+use surgepage_config::{PUBLIC_MODE, write_text};
 
 #[test]
 fn replacement_is_atomic_and_keeps_the_link_and_the_mode() -> io::Result<()> {

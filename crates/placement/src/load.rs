@@ -6,9 +6,8 @@
 use std::collections::BTreeSet;
 
 use surgepage_format::mix_bits;
-
-use crate::shard::{ServerEntry, ShardMap};
-use crate::{ServerId, WorkerId};
+use surgepage_protocol::shard::{ServerEntry, ShardMap};
+use surgepage_protocol::{ServerId, WorkerId};
 
 /// Copies per worker in 32.32 fixed point, then a tie-breaking hash, then the server's index.
 type Rank = (u64, u64, usize);

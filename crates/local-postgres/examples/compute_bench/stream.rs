@@ -4,7 +4,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use surgepage_postgres_compute::local::LocalDatabase;
+use surgepage_local_postgres::LocalDatabase;
 use surgepage_postgres_process::{Endpoint, TemporaryServer};
 use surgepage_protocol::NodeId;
 

@@ -9,11 +9,11 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use surgepage_local_cluster::{LocalCluster, spawn_process};
+use surgepage_postgres_compute::{Backup, ComputeError};
 use surgepage_postgres_process::{BIN_DIRECTORY_VARIABLE, Endpoint, Installation, TemporaryServer};
 use tempfile::TempDir;
 
-use crate::Backup;
-use crate::error::{Result, refuse};
+type Result<T> = std::result::Result<T, ComputeError>;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -93,7 +93,8 @@ impl NodeProcess {
     fn wait_until_ready(&mut self) -> Result<()> {
         let output = self.agent.stdout.as_mut().expect("standard output is piped");
         if BufReader::new(output).read_line(&mut String::new())? == 0 {
-            refuse!("the compute node did not start:\n{}", self.read_log());
+            let reason = format!("the compute node did not start:\n{}", self.read_log());
+            return Err(ComputeError::Refused(reason));
         }
         Ok(())
     }

@@ -8,10 +8,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::first_copies::balance_first_copies;
-use super::load::LoadTable;
-use crate::shard::{ShardCopies, ShardMap};
-use crate::{ServerId, WorkerId};
+use surgepage_protocol::shard::{ShardCopies, ShardMap};
+use surgepage_protocol::{ServerId, WorkerId};
+
+use crate::first_copies::balance_first_copies;
+use crate::load::LoadTable;
 
 /// What the log leader knows about the page servers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,13 +73,6 @@ pub fn plan_next_map(current: &ShardMap, input: &PlannerInput) -> Option<ShardMa
         servers: current.servers.clone(),
         shards,
     })
-}
-
-impl ShardCopies {
-    /// Returns whether a copy is being built or dropped.
-    pub fn is_moving(&self) -> bool {
-        !self.loading.is_empty() || !self.leaving.is_empty()
-    }
 }
 
 struct Planner<'a> {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use surgepage_postgres_compute::local::LocalDatabase;
+use surgepage_local_postgres::LocalDatabase;
 
 /// Time new nodes after a checkpoint, at several database sizes
 #[derive(clap::Args)]

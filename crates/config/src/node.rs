@@ -5,8 +5,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::Path;
 
-use crate::NodeId;
-use crate::config::ClusterConfig;
+use surgepage_protocol::NodeId;
+
+use crate::cluster::ClusterConfig;
 
 /// A view of one `[[log_replica]]` or `[[page_server]]` table.
 #[derive(Clone, Copy, Debug)]

@@ -1,0 +1,14 @@
+//! The `cluster.toml` file that every node and client reads.
+
+mod archive;
+mod cluster;
+mod node;
+mod size;
+mod text_file;
+mod tls;
+
+pub use archive::ArchiveConfig;
+pub use cluster::{ClusterConfig, ConfigError, LogReplicaConfig, MAX_LOG_END, PageServerConfig};
+pub use node::{NodeConfig, is_loopback_host, parse_host};
+pub use text_file::{PUBLIC_MODE, read_text, write_text};
+pub use tls::{TlsConfig, format_certificate_name};
