@@ -11,6 +11,7 @@ mod backend;
 mod descriptors;
 mod directory;
 mod file;
+mod job;
 mod queue;
 mod removal;
 mod request;

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 
 use tokio::time::Sleep;
 
-use crate::backend::{Backend, FinishedPart, Job};
+use crate::backend::Backend;
 use crate::file::count_finished_bytes;
+use crate::job::{FinishedPart, Job};
 use crate::ring::MAX_IN_FLIGHT;
 use crate::window::{BackgroundWindow, FOREGROUND_PER_BACKGROUND};
 use crate::{Completion, Engine, Operation, Priority, Request};

@@ -13,7 +13,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use crate::Operation;
-use crate::backend::{FinishedPart, Job};
+use crate::job::{FinishedPart, Job};
 
 /// The limit on operations in flight.
 pub(crate) const MAX_IN_FLIGHT: usize = 512;

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use surgepage_protocol::control::progress::{Resource, ResourceLimit};
 
+use super::WorkerSample;
 use super::sample::SampleDelta;
-use super::{ReplaySettings, WorkerSample};
+use super::settings::ReplaySettings;
 use crate::filter::SmoothedRatio;
 use crate::usage_limit::{WINDOW_SECONDS, compute_usage_limit, convert_delay_to_usage};
 

@@ -8,6 +8,7 @@
 mod limits;
 mod policy;
 mod sample;
+mod settings;
 mod spare_slots;
 
 use std::ops::Range;
@@ -19,11 +20,13 @@ use surgepage_protocol::control::page_server::WorkerLoad;
 use surgepage_protocol::control::progress::ResourceLimit;
 
 use self::limits::LimitEstimator;
-pub use self::policy::{CHAIN_LIMIT, PolicyError, ReplayPolicy, parse_policy};
+pub use self::policy::interface::{CHAIN_LIMIT, ReplayPolicy};
+pub use self::policy::{PolicyError, parse_policy};
 use self::sample::SampleHistory;
 pub use self::sample::{
     BACKLOG_POINT_COUNT, BacklogPoint, ReadWaitCounts, SLOW_READ_THRESHOLD, WorkerSample,
 };
+pub use self::settings::ReplaySettings;
 use self::spare_slots::SpareSlotEstimator;
 use crate::token_bucket::TokenBucket;
 
@@ -50,15 +53,6 @@ pub const COMMITS_PER_LAG_BOUND: u64 = 64;
 
 /// How much unused budget accumulates. It covers the grain of the worker's timer.
 const BURST_DURATION: Duration = Duration::from_millis(4);
-
-/// The bounds that a policy must keep.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct ReplaySettings {
-    /// The bound on saved - applied.
-    pub max_apply_lag_bytes: u64,
-    /// How long a record may stay pending when there is capacity to apply it.
-    pub max_record_age: Duration,
-}
 
 /// What a worker does until the next update.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 
-use super::{CHAIN_LIMIT, ReplayPolicy};
+use super::interface::{CHAIN_LIMIT, ReplayPolicy};
 use crate::replay::sample::SampleHistory;
-use crate::replay::{BacklogPoint, ReadWaitCounts, ReplayPlan, ReplaySettings, WorkerSample};
+use crate::replay::settings::ReplaySettings;
+use crate::replay::{BacklogPoint, ReadWaitCounts, ReplayPlan, WorkerSample};
 
 /// `idle`, `eager` and `fixed:SHARE`: a plan that ignores every measurement.
 pub(super) struct ConstantPolicy(pub ReplayPlan);

@@ -2,32 +2,15 @@
 
 mod baseline;
 mod feedback;
-
-use std::time::Duration;
+pub(super) mod interface;
 
 use surgepage_format::Position;
 
 use self::baseline::{AgePolicy, ConstantPolicy, WeightedPolicy};
 use self::feedback::FeedbackPolicy;
-use super::{BacklogPoint, ReplayPlan, ReplaySettings, WorkerSample};
-
-/// The replay time that a chain may cost a reader.
-pub const CHAIN_LIMIT: Duration = Duration::from_micros(250);
-
-/// The queueing that background requests add at the device, unless a policy changes it.
-const DISK_QUEUE_DELAY: Duration = Duration::from_micros(500);
-
-/// A deterministic function from a worker's measurements to its replay plan.
-pub trait ReplayPolicy: Send {
-    /// Takes the next sample. `now` never decreases, and may advance by any amount.
-    fn compute_plan(
-        &mut self,
-        now: Duration,
-        sample: &WorkerSample,
-        backlog: &[BacklogPoint],
-        settings: &ReplaySettings,
-    ) -> ReplayPlan;
-}
+pub use self::interface::ReplayPolicy;
+use self::interface::{CHAIN_LIMIT, DISK_QUEUE_DELAY};
+use super::ReplayPlan;
 
 /// A `policy` value that names no policy.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::filter::normalize_to_range;
-use crate::replay::policy::DISK_QUEUE_DELAY;
+use crate::replay::policy::interface::DISK_QUEUE_DELAY;
 
 /// With this delay, a read that needs one disk read still takes under 4 ms.
 const MAX_DELAY: Duration = Duration::from_micros(1500);

@@ -1,8 +1,9 @@
 //! Estimates of the writers' load.
 
 use crate::filter::SmoothedRatio;
+use crate::replay::WorkerSample;
 use crate::replay::sample::SampleDelta;
-use crate::replay::{ReplaySettings, WorkerSample};
+use crate::replay::settings::ReplaySettings;
 
 /// The filters' time constant, as a fraction of the bound or of the maximum record age.
 const FILTER_FRACTION: f64 = 1.0 / 12.0;

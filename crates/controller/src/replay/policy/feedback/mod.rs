@@ -21,10 +21,11 @@ use self::load::WriteLoad;
 use self::read_guard::ReadGuard;
 use self::spill_guard::SpillGuard;
 use self::write_limit::WriteRateLimiter;
-use super::ReplayPolicy;
+use super::interface::ReplayPolicy;
 use crate::filter::{SmoothedRatio, normalize_to_range};
 use crate::replay::sample::{SampleDelta, SampleHistory};
-use crate::replay::{BacklogPoint, ReplayPlan, ReplaySettings, STEADY_LAG_FRACTION, WorkerSample};
+use crate::replay::settings::ReplaySettings;
+use crate::replay::{BacklogPoint, ReplayPlan, STEADY_LAG_FRACTION, WorkerSample};
 
 /// The lag, as a fraction of the bound, at which a page is due. A due page needs no budget.
 const DUE_LAG_FRACTION: f64 = 0.9;
