@@ -62,6 +62,14 @@ fn list_node_cpus(node: NodeId) -> Vec<usize> {
     }
 }
 
+/// Returns the CPU time that the host has withheld from this machine, and all its CPU time.
+fn read_cpu_ticks() -> Result<(f64, f64)> {
+    let text = std::fs::read_to_string("/proc/stat")?;
+    let fields = text.split_whitespace().skip(1).take(8);
+    let ticks = fields.map(str::parse).collect::<Result<Vec<f64>, _>>()?;
+    Ok((ticks[7], ticks.iter().sum()))
+}
+
 /// Prints the row of `disturbance`. Returns whether it met every limit.
 async fn measure_disturbance(disturbance: Disturbance, arguments: &Arguments) -> Result<bool> {
     let directory = tempfile::tempdir()?;
@@ -84,10 +92,12 @@ async fn measure_disturbance(disturbance: Disturbance, arguments: &Arguments) ->
     timeout(TIMEOUT, disturbance.prepare(&neighbour)).await.context("preparation timed out")??;
 
     let reader = Reader::start(cluster.get_config().clone(), arguments.read_rate).await?;
-    let start_time = Instant::now();
+    let (start_time, start_ticks) = (Instant::now(), read_cpu_ticks()?);
     let (result, ()) =
         tokio::join!(timeout(TIMEOUT, disturbance.run(&neighbour)), sleep(MIN_DURATION));
     let (mut reads, seconds) = (reader.finish()?, start_time.elapsed().as_secs());
+    let end_ticks = read_cpu_ticks()?;
+    let steal_percent = 100.0 * (end_ticks.0 - start_ticks.0) / (end_ticks.1 - start_ticks.1);
     cluster.check_processes()?;
 
     let status = neighbour.get_server_status().await?;
@@ -97,7 +107,8 @@ async fn measure_disturbance(disturbance: Disturbance, arguments: &Arguments) ->
     let worst_second = reads.latencies_by_second.iter_mut().map(|second| find_p99(second)).max();
     let holds = p99 < MAX_P99 && reads.failure_count == 0 && peak_bytes <= layout.memory_limit.0;
     println!(
-        "| {disturbance:?} | {seconds} | {} | {p99:.1?} | {:.1?} | {:.1?} | {} | {} of {} | {} |",
+        "| {disturbance:?} | {seconds} | {} | {p99:.1?} | {:.1?} | {:.1?} | {} | {} of {} \
+         | {steal_percent:.1}% | {} |",
         latencies.len(),
         worst_second.unwrap_or_default(),
         latencies.iter().max().copied().unwrap_or_default(),
@@ -126,7 +137,7 @@ async fn main() -> Result<ExitCode> {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     println!(
         "| Disturbance | Seconds | Reads | p99 | Worst second's p99 | Worst read | Failed reads \
-         | Peak memory, MiB | Holds |\n|---|--:|--:|--:|--:|--:|--:|--:|---|"
+         | Peak memory, MiB | Steal | Holds |\n|---|--:|--:|--:|--:|--:|--:|--:|--:|---|"
     );
     let mut holds = true;
     for &disturbance in &arguments.disturbances {
