@@ -204,7 +204,7 @@ impl LeaderService {
                 return Some(Ok(Response::Leases(leases)));
             }
             Request::AcquireLease(request) => (self.lease_deadlines)
-                .acquire_lease(request, &self.config, &mut self.proposer)
+                .acquire_lease(request, &self.reports, &self.config, &mut self.proposer)
                 .map(Response::Lease),
             Request::ReleaseLease(request) => {
                 self.propose_command(ControlCommand::ReleaseLease(request.lease))

@@ -72,6 +72,12 @@ impl WorkerReports {
         self.topology.get_workers().len()
     }
 
+    /// Returns a position before which no worker can answer.
+    pub fn find_oldest_readable(&self) -> Position {
+        let get_position = |worker| Some(self.latest.get(worker)?.1.oldest_readable);
+        self.topology.get_workers().iter().map(get_position).min().flatten().unwrap_or_default()
+    }
+
     /// Returns a worker that is about to throttle writers for a resource that history occupies.
     pub fn find_shortage(&self, now: Duration) -> Option<(WorkerId, Resource)> {
         let mut reports = self

@@ -63,6 +63,7 @@ impl LeaseDeadlines {
     pub fn acquire_lease(
         &mut self,
         WithHolder { request, holder }: WithHolder<AcquireLease>,
+        reports: &WorkerReports,
         config: &ClusterConfig,
         proposer: &mut Proposer,
     ) -> Result<LeaseId, ServiceError> {
@@ -88,11 +89,13 @@ impl LeaseDeadlines {
             let reason = entry.map_or(UNKNOWN_END_REASON, |(_, reason)| reason).to_owned();
             return Err(ServiceError::LeaseEnded { lease, reason });
         }
-        if position < state.horizon {
-            return Err(ServiceError::TooOld {
-                requested: position,
-                oldest_readable: state.horizon,
-            });
+        // A forced recovery can move the horizon back, behind what workers have reclaimed.
+        let oldest_readable = match lease {
+            Some(_) => state.horizon,
+            None => state.horizon.max(reports.find_oldest_readable()),
+        };
+        if position < oldest_readable {
+            return Err(ServiceError::TooOld { requested: position, oldest_readable });
         }
         let lease = lease.unwrap_or(term_first_id.max(LeaseId(state.last_lease.0 + 1)));
         if state.leases.len() >= MAX_LEASES && !state.leases.contains_key(&lease) {

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_format::native::{NativeFormat, Operation, encode_record};
 use surgepage_format::{PageId, Position};
+use surgepage_protocol::control::holders::WithHolder;
+use surgepage_protocol::control::log::AcquireLease;
 use surgepage_protocol::message::{Append, MAX_BATCH_BYTES};
 use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
 
@@ -141,4 +143,25 @@ fn checkpoint_in_a_lost_log_is_not_counted() {
         send_request(&mut replica, Request::ReportProgress(report)).unwrap();
         assert_eq!(replica.list_reports().unwrap()[0].1.checkpointed, expected);
     }
+}
+
+#[test]
+fn lease_is_refused_at_a_position_that_every_worker_has_reclaimed() {
+    let (mut replica, append) = start_leader();
+    send_request(&mut replica, Request::Append(append)).unwrap();
+    let end = replica.get_log().get_end().position;
+    let report = ReportProgress { received: end, oldest_readable: end, ..Default::default() };
+    send_request(&mut replica, Request::ReportProgress(report)).unwrap();
+    run_timers(&mut replica, Duration::ZERO..TICK_INTERVAL);
+    let [old_reply, new_reply] = [Position(0), end].map(|position| {
+        let request =
+            AcquireLease { lease: None, position, duration: START_TIME, tag: Default::default() };
+        let request = WithHolder { request, holder: Default::default() };
+        send_request(&mut replica, Request::AcquireLease(request))
+    });
+    assert_eq!(
+        old_reply,
+        Err(ServiceError::TooOld { requested: Position(0), oldest_readable: end })
+    );
+    new_reply.unwrap();
 }
