@@ -34,6 +34,8 @@ async fn position_of_a_new_log_is_never_read_from_the_lost_one() {
         TestCluster::create(ClusterLayout::default(), |config| config.no_archive = true);
     let direct_config = cluster.get_config().clone();
     REPLICAS.into_iter().for_each(|node| cluster.start(node).unwrap());
+    // A first leader needs every replica, so all have read `cluster.toml` before it changes.
+    cluster.find_leader().await;
     let [writing_client, other_client, pinned_client] = [(); 3].map(|()| cluster.connect());
     let mut proxies = Vec::new();
     for node in REPLICAS {
