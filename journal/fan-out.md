@@ -45,3 +45,76 @@ wrong or lost. The emptied server was still loading at the read-back.
 50 processes on 12 cores, with 50 reads a second each, used 1.0 core without a log and 1.7-2.1 with one. The profile is
 flat: 28% of the workers' time is going to sleep and waking, 13% tokio, 15% `send` and `recv`, and 5% the store. So the
 cost is the wake-up itself, and the saturation above came from having only eight cores. Nothing was changed.
+
+## 1,000 servers of four workers
+
+With 4,000 subscribers, a commit reached them 119 ms after its acknowledgement at 350 MB/s, and 649 ms at 700 (p99).
+
+### Floor
+
+A commit p99 under 10 ms needs a commit about every 3 ms, and an entry is sealed at 1 MiB. A 130-byte record has 140
+bytes in a frame, and goes to two workers.
+
+| Node | Sends a second at 350 and 700 MB/s | Bytes at 350 MB/s |
+|---|---|---|
+| Follower, a connection for each worker | 740,000 and 1,330,000 | 350 MB/s in, 427 out |
+| Follower, a connection for each server | 185,000 and 333,000 | The same |
+| Leader | 740 and 1,330 entries | 350 MB/s in, 700 out |
+| Page server | Receives 370 and 667 | 0.85 MB/s |
+
+A loopback send costs 7 µs on an 8-core VM, since it includes the receiver's TCP input. Replication and one split take
+0.6 cores for each 350 MB/s. So a follower needs 5.8 and 10.5 cores with a connection for each worker, and 1.9 and 3.5
+with one for each server.
+
+### Choice
+
+- **Multiplexing**, rather than one subscription with the union of the shards. Each worker keeps its own position, shards,
+  lineage and hedges, the server does not split again, and a window for each subscription isolates a slow worker. It
+  costs three more 68-byte headers for each send.
+- **Partitions that each scan the log.** A scan costs about 10 ns a record, and no thread waits for another.
+- **Relays are not built.** On one machine they would add sends and a hop to the same cores. On a network they become
+  necessary when a follower's link cannot carry 1.2 times the log, which is less than the leader needs anyway.
+
+### Trials
+
+`log_throughput --seconds 4 --batch-records 224 --cores-per-replica 6 --subscribers 4000` on 32-core VMs, one run each
+unless there is a range. Cells have commit p99 and acknowledgement to subscriber p99, in ms.
+
+| Variant | 350 MB/s | 700 MB/s | 350 MB/s, a follower killed |
+|---|---|---|---|
+| Multiplexing, 6 partitions, commits 3 ms apart | 8.7-75, 3.7-111 | 69-1,708, 28-983 | 8.3-10.3, 5.0-6.3 |
+| And a runtime for each core of the load; the leader replaces the follower | 8.3-8.5, 3.1-3.5 | 47-48, 12-13 | 8.8, 3.6 |
+| That, with partitions at nice 10 | 9.1, 3.1 | 36, 9.4 | 7.9, 3.9 |
+| And 2 MiB entries | 10.3, 3.3 | 52, 10 | |
+| And 2 network threads instead of 6 | 9.1, 2.6 | 17, 5.0 | 8.5, 3.6 |
+| 5 partitions, 2 network threads | 7.0, 3.9 | 11, 4.4 | |
+| Staged routing, 2 network threads (the host was contended) | 9.4, 2.3 | 634, 19 | |
+| That, with 5 pinned partitions | 7.3, 2.9 | 40, 14 | |
+| That, with 6 pinned partitions at nice 10 | 7.2, 2.0 | 107, 7.2 | |
+
+Fewer network threads save the leader a quarter of its CPU, and were kept. Pinning, nice and a yield after every 16
+sends gave no resolved gain in 17 smaller runs either, and two of the six pinned ones changed their leader. They were dropped.
+
+With 6 partitions, each sends to only 2 of the load's 12 threads, and with 5 to all of them. That is probably why 5 used
+0.7 cores more: on loopback the sender pays for the receiver's wake-up. The load also runs a server's four subscribers on
+one thread, so it omits the wake-up from a real server's `log-receiver` thread to its workers.
+
+### The cost of validation and archive checksums
+
+At 350 MB/s, the leader's batch validation cost about 0.02 cores, and the archive's checksums 0.02 on each replica. The
+checksums are unchanged: they could be derived from the entries' own only if segments ended at entries. Both were won
+back elsewhere. In ns for each record, with the log in the CPU cache, best of eight runs:
+
+| Step | Before | After |
+|---|---|---|
+| Split and validate (3.3 without validation) | 6.7 | 4.3 |
+| Route to 8 of 16 workers | 20.9 | 14.8 |
+| Route to 333 of 4,000 workers | 11.4 | 9.9 |
+
+Hashing in a separate pass gave 15.3 and 10.9. Building the entry header in registers made no visible difference.
+
+### The hedge budget
+
+A hard limit would spend the budget on the many 1 ms waits and leave none for a stall. So the delay grows from 1 to 64 ms
+over the second half of the budget. In simulated time, a permanent overload is hedged for 19-22% of the time. The effect on a
+real network was not measured.
