@@ -18,6 +18,7 @@ mod log_service;
 #[doc(hidden)]
 pub mod machines;
 mod multiplexer;
+mod partition_report;
 mod read;
 mod retry_budget;
 mod routing;

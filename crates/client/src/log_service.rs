@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::ClientError;
 use crate::channel::{Channel, Target};
 use crate::discovery::LogKnowledge;
+use crate::partition_report::{Caller, PartitionDetector};
 
 /// How long a replica may be silent before the others are asked whether one of them leads.
 pub(crate) const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,6 +32,7 @@ pub(crate) struct LogService {
     pub knowledge: Arc<LogKnowledge>,
     /// Asks for an early poll of the replicas' addresses.
     pub call_failed: Notify,
+    partition_detector: PartitionDetector,
 }
 
 impl LogService {
@@ -46,8 +48,10 @@ impl LogService {
                 address: knowledge.addresses.watch_address(replica.id)?,
             }))
         });
+        let replicas = Vec::from_iter(replicas);
         Self {
-            replicas: replicas.collect(),
+            partition_detector: PartitionDetector::new(replicas.clone()),
+            replicas,
             leader_index: AtomicUsize::new(0),
             knowledge,
             call_failed: Notify::new(),
@@ -70,7 +74,12 @@ impl LogService {
 
     /// Chooses the next presumed leader after the replica at `failed_index` gave `error`, and
     /// waits until the next attempt is due.
-    pub async fn redirect_after_error(&self, failed_index: usize, error: &ClientError) {
+    pub async fn redirect_after_error(
+        &self,
+        failed_index: usize,
+        caller: Caller,
+        error: &ClientError,
+    ) {
         let hinted_index = match error {
             ClientError::Service(ServiceError::NotLeader { leader: Some(leader) }) => {
                 self.find_replica_index(Endpoint::LogReplica(*leader))
@@ -79,6 +88,7 @@ impl LogService {
         };
         if !matches!(error, ClientError::Service(_)) {
             self.call_failed.notify_one();
+            self.partition_detector.handle_connection_failure(failed_index, caller);
         }
         let next_index = hinted_index.unwrap_or((failed_index + 1) % self.replicas.len());
         // A concurrent call may have found the leader already.
@@ -88,7 +98,7 @@ impl LogService {
 
     /// Returns once a replica other than the one at `silent_index` reports that it leads. That is
     /// the only sign of a leader that is paused or cut off.
-    pub async fn wait_for_other_leader(&self, silent_index: usize) {
+    pub async fn wait_for_other_leader(&self, silent_index: usize, caller: Caller) {
         let watch_replica = async |index: usize| {
             if index == silent_index {
                 return std::future::pending().await;
@@ -102,7 +112,10 @@ impl LogService {
             }
         };
         let watchers = (0..self.replicas.len()).map(|index| Box::pin(watch_replica(index)));
-        futures_util::future::select_all(watchers).await;
+        tokio::select! {
+            _ = futures_util::future::select_all(watchers) => {}
+            _ = self.partition_detector.watch_leader(silent_index, caller) => {}
+        }
     }
 
     /// Sends `request` to the leader, and repeats it after each retryable error.
@@ -113,13 +126,14 @@ impl LogService {
     ) -> Result<Request::Response, ClientError> {
         let mut last_error = ClientError::Timeout { timeout: call_timeout };
         let mut refusing_indexes = BTreeSet::new();
+        let caller = Caller::from_method(Request::METHOD);
         let attempts = async {
             loop {
                 let index = self.get_leader_index();
                 let result = tokio::select! {
                     biased;
                     result = self.replicas[index].call(request) => result,
-                    () = self.wait_for_other_leader(index) => continue,
+                    () = self.wait_for_other_leader(index, caller) => continue,
                 };
                 match result {
                     Err(error) if error.is_retryable() => last_error = error,
@@ -133,7 +147,7 @@ impl LogService {
                     }
                     result => return result,
                 }
-                self.redirect_after_error(index, &last_error).await;
+                self.redirect_after_error(index, caller, &last_error).await;
             }
         };
         timeout(call_timeout, attempts).await.unwrap_or(Err(last_error))

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use surgepage_log::storage::ReadError;
-use surgepage_log::{Message, Replica, Request};
+use surgepage_log::{Message, PartitionReporter, Replica, Request};
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::holders::{
     CancelOpenWriter, ListLeases, ListWriters, RenewWriter, RevokeLease, RevokeWriter,
+};
+use surgepage_protocol::control::leader_health::{
+    GetLeaderHealth, ReportWorkerPartition, ReportWriterPartition,
 };
 use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetLineage, GetMinimumLeaseTag,
@@ -161,6 +164,10 @@ impl Session {
         call: &ControlCall,
     ) -> Result<(), ServiceError> {
         let handle = &self.subscriptions.handle;
+        let report_partition = |leader, reporter| {
+            handle.step_replica(|driver| driver.replica.handle_partition_report(leader, reporter));
+            Ok(())
+        };
         match call.method.as_str() {
             Subscribe::METHOD => {
                 handle.check_shard_count().await?;
@@ -198,6 +205,19 @@ impl Session {
             FetchEntry::METHOD => self.send_entry(request_id, call).await?,
             GetReplicaStatus::METHOD => {
                 self.answer_call(request_id, call, |GetReplicaStatus {}| Ok(handle.get_status()))
+            }
+            GetLeaderHealth::METHOD => self.answer_call(request_id, call, |GetLeaderHealth {}| {
+                Ok(handle.inspect_replica(Replica::assess_leader))
+            }),
+            ReportWriterPartition::METHOD => {
+                self.answer_call(request_id, call, |ReportWriterPartition { leader, client_id }| {
+                    report_partition(leader, PartitionReporter::Writer(client_id))
+                })
+            }
+            ReportWorkerPartition::METHOD => {
+                self.answer_call(request_id, call, |ReportWorkerPartition { leader }| {
+                    report_partition(leader, PartitionReporter::Worker)
+                })
             }
             ChangeServers::METHOD => {
                 placement::change_servers(handle, call.parse_params()?).await?;

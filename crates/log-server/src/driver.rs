@@ -169,7 +169,9 @@ pub(crate) async fn run_timers(handle: LogHandle) {
             let now = Instant::now();
             if now >= next_tick_time {
                 next_tick_time = now + TICK_INTERVAL;
-                driver.replica.handle_tick();
+                if let Some(cause) = driver.replica.handle_tick() {
+                    tracing::warn!(?cause, "handing over the leadership");
+                }
             }
             driver.timer_deadline = next_tick_time;
             driver.advance_timer_deadline();

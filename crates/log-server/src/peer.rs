@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::MutexGuard;
 use std::time::Duration;
 
+use surgepage_log::HEALTH_PROBE_INTERVAL;
+use surgepage_protocol::control::leader_health::GetLeaderHealth;
 use surgepage_protocol::control::log::{GetReplicaStatus, SetReplicaAddress};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
@@ -104,9 +106,17 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
     handle.lock_unreachable_nodes().remove(&NodeId::LogReplica(peer));
     let mut checked_rejection_time = None;
     loop {
-        // Nothing arrives between probes, so this read ends only if the peer closes.
-        if let Ok(result) = timeout(PROBE_INTERVAL, connection.reader.read_frame()).await {
-            result?;
+        let start_time = Instant::now();
+        while start_time.elapsed() < PROBE_INTERVAL {
+            // Nothing arrives between probes, so this read ends only if the peer closes.
+            if let Ok(result) = timeout(HEALTH_PROBE_INTERVAL, connection.reader.read_frame()).await
+            {
+                result?;
+            }
+            // A peer without an incarnation is of release 0.1.0, which lacks the method.
+            if incarnation.is_some() {
+                probe_health(handle, peer, &mut connection).await?;
+            }
         }
         probe_incarnation(&mut connection).await?;
         // A second process uses the peer's id. The address may be a name that has moved to it.
@@ -119,6 +129,21 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
             return Err(std::io::Error::other("the address now leads to another process").into());
         }
     }
+}
+
+/// A follower's probe and its reply use the connection that carries no entries, so they never queue
+/// behind the log.
+async fn probe_health(
+    handle: &LogHandle,
+    peer: ReplicaId,
+    connection: &mut Connection,
+) -> Result<(), TransportError> {
+    let start_time = Instant::now();
+    let probe = timeout(PROBE_TIMEOUT, connection.call(&GetLeaderHealth {}));
+    let health = probe.await.map_err(std::io::Error::from)??;
+    let round_trip = start_time.elapsed();
+    handle.step_replica(|driver| driver.replica.handle_probe_reply(peer, round_trip, health));
+    Ok(())
 }
 
 async fn probe_incarnation(connection: &mut Connection) -> Result<Option<u64>, TransportError> {

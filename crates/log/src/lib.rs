@@ -8,6 +8,7 @@ mod annotations;
 mod consensus;
 pub mod entry;
 pub mod fanout;
+mod handover;
 mod local_log;
 mod output;
 mod peer_processes;
@@ -22,6 +23,7 @@ mod tests;
 
 pub use consensus::quorum::has_quorum;
 pub use consensus::{EntryRead, Message};
+pub use handover::{HEALTH_PROBE_INTERVAL, HandoverCause, PartitionReporter};
 pub use local_log::LocalLog;
 pub use output::Output;
 pub use peer_processes::PeerProcesses;

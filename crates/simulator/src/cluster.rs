@@ -14,10 +14,11 @@ use crate::Summary;
 use crate::environment::Environment;
 use crate::faults::{FaultInjector, cancel_disk_errors, heal_faults};
 use crate::log::checker::LogChecker;
+use crate::log::health_probes::exchange_probes;
 use crate::log::lease_holder::LeaseHolder;
 use crate::log::repair::{check_stored_log, repair_damage, scrub_random_entries};
 use crate::log::replica::ReplicaMachine;
-use crate::log::writer::SimulatedWriter;
+use crate::log::writer::{SimulatedWriter, WRITER_COUNT};
 use crate::operator::forced_recovery::ForcedRecovery;
 use crate::operator::placement::propose_next_map;
 use crate::page_server::faults::{DataRisk, Fault};
@@ -32,8 +33,6 @@ const FAULT_PHASE_DURATION: Duration = Duration::from_secs(12);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 
 const CONDITION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
-
-const WRITER_COUNT: usize = 3;
 
 pub struct Cluster {
     world: World,
@@ -61,6 +60,7 @@ impl Cluster {
         let (replica_count, server_count) =
             (world.config.log_replicas.len(), world.config.page_servers.len());
         world.schedule_within(0..500_000, Event::Fault);
+        world.schedule_event(Duration::ZERO, Event::HealthProbes);
         world.schedule_event(Duration::ZERO, Event::Tick(Address::Operator));
         let servers: Vec<_> =
             (0..server_count).map(|index| ServerMachine::new(index, &mut world)).collect();
@@ -232,6 +232,7 @@ impl Cluster {
             Event::Reply(Address::LeaseHolder, token, reply) => {
                 self.lease_holder.handle_reply(token, reply, world)
             }
+            Event::HealthProbes => exchange_probes(replicas, world),
             Event::Fault if world.now < self.fault_phase_end => self.inject_faults(),
             Event::Reply(..) | Event::Fault => {}
         }

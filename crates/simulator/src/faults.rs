@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::log::disk::Files;
 use crate::log::replica::ReplicaMachine;
+use crate::log::writer::WRITER_COUNT;
 use crate::world::{Address, World};
 
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +21,9 @@ enum Fault {
     FullDisk,
     Partition,
     OneWayPartition,
+    WriterPartition,
+    PageServerPartition,
+    SlowLink,
     Heal,
     Wipe,
     Rollback,
@@ -28,7 +32,7 @@ enum Fault {
 }
 
 /// Each fault with its counter's name and its weight.
-const FAULTS: [(Fault, &str, usize); 14] = [
+const FAULTS: [(Fault, &str, usize); 17] = [
     (Fault::Crash, "fault: crash", 4),
     (Fault::PowerLoss, "fault: power loss", 2),
     (Fault::ClusterPowerLoss, "fault: power loss of all replicas", 1),
@@ -38,6 +42,9 @@ const FAULTS: [(Fault, &str, usize); 14] = [
     (Fault::FullDisk, "fault: full disk", 2),
     (Fault::Partition, "fault: partition", 3),
     (Fault::OneWayPartition, "fault: one-way partition", 3),
+    (Fault::WriterPartition, "fault: partition from writers", 1),
+    (Fault::PageServerPartition, "fault: partition from page servers", 1),
+    (Fault::SlowLink, "fault: slow link", 1),
     (Fault::Heal, "heal", 8),
     (Fault::Wipe, "fault: wipe", 2),
     (Fault::Rollback, "fault: rollback", 4),
@@ -143,6 +150,17 @@ impl FaultInjector {
                 let receiver = Address::Replica(world.draw_replica());
                 world.network.blocked_links.insert((address, receiver));
             }
+            Fault::WriterPartition => {
+                world.partition_replica(index, (0..WRITER_COUNT).map(Address::Writer))
+            }
+            Fault::PageServerPartition => {
+                let servers = (0..world.config.page_servers.len()).map(Address::PageServer);
+                world.partition_replica(index, servers)
+            }
+            Fault::SlowLink => {
+                let delay = Duration::from_millis(world.random.u64(20..300));
+                world.network.link_delays.insert(address, delay);
+            }
             Fault::Heal => heal_faults(replicas, world),
             Fault::Wipe | Fault::Rollback | Fault::FileLoss => {
                 let backups: Vec<_> =
@@ -171,6 +189,7 @@ impl FaultInjector {
 /// Ends partitions, and makes disks fast and gives them room.
 pub fn heal_faults(replicas: &mut [ReplicaMachine], world: &mut World) {
     world.network.blocked_links.clear();
+    world.network.link_delays.clear();
     for machine in replicas {
         machine.max_write_micros = ReplicaMachine::NORMAL_WRITE_MICROS;
         machine.disk.lock_state().is_full = false;

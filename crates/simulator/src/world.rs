@@ -37,6 +37,7 @@ pub enum Event {
     /// The timer of a client, or data on one of its connections.
     Tick(Address),
     Reply(Address, RequestToken, Reply),
+    HealthProbes,
     Fault,
 }
 
@@ -63,6 +64,8 @@ pub struct Network {
     pub max_delay_micros: u64,
     /// The (sender, receiver) pairs whose packets are lost.
     pub blocked_links: BTreeSet<(Address, Address)>,
+    /// The added delay of every packet from a sender.
+    pub link_delays: BTreeMap<Address, Duration>,
     /// Whether page servers receive nothing of their subscriptions.
     pub are_log_streams_stalled: bool,
 }
@@ -205,7 +208,12 @@ impl World {
 
     /// Cuts the replica at `index` off from the others.
     pub fn isolate_replica(&mut self, index: usize) {
-        for other in (0..self.config.log_replicas.len()).map(Address::Replica) {
+        self.partition_replica(index, (0..self.config.log_replicas.len()).map(Address::Replica));
+    }
+
+    /// Cuts the replica at `index` off from `others`.
+    pub fn partition_replica(&mut self, index: usize, others: impl Iterator<Item = Address>) {
+        for other in others {
             let address = Address::Replica(index);
             self.network.blocked_links.extend([(address, other), (other, address)]);
         }
@@ -230,10 +238,14 @@ impl World {
             self.schedule_within(0..MAX_PACKET_DELAY_MICROS, event.clone());
         }
         let is_late = self.draw_bool(self.network.anomaly_probability);
-        self.schedule_within(
-            99..if is_late { MAX_PACKET_DELAY_MICROS } else { self.network.max_delay_micros },
-            event,
-        );
+        let max_micros =
+            if is_late { MAX_PACKET_DELAY_MICROS } else { self.network.max_delay_micros };
+        let delay = Duration::from_micros(self.random.u64(99..max_micros));
+        self.schedule_event(MAX_PACKET_DELAY.min(delay + self.get_link_delay(sender)), event);
+    }
+
+    pub fn get_link_delay(&self, sender: Address) -> Duration {
+        self.network.link_delays.get(&sender).copied().unwrap_or_default()
     }
 
     /// Sends `request` from the client `sender` to a replica.

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::SharedState;
 use crate::log_service::{LEADER_CHECK_INTERVAL, LogService};
 use crate::machines::{Outcome, OutcomeSink, Submission, Window};
+use crate::partition_report::Caller;
 use crate::{Client, ClientError};
 
 /// The other end of a [`PendingAppend`].
@@ -103,7 +104,7 @@ impl Session {
             self.window.handle_connection_loss();
             if let Err(error) = result {
                 tracing::debug!(writer = %self.writer, %error, "looking for the log leader");
-                log_service.redirect_after_error(leader_index, &error).await;
+                log_service.redirect_after_error(leader_index, Caller::Writer, &error).await;
             }
             // An idle writer reconnects only when it has a batch.
             while self.window.is_empty() {
@@ -123,7 +124,7 @@ impl Session {
         let target = &log_service.replicas[replica_index].target;
         let Connection { mut reader, sender, .. } = tokio::select! {
             connection = target.connect() => connection?,
-            () = log_service.wait_for_other_leader(replica_index) => return Ok(()),
+            () = log_service.wait_for_other_leader(replica_index, Caller::Writer) => return Ok(()),
         };
         // One timer runs for each interval, not for each batch.
         let mut silence_timer = pin!(sleep(LEADER_CHECK_INTERVAL));
@@ -163,7 +164,7 @@ impl Session {
                 }
                 () = &mut silence_timer, if is_timed => {
                     silence_timer.as_mut().reset(Instant::now() + LEADER_CHECK_INTERVAL);
-                    let leader_change = log_service.wait_for_other_leader(replica_index);
+                    let leader_change = log_service.wait_for_other_leader(replica_index, Caller::Writer);
                     other_leader.set(timeout(self.silence_timeout, leader_change).fuse());
                 }
             }

@@ -155,6 +155,11 @@ impl<T> WriteLimiter<T> {
         self.workers.list_excluded_workers(self.tick_time)
     }
 
+    /// Returns whether most of the page servers with shards are silent.
+    pub fn are_most_servers_silent(&self, now: Duration) -> bool {
+        self.workers.are_most_servers_silent(now)
+    }
+
     /// Updates the rate estimate, the in-sync set and the status. Call it about every 10 ms.
     pub fn handle_tick(&mut self, now: Duration, log_end: Position) {
         let elapsed = now.saturating_sub(self.tick_time);

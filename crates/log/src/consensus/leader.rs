@@ -88,11 +88,15 @@ impl Consensus {
         self.has_space && (count_peers(false) == 0 || count_peers(true) >= leader.peers.len() / 2)
     }
 
-    /// Starts to hand over to the most advanced healthy follower whose disk holds `min_index`.
-    pub fn start_transfer(&mut self, min_index: u64) {
+    /// Starts to hand over to the most advanced healthy follower that `is_candidate`, and whose disk
+    /// holds `min_index`.
+    pub fn start_transfer(&mut self, min_index: u64, is_candidate: impl Fn(ReplicaId) -> bool) {
         let Role::Leader(leader) = &mut self.role else { return };
         let candidates = leader.iterate_live_peers(self.now).filter(|peer| {
-            peer.has_space && peer.trust == DiskTrust::Proven && peer.durable_index >= min_index
+            peer.has_space
+                && peer.trust == DiskTrust::Proven
+                && peer.durable_index >= min_index
+                && is_candidate(peer.id)
         });
         let successor = candidates.max_by_key(|peer| (peer.durable_index, peer.last_reply_time));
         if let Some(successor) = successor.map(|peer| peer.id) {

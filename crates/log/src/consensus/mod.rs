@@ -52,7 +52,7 @@ enum Role {
 
 pub(crate) struct Consensus {
     pub id: ReplicaId,
-    peer_ids: Vec<ReplicaId>,
+    pub peer_ids: Vec<ReplicaId>,
     start_position: Position,
     limits: Limits,
     pub incarnation: u64,

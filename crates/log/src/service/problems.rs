@@ -61,6 +61,10 @@ impl LeaderService {
         problems
     }
 
+    pub fn are_most_servers_silent(&self, now: Duration) -> bool {
+        self.admission.limiter.are_most_servers_silent(now)
+    }
+
     pub(super) fn track_commit_progress(&mut self, consensus: &Consensus) {
         let commit_index = consensus.log.get_commit().index;
         if commit_index > self.commit_progress.0 || commit_index == consensus.log.get_end().index {

@@ -5,6 +5,7 @@
 pub mod archive;
 pub mod discovery;
 pub mod holders;
+pub mod leader_health;
 pub mod log;
 pub mod multiplexing;
 pub mod node;

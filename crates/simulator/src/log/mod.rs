@@ -3,6 +3,7 @@
 pub mod checker;
 pub mod disk;
 mod frames;
+pub mod health_probes;
 pub mod lease_holder;
 mod process;
 pub mod repair;

@@ -12,6 +12,7 @@ use surgepage_log::storage::{
 use surgepage_log::{Limits, Message, Replica, RequestToken};
 use surgepage_protocol::ReplicaId;
 
+use super::health_probes::get_counter_name;
 use crate::world::{Address, ReplicaEvent, World};
 
 /// Small enough that every run recycles segments and reads old entries from disk.
@@ -56,7 +57,9 @@ impl Process {
         match event {
             ReplicaEvent::Start | ReplicaEvent::StreamData => {}
             ReplicaEvent::Tick => {
-                self.replica.handle_tick();
+                if let Some(cause) = self.replica.handle_tick() {
+                    world.count_occurrence(get_counter_name(cause));
+                }
                 self.storage.trim_segments(self.replica.get_trim_position())?;
                 self.replica.set_has_space(self.storage.reserve_space()?);
             }

@@ -27,6 +27,8 @@ const MAX_UNACKNOWLEDGED_APPENDS: usize = 8;
 const RECONNECT_DELAY: Duration = Duration::from_millis(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 
+pub const WRITER_COUNT: usize = 3;
+
 type OutcomeQueue = Rc<RefCell<Vec<(Bytes, Outcome)>>>;
 
 /// A batch, and the queue for its outcome.

@@ -60,7 +60,13 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
         |role| roles.keys().copied().filter(|name| roles[name] == role).collect::<Vec<_>>();
     assert_eq!(
         list_names(Role::Writer),
-        ["cancel_open_writer", "close_writer", "open_writer", "renew_writer"]
+        [
+            "cancel_open_writer",
+            "close_writer",
+            "open_writer",
+            "renew_writer",
+            "report_writer_partition"
+        ]
     );
     assert_eq!(
         list_names(Role::Reader),

@@ -118,6 +118,16 @@ impl InSyncSet {
         compute_report_interval(self.workers.len())
     }
 
+    pub fn are_most_servers_silent(&self, now: Duration) -> bool {
+        let servers =
+            self.topology.get_workers().chunk_by(|left, right| left.server == right.server);
+        let mut states = self.workers.iter();
+        let silent_servers = servers.clone().filter(|workers| {
+            states.by_ref().take(workers.len()).map(|state| state.silence_time).max() < Some(now)
+        });
+        2 * silent_servers.count() > servers.count()
+    }
+
     /// Returns the lowest limit of each resource.
     pub fn list_lowest_limits(&self) -> impl Iterator<Item = (WorkerId, ResourceLimit)> {
         let lowest_entries = self.limits.values().filter_map(BTreeMap::first_key_value);

@@ -26,6 +26,8 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
                 .map(|is_exclusive| json!({"is_exclusive": is_exclusive, "holder": holder}))
                 .into();
         }
+        "report_writer_partition" => json!({"leader": 0, "client_id": 1}),
+        "report_worker_partition" => json!({"leader": 0}),
         "cancel_open_writer" => json!({"request_key": 1}),
         "close_writer" | "renew_writer" | "revoke_writer" => json!({"writer": 1}),
         "subscribe" => json!({"start": 0, "shards": [0, 1], "origin": {"epoch": epoch, "term": 1}}),

@@ -6,6 +6,7 @@ mod disks;
 mod duplicate_ids;
 mod epochs;
 mod failover;
+mod handover;
 mod holders;
 mod lag_bound;
 mod multiplexing;

@@ -2,6 +2,8 @@
 //!
 //! Call [`Replica::poll_output`] after each group of inputs.
 
+mod health;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +18,7 @@ use surgepage_protocol::{ReplicaId, ServiceError};
 
 use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::Entry;
+use crate::handover::{HandoverCause, HandoverPolicy, LeaderObserver};
 use crate::output::Output;
 use crate::service::{LeaderService, SavedHistory};
 use crate::storage::{ReadError, RecoveredLog};
@@ -42,6 +45,8 @@ pub struct Replica {
     /// The processes whose messages count. The shell tells it which one each address leads to.
     pub peer_processes: PeerProcesses,
     saved_history: SavedHistory,
+    leader_observer: LeaderObserver,
+    handover: HandoverPolicy,
     archived: Position,
     archive_problem: Option<Problem>,
     /// See [`Self::offer_shard_map`]. It has version 0 without an offer.
@@ -72,6 +77,8 @@ impl Replica {
             peer_processes: PeerProcesses::default(),
             offered_map: ShardMap::default(),
             saved_history: SavedHistory::default(),
+            leader_observer: LeaderObserver::default(),
+            handover: HandoverPolicy::default(),
             earlier_pushback_time: Duration::ZERO,
             replies: Vec::new(),
         }
@@ -82,18 +89,22 @@ impl Replica {
         self.consensus.advance_time(now);
     }
 
-    /// Runs the timers.
-    pub fn handle_tick(&mut self) {
+    /// Runs the timers. Returns the cause if this leader starts to hand over to a better one.
+    pub fn handle_tick(&mut self) -> Option<HandoverCause> {
         self.consensus.handle_tick();
         self.update_service();
         let (now, commit) = (self.consensus.get_time(), self.get_log().get_commit());
         self.saved_history.add_sample(now, commit.position, self.config.history);
-        let Some(service) = &mut self.service else { return };
+        let leader_term = self.consensus.get_leader().map(|_| self.consensus.get_vote().term);
+        let durable_index = self.is_leader().then(|| self.get_log().get_durable_index());
+        self.handover.add_tick(now, leader_term, commit.index, durable_index);
+        let service = self.service.as_mut()?;
         service.handle_tick(&self.saved_history, &mut self.consensus);
         let is_disk_stalled = self.get_log().get_unsynced_bytes() >= 3 * self.limits.window_bytes;
         if self.consensus.is_stopping || !self.consensus.has_space || is_disk_stalled {
-            self.consensus.start_transfer(commit.index);
+            self.consensus.start_transfer(commit.index, |_| true);
         }
+        self.start_handover_if_due()
     }
 
     /// Returns the epoch of the committed log, which must accompany each of [`Output::messages`].
@@ -143,6 +154,9 @@ impl Replica {
             && let Err(error) = self.check_archive()
         {
             return self.replies.push((token, Err(error)));
+        }
+        if matches!(request, Request::Append(_) | Request::OpenWriter(_)) {
+            self.handover.add_writer_request(self.consensus.get_time());
         }
         let leader = self.consensus.get_leader();
         let reply = match &mut self.service {

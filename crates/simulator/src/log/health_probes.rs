@@ -1,0 +1,54 @@
+//! The probes between replicas, and the reports of clients that cannot reach the leader.
+
+use std::time::Duration;
+
+use surgepage_log::{HEALTH_PROBE_INTERVAL, HandoverCause, PartitionReporter};
+use surgepage_protocol::ReplicaId;
+
+use super::replica::ReplicaMachine;
+use crate::world::{Address, Event, World};
+
+pub fn exchange_probes(replicas: &mut [ReplicaMachine], world: &mut World) {
+    world.schedule_event(HEALTH_PROBE_INTERVAL, Event::HealthProbes);
+    let can_call = |caller, index| {
+        let replica = Address::Replica(index);
+        world.is_connected(caller, replica) && world.is_connected(replica, caller)
+    };
+    let running_indexes = Vec::from_iter((0..replicas.len()).filter(|&index| {
+        replicas[index].process.is_some() && world.now >= replicas[index].paused_until
+    }));
+    let healths = Vec::from_iter(
+        replicas.iter().map(|machine| machine.get_replica().map(|replica| replica.assess_leader())),
+    );
+    for &index in &running_indexes {
+        let Some(process) = &mut replicas[index].process else { continue };
+        let address = Address::Replica(index);
+        for &peer in running_indexes.iter().filter(|&&peer| peer != index) {
+            if let Some(health) = healths[peer].filter(|_| can_call(address, peer)) {
+                let round_trip = Duration::from_micros(world.network.max_delay_micros)
+                    + world.get_link_delay(address)
+                    + world.get_link_delay(Address::Replica(peer));
+                process.replica.handle_probe_reply(ReplicaId(peer as u32), round_trip, health);
+            }
+        }
+        for &(caller, receiver) in &world.network.blocked_links {
+            let reporter = match caller {
+                Address::Writer(writer_index) => PartitionReporter::Writer(writer_index as u64),
+                Address::PageServer(_) => PartitionReporter::Worker,
+                _ => continue,
+            };
+            if let (Address::Replica(silent_index), true) = (receiver, can_call(caller, index)) {
+                process.replica.handle_partition_report(ReplicaId(silent_index as u32), reporter);
+            }
+        }
+    }
+}
+
+pub fn get_counter_name(cause: HandoverCause) -> &'static str {
+    match cause {
+        HandoverCause::WriterPartition => "handover: partition from writers",
+        HandoverCause::PageServerPartition => "handover: partition from page servers",
+        HandoverCause::SlowLink => "handover: slow link",
+        HandoverCause::SlowDisk => "handover: slow disk",
+    }
+}

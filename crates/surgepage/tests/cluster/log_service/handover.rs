@@ -1,0 +1,61 @@
+//! Leaders that keep their quorum, but are slow or unreachable.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use surgepage_client::Client;
+use surgepage_local_cluster::NodeId;
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::control::node::{InjectFault, InjectedFault, PeerKind};
+use tokio::time::sleep;
+
+use super::{append_batch, generate_batch};
+use crate::harness::{TIMEOUT, TestCluster, wait_until};
+
+async fn append_forever(client: Client) {
+    let writer = client.open_writer().await.unwrap();
+    loop {
+        append_batch(&writer, generate_batch(1)).await;
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+async fn assert_leader_is_replaced(fault: InjectedFault) {
+    let cluster = TestCluster::start().await;
+    let NodeId::LogReplica(leader) = cluster.find_leader().await else { unreachable!() };
+    let (client, follower) = (cluster.connect(), ReplicaId((leader.0 + 1) % 3));
+    let request = InjectFault { fault, duration: 10 * TIMEOUT };
+    // A partition also holds back the reply.
+    let injection = client.call_replica(leader, &request);
+    let load = join_all([cluster.connect(), cluster.connect()].map(append_forever));
+    let replacement = wait_until("another replica leads", async || {
+        let status = client.call_replica(follower, &GetReplicaStatus {}).await.unwrap();
+        status.leader.filter(|id| *id != leader)
+    });
+    tokio::select! {
+        _ = async { tokio::join!(injection, load) } => {}
+        _ = replacement => {}
+    }
+    append_batch(&client.open_writer().await.unwrap(), generate_batch(1)).await;
+}
+
+#[tokio::test]
+async fn leader_that_clients_cannot_reach_hands_over() {
+    assert_leader_is_replaced(InjectedFault::PartitionFrom(PeerKind::Clients)).await;
+}
+
+#[tokio::test]
+async fn leader_that_page_servers_cannot_reach_hands_over() {
+    assert_leader_is_replaced(InjectedFault::PartitionFrom(PeerKind::PageServers)).await;
+}
+
+#[tokio::test]
+async fn leader_with_a_slow_link_hands_over() {
+    assert_leader_is_replaced(InjectedFault::SlowNetwork { delay_micros: 100_000 }).await;
+}
+
+#[tokio::test]
+async fn leader_with_a_slow_disk_hands_over() {
+    assert_leader_is_replaced(InjectedFault::SlowDisk { delay_micros: 500_000 }).await;
+}
