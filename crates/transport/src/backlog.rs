@@ -49,14 +49,13 @@ pub(crate) struct BacklogShare {
     wait_number: Option<u64>,
     /// The received bytes that wait to be parsed.
     pub input_bytes: usize,
-    /// The memory of parsed requests. It counts only while the reader or the writer waits.
+    /// The memory of parsed requests. It counts only while their replies cannot be sent.
     pub request_bytes: usize,
-    pub is_paused: bool,
 }
 
 impl BacklogShare {
     pub fn new(limit: Arc<BacklogLimit>, queue: Weak<SendQueue>) -> Self {
-        Self { limit, queue, wait_number: None, input_bytes: 0, request_bytes: 0, is_paused: false }
+        Self { limit, queue, wait_number: None, input_bytes: 0, request_bytes: 0 }
     }
 
     /// Records that the peer has read the blocked output, which ends the current wait.
@@ -69,9 +68,8 @@ impl BacklogShare {
         let table = &mut *self.limit.lock_table();
         let old_number = self.wait_number.take();
         table.remove_backlog(old_number);
-        let output_bytes = blocked_bytes.or(self.is_paused.then_some(0));
         let byte_count =
-            self.input_bytes + output_bytes.map_or(0, |bytes| bytes + self.request_bytes);
+            self.input_bytes + blocked_bytes.map_or(0, |bytes| bytes + self.request_bytes);
         if byte_count == 0 {
             return;
         }

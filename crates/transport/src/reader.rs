@@ -99,7 +99,6 @@ impl FrameReader {
     pub async fn pause_until(&mut self, resumption: impl Future) -> Result<(), TransportError> {
         self.buffer.shrink_to_fit();
         self.report_input(self.buffer.get_buffered_bytes());
-        self.queue.update_share(|share| share.is_paused = true);
         tokio::select! {
             biased;
             () = self.queue.wait_until_failed() => {
@@ -107,7 +106,6 @@ impl FrameReader {
             }
             _ = resumption => self.report_input(0),
         }
-        self.queue.update_share(|share| share.is_paused = false);
         Ok(())
     }
 

@@ -119,17 +119,3 @@ async fn backlog_limit_closes_only_the_connections_that_have_stalled_longest() {
         }
     }
 }
-
-#[tokio::test]
-async fn queued_requests_of_a_paused_connection_count_as_backlog() {
-    let (mut listener, address, connector) = bind_listener(None).await;
-    let accept = async { listener.accept().await.finish_handshake().await };
-    let (_client, mut server) =
-        tokio::try_join!(connector.connect(&address, ENDPOINT), accept).unwrap();
-    server.limit_backlog(BacklogLimit::new(1000)).unwrap();
-    server.sender.set_request_bytes(1000);
-    server.reader.pause_until(tokio::task::yield_now()).await.unwrap();
-    server.sender.set_request_bytes(1001);
-    let timeout = tokio::time::sleep(std::time::Duration::from_secs(60));
-    server.reader.pause_until(timeout).await.unwrap_err();
-}
