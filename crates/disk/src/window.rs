@@ -18,6 +18,10 @@ const MAX_WINDOW_BYTES: f64 = (16 << 20) as f64;
 pub(crate) const FOREGROUND_PER_BACKGROUND: usize = 7;
 const FOREGROUND_BURST_COUNT: usize = 64;
 
+/// That share is on and off for this many periods in turn. A queue that only the share and hedged
+/// reads sustain then drains.
+const SHARE_PERIOD_COUNT: u64 = 2;
+
 /// The share of the window's error that one round trip corrects.
 const GAIN: f64 = 0.5;
 
@@ -32,6 +36,7 @@ pub(crate) struct BackgroundWindow {
     /// The smallest latencies of the current and the previous period.
     min_latencies: [Duration; 2],
     period_start: Instant,
+    period_count: u64,
 }
 
 impl BackgroundWindow {
@@ -43,14 +48,15 @@ impl BackgroundWindow {
             transfer_count: 0,
             min_latencies: [Duration::MAX; 2],
             period_start: now,
+            period_count: 0,
         }
     }
 
     /// `foreground_count` is the number of other requests at the device.
     pub fn has_room(&self, foreground_count: usize) -> bool {
-        (self.used_bytes as f64) < self.window_bytes
-            || FOREGROUND_BURST_COUNT + FOREGROUND_PER_BACKGROUND * self.transfer_count
-                < foreground_count
+        let min_count = FOREGROUND_BURST_COUNT + FOREGROUND_PER_BACKGROUND * self.transfer_count;
+        let has_share = (self.period_count / SHARE_PERIOD_COUNT).is_multiple_of(2);
+        (self.used_bytes as f64) < self.window_bytes || (has_share && foreground_count > min_count)
     }
 
     pub fn start_transfer(&mut self, byte_count: usize) {
@@ -72,6 +78,7 @@ impl BackgroundWindow {
         if now - self.period_start > BASE_LATENCY_PERIOD {
             self.min_latencies = [Duration::MAX, self.min_latencies[0]];
             self.period_start = now;
+            self.period_count += 1;
             // A standing queue would become the new minimum, so each period drains it once.
             if is_limiting {
                 self.window_bytes /= 4.0;
