@@ -204,6 +204,7 @@ impl ReplayDriver {
             run_read_count: state.store.get_counters().client_runs_read,
             read_waits: counters.statistics.waits,
             memory_usage: state.store.compute_memory_usage(),
+            max_record_memory_bytes: usage.max_record_memory_bytes,
             record_memory_usage: usage.record_memory_bytes as f64
                 / usage.max_record_memory_bytes as f64,
             disk_usage: if io.has_refused_writes() { 1.0 } else { state.disk_space.budget.usage },

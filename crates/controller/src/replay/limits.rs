@@ -60,15 +60,22 @@ impl LimitEstimator {
         let ingest_rate = self.ingest_rate.get_ratio().unwrap_or(0.0);
         let chain_usage =
             convert_delay_to_usage(sample.overdue_replay_time, THROTTLED_OVERDUE_SECONDS);
-        let record_usage =
-            Some(sample.record_memory_usage).filter(|usage| *usage > MAX_EVICTING_USAGE);
+        let (memory_usage, memory_rate) =
+            if sample.record_memory_usage > sample.memory_usage.max(MAX_EVICTING_USAGE) {
+                // With a window smaller than the memory, the write rate would oscillate.
+                let min_rate = sample.max_record_memory_bytes as f64 / WINDOW_SECONDS;
+                (sample.record_memory_usage, ingest_rate.max(min_rate))
+            } else {
+                (sample.memory_usage, ingest_rate)
+            };
+        let disk_usage = 1.0 - (1.0 - sample.disk_usage) / DISK_RESERVE_FRACTION;
         let usages = [
-            (Resource::Memory, sample.memory_usage.max(record_usage.unwrap_or(0.0))),
-            (Resource::DiskSpace, 1.0 - (1.0 - sample.disk_usage) / DISK_RESERVE_FRACTION),
-            (Resource::PageChain, chain_usage),
+            (Resource::Memory, memory_usage, memory_rate),
+            (Resource::DiskSpace, disk_usage, ingest_rate),
+            (Resource::PageChain, chain_usage, ingest_rate),
         ];
-        let other_limits = usages.into_iter().filter_map(|(resource, usage)| {
-            compute_usage_limit(resource, usage, sample.received, ingest_rate)
+        let other_limits = usages.into_iter().filter_map(|(resource, usage, rate)| {
+            compute_usage_limit(resource, usage, sample.received, rate)
         });
         std::iter::once(lag_limit).chain(other_limits).collect()
     }

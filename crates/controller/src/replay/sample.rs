@@ -61,6 +61,8 @@ pub struct WorkerSample {
     /// The pending records, as a fraction of the memory for them. Eviction starts at 0.65, and at 1
     /// indexing pauses.
     pub record_memory_usage: f64,
+    /// The size of that memory.
+    pub max_record_memory_bytes: u64,
     /// The used fraction of the buffers for unfinished writes. At 1 indexing pauses.
     pub write_buffer_usage: f64,
     /// The used fraction of the disk. At 1 the worker cannot store more log.
