@@ -118,3 +118,32 @@ Hashing in a separate pass gave 15.3 and 10.9. Building the entry header in regi
 A hard limit would spend the budget on the many 1 ms waits and leave none for a stall. So the delay grows from 1 to 64 ms
 over the second half of the budget. In simulated time, a permanent overload is hedged for 19-22% of the time. The effect on a
 real network was not measured.
+
+### Result
+
+The final version has 6 partitions and 3 network threads. Its one benchmark was void, since the vCPUs waited for their
+host for 2-16% of the time. Commit p99 and delivery p99, in ms:
+
+| Options | Runs |
+|---|---|
+| 350 MB/s | 465, 43; 13, 5.9; 19, 6.2 |
+| 350 MB/s, a follower killed | 193, 1,102; 2,806, 3,296; 14, 6.8 |
+| 500 MB/s | 1,151, 24; 901, 21 |
+| 700 MB/s | 87, 44; 1,537, 75; 570, 27 |
+| 350 MB/s, `--workers-per-server 1` | 196, 157 |
+
+So the quiet trials above are the best evidence, and **they miss the goals**: 2 ms for delivery at 350 MB/s, and both
+limits at 700. A follower uses 3.2-3.5 cores at 350 MB/s, and 5.1 of its 6 at 700, where it no longer sends each commit
+by itself. Not tried: splitting an entry while it is synced, io_uring for the sends, and more cores.
+
+With 16 workers, the same load generator drove the replicas of 0.1.0 and the new ones at 350 MB/s, on an 8-core VM. These
+are medians of seven alternating runs, and of five in a noisier second series. The new replicas have all other changes
+since that release too.
+
+| Replicas | Commit p99, ms | Delivery p50 and p99, ms | Leader cores | Follower cores |
+|---|---|---|---|---|
+| 0.1.0 | 4.67; 5.43 | 0.26, 1.02; 0.25, 2.95 | 0.86; 0.91 | 0.55; 0.60 |
+| New | 4.99; 5.38 | 0.22, 1.03; 0.22, 1.27 | 0.91; 0.97 | 0.52; 0.55 |
+
+Queueing the frames for the connections' tasks, as 0.1.0 did, cost a follower 0.07 cores more. A thread for the single
+partition, and higher malloc thresholds, gained nothing.
