@@ -53,7 +53,7 @@ With counts halved after 4, 8 and 16 uses for each frame, it read 38,816, 37,602
 `measure_large_store` restarts 46 million pages, 20 million of them pending, in 13.2 and 13.4 s on an 8-core VM. Batched
 prefetching and huge pages halved the store's own part, to 6.5 s for 2.8 GB of journal. The other 6.6 s are the first
 touch of about 5 GB of memory, which that VM takes from its host. Reaching 5 s needs less memory for each pending page,
-for example by leaving checkpointed pages in their encoded form until they are used. That is not built.
+for example by leaving checkpointed pages in their encoded form until they are used. See `read-isolation.md`.
 
 The migration was checked against 60 stores that 2a70dea wrote in random histories. One of them is the tests' fixture.
 

@@ -102,12 +102,13 @@ fn start_probe(
 
 /// One CPU's time, in clock ticks.
 #[derive(Clone, Copy, Debug)]
-struct CpuTicks {
+pub struct CpuTicks {
     steal: u64,
     total: u64,
 }
 
-fn read_cpu_ticks(cpus: &[usize]) -> io::Result<Vec<CpuTicks>> {
+/// Reads the time counters of `cpus`.
+pub fn read_cpu_ticks(cpus: &[usize]) -> io::Result<Vec<CpuTicks>> {
     Ok(parse_cpu_ticks(&std::fs::read_to_string("/proc/stat")?, cpus))
 }
 
@@ -131,7 +132,8 @@ fn subtract_ticks(last: &[CpuTicks], first: &[CpuTicks]) -> impl Iterator<Item =
     })
 }
 
-fn compute_steal_fraction(last: &[CpuTicks], first: &[CpuTicks]) -> f64 {
+/// Returns the share of the CPU time between two readings that the host withheld.
+pub fn compute_steal_fraction(last: &[CpuTicks], first: &[CpuTicks]) -> f64 {
     let steal: u64 = subtract_ticks(last, first).map(|ticks| ticks.steal).sum();
     let total: u64 = subtract_ticks(last, first).map(|ticks| ticks.total).sum();
     steal as f64 / total.max(1) as f64

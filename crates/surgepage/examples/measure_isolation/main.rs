@@ -21,6 +21,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use surgepage_bench::{compute_steal_fraction, read_cpu_ticks};
 use surgepage_disk::pin_thread;
 use surgepage_local_cluster::{ClusterLayout, LocalCluster, NodeId};
 use tokio::time::{sleep, timeout};
@@ -29,6 +30,7 @@ use crate::disturbance::Disturbance;
 use crate::neighbour::{Neighbour, TIMEOUT, WORKER};
 use crate::reader::{Reader, find_p99};
 
+const CPUS: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 const NEIGHBOUR_CPU: usize = reader::CPU + 1;
 
 const MAX_P99: Duration = Duration::from_millis(4);
@@ -62,14 +64,6 @@ fn list_node_cpus(node: NodeId) -> Vec<usize> {
     }
 }
 
-/// Returns the CPU time that the host has withheld from this machine, and all its CPU time.
-fn read_cpu_ticks() -> Result<(f64, f64)> {
-    let text = std::fs::read_to_string("/proc/stat")?;
-    let fields = text.split_whitespace().skip(1).take(8);
-    let ticks = fields.map(str::parse).collect::<Result<Vec<f64>, _>>()?;
-    Ok((ticks[7], ticks.iter().sum()))
-}
-
 /// Prints the row of `disturbance`. Returns whether it met every limit.
 async fn measure_disturbance(disturbance: Disturbance, arguments: &Arguments) -> Result<bool> {
     let directory = tempfile::tempdir()?;
@@ -92,12 +86,11 @@ async fn measure_disturbance(disturbance: Disturbance, arguments: &Arguments) ->
     timeout(TIMEOUT, disturbance.prepare(&neighbour)).await.context("preparation timed out")??;
 
     let reader = Reader::start(cluster.get_config().clone(), arguments.read_rate).await?;
-    let (start_time, start_ticks) = (Instant::now(), read_cpu_ticks()?);
+    let (start_time, start_ticks) = (Instant::now(), read_cpu_ticks(&CPUS)?);
     let (result, ()) =
         tokio::join!(timeout(TIMEOUT, disturbance.run(&neighbour)), sleep(MIN_DURATION));
     let (mut reads, seconds) = (reader.finish()?, start_time.elapsed().as_secs());
-    let end_ticks = read_cpu_ticks()?;
-    let steal_percent = 100.0 * (end_ticks.0 - start_ticks.0) / (end_ticks.1 - start_ticks.1);
+    let steal_percent = 100.0 * compute_steal_fraction(&read_cpu_ticks(&CPUS)?, &start_ticks);
     cluster.check_processes()?;
 
     let status = neighbour.get_server_status().await?;
