@@ -84,7 +84,10 @@ impl Proposer {
     /// Group commit: seals the open entry if the log is idle, or if the entry has waited enough.
     pub fn seal_due_entry(&mut self, consensus: &mut Consensus) {
         let is_due = self.get_seal_time(consensus).is_some_and(|time| time <= consensus.get_time());
-        if is_due || consensus.needs_proof_entry() {
+        // An entry that is sealed after the successor was notified would cost it the election.
+        let is_final =
+            consensus.get_leader() != Some(consensus.id) && self.builder.get_byte_count() > 0;
+        if is_due || is_final || consensus.needs_proof_entry() {
             self.seal_entry(consensus);
         }
     }

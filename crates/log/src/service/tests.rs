@@ -18,10 +18,10 @@ use crate::{LogState, Output, Replica, TICK_INTERVAL};
 const TOKEN: RequestToken = RequestToken(0);
 const START_TIME: Duration = Duration::from_millis(1200);
 
-/// Returns a leader, and the first append of an open session.
-fn start_leader() -> (Replica, Append) {
+fn create_replica(id: u32, replica_count: u32) -> Replica {
+    let create_config = |id| LogReplicaConfig { id: ReplicaId(id), ..Default::default() };
     let config = ClusterConfig {
-        log_replicas: vec![LogReplicaConfig::default()],
+        log_replicas: (0..replica_count).map(create_config).collect(),
         page_servers: vec![PageServerConfig { worker_count: 1, ..PageServerConfig::default() }],
         shard_count: 1,
         ..ClusterConfig::default()
@@ -36,19 +36,27 @@ fn start_leader() -> (Replica, Append) {
         segment_start: None,
     };
     let format = Arc::new(NativeFormat::default());
-    let mut replica =
-        Replica::new(config.into(), ReplicaId(0), format, Limits::default(), recovered, 1);
-    replica.advance_time(Duration::from_secs(1));
-    replica.advance_time(START_TIME);
-    replica.handle_tick();
-    run_until_idle(&mut replica);
-    let reply = send_request(&mut replica, Request::OpenWriter(Default::default()));
+    Replica::new(config.into(), ReplicaId(id), format, Limits::default(), recovered, 1 + id as u64)
+}
+
+fn create_append(reply: Reply) -> Append {
     let Ok(Response::OpenedWriter(OpenedWriter { writer, .. })) = reply else {
         panic!("no session was opened: {reply:?}");
     };
     let mut batch = Vec::new();
     encode_record(&mut batch, PageId::new(1, 1), Operation::Truncate).unwrap();
-    (replica, Append { writer, sequence: 1, expected_start: None, batch: batch.into() })
+    Append { writer, sequence: 1, expected_start: None, batch: batch.into() }
+}
+
+/// Returns a leader, and the first append of an open session.
+fn start_leader() -> (Replica, Append) {
+    let mut replica = create_replica(0, 1);
+    replica.advance_time(Duration::from_secs(1));
+    replica.advance_time(START_TIME);
+    replica.handle_tick();
+    run_until_idle(&mut replica);
+    let reply = send_request(&mut replica, Request::OpenWriter(Default::default()));
+    (replica, create_append(reply))
 }
 
 /// Completes every write, and returns the replies.
@@ -164,4 +172,41 @@ fn lease_is_refused_at_a_position_that_every_worker_has_reclaimed() {
         Err(ServiceError::TooOld { requested: Position(0), oldest_readable: end })
     );
     new_reply.unwrap();
+}
+
+/// Completes every write and delivers every message. Returns the replies.
+fn run_replicas(replicas: &mut [Replica], mut output: Output) -> Vec<Reply> {
+    for index in (0..replicas.len()).cycle().take(100) {
+        replicas[index].poll_output(&mut output);
+        replicas[index].handle_writes_completed(output.writes.drain(..).count());
+        for (receiver, message) in output.messages.drain(..) {
+            replicas[receiver.0 as usize].handle_message(message);
+        }
+    }
+    output.replies.into_iter().map(|(_, reply)| reply).collect()
+}
+
+#[test]
+fn successor_wins_its_election_although_an_append_awaited_group_commit() {
+    let mut replicas = [0, 1, 2].map(|id| create_replica(id, 3));
+    for time in [Duration::from_secs(1), START_TIME] {
+        replicas.iter_mut().for_each(|replica| replica.advance_time(time));
+    }
+    replicas[0].handle_tick();
+    run_replicas(&mut replicas, Output::default());
+    let appends = [(); 2].map(|()| {
+        replicas[0].handle_request(TOKEN, Request::OpenWriter(Default::default()));
+        create_append(run_replicas(&mut replicas, Output::default()).remove(0))
+    });
+    for (append, expected_reply_count) in appends.into_iter().zip([1, 0]) {
+        replicas[0].handle_request(TOKEN, Request::Append(append));
+        assert_eq!(run_replicas(&mut replicas, Output::default()).len(), expected_reply_count);
+    }
+    let mut output = Output::default();
+    replicas[0].begin_shutdown();
+    replicas[0].poll_output(&mut output);
+    replicas[0].advance_time(START_TIME + TICK_INTERVAL);
+    let replies = run_replicas(&mut replicas, output);
+    assert!(replicas[1..].iter().any(Replica::is_leader));
+    assert!(matches!(replies[..], [Ok(Response::Appended(_))]), "{replies:?}");
 }
