@@ -108,10 +108,11 @@ async fn full_disk_stops_commits_until_it_has_room() {
 async fn assert_fault_stops_no_writer(fault: InjectedFault, expected_problem: &str) {
     let mut scenario = Scenario::start(2, LONG_HISTORY).await;
     scenario.inject_fault(fault, LONG_HISTORY).await;
-    scenario.append_records(3 * MAX_APPLY_LAG_BYTES).await;
+    let appends = timeout(TIMEOUT, scenario.append_records(3 * MAX_APPLY_LAG_BYTES));
+    appends.await.expect("the faulty copy stops no writer");
     let status = scenario.wait_for_status("it is not in sync", |status| !status.is_in_sync).await;
     assert!(status.received.bytes_since(status.applied) <= MAX_APPLY_LAG_BYTES, "{status:?}");
-    crate::harness::wait_until("the status names the server", async || {
+    wait_until("the status names the server", async || {
         let output = scenario.cluster.run_command(&["status"]).stdout;
         output.contains(&format!("({expected_problem}): page-server:0")).then_some(())
     })

@@ -1,0 +1,57 @@
+# Slow and half-connected nodes
+
+## Problem
+
+A dead node cost writers nothing, but a slow one stopped them. A worker that kept reporting stayed in
+the in-sync set, and a leader stayed while one follower answered.
+
+## Copies
+
+| Option | Result |
+|---|---|
+| Exclude the copy that throttles while the others have headroom | Rejected without a run. In a general overload the slowest copy sets the rate, so the others also regain their headroom. |
+| Compare device latency and disk usage | Chosen. It does not cover a slow CPU. |
+
+Wrong guesses:
+
+- "Throttling" first meant a limit in its last 10%. A 1 MiB batch under an 8 MiB bound waits before
+  that, so the test with real processes hung. The waiting append now counts.
+- An idle disk first kept its last latency. That was not the cause of the hang, but stopped writers
+  would have preserved a healthy copy's peak, so it now halves in each idle window.
+
+A rate-limited disk is fast until it reaches its limit. A general overload of such disks can therefore
+exclude a copy once, for under a second in simulated time, before the others show it.
+
+## Leader
+
+The round trip of replication cannot identify a slow link, because it includes up to 16 MiB of queued
+entries. Followers measure it on their own connections instead, and compare the leader with each
+other. The observations travel as JSON calls, so the replication format is unchanged.
+
+The rule uses the lowest round trip of 0.5 s, so that a busy machine causes no handover. The price is
+that packet loss and most jitter are not detected.
+
+One handover in six lost its election and stopped writes for 0.54 s: group commit sealed an entry
+after the successor was notified. A graceful stop had the same race. The entry is now sealed first.
+
+## Measurements
+
+`bench month-end.toml --faults gray.toml --scale 0.002 --time-scale 0.1 --tls`, in memory, on 32 cores
+at a load average of 60 to 115. One run before and three after. The first of those is a debug build,
+and only the third has the fix for the lost election. Saved log is relative to the burst's mean rate.
+
+| Fault | Outage before, s | After | Saved before | After | Failed reads before | After |
+|---|---|---|---|---|---|---|
+| Leader cut from clients, 10 s | 10.01 | 0.37 / 0.37 / 0.34 | 0% | 98% | 1,107 | 0 |
+| Leader's link 50 ms slower | 0.09 | 0.10 / 0.10 / 0.10 | 100% | 102% | 0 | 0 |
+| Leader cut from page servers | 0.48 | 0.05 / 0.54 / 0.01 | 28% | 100% | 0 | 0 |
+| Page server's disk 500 ms slower | 0.01 | 0.01 / 0.02 / 0.01 | 61% | 101% | 0 | 0 |
+
+With the slow link, the median second's commit p99 fell from 155 ms to 63 / 9.5 / 7.5 ms.
+
+The failed reads were correct `too_old` refusals. The load generator reads at the position that it knew
+5 s ago, and sets `history` only a few seconds longer. It learned no position for 10 s, while the
+horizon passed its last one. A lone client that is cut off still gets them: 27 in a 4 s partition.
+
+Two general overloads without faults, on the disk (`--scale 0.1`) and in memory (`--scale 0.3`), each had
+36 s of pushback and no election, and `status` named no excluded copy in polls about 0.4 s apart.
