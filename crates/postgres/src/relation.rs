@@ -85,6 +85,12 @@ impl RelationFile {
         PageId { file: self.to_file_id(), block }
     }
 
+    /// Returns the page that exists while the fork's database directory is a copy made without WAL,
+    /// so that none of its pages can be trusted. PostgreSQL never uses relation file number 0.
+    pub const fn get_file_copy_marker(self) -> PageId {
+        Self { relation: 0, fork: Fork::Main, ..self }.get_page_id(0)
+    }
+
     /// Returns another fork of the same relation.
     #[inline]
     pub const fn with_fork(self, fork: Fork) -> Self {

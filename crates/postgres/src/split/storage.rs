@@ -1,11 +1,12 @@
 //! Truncations and drops, from records that name no page.
 
-use surgepage_format::Truncation;
+use surgepage_format::{PAGE_SIZE, Truncation};
 
 use super::{Output, visibility};
 use crate::bytes::{Cursor, Result};
+use crate::payload::ImageAction;
 use crate::wal::transaction::{ABORT, ABORT_PREPARED, COMMIT, COMMIT_PREPARED};
-use crate::wal::{Record, manager, take_relation};
+use crate::wal::{PageImage, Record, manager, take_relation};
 use crate::{Fork, RelationFile};
 
 const CREATE_FORK: u8 = 1;
@@ -37,9 +38,8 @@ pub(super) fn split_file_changes(record: &Record, output: &mut Output) -> Result
         (manager::STORAGE, CREATE_FORK) => create_fork(cursor, output)?,
         (manager::STORAGE, TRUNCATE) => truncate_relation(cursor, output)?,
         (manager::DATABASE, DROP_DATABASE) => drop_database(cursor, output)?,
-        // The pages of the copy are absent. Compute nodes refuse to open that database.
         (manager::DATABASE, COPY_DATABASE_FILES) => {
-            clear_directory(cursor.take_u32()?, cursor.take_u32()?, output);
+            mark_file_copy(cursor.take_u32()?, cursor.take_u32()?, output);
         }
         _ => {}
     }
@@ -91,13 +91,23 @@ fn drop_relations(mut cursor: Cursor, output: &mut Output) -> Result {
 fn drop_database(mut cursor: Cursor, output: &mut Output) -> Result {
     let database = cursor.take_u32()?;
     for _ in 0..cursor.take_u32()? {
-        clear_directory(database, cursor.take_u32()?, output);
+        clear_directory(database, cursor.take_u32()?, 0, output);
     }
     Ok(())
 }
 
-fn clear_directory(database: u32, tablespace: u32, output: &mut Output) {
-    let first = RelationFile { tablespace, database, relation: 0, fork: Fork::Main };
+/// The pages of the copy are absent. A marker page tells readers so, until a drop removes it.
+fn mark_file_copy(database: u32, tablespace: u32, output: &mut Output) {
+    clear_directory(database, tablespace, 1, output);
+    let marker = RelationFile { tablespace, database, ..Default::default() }.get_file_copy_marker();
+    let bytes = b"copied without WAL";
+    let hole_length = (PAGE_SIZE - bytes.len()) as u16;
+    let image = PageImage { compression: 0, hole_offset: 0, hole_length, bytes };
+    output.push_image(marker, &image, ImageAction::KeepLsn);
+}
+
+fn clear_directory(database: u32, tablespace: u32, first_relation: u32, output: &mut Output) {
+    let first = RelationFile { tablespace, database, relation: first_relation, fork: Fork::Main };
     let last = RelationFile { relation: u32::MAX, fork: Fork::Init, ..first };
     output.truncate_files(first, last, 0);
 }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 
 use crate::harness::{
-    ChildGuard, TestDatabase, assert_error_contains, run_amcheck, wait_until_true,
+    BINARY, ChildGuard, TestDatabase, assert_error_contains, run_amcheck, wait_until_true,
 };
 use crate::stream::create_stream_command;
 use crate::takeover::promote_node;
@@ -78,6 +78,39 @@ fn file_copy_on_a_streamed_primary_affects_only_the_copy() -> Result<()> {
     let new_primary = database.start_node(&[])?;
     assert_eq!(new_primary.endpoint.run_sql("\\connect logged\nselect * from u")?, "1");
     run_amcheck(&new_primary.endpoint)
+}
+
+#[test]
+fn get_page_refuses_a_directory_that_was_copied_without_wal() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let settings = ["fsync = off", "allow_in_place_tablespaces = on"];
+    let primary = TemporaryServer::start_new(&installation, &settings)?;
+    let (database, _stream) = start_stream(&primary)?;
+    let find_relation = |name: &str| {
+        primary.endpoint.run_sql(&format!("\\connect {name}\nselect pg_relation_filepath('pg_am')"))
+    };
+    let get_page = |relation: &str, options: &[&str]| {
+        let mut command = Command::new(BINARY);
+        command.args(["get-page", "--block=0", "--relation", relation]).args(options);
+        run_command(command.arg("--cluster").arg(database.cluster.get_config_path()))
+    };
+    run_confirmed_sql(
+        &primary,
+        "create database copied strategy file_copy; create database moved",
+    )?;
+    let (copied, original) = (find_relation("copied")?, find_relation("moved")?);
+    assert_error_contains(get_page(&copied, &[]), "FILE_COPY");
+    let lsn = primary.endpoint.run_sql("select pg_logical_emit_message(true, '', '')")?;
+
+    run_confirmed_sql(
+        &primary,
+        "drop database copied; create tablespace other location '';
+         alter database moved set tablespace other",
+    )?;
+    assert_error_contains(get_page(&find_relation("moved")?, &[]), "SET TABLESPACE");
+    assert!(get_page(&original, &["--lsn", &lsn])?.contains("heap"));
+    assert!(get_page(&copied, &[])?.contains("is unwritten"));
+    Ok(())
 }
 
 #[test]
