@@ -3,13 +3,13 @@
 //! Every hook has the safety contract of the libc function of its name, which its C caller upholds.
 //! A failure becomes `errno`, which PostgreSQL reports in its usual way.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::{io, slice};
 
 use crate::descriptor::{OpenFile, Segment, get_open_file, is_unlogged, set_open_file};
 use crate::libc::{self, IoVector, SparseFile};
 use crate::retention::PAGE_BYTES;
-use crate::{agent, overlay, postgres, redo, slots, unlogged, wal_history};
+use crate::{agent, overlay, postgres, redo, slots, slru_history, unlogged, wal_history};
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
 #[unsafe(no_mangle)]
@@ -18,6 +18,9 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
     let open_file = || unsafe { libc::open(path, flags, mode) };
     // SAFETY: the caller passes a C string.
     let path = unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default();
+    if !slru_history::wait_for_segment(path) {
+        return -1;
+    }
     let mut descriptor = open_file();
     if descriptor < 0
         && (wal_history::fetch_missing_segment(path, flags) || unlogged::remove_stale_forks(path))
@@ -37,6 +40,17 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
         set_open_file(descriptor, file);
     }
     descriptor
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn opendir(path: *const c_char) -> *mut c_void {
+    // SAFETY: the caller passes a C string.
+    unsafe {
+        if !slru_history::wait_for_directory(CStr::from_ptr(path).to_str().unwrap_or_default()) {
+            return std::ptr::null_mut();
+        }
+        libc::opendir(path)
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -200,6 +214,9 @@ unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
         }
         if slots::is_needed_after_promotion(CStr::from_ptr(path).to_bytes()) {
             return 0;
+        }
+        if !slru_history::wait_for_segment(CStr::from_ptr(path).to_str().unwrap_or_default()) {
+            return -1;
         }
         libc::unlink(path)
     }

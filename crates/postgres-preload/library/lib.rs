@@ -42,6 +42,9 @@ mod shared;
 #[path = "../src/slot_state.rs"]
 mod slot_state;
 mod slots;
+#[path = "../src/slru.rs"]
+mod slru;
+mod slru_history;
 mod sweeper;
 mod unlogged;
 mod visibility_map;

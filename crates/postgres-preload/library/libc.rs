@@ -81,6 +81,7 @@ macro_rules! declare_originals {
 }
 
 declare_originals! {
+    opendir(path: *const c_char) -> *mut c_void;
     open(path: *const c_char, flags: c_int, mode: u32) -> c_int;
     close(descriptor: c_int) -> c_int;
     pread(descriptor: c_int, buffer: *mut u8, length: usize, offset: i64) -> isize;

@@ -8,6 +8,7 @@ pub mod message;
 pub mod retention;
 pub mod settings;
 pub mod slot_state;
+pub mod slru;
 
 /// The shared object, for both `LD_PRELOAD` and `shared_preload_libraries`.
 pub static LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libsurgepage.so"));

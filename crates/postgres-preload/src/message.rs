@@ -3,6 +3,8 @@
 //! A connection carries one request at a time. Both ends come from one build, so there is no
 //! version number. Integers are little-endian.
 
+use crate::slru::SlruPath;
+
 /// The library, relative to the data directory, because `LD_PRELOAD` cannot quote a path.
 pub const LIBRARY_PATH: &str = "surgepage/library.so";
 
@@ -131,6 +133,8 @@ pub enum Request {
         /// The start of the segment.
         start: u64,
     },
+    /// Waits for an SLRU segment, or for a whole directory, that the start has left out.
+    FetchSlruSegments(SlruPath),
 }
 
 impl Request {
@@ -152,6 +156,9 @@ impl Request {
             Self::SaveFiles { change } => [4, change as u64, 0, 0, 0, 0, 0, 0],
             Self::FetchWalSegment { start } => [5, start, 0, 0, 0, 0, 0, 0],
             Self::ConfirmPrimary => [6, 0, 0, 0, 0, 0, 0, 0],
+            Self::FetchSlruSegments(SlruPath { directory_index, segment }) => {
+                [7, directory_index as u64, segment.map_or(u64::MAX, u64::from), 0, 0, 0, 0, 0]
+            }
         };
         *fields.map(u64::to_le_bytes).as_flattened().as_array().expect("there are eight fields")
     }
@@ -182,6 +189,10 @@ impl Request {
             }
             [5, start, ..] => Some(Self::FetchWalSegment { start }),
             [6, ..] => Some(Self::ConfirmPrimary),
+            [7, directory_index, segment, ..] => Some(Self::FetchSlruSegments(SlruPath {
+                directory_index: directory_index as usize,
+                segment: segment.try_into().ok(),
+            })),
             _ => None,
         }
     }
@@ -207,6 +218,8 @@ mod tests {
                 retained_start: 8,
             },
             Request::FetchWalSegment { start: 9 },
+            Request::FetchSlruSegments(SlruPath { directory_index: 1, segment: Some(0) }),
+            Request::FetchSlruSegments(SlruPath { directory_index: 2, segment: None }),
         ] {
             assert_eq!(Request::decode(&request.encode()), Some(request));
         }

@@ -1,6 +1,7 @@
 //! The operating system account under which PostgreSQL runs.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -40,10 +41,14 @@ impl Account {
     /// Makes the account the owner of `path` and everything under it. Follows no symbolic link.
     pub fn take_ownership(&self, path: &Path) -> io::Result<()> {
         let Some(user) = &self.unprivileged_user else { return Ok(()) };
-        if path.symlink_metadata()?.is_dir() {
+        let metadata = path.symlink_metadata()?;
+        if metadata.is_dir() {
             for entry in path.read_dir()? {
                 self.take_ownership(&entry?.path())?;
             }
+        }
+        if (metadata.uid(), metadata.gid()) == (user.uid.as_raw(), user.gid.as_raw()) {
+            return Ok(());
         }
         std::os::unix::fs::lchown(path, Some(user.uid.as_raw()), Some(user.gid.as_raw()))
     }

@@ -1,6 +1,7 @@
 //! Benchmarks of compute nodes and of streaming. Every directory is under `TMPDIR`. Run
 //! `cargo build --release` first, then `cargo run --release --example compute_bench -- --help`.
 
+mod multixacts;
 mod read_nodes;
 mod start_time;
 mod stream;
@@ -25,6 +26,7 @@ struct Options {
 enum Benchmark {
     Throughput(throughput::Arguments),
     StartTime(start_time::Arguments),
+    Multixacts(multixacts::Arguments),
     ReadNodes(read_nodes::Arguments),
     Stream(stream::Arguments),
 }
@@ -46,6 +48,7 @@ async fn main() -> Result<()> {
     match benchmark {
         Benchmark::Throughput(arguments) => throughput::run(&database, &arguments),
         Benchmark::StartTime(arguments) => start_time::run(&database, &arguments),
+        Benchmark::Multixacts(arguments) => multixacts::run(&database, &arguments),
         Benchmark::ReadNodes(arguments) => read_nodes::run(&database, &arguments).await,
         Benchmark::Stream(arguments) => stream::run(&database, initial_database, &arguments),
     }

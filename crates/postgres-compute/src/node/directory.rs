@@ -4,12 +4,13 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use surgepage_postgres_preload::slru::SLRU_DIRECTORIES;
 use surgepage_postgres_process::Account;
 use tokio::net::UnixListener;
 
 use super::configuration_check::CHECK_DIRECTORY_PREFIX;
 use crate::error::{Result, WithPath, refuse};
-use crate::snapshot::{FileKind, classify_path};
+use crate::snapshot::{FileKind, classify_path, get_segment_cache_directory};
 
 pub const DATA_DIRECTORY_NAME: &str = "data";
 
@@ -80,7 +81,10 @@ fn replace_data_directory(data_directory: &Path) -> std::io::Result<()> {
     if data_directory.exists() && !previous_directory.exists() {
         fs::rename(data_directory, &previous_directory)?;
     }
-    DirBuilder::new().mode(0o700).recursive(true).create(data_directory)?;
+    let cache_directory = get_segment_cache_directory(data_directory);
+    for path in [data_directory, &cache_directory] {
+        DirBuilder::new().mode(0o700).recursive(true).create(path)?;
+    }
     if !previous_directory.exists() {
         return Ok(());
     }
@@ -89,6 +93,13 @@ fn replace_data_directory(data_directory: &Path) -> std::io::Result<()> {
         let kind = classify_path(&entry.file_name().to_string_lossy());
         if [FileKind::User, FileKind::Log].contains(&kind) && !entry.file_type()?.is_socket() {
             fs::rename(entry.path(), data_directory.join(entry.file_name()))?;
+        }
+        let cached_path = cache_directory.join(entry.file_name());
+        if SLRU_DIRECTORIES.iter().any(|path| Path::new(path).starts_with(entry.file_name()))
+            && entry.file_type()?.is_dir()
+            && !cached_path.exists()
+        {
+            fs::rename(entry.path(), cached_path)?;
         }
     }
     fs::remove_dir_all(previous_directory)

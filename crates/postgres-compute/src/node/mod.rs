@@ -1,7 +1,8 @@
 //! The agent of a compute node: it prepares a disposable data directory, runs PostgreSQL in it, and
 //! connects the preloaded library to the cluster.
 //!
-//! A data directory serves one run. Only logs and the user's files carry over to the next.
+//! A data directory serves one run. Only logs, the user's files and SLRU segments with the
+//! archived checksum carry over to the next.
 
 mod catch_up;
 mod configuration_check;
@@ -20,6 +21,7 @@ mod promotion_check;
 mod publisher;
 mod service;
 mod slot_limits;
+mod slru_history;
 mod user_files;
 mod wal_history;
 
@@ -49,6 +51,7 @@ use self::progress::{StartStep, monitor_start};
 use self::publisher::Publisher;
 use self::service::Heartbeat;
 use self::slot_limits::SlotLimits;
+use self::slru_history::SlruHistory;
 use self::user_files::UserFiles;
 use crate::error::{Result, refuse};
 use crate::replication::sender::Feedback;
@@ -92,6 +95,7 @@ struct NodeContext {
     durable_files: DurableFiles,
     publisher: Mutex<Publisher>,
     slot_limits: SlotLimits,
+    slru_history: SlruHistory,
     heartbeat: watch::Sender<Heartbeat>,
     /// The last phase for which `pg_wal` has the retained segments that the node waits for.
     restored_wal_phase: watch::Sender<ServerPhase>,
@@ -156,6 +160,7 @@ impl ComputeNode {
 
         let (flusher, heartbeat, restored_wal_phase) = Default::default();
         let identity = snapshot.identity;
+        let slru_history = SlruHistory::new(&store, &data_directory, &snapshot.files);
         let context = Arc::new(NodeContext {
             client,
             store,
@@ -165,6 +170,7 @@ impl ComputeNode {
             durable_files: DurableFiles::new(user_files, launcher.clone())?,
             publisher: Publisher::new(&snapshot.files).into(),
             slot_limits: SlotLimits::query(&launcher)?,
+            slru_history,
             heartbeat,
             restored_wal_phase,
         });
@@ -222,6 +228,7 @@ impl ComputeNode {
         tasks.spawn(flusher::detect_other_writer(context.clone()));
         tasks.spawn(wal_history::restore_retained_segments(context.clone()));
         tasks.spawn(wal_history::pin_retained_wal(context.clone()));
+        tasks.spawn(slru_history::restore_old_segments(context.clone()));
 
         let mut node = Self { postmaster, context, tasks, start_position, directory };
         node.wait_until_ready(options.role, progress).await.map(|()| node)

@@ -135,6 +135,7 @@ impl Publisher {
         control_file: ControlFile,
     ) -> Result<Snapshot> {
         let NodeContext { store, data_directory, .. } = context;
+        context.slru_history.restore_all_segments().await?;
         if self.has_inherited_files {
             // The previous primary may still be deleting the chunks of older snapshots.
             let newest_files = store.load_snapshot(Position::MAX).await?.files;

@@ -60,7 +60,7 @@ struct Service {
     reader_xmin: OnceCell<watch::Receiver<u64>>,
 }
 
-/// Serves `listener` until a WAL flush fails.
+/// Serves `listener` until a WAL flush or the restoration of an SLRU segment fails.
 pub async fn serve_library(listener: UnixListener, context: Arc<NodeContext>) -> Result<()> {
     let (primary_lease, reader_xmin) = Default::default();
     let service = Arc::new(Service { context, primary_lease, reader_xmin });
@@ -96,6 +96,9 @@ impl Service {
                 }
                 Request::FetchWalSegment { start } => {
                     wal_history::fetch_segment(&self.context, Position(start)).await
+                }
+                Request::FetchSlruSegments(path) => {
+                    self.context.slru_history.restore_path(path).await.map(|()| 0)?
                 }
                 Request::SaveFiles { change } => {
                     durable_files::handle_request(&self.context, change).await

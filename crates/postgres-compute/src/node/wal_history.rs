@@ -3,11 +3,9 @@
 //! An old segment file is either absent or complete. The agent restores the retained segments in
 //! the background, and fetches any old segment at once when PostgreSQL tries to open it.
 
-use std::fs;
-use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, fchown};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
@@ -16,6 +14,7 @@ use surgepage_postgres_preload::message::{FAILURE, ServerPhase, WAL_START_PATH};
 use super::NodeContext;
 use crate::error::{Result, WithPath};
 use crate::log_reader::LogReader;
+use crate::snapshot::{create_complete_file, run_blocking};
 use crate::wal_directory::WalDirectory;
 
 /// How much retained WAL a node restores before it reports that it is ready.
@@ -120,20 +119,7 @@ async fn restore_segment(
     let end = start + u64::from(context.identity.segment_bytes);
     let Some(wal) = log.read_range(end).await? else { return Ok(()) };
     let directory = context.data_directory.join("pg_wal");
-    let task = tokio::task::spawn_blocking(move || {
-        let write_file = || {
-            let mut file = tempfile::NamedTempFile::with_prefix_in("xlogtemp.", &directory)?;
-            let owner = directory.metadata()?;
-            fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
-            file.write_all(&wal)?;
-            match file.persist_noclobber(&path).map_err(io::Error::from) {
-                Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-                _ => Ok(()),
-            }
-        };
-        write_file().with_path(&path)
-    });
-    task.await.map_err(io::Error::from)?
+    run_blocking(move || create_complete_file(&path, &directory, &wal, None).with_path(&path)).await
 }
 
 /// Keeps the WAL that the primary retains in the archive, beyond the archive's own retention.

@@ -1,8 +1,10 @@
 //! Writes archived files to a directory, a bounded number of pieces at a time.
 
 use std::fs::{DirBuilder, File, Permissions};
-use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt, symlink};
+use std::io::{self, Write};
+use std::os::unix::fs::{
+    DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown, symlink,
+};
 use std::path::{Component, Path, PathBuf};
 use std::time::SystemTime;
 
@@ -65,6 +67,25 @@ impl MetadataStore {
             .buffer_unordered(CONCURRENT_PIECE_COUNT)
             .try_collect()
             .await
+    }
+}
+
+/// Atomically creates `path` with `bytes`, the owner of its directory, and the mode and modification
+/// time of `contents`, unless it exists. The temporary file is in `staging_directory`.
+pub fn create_complete_file(
+    path: &Path,
+    staging_directory: &Path,
+    bytes: &[u8],
+    contents: Option<&Contents>,
+) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::with_prefix_in("xlogtemp.", staging_directory)?;
+    let owner = path.with_file_name(".").metadata()?;
+    fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
+    file.write_all(bytes)?;
+    contents.map_or(Ok(()), |contents| finish_file(file.path(), contents))?;
+    match file.persist_noclobber(path).map_err(io::Error::from) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        _ => Ok(()),
     }
 }
 

@@ -4,6 +4,7 @@
 //! recovery from that checkpoint makes it consistent once it has replayed all WAL that was inserted
 //! during the copy. Files that WAL does not cover are in the [`DurableState`].
 
+mod deferred;
 mod download;
 mod durable_state;
 mod file_set;
@@ -18,6 +19,8 @@ mod version_1;
 use std::fs;
 use std::path::Path;
 
+pub use deferred::get_segment_cache_directory;
+pub use download::create_complete_file;
 pub use durable_state::{DurableState, PrimaryId, StateVersion};
 use file_set::{CONCURRENT_PIECE_COUNT, PieceLocation, compress_bytes};
 pub use file_set::{Contents, FileSet, FileVersion, PIECE_BYTES, compute_digests, list_chunks};
@@ -26,11 +29,11 @@ pub use listing::{FileKind, ListedFile, classify_path, list_files, list_node_fil
 pub use retention::{ChunkReferences, ProtectedChunks};
 use serde::{Deserialize, Serialize};
 pub use shutdown::ShutdownFiles;
-pub use store::MetadataStore;
+pub use store::{MetadataStore, is_damage};
 use surgepage_format::Position;
 use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres::{Fork, RelationFile, WalIdentity};
-pub use upload::compute_local_digest;
+pub use upload::{compute_local_digest, read_identical_file};
 
 use crate::control_file::{CONTROL_FILE_PATH, ControlFile, has_valid_trailing_crc};
 use crate::error::{Result, WithPath};
@@ -95,11 +98,12 @@ impl Snapshot {
         stream::iter(copies).buffer_unordered(CONCURRENT_PIECE_COUNT).try_collect().await
     }
 
-    /// Adds the database's files to `data_directory`, except for the WAL from `redo_start` on.
-    /// A failed download adds nothing.
+    /// Adds the database's files to `data_directory`, except for old SLRU segments and the WAL from
+    /// `redo_start` on. A failed download adds nothing.
     async fn restore(&self, store: &MetadataStore, data_directory: &Path) -> Result<()> {
         let staging = create_staging_directory(data_directory)?;
-        store.download_files(staging.path(), &self.files).await?;
+        let files = store.select_initial_files(&self.files, data_directory).await?;
+        store.download_files(staging.path(), &files).await?;
         for name in self.files.keys().filter(|path| !path.contains('/')) {
             let path = data_directory.join(name);
             fs::rename(staging.path().join(name), &path).with_path(&path)?;

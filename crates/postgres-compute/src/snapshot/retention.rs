@@ -83,13 +83,17 @@ impl MetadataStore {
         self.delete_objects(names.into_iter().map(SnapshotName::to_object_name).collect()).await
     }
 
-    /// Removes those of `files` that lack a copy of a chunk, so that they are uploaded again.
+    /// Removes those of `files` that lack a good copy of a chunk, so that they are uploaded again.
     pub async fn retain_complete_files(&self, files: &mut FileSet) -> Result<()> {
         let copies = self.list_copies::<2>(CHUNK_DIRECTORY).await?;
         let pairs = copies.windows(2).filter(|pair| pair[0] == pair[1]);
         let complete_chunks: BTreeSet<_> = pairs.map(|pair| pair[0]).collect();
+        let damaged_chunks = self.list_damaged_chunks().await?;
         files.retain(|_, contents| {
-            contents.list_chunks().all(|id| complete_chunks.contains(&[id.uploader, id.sequence]))
+            contents.list_chunks().all(|id| {
+                complete_chunks.contains(&[id.uploader, id.sequence])
+                    && !damaged_chunks.contains(&id)
+            })
         });
         Ok(())
     }

@@ -7,6 +7,7 @@
 //! | `primaries/GENERATION-WRITER` | Empty. It fences earlier primaries. |
 //! | `free-space` | Recent free space maps. |
 //! | `chunks/UPLOADER-SEQUENCE` | A piece of a file that the objects above refer to. |
+//! | `damaged/UPLOADER-SEQUENCE` | Empty. A running node found no usable copy of that chunk. |
 //! | `initial-wal/START` | WAL that the first snapshot needs from before the start of the log. |
 //!
 //! The cluster id keeps a restored cluster from using snapshots of its source's future.

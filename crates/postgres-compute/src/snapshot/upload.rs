@@ -147,6 +147,12 @@ pub fn compute_local_digest(
     }
 }
 
+/// Returns the bytes of the file at `path` if `contents` is one piece with their checksum.
+pub fn read_identical_file(path: &Path, contents: &Contents) -> Option<Vec<u8>> {
+    let [piece] = contents.get_pieces() else { return None };
+    read_piece(path, 0, false).ok().filter(|bytes| compute_checksum(bytes) == piece.checksum)
+}
+
 fn find_unchanged_contents<'a>(file: &ListedFile, archived: &'a FileSet) -> Option<&'a Contents> {
     // Deployment tools can give different configuration files the same modification time.
     let is_time_reliable =

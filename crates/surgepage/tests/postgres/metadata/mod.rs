@@ -4,6 +4,7 @@ mod configuration;
 mod damage;
 mod random_ddl;
 mod shutdown;
+mod slru_segments;
 mod snapshots;
 
 use std::fs;
