@@ -107,8 +107,10 @@ impl Upload<'_> {
             self.count_reused_piece(piece);
             return Ok(PieceResult::Stored(piece.clone()));
         }
+        // The file may have grown since it was listed.
+        let length = file.length.unwrap_or_default().max(bytes.len() as u64);
         let compressed = run_blocking(move || Ok(compress_bytes(&bytes)?)).await?;
-        let location = if file.length <= Some(MAX_INLINE_FILE_BYTES)
+        let location = if length <= MAX_INLINE_FILE_BYTES
             && self.inline_bytes.fetch_add(compressed.len(), Relaxed) < MAX_INLINE_TOTAL_BYTES
         {
             PieceLocation::Inline(compressed)
