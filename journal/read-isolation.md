@@ -23,7 +23,10 @@ On an 8-core VM, one run each, with 256 MiB unless stated:
 The host withheld 1% of the CPU time during the second run, so its small differences mean nothing: the undisturbed p99
 was 0.14 ms in an earlier run. The small files now take 77 s instead of under 15 s, because memory slows their writer.
 
-The large batch still misses, with a p99 of 211 to 427 ms in four runs. The reader's next write follows the batch in
+At f2f8cb9 the truncations had a p99 of 4.3 and 4.5 ms with 4.1% and 2.9% steal, and the stalled clients had 75 ms with
+0.8%. Neither is explained.
+
+The large batch still misses, with a p99 of 211 to 432 ms in five runs. The reader's next write follows the batch in
 the log, so its reads wait until all 600,000 records are indexed.
 
 ## The store's long steps
