@@ -36,3 +36,36 @@ pub(crate) fn convert_delay_to_usage(delay: Duration, throttled_seconds: Range<f
     let (Range { start, end }, seconds) = (throttled_seconds, delay.as_secs_f64());
     if seconds < start { 0.0 } else { 1.0 - THROTTLE_FRACTION * (end - seconds) / (end - start) }
 }
+
+/// The debt from which writers are throttled, and at which they stop.
+const THROTTLED_DEBT_SECONDS: Range<f64> = 0.0..0.5;
+
+/// How many seconds writers are ahead of an admitted rate.
+///
+/// The leader takes positions, not rates. So a limit on the rate is a token bucket, whose debt is
+/// reported as the usage of a resource.
+#[derive(Default)]
+pub(crate) struct WriteDebt(f64);
+
+impl WriteDebt {
+    /// The debt at which the leader holds writers at their recent rate.
+    pub const AT_CURRENT_RATE: Self = Self(THROTTLED_DEBT_SECONDS.end / 2.0);
+
+    pub fn is_zero(&self) -> bool {
+        self.0 == 0.0
+    }
+
+    /// Charges the `byte_count` that arrived in `seconds`, up to `received`, against `rate`.
+    pub fn update_limit(
+        &mut self,
+        byte_count: f64,
+        seconds: f64,
+        rate: f64,
+        received: Position,
+    ) -> Option<ResourceLimit> {
+        self.0 = (self.0 + byte_count / rate - seconds).clamp(0.0, THROTTLED_DEBT_SECONDS.end);
+        let debt = Duration::from_secs_f64(self.0);
+        let usage = convert_delay_to_usage(debt, THROTTLED_DEBT_SECONDS);
+        compute_usage_limit(Resource::ReplayCpu, usage, received, rate).filter(|_| !debt.is_zero())
+    }
+}

@@ -17,7 +17,7 @@ pub(super) fn get_throttle_bytes(limit: &ResourceLimit) -> f64 {
 }
 
 /// Returns the free part of a resource: 1 where throttling starts, and 0 at the limit.
-pub(super) fn get_headroom(limit: &ResourceLimit, log_end: Position) -> f64 {
+pub(crate) fn get_headroom(limit: &ResourceLimit, log_end: Position) -> f64 {
     limit.position_limit.bytes_since(log_end) as f64 / get_throttle_bytes(limit)
 }
 

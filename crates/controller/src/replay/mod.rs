@@ -8,6 +8,7 @@
 mod limits;
 mod policy;
 mod sample;
+mod saturation;
 mod settings;
 mod spare_slots;
 
@@ -26,6 +27,7 @@ use self::sample::SampleHistory;
 pub use self::sample::{
     BACKLOG_POINT_COUNT, BacklogPoint, ReadWaitCounts, SLOW_READ_THRESHOLD, WorkerSample,
 };
+use self::saturation::SaturationGuard;
 pub use self::settings::ReplaySettings;
 use self::spare_slots::SpareSlotEstimator;
 use crate::token_bucket::TokenBucket;
@@ -41,6 +43,9 @@ const SNAPSHOT_CPU_SHARE: f64 = 0.1;
 
 /// The lags with a pressure of 0 and 100. They lie between the steady lag and pushback.
 const PRESSURE_LAG_FRACTIONS: Range<f64> = 0.86..0.93;
+
+/// The additional pressure of a full core. It moves reads before the lag has grown.
+const SATURATED_PRESSURE: f64 = 40.0;
 
 /// Each change of pressure is a message to every client.
 const PRESSURE_STEP: u8 = 5;
@@ -99,6 +104,7 @@ pub struct ReplayController {
     samples: SampleHistory,
     limit_estimator: LimitEstimator,
     spare_slots: SpareSlotEstimator,
+    saturation_guard: SaturationGuard,
 }
 
 impl ReplayController {
@@ -115,6 +121,7 @@ impl ReplayController {
             samples: SampleHistory::default(),
             limit_estimator: LimitEstimator::default(),
             spare_slots: SpareSlotEstimator::default(),
+            saturation_guard: SaturationGuard::default(),
         }
     }
 
@@ -128,6 +135,7 @@ impl ReplayController {
         let delta = self.samples.compute_delta(now, sample);
         self.limit_estimator.add_sample(&delta);
         self.spare_slots.add_sample(&delta);
+        self.saturation_guard.add_sample(&delta, sample);
         self.update_lag_bound(sample);
         self.plan = self.policy.compute_plan(now, sample, backlog, &self.settings);
         if self.overrides.is_draining_backlog {
@@ -153,7 +161,9 @@ impl ReplayController {
         let lag_fraction = sample.saved.bytes_since(sample.replayed) as f64
             / self.settings.max_apply_lag_bytes.max(1) as f64;
         let Range { start, end } = PRESSURE_LAG_FRACTIONS;
-        let pressure = (100.0 * (lag_fraction - start) / (end - start)) as u8;
+        let lag_pressure = (100.0 * (lag_fraction - start) / (end - start)).max(0.0);
+        let pressure =
+            (lag_pressure + SATURATED_PRESSURE * self.saturation_guard.get_saturation()) as u8;
         WorkerLoad { pressure: pressure - pressure % PRESSURE_STEP }
     }
 
@@ -199,7 +209,8 @@ impl ReplayController {
     /// Returns the limits for a progress report.
     pub fn compute_limits(&self, sample: &WorkerSample) -> Vec<ResourceLimit> {
         let mut limits = self.limit_estimator.compute_limits(sample, &self.settings);
-        limits.extend(self.plan.write_limit);
+        let rate_limits = [self.plan.write_limit, self.saturation_guard.get_write_limit()];
+        limits.extend(rate_limits.into_iter().flatten().min_by_key(|limit| limit.position_limit));
         limits
     }
 

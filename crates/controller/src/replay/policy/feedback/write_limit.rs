@@ -2,20 +2,16 @@
 //!
 //! The first pages to fall due are the densest. The limit on the lag alone would admit everything
 //! until they are due, and then almost stop writers until they are replayed.
-//!
-//! The leader takes positions, not rates. So the limit is a token bucket, whose debt is reported as
-//! the usage of a resource.
 
 use std::ops::Range;
-use std::time::Duration;
 
-use surgepage_protocol::control::progress::{Resource, ResourceLimit};
+use surgepage_protocol::control::progress::ResourceLimit;
 
 use super::backlog::Backlog;
 use crate::filter::SmoothedRatio;
 use crate::replay::WorkerSample;
 use crate::replay::sample::SampleDelta;
-use crate::usage_limit::{compute_usage_limit, convert_delay_to_usage};
+use crate::usage_limit::WriteDebt;
 
 /// The lag, as a fraction of the bound, that no page may pass at the admitted rate.
 const MAX_LAG_FRACTION: f64 = 0.93;
@@ -28,16 +24,13 @@ const RATE_FACTORS: Range<f64> = 0.5..2.0;
 /// The same while appends wait, so that the end of a pass does not release them all at once.
 const MAX_THROTTLED_RATE_FACTOR: f64 = 1.15;
 
-/// The debt, in seconds at the admitted rate, from which writers are throttled and at which they stop.
-const THROTTLED_DEBT_SECONDS: Range<f64> = 0.0..0.5;
-
 /// Its rates cover only the time since replay reached its capacity.
 #[derive(Default)]
 pub(super) struct WriteRateLimiter {
     ingest_rate: SmoothedRatio,
     oldest_replay_rate: SmoothedRatio,
     image_rate: SmoothedRatio,
-    debt_seconds: f64,
+    debt: WriteDebt,
 }
 
 impl WriteRateLimiter {
@@ -50,7 +43,7 @@ impl WriteRateLimiter {
         may_start: bool,
     ) -> Option<ResourceLimit> {
         // Outside the in-sync set, the ingest rate is that of catching up.
-        if !sample.is_in_sync || !(may_start || self.debt_seconds > 0.0) {
+        if !sample.is_in_sync || (!may_start && self.debt.is_zero()) {
             *self = Self::default();
             return None;
         }
@@ -62,12 +55,7 @@ impl WriteRateLimiter {
         let max_factor =
             if sample.next_append_bytes > 0 { MAX_THROTTLED_RATE_FACTOR } else { RATE_FACTORS.end };
         let rate = self.compute_admitted_rate(backlog, max_factor)?;
-        self.debt_seconds = (self.debt_seconds + delta.received_bytes / rate - delta.seconds)
-            .clamp(0.0, THROTTLED_DEBT_SECONDS.end);
-        let debt = Duration::from_secs_f64(self.debt_seconds);
-        let usage = convert_delay_to_usage(debt, THROTTLED_DEBT_SECONDS);
-        compute_usage_limit(Resource::ReplayCpu, usage, sample.received, rate)
-            .filter(|_| !debt.is_zero())
+        self.debt.update_limit(delta.received_bytes, delta.seconds, rate, sample.received)
     }
 
     /// Divides the capacity in images by the images that a log byte needs. Long chains and eviction
