@@ -63,5 +63,10 @@ The migration was checked against 60 stores that 2a70dea wrote in random histori
   refused that: an accepted read must finish. Waiting reads now keep their positions retained.
 - File sizes expired only during a checkpoint. Once their memory was counted, a bulk load kept it pinned for as long as
   no log arrived. They now have their own passes.
+- Dropping a version keeps its runs until the next one expires. A page that changed once in each `history` so kept a run
+  for nine times that long, with its whole segment: in a 30 s full-rate burst the file reached 1.0-1.65 GB for each worker,
+  and was still growing. A version now stays once its first run is behind the horizon.
+- I gave unused active pages back to the kernel above 1/32 of the memory limit. The next burst faulted them in again, and
+  a profile showed nine workers in page faults for 10-22 ms at once. They now stay up to 1/8, unless records need the room.
 - I estimated 5 s for the restart of 46 million pages with 20 million pending. The first run took 15 s on a loaded
   machine, mostly in cache misses of the journal's records.

@@ -67,12 +67,15 @@ impl MemoryLimit {
         let max_resident_count = self.update_arena_limit(pages);
         let has_shrunk_cache = pages.shrink_cache();
         let Catalog { table, buffers, arena, .. } = &mut pages.catalog;
+        // The next burst needs the unused active pages again, and their page faults would stall it.
+        let is_memory_short = 2 * buffers.get_used_bytes() > arena.get_limit_bytes();
+        let bytes_per_unused_byte = if is_memory_short { 32 } else { 8 };
         has_shrunk_cache
             | (arena.get_resident_count() > max_resident_count && arena.release_idle_slab())
             | buffers.compact_blocks(arena, |ordinal, update| {
                 update(&mut table.activate_page(ordinal).buffer)
             })
-            | table.compact_active_pages(self.total_bytes as usize / 32)
+            | table.compact_active_pages(self.total_bytes as usize / bytes_per_unused_byte)
     }
 }
 

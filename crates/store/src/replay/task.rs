@@ -154,7 +154,9 @@ fn is_latest_redundant(pages: &Pages, page: &ActivePage, position: Position) -> 
     page.older_versions.last().filter(|_| is_candidate).is_some_and(|previous| {
         let runs = page.get_runs_between(previous.position, position);
         let cost_nanos: u64 = runs.iter().map(|run| u64::from(run.cost_nanos)).sum();
-        previous.content != Content::DAMAGED
+        // The new version keeps these runs, and their whole segments, until it expires itself.
+        runs.first().is_some_and(|run| run.end > pages.horizon)
+            && previous.content != Content::DAMAGED
             && runs.len() <= MAX_RUNS_PER_READ
             && cost_nanos <= pages.backlog.get_version_spacing_nanos().into()
     })

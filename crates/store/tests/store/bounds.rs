@@ -2,7 +2,7 @@
 
 use surgepage_format::native::Operation;
 use surgepage_format::{FileId, PAGE_SIZE, PageId, Position};
-use surgepage_store::IoKind;
+use surgepage_store::{IoKind, StoreFile};
 
 use crate::harness::{Harness, list_all_shards};
 
@@ -146,4 +146,16 @@ fn a_drop_takes_effect_at_once_and_removes_its_pages_in_steps() {
         assert!(earlier_count - page_count <= 128);
     }
     assert_eq!((page_count, harness.store.get_usage().active_page_count), (1, 1));
+}
+
+#[test]
+fn runs_outlast_the_horizon_by_at_most_one_history() {
+    const HISTORY_BYTES: u64 = 2_000_000;
+    let mut harness = create_loaded_harness(18, 64 << 20, 4000);
+    for _ in 0..250 {
+        harness.horizon = Position(harness.log.end.0.saturating_sub(HISTORY_BYTES));
+        run_round(&mut harness, 4000, 1000, HISTORY_BYTES / 5);
+    }
+    let file_bytes = harness.disk.get_file_bytes(StoreFile::Runs);
+    assert!(file_bytes < 3 * HISTORY_BYTES, "{file_bytes}");
 }
