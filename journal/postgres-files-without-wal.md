@@ -41,8 +41,8 @@ With 682 MB of multixacts, nine alternating starts on a shared 32-core machine a
 
 Six of the runs with chunks transferred 32 pieces at a time and three transferred 16, with no difference above the noise.
 
-The rest of the gap to stock is writing 682 MB to an empty directory. Fetching segments on first use would close it, but would make
-queries depend on the archive.
+The rest of the gap to stock is writing 682 MB to an empty directory. [postgres-start-time.md](postgres-start-time.md) takes that out
+of the start.
 
 ## Replaced primaries
 

@@ -1,0 +1,37 @@
+# Start time with old SLRU segments
+
+## Problem
+
+A node wrote every commit and multixact segment before it started PostgreSQL. With 682 MB that took about 1 s, where stock
+PostgreSQL on its own disk takes 0.05-0.09 s.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Sparse placeholder files | Not built. A reader that bypasses the library would see zeros, and the start would still create every file. |
+| Keep a previous run's files by length and modification time | Not built. They are never synced, so a power loss can keep both and lose the bytes. |
+| Absent files, restored in the background and on demand (chosen) | `open`, `unlink` and `opendir` wait, which are all of `slru.c`'s accesses by name and cover base backups. Snapshots wait in the agent. |
+
+A restart moves the old directories aside, and copies a segment from there if its checksum is the archived one.
+
+The cost: a chunk without a good copy is now found after the node has opened, and so after a primary has fenced. The node records it
+in the archive and exits. The next start then downloads everything first and can fall back to an older snapshot, and a primary that
+has the file archives it again.
+
+## Results
+
+`compute_bench multixacts` (682 MB of synthetic segments), three alternating runs on a shared 32-core machine at a load average of 6
+to 35, in seconds to the first answer and to a complete directory listing:
+
+| | New node | All segments | Restart | All segments |
+|---|---|---|---|---|
+| Before | 1.04, 0.80, 0.95 | 1.09, 0.83, 1.02 | 1.06, 0.99, 1.33 | 1.09, 1.02, 1.36 |
+| After | 0.48, 0.46, 0.39 | 0.83, 0.71, 0.64 | 0.44, 0.46, 0.38 | 0.54, 0.57, 0.49 |
+
+Deferral gives the gain in the first answer. Reuse shortens only the rest, from 0.25-0.35 s to 0.11 s with an archive on the same disk.
+
+## Wrong guess
+
+The first version also waited in `open` of an SLRU directory. The end of recovery opens it for `fsync`, so a primary still waited
+for every segment. The test that makes one chunk unreachable found it.
