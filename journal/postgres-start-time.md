@@ -31,6 +31,21 @@ to 35, in seconds to the first answer and to a complete directory listing:
 
 Deferral gives the gain in the first answer. Reuse shortens only the rest, from 0.25-0.35 s to 0.11 s with an archive on the same disk.
 
+## Against the release
+
+Three alternating runs with 2a70dea, each binary on its own `dev up` cluster, at pgbench scale 20 and a load average near 10:
+
+| | 2a70dea | Now |
+|---|---|---|
+| Read-write, 1 client, tps | 598, 634, 693 | 588, 679, 559 |
+| Read-write, 8 clients | 3,018, 3,363, 3,866 | 3,091, 3,564, 4,198 |
+| Read-only, 8 clients | 75,277, 87,665, 91,984 | 64,939, 95,059, 96,172 |
+| Read node ready, s | 0.14, 0.15, 0.13 | 0.24, 0.24, 0.21 |
+| Primary ready, s | 0.11, 0.14, 0.13 | 0.28, 0.30, 0.30 |
+
+The lease check's cost is below the noise. Starts are slower, and that is not fixed. A primary waits 55 ms for the previous lease.
+The other 90-110 ms are not profiled; the dry run and the `postgres -C` queries, which run in sequence, are the likely cause.
+
 ## Wrong guess
 
 The first version also waited in `open` of an SLRU directory. The end of recovery opens it for `fsync`, so a primary still waited
