@@ -26,6 +26,7 @@ const CYCLE_BYTES_PER_BUFFERED_BYTE: u64 = 3;
 const MAX_CYCLE_BYTES: u64 = 1 << 30;
 
 const SHARDS_PER_STEP: u32 = 1024;
+const TRUNCATIONS_PER_STEP: usize = 256;
 const SIZE_CHANGES_PER_STEP: usize = 256;
 
 /// Estimates of what the sweep writes.
@@ -80,7 +81,7 @@ impl JournalCompactor {
         self.point.item = match self.point.item {
             SweepItem::Shard(index) => copy_shard_states(pages, index),
             SweepItem::Truncation { file, position } => {
-                copy_truncation(pages, FileId(file), position)
+                copy_truncations(pages, FileId(file), position)
             }
             SweepItem::FileSize { file, position } => {
                 copy_file_sizes(pages, FileId(file), position)
@@ -161,14 +162,21 @@ fn copy_shard_states(pages: &mut Pages, first_index: u32) -> SweepItem {
     }
 }
 
-fn copy_truncation(pages: &mut Pages, file: FileId, position: Position) -> SweepItem {
-    let Some(((FileId(file), position), block_count)) =
-        pages.catalog.truncations.find_truncation(file, position)
-    else {
-        return SweepItem::FileSize { file: 0, position: Position(0) };
-    };
-    pages.update_catalog(Update::StartTruncation { file, position, block_count });
-    SweepItem::Truncation { file, position: position + 1 }
+/// Copies the next unfinished truncations and, after the last one, the unfinished range drops.
+fn copy_truncations(pages: &mut Pages, mut file: FileId, mut position: Position) -> SweepItem {
+    for _ in 0..TRUNCATIONS_PER_STEP {
+        let Some((key, block_count)) = pages.catalog.truncations.find_truncation(file, position)
+        else {
+            for range_drop in pages.catalog.truncations.range_drops.clone() {
+                pages.update_catalog(Update::StartRangeDrop(range_drop));
+            }
+            return SweepItem::FileSize { file: 0, position: Position(0) };
+        };
+        (file, position) = key;
+        pages.update_catalog(Update::StartTruncation { file: file.0, position, block_count });
+        position = position + 1;
+    }
+    SweepItem::Truncation { file: file.0, position }
 }
 
 fn copy_file_sizes(pages: &mut Pages, file: FileId, position: Position) -> SweepItem {

@@ -65,6 +65,30 @@ fn a_drop_of_many_files_journals_little_in_each_step() {
 }
 
 #[test]
+fn an_unfinished_range_drop_survives_the_compaction_of_its_journal_entry() {
+    let mut harness = Harness::new(6, 4 << 20);
+    (0..100).for_each(|file| harness.append_insert(PageId::new(file, 0)));
+    harness.apply_everything();
+    append_range_drop(&mut harness, 0, 99);
+    harness.ingest_frame(usize::MAX);
+    let (journal_end, other_page_id) = (get_journal_end(&harness), PageId::new(100, 0));
+    // Maintenance continues a range drop only while no file has an unfinished truncation.
+    while harness.store.get_usage().compacted_journal_bytes <= journal_end {
+        assert!(harness.log.end < Position(16 << 20), "journal compaction completes no cycle");
+        harness.log.append_synthetic_record(other_page_id, 4000, 0);
+        harness.log.append_record(other_page_id, Operation::Truncate);
+        harness.ingest_frame(usize::MAX);
+        harness.store.run_maintenance_step();
+        harness.commit();
+    }
+    harness.restart(true);
+    let end = harness.log.end;
+    (0..100).for_each(|file| check_page(&mut harness, PageId::new(file, 0), end));
+    harness.apply_everything();
+    assert_eq!(harness.store.get_usage().stored_page_count, 0);
+}
+
+#[test]
 fn overlapping_unfinished_range_drops_match_the_model() {
     const FILE_COUNT: u128 = 300;
     for seed in 0..8 {
