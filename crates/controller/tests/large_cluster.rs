@@ -207,10 +207,12 @@ fn run_simulation(worker_count: usize, seconds: u32, constraint: Constraint) -> 
 
 #[test]
 fn resources_that_are_not_short_cause_no_pushback() {
-    for (worker_count, base_memory_usage) in [(1, 0.55), (LARGE_WORKER_COUNT, 0.74)] {
-        let constraint = Constraint { worker_count, base_memory_usage, ..UNLIMITED };
-        let outcome = run_simulation(LARGE_WORKER_COUNT, 10, constraint);
-        assert_eq!(outcome.pushback_time, Duration::ZERO);
+    for cluster_size in [4, 40, LARGE_WORKER_COUNT] {
+        for (worker_count, base_memory_usage) in [(1, 0.55), (1, 0.74), (cluster_size, 0.74)] {
+            let constraint = Constraint { worker_count, base_memory_usage, ..UNLIMITED };
+            let outcome = run_simulation(cluster_size, 10, constraint);
+            assert_eq!(outcome.pushback_time, Duration::ZERO, "{cluster_size}: {constraint:?}");
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Selects the limits of a report that apply to writers, in a cluster with slow reports.
+//! Selects the limits of a report that apply to writers.
 //!
 //! Only apply lag is measured in log bytes. Any other limit converts a usage at the worker's recent
 //! log rate, so its position says nothing about a higher rate or a longer report interval.
@@ -21,9 +21,22 @@ pub(super) struct Shortages(BTreeMap<Resource, Duration>);
 
 impl Shortages {
     /// Returns the limit on apply lag, and the limits of the resources that were recently short.
-    pub fn select_limits(&mut self, now: Duration, report: &ReportProgress) -> Vec<ResourceLimit> {
+    ///
+    /// At the shortest `report_interval`, only memory needs a shortage. It is the only resource
+    /// that has a limit in normal operation.
+    pub fn select_limits(
+        &mut self,
+        now: Duration,
+        report: &ReportProgress,
+        report_interval: Duration,
+    ) -> Vec<ResourceLimit> {
         let limits = report.limits.iter().copied().filter(|limit| {
-            if limit.resource == Resource::ApplyLag || get_headroom(limit, report.received) < 1.0 {
+            let always_applies = match limit.resource {
+                Resource::ApplyLag => true,
+                Resource::Memory => false,
+                _ => report_interval <= MIN_REPORT_INTERVAL,
+            };
+            if always_applies || get_headroom(limit, report.received) < 1.0 {
                 self.0.insert(limit.resource, now + LIMIT_HOLD_DURATION);
             }
             self.0.get(&limit.resource).is_some_and(|expiry_time| now < *expiry_time)

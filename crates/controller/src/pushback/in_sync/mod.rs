@@ -228,11 +228,8 @@ impl InSyncSet {
         let Some(index) = self.topology.find_worker_index(report.worker) else {
             return self.get_report_interval();
         };
-        let limits = if self.get_report_interval() > MIN_REPORT_INTERVAL {
-            self.workers[index].report.shortages.select_limits(now, report)
-        } else {
-            report.limits.clone()
-        };
+        let interval = self.get_report_interval();
+        let limits = self.workers[index].report.shortages.select_limits(now, report, interval);
         // A large append can wait for a limit that is not throttling yet.
         let eligibility =
             self.update_exclusion(now, saved..saved + next_append_bytes, index, report, &limits);
