@@ -20,7 +20,7 @@ reports up to 150 ms late, and 0.2% lost. Four workers save 296 to 301 MB/s in e
 | Every worker reports every 20 ms | Not built: 200,000 reports a second under the replica's lock. |
 | One report for each server, or a binary encoding | Not built. Neither reaches 20 ms, and version-1 workers would keep the fault. |
 | At most 500 ms, and a second budget for the workers that limit writers | Chosen. At most 10,000 reports a second. It changes only the leader. |
-| Ignore a usage limit until the reported usage is in the throttled range | Chosen above 40 workers. Applied to all clusters, `heavy_overload_starts_without_a_dip_in_the_write_rate` failed, so small ones are unchanged. |
+| Ignore a usage limit until the reported usage is in the throttled range | Chosen above 40 workers. Applied to all clusters, `heavy_overload_starts_without_a_dip_in_the_write_rate` failed, so small ones apply it only to memory. Without that, four workers had 40 ms of pushback at the step when one was at 74% of its memory. |
 | Widen a usage limit's window in proportion to the interval | Chosen for reported limits. For receive lag on all workers it saved only 259 MB/s: that loop is faster than the interval. |
 | Advance the receive limit at the worker's measured rate between reports | Chosen. |
 

@@ -21,7 +21,7 @@ On an 8-core VM, one run each, with 256 MiB unless stated:
 | Scan | 0.5, 6 ms | 0 | 185 | 1.0, 8 ms | 0 | 185 |
 
 The host withheld 1% of the CPU time during the second run, so its small differences mean nothing: the undisturbed p99
-was 0.14 ms in an earlier run. The small files now take 77 s instead of under 15 s, because memory slows their writer.
+was 0.14 ms in an earlier run. The small files took 77 s instead of under 15 s: see `small-files.md`.
 
 At f2f8cb9 the truncations had a p99 of 4.3 and 4.5 ms with 4.1% and 2.9% steal, and the stalled clients had 75 ms with
 0.8%. Neither is explained.

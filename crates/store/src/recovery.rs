@@ -266,7 +266,7 @@ fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError>
         );
     }
     catalog.retired = Default::default();
-    pages.directory.insert_all_stripes(&catalog.table);
+    pages.directory.insert_all_stripes(&mut catalog.table);
     versions.sort_unstable_by_key(|entry| entry.0);
     versions
         .into_iter()

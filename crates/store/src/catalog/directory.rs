@@ -78,10 +78,11 @@ impl StripeDirectory {
     }
 
     /// Fills an empty directory.
-    pub fn insert_all_stripes(&mut self, table: &PageTable) {
+    pub fn insert_all_stripes(&mut self, table: &mut PageTable) {
         let (mut keys, mut by_shard) = (Vec::new(), vec![Vec::new(); self.by_shard.len()]);
         for stripe_index in 0..table.get_stripe_count() {
             if table.is_stripe_empty(stripe_index) {
+                table.release_entries(stripe_index);
                 self.unused_stripes.insert(stripe_index);
                 continue;
             }

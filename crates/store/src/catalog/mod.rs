@@ -2,6 +2,7 @@
 //! applies with the same code, and through expiry, which recovery repeats.
 
 mod directory;
+mod entries;
 mod file_sizes;
 mod page;
 mod table;

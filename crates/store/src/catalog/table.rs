@@ -1,4 +1,4 @@
-//! The dense table of pages: 12 bytes for each page, plus an [`ActivePage`] for recent ones.
+//! The table of pages: 12 bytes for each page, plus an [`ActivePage`] for recent ones.
 //!
 //! Mutable access turns a [`PackedPage`] into an [`ActivePage`]. Until then it is not active.
 
@@ -7,6 +7,7 @@ use std::hint::select_unpredictable;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
+use super::entries::{Entry, EntryTable};
 use super::page::{ActivePage, Content, PackedPage};
 use crate::memory::{MappedList, Reservation};
 use crate::ordinal::{Ordinal, list_ordinals};
@@ -35,15 +36,7 @@ const PACKED: u32 = ACTIVE - 1;
 
 const PACKED_PAGES_PER_RELEASE: usize = 4096;
 
-#[derive(Clone, Copy)]
-struct Entry {
-    content: Content,
-    cache_handle: CacheHandle,
-}
-
 impl Entry {
-    const EMPTY: Self = Self { content: Content::ABSENT, cache_handle: CacheHandle::UNCACHED };
-
     #[inline]
     fn get_packed_index(&self) -> Option<usize> {
         (self.content.slot == PACKED).then_some(self.content.checksum as usize)
@@ -64,7 +57,7 @@ struct Stripe {
 
 pub(crate) struct PageTable {
     stripes: MappedList<Stripe>,
-    entries: MappedList<Entry>,
+    entries: EntryTable,
     /// Not a slab, whose lookup reads the element's tag and so cannot be prefetched.
     active_pages: MappedList<ActivePage>,
     active_count: usize,
@@ -75,15 +68,11 @@ pub(crate) struct PageTable {
 }
 
 impl PageTable {
-    /// The memory of one stripe.
-    pub const STRIPE_BYTES: usize =
-        size_of::<Stripe>() + STRIPE_PAGES as usize * size_of::<Entry>();
-
     /// Creates an empty table that can grow well past `expected_bytes`.
     pub fn new(expected_bytes: u64) -> std::io::Result<Self> {
         Ok(Self {
-            stripes: MappedList::new(Reservation::new(expected_bytes / 16)?),
-            entries: MappedList::new(Reservation::new(expected_bytes)?),
+            stripes: MappedList::new(Reservation::new(expected_bytes / 8)?),
+            entries: EntryTable::new(expected_bytes)?,
             active_pages: MappedList::new(Reservation::new(expected_bytes)?),
             packed_pages: MappedList::new(Reservation::new(expected_bytes)?),
             active_count: 0,
@@ -113,7 +102,17 @@ impl PageTable {
     }
 
     pub fn get_index_bytes(&self) -> usize {
-        size_of_val(&self.stripes[..]) + size_of_val(&self.entries[..])
+        size_of_val(&self.stripes[..]) + self.entries.get_memory_bytes()
+    }
+
+    /// Returns the part of [`Self::get_index_bytes`] that new pages can reuse.
+    pub fn get_reusable_bytes(&self, unused_stripe_count: usize) -> usize {
+        unused_stripe_count * size_of::<Stripe>() + self.entries.get_unused_bytes()
+    }
+
+    /// See [`EntryTable::release_entries`].
+    pub fn release_entries(&mut self, stripe_index: u32) {
+        self.entries.release_entries(stripe_index);
     }
 
     pub fn get_active_bytes(&self) -> usize {
@@ -134,7 +133,7 @@ impl PageTable {
         while stripe_index >= self.get_stripe_count() {
             assert!(stripe_index < u32::MAX / STRIPE_PAGES, "a worker is limited to 2^32 pages");
             self.stripes.push(Stripe::default());
-            (0..STRIPE_PAGES).for_each(|_| self.entries.push(Entry::EMPTY));
+            self.entries.add_stripe();
         }
         self.stripes[stripe_index as usize].first_page = first_page.to_bytes();
     }
@@ -147,7 +146,7 @@ impl PageTable {
     /// Returns whether the page may exist at some retained position.
     #[inline]
     pub fn has_history(&self, ordinal: Ordinal) -> bool {
-        self.entries[ordinal as usize].content != Content::ABSENT
+        self.entries[ordinal].content != Content::ABSENT
     }
 
     /// Returns whether the page exists at its newest position.
@@ -159,7 +158,7 @@ impl PageTable {
     /// Returns the content of the page's latest version.
     #[inline]
     pub fn get_content(&self, ordinal: Ordinal) -> Content {
-        match self.entries[ordinal as usize].content {
+        match self.entries[ordinal].content {
             Content { slot: ACTIVE, checksum: index } => {
                 self.active_pages[index as usize].latest.content
             }
@@ -180,7 +179,7 @@ impl PageTable {
     /// Gives a settled page the pending records of `run`. The caller must set its queue handle.
     pub fn add_packed_page(&mut self, ordinal: Ordinal, oldest_pending: Position, run: Run) {
         let reference = Content { slot: PACKED, checksum: self.packed_pages.len() as u32 };
-        let content = std::mem::replace(&mut self.entries[ordinal as usize].content, reference);
+        let content = std::mem::replace(&mut self.entries[ordinal].content, reference);
         assert!(!matches!(content.slot, ACTIVE | PACKED), "page {ordinal} is not settled");
         let queue_handle = Default::default();
         self.packed_pages.push(PackedPage { run, oldest_pending, content, queue_handle, ordinal });
@@ -188,17 +187,17 @@ impl PageTable {
 
     #[inline]
     pub fn get_packed(&self, ordinal: Ordinal) -> Option<&PackedPage> {
-        Some(&self.packed_pages[self.entries[ordinal as usize].get_packed_index()?])
+        Some(&self.packed_pages[self.entries[ordinal].get_packed_index()?])
     }
 
     pub fn get_packed_mut(&mut self, ordinal: Ordinal) -> Option<&mut PackedPage> {
-        Some(&mut self.packed_pages[self.entries[ordinal as usize].get_packed_index()?])
+        Some(&mut self.packed_pages[self.entries[ordinal].get_packed_index()?])
     }
 
     /// Makes the page active if it is packed.
     #[inline(always)]
     pub fn unpack_page(&mut self, ordinal: Ordinal) {
-        if let Some(index) = self.entries[ordinal as usize].get_packed_index() {
+        if let Some(index) = self.entries[ordinal].get_packed_index() {
             self.unpack_element(index);
         }
     }
@@ -209,7 +208,7 @@ impl PageTable {
         let last_page = self.packed_pages.pop().expect("the list has the page");
         if let Some(element) = self.packed_pages.get_mut(index) {
             *element = last_page;
-            self.entries[last_page.ordinal as usize].content.checksum = index as u32;
+            self.entries[last_page.ordinal].content.checksum = index as u32;
         }
         if self.packed_pages.len().is_multiple_of(PACKED_PAGES_PER_RELEASE) {
             self.packed_pages.release_unused_memory();
@@ -221,7 +220,11 @@ impl PageTable {
     /// Gives the page `content` at every retained position. Returns its state if it was active.
     #[inline]
     pub fn settle_page(&mut self, ordinal: Ordinal, content: Content) -> Option<ActivePage> {
-        let entry = &mut self.entries[ordinal as usize];
+        // Mutable access would allocate the entry of a page that stays absent.
+        if self.entries[ordinal].content == content {
+            return None;
+        }
+        let entry = &mut self.entries[ordinal];
         let index = entry.get_active_index();
         entry.content = content;
         let page = std::mem::take(&mut self.active_pages[index?]);
@@ -232,18 +235,18 @@ impl PageTable {
 
     #[inline]
     pub fn is_active(&self, ordinal: Ordinal) -> bool {
-        self.entries[ordinal as usize].content.slot == ACTIVE
+        self.entries[ordinal].content.slot == ACTIVE
     }
 
     #[inline]
     pub fn get_active(&self, ordinal: Ordinal) -> Option<&ActivePage> {
-        Some(&self.active_pages[self.entries[ordinal as usize].get_active_index()?])
+        Some(&self.active_pages[self.entries[ordinal].get_active_index()?])
     }
 
     #[inline]
     pub fn get_active_mut(&mut self, ordinal: Ordinal) -> Option<&mut ActivePage> {
         self.unpack_page(ordinal);
-        Some(&mut self.active_pages[self.entries[ordinal as usize].get_active_index()?])
+        Some(&mut self.active_pages[self.entries[ordinal].get_active_index()?])
     }
 
     #[inline]
@@ -255,7 +258,7 @@ impl PageTable {
     #[inline(always)]
     pub fn activate_page(&mut self, ordinal: Ordinal) -> &mut ActivePage {
         self.unpack_page(ordinal);
-        let entry = self.entries[ordinal as usize];
+        let entry = self.entries[ordinal];
         if let Some(index) = entry.get_active_index() {
             return &mut self.active_pages[index];
         }
@@ -272,7 +275,7 @@ impl PageTable {
             self.active_pages.push(ActivePage::default());
             length
         });
-        self.entries[ordinal as usize].content = Content { slot: ACTIVE, checksum: index };
+        self.entries[ordinal].content = Content { slot: ACTIVE, checksum: index };
         &mut self.active_pages[index as usize]
     }
 
@@ -287,7 +290,7 @@ impl PageTable {
         for _ in 0..ELEMENTS_PER_STEP {
             let page = self.active_pages.pop().expect("unused elements remain");
             let ordinal = page.ordinal;
-            if self.entries[ordinal as usize].get_active_index() == Some(self.active_pages.len()) {
+            if self.entries[ordinal].get_active_index() == Some(self.active_pages.len()) {
                 *self.assign_active_element(ordinal) = page;
             }
         }
@@ -299,12 +302,10 @@ impl PageTable {
     /// Starts to load the state of the pages at `ordinals` into the CPU cache.
     #[inline]
     pub fn prefetch_pages(&self, ordinals: impl Iterator<Item = Ordinal> + Clone) {
-        ordinals
-            .clone()
-            .for_each(|ordinal| prefetch(&self.entries[ordinal as usize].content.checksum));
+        ordinals.clone().for_each(|ordinal| prefetch(&self.entries[ordinal].content.checksum));
         let Some(first_page) = self.active_pages.first() else { return };
         for ordinal in ordinals {
-            let content = self.entries[ordinal as usize].content;
+            let content = self.entries[ordinal].content;
             let index = select_unpredictable(content.slot == ACTIVE, content.checksum, 0);
             prefetch(self.active_pages.get(index as usize).unwrap_or(first_page));
         }
@@ -335,11 +336,11 @@ impl PageTable {
 
     #[inline]
     pub fn get_cache_handle(&self, ordinal: Ordinal) -> CacheHandle {
-        self.entries[ordinal as usize].cache_handle
+        self.entries[ordinal].cache_handle
     }
 
     #[inline]
     pub fn set_cache_handle(&mut self, ordinal: Ordinal, handle: CacheHandle) {
-        self.entries[ordinal as usize].cache_handle = handle;
+        self.entries[ordinal].cache_handle = handle;
     }
 }

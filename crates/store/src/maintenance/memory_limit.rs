@@ -1,6 +1,6 @@
 //! Gives the arena the memory that the catalog and the I/O buffers leave.
 
-use crate::catalog::{Catalog, PageTable};
+use crate::catalog::Catalog;
 use crate::memory::SLAB_BYTES;
 use crate::pages::Pages;
 use crate::storage::MAX_UNFINISHED_WRITE_BYTES;
@@ -38,7 +38,7 @@ impl MemoryLimit {
         let fixed_bytes = self.get_fixed_bytes(pages);
         let recent_bytes = get_recent_bytes(pages, pages.catalog.table.get_used_active_bytes());
         let reusable_bytes =
-            (pages.directory.unused_stripes.len() * PageTable::STRIPE_BYTES) as u64;
+            pages.catalog.table.get_reusable_bytes(pages.directory.unused_stripes.len()) as u64;
         let max_recent_bytes = self
             .total_bytes
             .saturating_sub(fixed_bytes)

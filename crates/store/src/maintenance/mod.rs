@@ -113,9 +113,10 @@ fn expire_history(pages: &mut Pages) -> bool {
         .for_each(ActivePage::prefetch_history);
     for &ordinal in &ordinals {
         pages.expire_page(ordinal);
-        let table = &pages.catalog.table;
+        let table = &mut pages.catalog.table;
         if !table.has_history(ordinal) && table.is_stripe_empty(ordinal / STRIPE_PAGES) {
             pages.directory.release_stripe(table, ordinal / STRIPE_PAGES);
+            table.release_entries(ordinal / STRIPE_PAGES);
         }
     }
     !ordinals.is_empty()

@@ -51,4 +51,5 @@ fn delete_stripe(pages: &mut Pages, stripe_index: u32) {
     let first_page = pages.catalog.table.get_page_id(stripe_index * STRIPE_PAGES).to_bytes();
     pages.update_catalog(Update::ResetStripe { stripe_index, first_page });
     pages.directory.release_stripe(&pages.catalog.table, stripe_index);
+    pages.catalog.table.release_entries(stripe_index);
 }

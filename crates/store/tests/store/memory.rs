@@ -140,3 +140,42 @@ fn pending_records_stop_ingest_at_the_memory_limit_until_they_are_evicted() {
     harness.run_until_idle(Position(0));
     assert!(harness.store.can_ingest());
 }
+
+#[test]
+fn one_page_file_needs_under_170_bytes_of_index_even_after_a_restart() {
+    const FILE_COUNT: u32 = 5000;
+    let mut harness = Harness::new(29, 64 << 20);
+    let page_ids = (0..FILE_COUNT).map(|index| PageId::new(index.into(), index % 40));
+    page_ids.clone().for_each(|page_id| harness.append_insert(page_id));
+    harness.apply_everything();
+    for _ in 0..2 {
+        for page_id in page_ids.clone() {
+            let absent_page_id = PageId { block: page_id.block + 1, ..page_id };
+            assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
+            assert_eq!(harness.read_page(absent_page_id, harness.log.end), Ok(()));
+        }
+        let usage = harness.store.get_usage();
+        assert!(usage.index_bytes < 170 * u64::from(FILE_COUNT), "{usage:?}");
+        harness.restart(true);
+    }
+}
+
+#[test]
+fn new_file_reuses_the_index_of_a_dropped_one_after_small_files_took_its_stripes() {
+    const PAGE_COUNT: u32 = 3200;
+    let mut harness = Harness::new(30, 64 << 20);
+    (0..PAGE_COUNT).for_each(|block| harness.append_insert(PageId::new(1, block)));
+    harness.apply_everything();
+    let initial_bytes = harness.store.get_usage().index_bytes;
+    harness.log.append_record(PageId::new(1, 0), Operation::Truncate);
+    harness.horizon = harness.log.end;
+    harness.apply_everything();
+    (100..200).for_each(|file| harness.append_insert(PageId::new(file, 0)));
+    (0..PAGE_COUNT).for_each(|block| harness.append_insert(PageId::new(2, block)));
+    harness.apply_everything();
+    let usage = harness.store.get_usage();
+    assert!(usage.index_bytes < initial_bytes * 3 / 2, "{usage:?} after {initial_bytes}");
+    for page_id in harness.list_page_ids() {
+        assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
+    }
+}

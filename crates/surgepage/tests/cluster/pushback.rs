@@ -100,7 +100,7 @@ async fn overrides_reach_workers_survive_a_leader_change_and_expire() {
 
 #[tokio::test]
 async fn truncation_frees_the_memory_that_stopped_writers() {
-    /// One page in each stripe makes the index large, while the data stays small.
+    /// Two pages in each stripe make the index large, while the data stays small.
     const BLOCK_STEP: u32 = 1024;
     let layout = ClusterLayout {
         log_replica_count: 1,
@@ -116,8 +116,8 @@ async fn truncation_frees_the_memory_that_stopped_writers() {
     let (writer, mut blocks) =
         (client.open_writer().await.unwrap(), (0..).step_by(BLOCK_STEP as _));
     let mut generate_batch = || -> Vec<u8> {
-        let pages = blocks.by_ref().take(500).map(|block| PageId::new(1, block));
-        pages.flat_map(|id| encode_write(id, 0, &[7; 600])).collect()
+        let batch_blocks = blocks.by_ref().take(500).flat_map(|block| [block, block + 1]);
+        batch_blocks.flat_map(|block| encode_write(PageId::new(1, block), 0, &[7; 600])).collect()
     };
     let refused_append = 'fill: loop {
         let mut pending = writer.submit(generate_batch(), None).await.unwrap();

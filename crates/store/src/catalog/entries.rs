@@ -1,0 +1,194 @@
+//! The page table's entry for each ordinal.
+//!
+//! A stripe gets a dense array of entries only with its second page. That halves the memory of a
+//! one-page file. See `journal/small-files.md`.
+
+use std::ops::{Index, IndexMut};
+
+use surgepage_protocol::shard::STRIPE_PAGES;
+
+use super::page::Content;
+use super::table::CacheHandle;
+use crate::memory::{MappedList, Reservation};
+use crate::ordinal::{Ordinal, list_ordinals};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Entry {
+    pub content: Content,
+    pub cache_handle: CacheHandle,
+}
+
+impl Entry {
+    const EMPTY: Self = Self { content: Content::ABSENT, cache_handle: CacheHandle::UNCACHED };
+}
+
+/// A list that reuses its released elements.
+struct Pool<T> {
+    elements: MappedList<T>,
+    unused_indexes: Vec<u32>,
+}
+
+impl<T> Pool<T> {
+    fn new(expected_bytes: u64) -> std::io::Result<Self> {
+        let elements = MappedList::new(Reservation::new(expected_bytes)?);
+        Ok(Self { elements, unused_indexes: Vec::new() })
+    }
+
+    fn insert_element(&mut self, element: T) -> u32 {
+        let Some(index) = self.unused_indexes.pop() else {
+            self.elements.push(element);
+            return self.elements.len() as u32 - 1;
+        };
+        self.elements[index as usize] = element;
+        index
+    }
+
+    fn get_unused_bytes(&self) -> usize {
+        self.unused_indexes.len() * size_of::<T>()
+    }
+}
+
+/// Set in a handle that is an index of `single_entries`, and clear in one of `dense_entries`.
+const SINGLE_BIT: u32 = 1 << 31;
+
+/// The handle of a stripe without entries.
+const NO_ENTRIES: u32 = u32::MAX;
+
+/// An entry is empty until its first mutable access, which allocates it.
+pub(super) struct EntryTable {
+    stripe_handles: MappedList<u32>,
+    dense_entries: Pool<[Entry; STRIPE_PAGES as usize]>,
+    single_entries: Pool<(Ordinal, Entry)>,
+}
+
+impl EntryTable {
+    pub fn new(expected_bytes: u64) -> std::io::Result<Self> {
+        Ok(Self {
+            stripe_handles: MappedList::new(Reservation::new(expected_bytes / 16)?),
+            dense_entries: Pool::new(expected_bytes)?,
+            single_entries: Pool::new(expected_bytes / 8)?,
+        })
+    }
+
+    pub fn use_huge_pages(&self, uses_huge_pages: bool) {
+        self.stripe_handles.use_huge_pages(uses_huge_pages);
+        self.dense_entries.elements.use_huge_pages(uses_huge_pages);
+        self.single_entries.elements.use_huge_pages(uses_huge_pages);
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.stripe_handles[..])
+            + size_of_val(&self.dense_entries.elements[..])
+            + size_of_val(&self.single_entries.elements[..])
+    }
+
+    /// Returns the part of [`Self::get_memory_bytes`] that belongs to no stripe.
+    pub fn get_unused_bytes(&self) -> usize {
+        self.dense_entries.get_unused_bytes() + self.single_entries.get_unused_bytes()
+    }
+
+    pub fn add_stripe(&mut self) {
+        self.stripe_handles.push(NO_ENTRIES);
+    }
+
+    /// Makes the stripe's entries available to any stripe, if its pages are absent and uncached.
+    pub fn release_entries(&mut self, stripe_index: u32) {
+        let is_in_use = list_ordinals(stripe_index).map(|ordinal| self[ordinal]).any(|entry| {
+            entry.content != Content::ABSENT || entry.cache_handle.get_frame_index().is_some()
+        });
+        if is_in_use {
+            return;
+        }
+        match std::mem::replace(&mut self.stripe_handles[stripe_index as usize], NO_ENTRIES) {
+            NO_ENTRIES => {}
+            handle @ SINGLE_BIT.. => self.single_entries.unused_indexes.push(handle - SINGLE_BIT),
+            handle => self.dense_entries.unused_indexes.push(handle),
+        }
+    }
+
+    #[inline(always)]
+    fn get_handle(&self, ordinal: Ordinal) -> u32 {
+        self.stripe_handles[(ordinal / STRIPE_PAGES) as usize]
+    }
+
+    #[cold]
+    fn get_sparse_entry(&self, ordinal: Ordinal) -> &Entry {
+        match self.single_entries.elements.get((self.get_handle(ordinal) - SINGLE_BIT) as usize) {
+            Some((single_ordinal, entry)) if *single_ordinal == ordinal => entry,
+            _ => &Entry::EMPTY,
+        }
+    }
+
+    #[cold]
+    fn get_sparse_entry_mut(&mut self, ordinal: Ordinal) -> &mut Entry {
+        let handle = &mut self.stripe_handles[(ordinal / STRIPE_PAGES) as usize];
+        if *handle == NO_ENTRIES {
+            *handle = SINGLE_BIT + self.single_entries.insert_element((ordinal, Entry::EMPTY));
+        }
+        let index = *handle - SINGLE_BIT;
+        let (single_ordinal, entry) = self.single_entries.elements[index as usize];
+        if single_ordinal == ordinal {
+            return &mut self.single_entries.elements[index as usize].1;
+        }
+        self.single_entries.unused_indexes.push(index);
+        *handle = self.dense_entries.insert_element([Entry::EMPTY; STRIPE_PAGES as usize]);
+        let entries = &mut self.dense_entries.elements[*handle as usize];
+        entries[(single_ordinal % STRIPE_PAGES) as usize] = entry;
+        &mut entries[(ordinal % STRIPE_PAGES) as usize]
+    }
+}
+
+impl Index<Ordinal> for EntryTable {
+    type Output = Entry;
+
+    #[inline(always)]
+    fn index(&self, ordinal: Ordinal) -> &Entry {
+        match self.dense_entries.elements.get(self.get_handle(ordinal) as usize) {
+            Some(entries) => &entries[(ordinal % STRIPE_PAGES) as usize],
+            None => self.get_sparse_entry(ordinal),
+        }
+    }
+}
+
+impl IndexMut<Ordinal> for EntryTable {
+    #[inline(always)]
+    fn index_mut(&mut self, ordinal: Ordinal) -> &mut Entry {
+        let index = self.get_handle(ordinal) as usize;
+        if index < self.dense_entries.elements.len() {
+            &mut self.dense_entries.elements[index][(ordinal % STRIPE_PAGES) as usize]
+        } else {
+            self.get_sparse_entry_mut(ordinal)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_match_a_dense_array() {
+        const STRIPE_COUNT: u32 = 8;
+        let (mut table, mut random) =
+            (EntryTable::new(1 << 20).unwrap(), fastrand::Rng::with_seed(1));
+        (0..STRIPE_COUNT).for_each(|_| table.add_stripe());
+        let mut expected = [Entry::EMPTY; (STRIPE_COUNT * STRIPE_PAGES) as usize];
+        for slot in 0..10_000 {
+            let ordinal = random.u32(..STRIPE_COUNT * STRIPE_PAGES);
+            if random.u32(..3) > 0 {
+                let content = Content { slot, checksum: ordinal };
+                (table[ordinal].content, expected[ordinal as usize].content) = (content, content);
+            } else {
+                for ordinal in list_ordinals(ordinal / STRIPE_PAGES) {
+                    if expected[ordinal as usize] != Entry::EMPTY {
+                        (table[ordinal], expected[ordinal as usize]) = (Entry::EMPTY, Entry::EMPTY);
+                    }
+                }
+            }
+            table.release_entries(random.u32(..STRIPE_COUNT));
+            assert!((0..).zip(expected).all(|(ordinal, entry)| table[ordinal] == entry));
+        }
+        assert!(table.dense_entries.elements.len() <= STRIPE_COUNT as usize);
+        assert!(table.single_entries.elements.len() <= STRIPE_COUNT as usize);
+    }
+}
