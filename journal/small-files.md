@@ -11,7 +11,7 @@ of `history`. 2a70dea was fast because it reached 1,099 MiB, past its limit. Of 
 | A limit of 1,300 MiB | Under 15 s, with a peak of 1,053 MiB. It confirms the cause. |
 | Throttle later | Not built: usage reaches 100%. |
 | Pack the keys of file sizes | Not built: it saves about 20 bytes. |
-| A stripe gets its 32 entries only with its second page | Chosen. The index has 145 bytes for each file. Under 15 s, the example's shortest run, with a peak of 716 MiB, 52% memory usage and a read p99 of 1.4 ms. |
+| A stripe gets its 32 entries only with its second page | Chosen. The index has 145 bytes for each file. Under 15 s, the example's shortest run, with a peak of 716 MiB, 52% memory usage and a read p99 of 1.4, 1.5 and 3.4 ms in three runs, the last with 8% steal. |
 
 **Cost.** Each access to an entry first loads a 4-byte handle of its stripe. `measure_store` ran side by side four times, with the
 CPUs swapped each time. In ms of CPU a second:
