@@ -50,6 +50,10 @@ async fn rebuild_from_damaged_copy(scenario: &mut Scenario) -> PageId {
     scenario.writer.append(encode_write(page_id, 0, MARKER)).await.unwrap();
     scenario.history.end = scenario.client.get_saved_position().await.unwrap();
     scenario.append_records(2 * MAX_APPLY_LAG_BYTES).await;
+    if scenario.cluster.get_config().no_archive {
+        // Otherwise the empty store may replay the whole log, which has the intact record.
+        scenario.append_until_log_is_trimmed().await;
+    }
     scenario.wait_until_history_expires().await;
     scenario.cluster.stop(SERVER).await.unwrap();
     scenario.cluster.wipe(OTHER_SERVER).unwrap();

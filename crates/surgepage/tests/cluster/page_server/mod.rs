@@ -119,6 +119,17 @@ impl Scenario {
         .await;
     }
 
+    /// Appends until only the page servers have the current records.
+    async fn append_until_log_is_trimmed(&mut self) {
+        let end = self.history.end;
+        wait_until("the log is trimmed", async || {
+            self.append_records(4 << 20).await;
+            let status = self.client.call_leader(&GetReplicaStatus {}).await.unwrap();
+            (status.trimmed > end).then_some(())
+        })
+        .await;
+    }
+
     async fn inject_fault(&self, fault: InjectedFault, duration: Duration) {
         self.client.call_worker(WORKER, &InjectFault { fault, duration }).await.unwrap();
     }

@@ -69,13 +69,7 @@ async fn rebuilding_both_copies_in_turn_keeps_leased_positions() {
     scenario.append_records(1 << 20).await;
     scenario.wait_until_history_expires().await;
     scenario.append_leased_records(8 << 20).await;
-    let leased_end = scenario.history.end;
-    wait_until("only the page servers have the leased records", async || {
-        scenario.append_records(4 << 20).await;
-        let status = scenario.client.call_leader(&GetReplicaStatus {}).await.unwrap();
-        (status.trimmed > leased_end).then_some(())
-    })
-    .await;
+    scenario.append_until_log_is_trimmed().await;
     for node in [OTHER_SERVER, SERVER] {
         scenario.cluster.wipe(node).unwrap();
         scenario.cluster.start_and_wait().await;
@@ -108,18 +102,12 @@ async fn store_that_is_older_than_the_trimmed_log_is_rebuilt() {
     let mut scenario = Scenario::start(2, SHORT_HISTORY).await;
     scenario.append_records(1 << 20).await;
     scenario.cluster.stop(SERVER).await.unwrap();
-    let old_end = scenario.history.end;
     let old_files: Vec<_> = (fs::read_dir(scenario.get_data_directory().join("worker-0")).unwrap())
         .map(|entry| entry.unwrap().path())
         .map(|path| (fs::read(&path).unwrap(), path))
         .collect();
     scenario.cluster.start_and_wait().await;
-    wait_until("the log is trimmed past the old store", async || {
-        scenario.append_records(4 << 20).await;
-        let status = scenario.client.call_leader(&GetReplicaStatus {}).await.unwrap();
-        (status.trimmed > old_end).then_some(())
-    })
-    .await;
+    scenario.append_until_log_is_trimmed().await;
     scenario.cluster.kill(SERVER);
     old_files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     scenario.assert_server_is_complete().await;
