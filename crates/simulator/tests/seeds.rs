@@ -17,6 +17,7 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "handover: partition from page servers",
         "handover: slow link",
         "lease",
+        "lease checked past the history",
         "pushback",
         "repaired entry",
         "snapshot sent",

@@ -18,6 +18,8 @@ const OVERLOAD_RATE: f64 = 13e6;
 /// The bound is 10 s of burst, and the age is in the proportion of the defaults.
 const SETTINGS: ReplaySettings =
     ReplaySettings { max_apply_lag_bytes: 52_500_000, max_record_age: Duration::from_secs(240) };
+const SHORT_AGE_SETTINGS: ReplaySettings =
+    ReplaySettings { max_record_age: Duration::from_secs(10), ..SETTINGS };
 
 #[track_caller]
 fn assert_no_pushback(trace: &Trace, seconds: std::ops::Range<usize>) {
@@ -58,6 +60,25 @@ fn step_settles_at_85_percent_of_the_bound_and_drains_afterwards() {
     assert!(budget.variation < 0.1, "{budget:?}");
     let drained_lag = trace.summarize(175..180, |window| window.lag_fraction);
     assert!(drained_lag.max < 0.2, "{drained_lag:?}");
+}
+
+#[test]
+fn step_drains_within_one_record_age_under_normal_load() {
+    let trace = run_simulation("feedback", SHORT_AGE_SETTINGS, 80, create_step);
+    assert_no_pushback(&trace, 0..80);
+    let drained_lag = trace.summarize(72..80, |window| window.lag_fraction);
+    assert!(drained_lag.max < 0.13, "{drained_lag:?}");
+}
+
+#[test]
+fn step_needs_no_pushback_when_memory_is_smaller_than_the_bound() {
+    for settings in [SETTINGS, SHORT_AGE_SETTINGS] {
+        let trace = run_simulation("feedback", settings, 60, |seconds| Conditions {
+            record_memory_bytes: 0.2 * settings.max_apply_lag_bytes as f64,
+            ..create_step(seconds)
+        });
+        assert_no_pushback(&trace, 0..60);
+    }
 }
 
 #[test]
@@ -107,8 +128,7 @@ fn step_needs_no_pushback_when_the_bound_is_under_two_seconds_of_burst() {
 
 #[test]
 fn backlog_is_empty_one_record_age_after_writes_stop() {
-    let settings = ReplaySettings { max_record_age: Duration::from_secs(10), ..SETTINGS };
-    let trace = run_simulation("feedback", settings, 18, |seconds| {
+    let trace = run_simulation("feedback", SHORT_AGE_SETTINGS, 18, |seconds| {
         Conditions::with_rate(if seconds < 5.0 { BURST_RATE } else { 0.0 })
     });
     assert_eq!(trace.summarize(16..18, |window| window.lag_fraction).max, 0.0);
@@ -117,7 +137,7 @@ fn backlog_is_empty_one_record_age_after_writes_stop() {
 #[test]
 fn normal_load_writes_fewer_images_than_idle_replay() {
     let [feedback, idle] = ["feedback", "idle"].map(|policy| {
-        run_simulation(policy, SETTINGS, 60, |_| Conditions::with_rate(NORMAL_RATE))
+        run_simulation(policy, SHORT_AGE_SETTINGS, 60, |_| Conditions::with_rate(NORMAL_RATE))
             .summarize(30..60, |window| window.images_written)
     });
     assert!(feedback.mean < 0.6 * idle.mean, "{feedback:?} {idle:?}");

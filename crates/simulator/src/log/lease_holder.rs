@@ -50,7 +50,10 @@ impl LeaseHolder {
     pub fn handle_tick(&mut self, world: &mut World, log: &LogChecker) {
         world.schedule_within(0..200_000, Event::Tick(Address::LeaseHolder));
         self.leases.retain(|(end_time, _)| world.now < *end_time);
-        for (_, position) in &self.leases {
+        for (end_time, position) in &self.leases {
+            if world.now + GUARANTEED_DURATION > *end_time + world.config.history * 3 / 2 {
+                world.count_occurrence("lease checked past the history");
+            }
             assert!(
                 log.horizon <= *position,
                 "horizon {} passed a lease at {position}",
