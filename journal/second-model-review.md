@@ -76,3 +76,40 @@ reading the code did.
 - Some settings in PostgreSQL's files are overridden with a warning.
 - The stream still has its own path validation for the certificates that webpki refuses. The
   alternative is to link OpenSSL.
+
+## A later review, by another model
+
+It read the store's packed pages, stepped drops, staged histories and migration, leader handover, the
+exclusion of slow copies, shard map deltas, multiplexed subscriptions and deferred SLRU segments. It
+found two faults, both in journal compaction.
+
+| Fault | Fix |
+|---|---|
+| **Wrong page**, found by reading. Compaction did not copy an unfinished range drop. A restart after a full cycle lost it, and served the dropped files. | Copy range drops in each cycle. |
+| Found when that fault's test hung. A step copied one truncation, so a backlog that gained one in each step kept the cycle from ending, and the journal grew. | Copy 256 in a step. |
+
+`damaged_page_without_an_archive_does_not_block_a_rebuild` was wrong. Its log was never trimmed, so an
+empty store could replay all of it, and then rightly had the intact page. With the loader delayed by
+700 ms the old test failed in that way. It now trims the log first, and passes with that delay.
+
+| Changed test | Compared with 2a70dea |
+|---|---|
+| Closed loop | The common record age rose from 10 s to 240 s. That eased the check of write combining, and dropped that of draining under normal load. A step with little memory was no longer run. All three are restored with their old limits, and pass. The lag limits moved with the policy. |
+| Pressure; end of a raised bound | Both follow the throttle, which now starts at 90% of the bound and not 75%. The second lost its margin: 12.0% stays free, and 10% is required. |
+| Simulator | P4 is stricter. Leases are exempt for 3 s after a shortage, of which the leader can need 2.9 s. A new counter shows that leases older than the history are still checked. No slow-disk handover is required. |
+| A new log beside an old archive; `new_primary_recovers_everything` | Stricter. |
+
+| Run | Result |
+|---|---|
+| `mixed`, `gray` and `peak` faults, some with TLS or without an archive: 12 runs of b3d464f and 8 of d1193a4 | 110 faults and 3,299,728 pages, all right. Reads failed in 3 of the 5 `mixed` runs (151, 1,266 and 3,535), which kill every node, and in no other run. |
+| A rolling upgrade of six nodes from 2a70dea to b3d464f, with TLS, under 2a70dea's `bench` and `ok-to-stop` | 1,160,093 pages, all right. No read failed, and the saved rate equalled the offered one. |
+
+The fault runs used `--scale 0.004 --data-scale 0.00005`, with up to nine clusters on one 8-core machine.
+A first attempt with 20 times the data did not fit its disk, and stopped in the preload.
+
+Left open:
+
+- After one `kill all`, writes stopped for 8.2 s and 3,535 reads failed. The first leader lost its
+  followers and stepped down before any disk was proven. The overloaded machine is only a guess at why.
+- A multiplexed connection's handshake waits behind its other subscriptions' frames, and its timeout
+  of 1 s closes them all. On a very slow link that may repeat. It was not tested.
