@@ -127,7 +127,7 @@ struct PlacementDriver {
     /// The input for which the planner has nothing to change in `map`.
     planned_input: Option<PlannerInput>,
     /// When the number of copies to load was last at its largest, and that number.
-    load_peak: (Instant, u32),
+    load_peak: (Instant, u64),
     prober: AddressProber,
 }
 
@@ -261,13 +261,13 @@ impl PlacementDriver {
     /// Extrapolates the rate at which shards have been loaded.
     fn estimate_load_seconds(&mut self) -> Option<f64> {
         let remaining_count =
-            self.list_recent_reports().map(|report| report.loading_shard_count).sum();
+            self.list_recent_reports().map(|report| u64::from(report.loading_shard_count)).sum();
         if remaining_count >= self.load_peak.1 || remaining_count == 0 {
             self.load_peak = (Instant::now(), remaining_count);
             return None;
         }
         let (peak_time, peak_count) = self.load_peak;
-        let remaining_ratio = f64::from(remaining_count) / f64::from(peak_count - remaining_count);
+        let remaining_ratio = remaining_count as f64 / (peak_count - remaining_count) as f64;
         Some(peak_time.elapsed().as_secs_f64() * remaining_ratio)
     }
 }
