@@ -53,3 +53,10 @@ not recur. A guess: Linux reports a killed process's memory to the hypervisor af
 
 In the second row, the slow reads waited for the disk on all four servers. The second run on another such
 VM also began with 24 slow seconds. The suspect is the deletion of the previous run's 30 GB.
+
+## A move that blocked repair
+
+A replaced copy is dropped only once a serving copy answers. In one test on a stalled disk, both serving copies failed within the 3 s before
+that drop. The move never ended, and a moving shard is not repaired, so the shards stayed unavailable. Now the replaced copy serves again
+if it is loaded, and is dropped if it has failed too and there is an archive. Without an archive, such a shard still delays other drops until
+one of its copies returns.

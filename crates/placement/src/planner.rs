@@ -94,10 +94,7 @@ impl Planner<'_> {
         }
         let (Some(&source), Some(&target)) = (copies.leaving.first(), copies.loading.first())
         else {
-            if self.input.may_drop_copies {
-                copies.leaving.clear();
-            }
-            return;
+            return self.finish_move(copies);
         };
         if !self.is_move_still_useful(copies, source, target) {
             self.loads.adjust_count(target, -1);
@@ -109,6 +106,25 @@ impl Planner<'_> {
                 *worker = target;
             }
             copies.loading.clear();
+        }
+    }
+
+    /// Drops the replaced copy. If every serving copy has failed, a loaded one serves again instead.
+    fn finish_move(&mut self, copies: &mut ShardCopies) {
+        let Some(&source) = copies.leaving.first() else { return };
+        let has_failed = |worker: &WorkerId| self.input.failed_servers.contains(&worker.server);
+        let is_unavailable = copies.serving.iter().all(has_failed);
+        if is_unavailable
+            && self.input.loaded_workers.contains(&source)
+            && let Some(failed_copy) = copies.serving.first_mut()
+        {
+            self.loads.adjust_count(*failed_copy, -1);
+            self.loads.adjust_count(source, 1);
+            std::mem::swap(failed_copy, &mut copies.leaving[0]);
+        } else if self.input.may_drop_copies
+            || (is_unavailable && has_failed(&source) && self.input.has_archive)
+        {
+            copies.leaving.clear();
         }
     }
 

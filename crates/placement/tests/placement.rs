@@ -100,6 +100,7 @@ fn build_input(failed_ids: &[u32]) -> PlannerInput {
 /// Plans until the map is stable, with every load finishing at once. Returns the move count.
 fn run_planner(map: &mut ShardMap, failed_ids: &[u32]) -> usize {
     let mut input = build_input(failed_ids);
+    input.ready_workers = map.shards.iter().flat_map(|copies| copies.loading.clone()).collect();
     let mut move_count = 0;
     for _ in 0..20 {
         let Some(next_map) = plan_next_map(map, &input) else { return move_count };
@@ -262,4 +263,27 @@ fn delta_reproduces_each_later_map() {
         }
     }
     assert!(maps[1].apply_delta(&map.compute_delta(&maps[0]).unwrap()).is_err());
+}
+
+#[test]
+fn repair_proceeds_when_every_serving_copy_fails_before_the_replaced_one_is_dropped() {
+    let build_worker = |id| WorkerId { server: ServerId(id), index: 0 };
+    for (failed_ids, expected_first_id) in [(&[0, 1][..], 2), (&[0, 1, 2], 0)] {
+        let mut map = build_map(&[1; 6], 0);
+        map.shards[0].serving = vec![build_worker(0), build_worker(1)];
+        map.shards[0].leaving = vec![build_worker(2)];
+        // The leader allows no drop while a shard with a replaced copy has no reachable one.
+        let input = PlannerInput {
+            may_drop_copies: false,
+            loaded_workers: (failed_ids.len() as u32..3).map(build_worker).collect(),
+            ..build_input(failed_ids)
+        };
+        map = plan_next_map(&map, &input).unwrap();
+        let copies = &map.shards[0];
+        assert_eq!(copies.serving[0], build_worker(expected_first_id));
+        assert!(!copies.leaving.contains(&build_worker(2)));
+        run_planner(&mut map, failed_ids);
+        let mut workers = map.shards.iter().flat_map(|copies| &copies.serving);
+        assert!(workers.all(|worker| !failed_ids.contains(&worker.server.0)));
+    }
 }
