@@ -8,7 +8,8 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 
 use crate::IngestError;
-use crate::catalog::{Catalog, Content, Ordinal, SizeChange, Update, Version};
+use crate::catalog::{Catalog, Ordinal, SizeChange, Update, Version};
+use crate::location::Content;
 use crate::memory::{Admission, MAX_BUFFER_BYTES};
 use crate::pages::Pages;
 use crate::record::Record;

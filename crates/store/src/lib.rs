@@ -21,6 +21,7 @@ mod catalog;
 mod config;
 mod error;
 mod ingest;
+mod location;
 mod maintenance;
 mod memory;
 mod migration;

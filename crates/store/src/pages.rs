@@ -10,8 +10,9 @@ use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 use crate::absent_ranges::AbsentRanges;
 use crate::backlog::Backlog;
 use crate::catalog::{
-    Catalog, Content, Ordinal, PageChange, StripeDirectory, Update, Version, get_first_page,
+    Catalog, Ordinal, PageChange, StripeDirectory, Update, Version, get_first_page,
 };
+use crate::location::Content;
 use crate::memory::{Admission, PageCache};
 use crate::position_queue::PositionQueue;
 use crate::prefetch::prefetch_bytes;

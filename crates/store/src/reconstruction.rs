@@ -5,10 +5,11 @@
 
 use surgepage_format::{PAGE_SIZE, PageId, Position, compute_checksum};
 
-use crate::catalog::{ActivePage, Catalog, Content, Ordinal, Version};
+use crate::catalog::{ActivePage, Catalog, Ordinal, Version};
+use crate::location::{Content, Run};
 use crate::pages::Pages;
 use crate::record::{Record, get_first_position, iter_records, split_records};
-use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, Run, StoreFile, get_slot_offset};
+use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, StoreFile, get_slot_offset};
 
 /// A read waits for replay instead of loading more pending runs than this.
 pub(crate) const MAX_RUNS_PER_READ: usize = 8;

@@ -13,6 +13,7 @@ use crate::backlog::Backlog;
 use crate::catalog::{
     Catalog, Ordinal, PageChange, QueueState, ShardState, StripeDirectory, SweepPoint, Update,
 };
+use crate::location::Run;
 use crate::maintenance::StagedHistories;
 use crate::memory::PageCache;
 use crate::migration::migrate_store;
@@ -22,7 +23,7 @@ use crate::position_queue::PositionQueue;
 use crate::prefetch::prefetch;
 use crate::storage::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, Entry, ImageMarker, IoKind, JournalCursor,
-    MANIFEST_FILE_BYTES, Manifest, Run, Storage, StoreFile, StoredManifest, decode_stripe,
+    MANIFEST_FILE_BYTES, Manifest, Storage, StoreFile, StoredManifest, decode_stripe,
     get_slot_offset, read_journal,
 };
 use crate::{OpenError, StoreConfig, StoreCounters};

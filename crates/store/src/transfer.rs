@@ -8,8 +8,9 @@ use surgepage_protocol::control::page_server::{PageList, StripePages};
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
-use crate::catalog::{Content, Ordinal, PageChange, Update, Version, list_ordinals};
+use crate::catalog::{Ordinal, PageChange, Update, Version, list_ordinals};
 use crate::ingest::Ingest;
+use crate::location::Content;
 use crate::maintenance::finish_shard_sweep;
 use crate::pages::Pages;
 use crate::readability::get_oldest_readable;

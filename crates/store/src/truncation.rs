@@ -4,7 +4,8 @@
 use surgepage_format::{FileId, Position, Truncation};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use crate::catalog::{Catalog, Content, Ordinal, RangeDrop, SizeChange, Update, Version};
+use crate::catalog::{Catalog, Ordinal, RangeDrop, SizeChange, Update, Version};
+use crate::location::Content;
 use crate::pages::Pages;
 
 /// A drop of more files than this leaves the rest to maintenance.

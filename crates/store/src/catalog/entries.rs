@@ -7,8 +7,7 @@ use std::ops::{Index, IndexMut};
 
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use super::page::Content;
-use super::table::CacheHandle;
+use crate::location::Content;
 use crate::memory::{MappedList, Reservation};
 use crate::ordinal::{Ordinal, list_ordinals};
 
@@ -53,6 +52,20 @@ const SINGLE_BIT: u32 = 1 << 31;
 
 /// The handle of a stripe without entries.
 const NO_ENTRIES: u32 = u32::MAX;
+
+/// A page's frame index or, with the top bit set, the cache's miss count at the page's last miss.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct CacheHandle(pub u32);
+
+impl CacheHandle {
+    pub const UNCACHED: Self = Self(u32::MAX);
+    pub const MISS_BIT: u32 = 1 << 31;
+
+    #[inline]
+    pub fn get_frame_index(self) -> Option<usize> {
+        (self.0 < Self::MISS_BIT).then_some(self.0 as usize)
+    }
+}
 
 /// An entry is empty until its first mutable access, which allocates it.
 pub(super) struct EntryTable {

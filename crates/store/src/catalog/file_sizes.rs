@@ -6,22 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, Position};
 
-use super::Update;
+use super::{SizeChange, Update};
 
 /// The memory of an entry in a B-tree that ascending insertions leave half full.
 const ENTRY_MEMORY_BYTES: usize = 96;
 
 pub(crate) type SizeKey = (FileId, Position);
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct SizeChange {
-    pub block_count: u64,
-    /// Set on every change at which the size falls.
-    pub is_shrinking: bool,
-}
 
 /// A file has the size 0 before its first change.
 #[derive(Default)]

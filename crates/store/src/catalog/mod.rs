@@ -16,19 +16,19 @@ use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
 pub(crate) use directory::{StripeDirectory, get_first_page};
+pub(crate) use entries::CacheHandle;
 use file_sizes::FileSizes;
-pub(crate) use file_sizes::SizeChange;
-pub(crate) use page::{ActivePage, Content, QueueState, Urgency, Version};
-pub(crate) use table::{CacheHandle, PageTable};
+pub(crate) use page::{ActivePage, QueueState, Urgency, Version};
+pub(crate) use table::PageTable;
 pub(crate) use truncations::RangeDrop;
 use truncations::UnfinishedTruncations;
-pub(crate) use update::{HistoryPart, PageChange, SweepItem, SweepPoint, Update};
+pub(crate) use update::{HistoryPart, PageChange, SizeChange, SweepItem, SweepPoint, Update};
 
+use crate::location::{Content, RetiredSpace, Run};
 use crate::memory::{Arena, RecordBuffers, Reservation};
 pub(crate) use crate::ordinal::{Ordinal, list_ordinals};
 use crate::prefetch::prefetch_bytes;
 use crate::record::{Record, get_first_position, split_records, sum_cost_nanos};
-use crate::storage::{RetiredSpace, Run};
 
 pub(crate) type StripeContents = [Content; STRIPE_PAGES as usize];
 

@@ -5,10 +5,10 @@ use smallvec::SmallVec;
 use surgepage_format::Position;
 
 use super::Ordinal;
+use crate::location::{Content, RetiredSpace, Run};
 use crate::memory::Buffer;
 use crate::position_queue::QueueHandle;
 use crate::prefetch::prefetch;
-use crate::storage::{RetiredSpace, Run};
 
 /// 0 for a page that is not urgent, and n for a chain of at least 2^(n - 1) times the limit.
 pub(crate) type Urgency = u8;
@@ -21,34 +21,6 @@ pub(crate) enum QueueState {
     Queued,
     /// The page was due while its shard was loading.
     Blocked,
-}
-
-/// The state of a page in one version: a stored image, or one of the constants.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Content {
-    pub slot: u32,
-    #[serde(with = "postcard::fixint::le")]
-    pub checksum: u32,
-}
-
-impl Content {
-    /// The page is unwritten or truncated.
-    pub const ABSENT: Self = Self { slot: u32::MAX, checksum: 0 };
-    /// The marker of a record that failed in redo.
-    pub const REDO_FAILED: Self = Self { slot: u32::MAX - 1, checksum: 0 };
-    /// The marker of stored data that failed its checksum.
-    pub const DAMAGED: Self = Self { slot: u32::MAX - 2, checksum: 0 };
-
-    #[inline]
-    pub fn get_slot(self) -> Option<u32> {
-        (self.slot < Self::DAMAGED.slot).then_some(self.slot)
-    }
-}
-
-impl Default for Content {
-    fn default() -> Self {
-        Self::ABSENT
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -7,26 +7,12 @@ use std::hint::select_unpredictable;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use super::entries::{Entry, EntryTable};
-use super::page::{ActivePage, Content, PackedPage};
+use super::entries::{CacheHandle, Entry, EntryTable};
+use super::page::{ActivePage, PackedPage};
+use crate::location::{Content, Run};
 use crate::memory::{MappedList, Reservation};
 use crate::ordinal::{Ordinal, list_ordinals};
 use crate::prefetch::prefetch;
-use crate::storage::Run;
-
-/// A page's frame index or, with the top bit set, the cache's miss count at the page's last miss.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct CacheHandle(pub u32);
-
-impl CacheHandle {
-    pub const UNCACHED: Self = Self(u32::MAX);
-    pub const MISS_BIT: u32 = 1 << 31;
-
-    #[inline]
-    pub fn get_frame_index(self) -> Option<usize> {
-        (self.0 < Self::MISS_BIT).then_some(self.0 as usize)
-    }
-}
 
 /// The slot of an entry whose checksum is the index of an [`ActivePage`].
 const ACTIVE: u32 = Content::DAMAGED.slot - 1;

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::ShardId;
 
-use super::{Ordinal, RangeDrop, ShardState, SizeChange, Version};
-use crate::storage::Run;
+use super::{Ordinal, RangeDrop, ShardState, Version};
+use crate::location::Run;
 
 /// A `file` is the number of a `FileId`, whose own encoding is text.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -105,4 +105,11 @@ pub(crate) enum PageChange {
     },
     RestoreVersion(Version),
     RestoreRun(Run),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SizeChange {
+    pub block_count: u64,
+    /// Set on every change at which the size falls.
+    pub is_shrinking: bool,
 }

@@ -6,11 +6,12 @@
 use surgepage_format::PAGE_SIZE;
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use crate::catalog::{ActivePage, Content, Ordinal};
+use crate::catalog::{ActivePage, Ordinal};
 use crate::ingest::MIN_FILLING_BUFFER_BYTES;
+use crate::location::{Content, Run};
 use crate::pages::Pages;
 use crate::replay::{Replay, ReplayCause};
-use crate::storage::{Run, RunLifetime};
+use crate::storage::RunLifetime;
 
 /// Eviction starts when record buffers fill this share of the arena.
 const EVICTION_START_PERCENT: usize = 65;

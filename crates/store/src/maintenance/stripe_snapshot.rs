@@ -11,9 +11,10 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 use crate::catalog::{
     ActivePage, Catalog, HistoryPart, Ordinal, PageChange, PageTable, Update, list_ordinals,
 };
+use crate::location::Run;
 use crate::pages::Pages;
 use crate::record::DEFAULT_CHAIN_LIMIT_NANOS;
-use crate::storage::{Run, Storage};
+use crate::storage::Storage;
 
 /// A snapshot has at most this many versions of each page besides the staged ones.
 const MAX_UNSTAGED_VERSIONS: usize = 8;

@@ -6,8 +6,8 @@ use serde::Deserialize;
 use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
-use crate::ShardState;
-use crate::catalog::{self, Ordinal};
+use crate::catalog::Ordinal;
+use crate::{ShardState, location};
 
 /// An offset in a journal's address space. No record has the address 0.
 pub(super) type Address = u64;
@@ -94,7 +94,7 @@ pub(super) enum Content {
     Damaged,
 }
 
-impl From<Content> for catalog::Content {
+impl From<Content> for location::Content {
     fn from(content: Content) -> Self {
         match content {
             Content::Absent => Self::ABSENT,

@@ -15,9 +15,8 @@ use self::format::{
     Address, CheckpointHeader, HISTORY_START, PageState, SegmentTable, Stamp, Stripe,
 };
 use self::reader::{Entry, JournalReader, OldRecord};
-use crate::catalog::{
-    Catalog, Content, Ordinal, PageChange, SizeChange, Update, Version, list_ordinals,
-};
+use crate::catalog::{Catalog, Ordinal, PageChange, SizeChange, Update, Version, list_ordinals};
+use crate::location::Content;
 use crate::maintenance::write_stripe_snapshot;
 use crate::open_checks::{check_length, check_shard_count, read_bytes};
 use crate::record::Record;

@@ -3,7 +3,7 @@
 use surgepage_format::PageId;
 use surgepage_protocol::page_interval::{MAX_INTERVAL_RECORD_BYTES, PageContent, PageInterval};
 
-use crate::catalog::Content;
+use crate::location::Content;
 use crate::pages::Pages;
 use crate::readability::get_oldest_readable;
 use crate::reconstruction::{PageData, Reconstruction};

@@ -14,21 +14,18 @@ use self::interval::build_interval;
 pub(crate) use self::request::OpenRead;
 pub use self::request::{ReadKind, ReadReply, ReadRequest, WaitCause};
 use crate::ReadError;
-use crate::catalog::{Content, Ordinal};
+use crate::catalog::Ordinal;
+use crate::location::Content;
 use crate::memory::Admission;
 use crate::pages::Pages;
 use crate::prefetch::BATCH_PAGES;
 use crate::readability::{check_position, check_readable, check_shard};
 use crate::reconstruction::{MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction};
 use crate::replay::Replay;
-use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner};
+use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, ReadId};
 
 /// While running reads hold more records than this, a read of a page with records waits.
 const MAX_RECORD_BYTES: usize = 2 << 20;
-
-slotmap::new_key_type! {
-    pub(crate) struct ReadId;
-}
 
 #[derive(Default)]
 pub(crate) struct Reads {

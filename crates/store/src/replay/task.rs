@@ -2,7 +2,8 @@
 
 use surgepage_format::Position;
 
-use crate::catalog::{ActivePage, Content, Ordinal, PageChange, QueueState, Version};
+use crate::catalog::{ActivePage, Ordinal, PageChange, QueueState, Version};
+use crate::location::Content;
 use crate::memory::Admission;
 use crate::pages::{Merge, Pages};
 use crate::read::OpenRead;

@@ -9,7 +9,8 @@ use surgepage_format::PAGE_SIZE;
 use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::io_queue::Barrier;
-use super::{ImageMarker, IoPurpose, IoQueue, Manifest, RetiredSpace, Storage, StoreFile};
+use super::{ImageMarker, IoPurpose, IoQueue, Manifest, Storage, StoreFile};
+use crate::location::RetiredSpace;
 
 const FREED_ITEMS_PER_STEP: usize = 2048;
 

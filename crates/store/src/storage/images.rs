@@ -6,7 +6,7 @@ use std::ops::Range;
 use surgepage_format::{PAGE_SIZE, Page, compute_checksum};
 
 use super::{AlignedBuffer, IoQueue, SlotAllocator, StoreFile, TRANSFER_BYTES};
-use crate::catalog::Content;
+use crate::location::Content;
 
 pub(crate) fn get_slot_offset(slot: u32) -> u64 {
     u64::from(slot) * PAGE_SIZE as u64

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 pub use surgepage_format::{AlignedBuffer, BLOCK_BYTES};
 
-use super::io_queue::LoadGroupId;
-
 /// The size of a sequential transfer. A foreground read may have to wait for one.
 pub(crate) const TRANSFER_BYTES: usize = 128 << 10;
+
+slotmap::new_key_type! {
+    pub(crate) struct LoadGroupId;
+}
 
 /// The files of a store. Bytes that were never written read as zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

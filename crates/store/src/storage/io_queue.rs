@@ -9,10 +9,9 @@ use surgepage_format::PAGE_SIZE;
 
 use super::io::{
     AlignedBuffer, BLOCK_BYTES, IoBuffer, IoKind, IoPriority, IoPurpose, IoRequest, IoTag,
-    StoreFile, TRANSFER_BYTES,
+    LoadGroupId, StoreFile, TRANSFER_BYTES,
 };
 use crate::ordinal::Ordinal;
-use crate::read::ReadId;
 
 /// Ingest and urgent replay pause while this many bytes wait to be written.
 pub(crate) const MAX_UNFINISHED_WRITE_BYTES: usize = 8 << 20;
@@ -26,7 +25,7 @@ const SIZE_CLASS_COUNT: usize = (TRANSFER_BYTES / BLOCK_BYTES).ilog2() as usize 
 const MAX_GAP_BYTES: u64 = 2 * PAGE_SIZE as u64;
 
 slotmap::new_key_type! {
-    pub(crate) struct LoadGroupId;
+    pub(crate) struct ReadId;
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -21,11 +21,11 @@ use surgepage_format::{PageId, compute_checksum, mix_bits};
 
 use super::segments::SegmentAllocator;
 use super::{
-    AlignedBuffer, BLOCK_BYTES, BlockingIo, IoKind, IoPurpose, IoQueue, RetiredSpace, StoreFile,
-    TRANSFER_BYTES,
+    AlignedBuffer, BLOCK_BYTES, BlockingIo, IoKind, IoPurpose, IoQueue, StoreFile, TRANSFER_BYTES,
 };
 use crate::OpenError;
-use crate::catalog::{Content, Ordinal, StripeContents, Update};
+use crate::catalog::{Ordinal, StripeContents, Update};
+use crate::location::{Content, RetiredSpace};
 use crate::record::Record;
 
 /// Returns the checksum that belongs in the first 4 bytes of `bytes`.

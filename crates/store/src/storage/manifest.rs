@@ -10,8 +10,9 @@ use surgepage_format::Position;
 use surgepage_protocol::lineage::Origin;
 
 use super::journal::compute_salted_checksum;
-use super::{BLOCK_BYTES, JournalCursor, Run};
+use super::{BLOCK_BYTES, JournalCursor};
 use crate::config::StoreOwner;
+use crate::location::Run;
 use crate::{OpenError, StoreConfig};
 
 /// The version of all of a store's files.

@@ -21,42 +21,18 @@ pub use io::{
     StoreFile,
 };
 pub(crate) use io::{IoPurpose, TRANSFER_BYTES};
-pub(crate) use io_queue::{IoQueue, Load, LoadOwner, MAX_UNFINISHED_WRITE_BYTES};
+pub(crate) use io_queue::{IoQueue, Load, LoadOwner, MAX_UNFINISHED_WRITE_BYTES, ReadId};
 pub(crate) use journal::{
     Entry, Journal, JournalCursor, compute_salted_checksum, decode_stripe, read_journal,
 };
 pub(crate) use manifest::{
     ImageMarker, MANIFEST_FILE_BYTES, Manifest, StoredManifest, decode_envelope,
 };
-pub(crate) use runs::{Run, RunLifetime, RunWriter};
+pub(crate) use runs::{RunLifetime, RunWriter};
 pub(crate) use slots::SlotAllocator;
 
-use crate::catalog::Content;
+use crate::location::{RetiredSpace, Run};
 use crate::record::{DEFAULT_CHAIN_LIMIT_NANOS, Record};
-
-/// Disk space that is waiting to become free.
-#[derive(Default)]
-pub(crate) struct RetiredSpace {
-    slots: Vec<u32>,
-    run_offsets: Vec<u64>,
-    journal_segments: Vec<u32>,
-}
-
-impl RetiredSpace {
-    #[inline]
-    pub fn add_image(&mut self, content: Content) {
-        self.slots.extend(content.get_slot());
-    }
-
-    #[inline]
-    pub fn add_run(&mut self, run: Run) {
-        self.run_offsets.push(run.get_offset());
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.slots.is_empty() && self.run_offsets.is_empty() && self.journal_segments.is_empty()
-    }
-}
 
 /// The writers of a store's data files.
 pub(crate) struct Storage {

@@ -3,37 +3,11 @@
 //! The file has no framing: the catalog holds each run's location and checksum. A segment is free
 //! once no run is left in it.
 
-use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, compute_checksum};
 
 use super::segments::SegmentAllocator;
 use super::{AlignedBuffer, BLOCK_BYTES, IoQueue, StoreFile, TRANSFER_BYTES};
-
-const LENGTH_BITS: u32 = 18;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Run {
-    /// No record of the run is newer, and the page's next run has only newer ones that it needs.
-    pub end: Position,
-    /// The offset in the file, shifted left by [`LENGTH_BITS`], plus the length.
-    #[serde(with = "postcard::fixint::le")]
-    location: u64,
-    #[serde(with = "postcard::fixint::le")]
-    pub checksum: u32,
-    pub cost_nanos: u32,
-}
-
-impl Run {
-    #[inline]
-    pub fn get_offset(&self) -> u64 {
-        self.location >> LENGTH_BITS
-    }
-
-    #[inline]
-    pub fn get_length(&self) -> usize {
-        (self.location % (1 << LENGTH_BITS)) as usize
-    }
-}
+use crate::location::{LENGTH_BITS, Run};
 
 /// What ends a run's use. Runs that end together share segments.
 #[derive(Clone, Copy)]
