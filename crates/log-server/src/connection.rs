@@ -29,7 +29,7 @@ use surgepage_transport::{BacklogLimit, Connection, FrameSender, Listener, Trans
 
 use crate::driver::{Driver, Responder};
 use crate::subscription::{SubscriptionSession, Subscriptions};
-use crate::{epoch_gate, peer, placement, repair};
+use crate::{epoch, peer, placement, repair};
 
 /// Requests are not read while this much of the connection's output is unsent.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
@@ -199,9 +199,8 @@ impl Session {
                     }))
                 })
             }
-            GetLogView::METHOD => self.answer_call(request_id, call, |GetLogView {}| {
-                Ok(epoch_gate::build_log_view(handle))
-            }),
+            GetLogView::METHOD => self
+                .answer_call(request_id, call, |GetLogView {}| Ok(epoch::build_log_view(handle))),
             FetchEntry::METHOD => self.send_entry(request_id, call).await?,
             GetReplicaStatus::METHOD => {
                 self.answer_call(request_id, call, |GetReplicaStatus {}| Ok(handle.get_status()))

@@ -4,31 +4,40 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::time::Duration;
 
 use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_log::entry::Entry;
-use surgepage_log::storage::{LogStorage, ReadError, ReadStart, StorageWrite};
+use surgepage_log::storage::{DamagedEntry, LogStorage, ReadError, ReadStart, StorageWrite};
 use surgepage_log::{EntryRead, Replica, Reply, Request};
+use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::PlacementStatus;
-use surgepage_protocol::control::log::ReplicaStatus;
-use surgepage_protocol::control::problem::ProblemSet;
+use surgepage_protocol::control::log::{FetchEntry, ReplicaStatus};
+use surgepage_protocol::control::problem::{Impact, Problem, ProblemSet};
+use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
-use surgepage_transport::Connector;
+use surgepage_transport::{Connection, Connector, Endpoint, TransportError, parse_reply};
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::time::timeout;
 
 use crate::archive::ArchiveLink;
 use crate::disk::FileDisk;
 use crate::driver::{Driver, Responder};
-use crate::repair::repair_entry;
-use crate::shard_maps::ShardMapCache;
+use crate::shard_map_cache::ShardMapCache;
 
 /// The size of one read from the entries in memory.
 const CACHE_READ_BYTES: usize = 1 << 20;
 
 /// How many reads of old segments run at once. More would delay the syncs of the live tail.
 const MAX_CONCURRENT_READS: usize = 2;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) const UNREPAIRED_PROBLEM: &str = "log_entry_damaged";
 
 /// A running log replica. It can be used from any thread or runtime.
 #[derive(Clone)]
@@ -246,4 +255,68 @@ impl LogHandle {
         // A replica that broke an invariant must not keep answering on other threads.
         self.0.driver.lock().unwrap_or_else(|_| std::process::abort())
     }
+}
+
+pub(crate) async fn connect_to_peer(
+    handle: &LogHandle,
+    peer: ReplicaId,
+) -> Result<Connection, TransportError> {
+    let address = handle.0.peer_addresses[&peer].borrow().clone();
+    let handshake = handle.0.connector.connect(&address, Endpoint::LogReplica(peer));
+    timeout(CONNECT_TIMEOUT, handshake).await.map_err(std::io::Error::from)?
+}
+
+/// Returns whether the entry was repaired, or turned out to be trimmed elsewhere.
+async fn repair_entry(handle: &LogHandle, damage: DamagedEntry) -> bool {
+    let index = damage.get_index();
+    handle.0.gauges.damage_count.fetch_add(1, Relaxed);
+    for &peer in handle.0.peer_addresses.keys() {
+        match copy_entry(handle, peer, damage).await {
+            Ok(()) => {
+                handle.0.gauges.repair_count.fetch_add(1, Relaxed);
+                handle.0.disk_problems.clear_problem(UNREPAIRED_PROBLEM);
+                tracing::warn!(index, %peer, "repaired a damaged log entry");
+                return true;
+            }
+            Err(error) => {
+                tracing::error!(index, %peer, %error, "cannot repair a damaged log entry")
+            }
+        }
+    }
+    let cause = format!("{}, and no other replica has supplied a copy", ReadError::Damaged(damage));
+    handle.0.disk_problems.set_problem(Problem::new(
+        UNREPAIRED_PROBLEM,
+        Impact::NodeUnavailable,
+        cause,
+    ));
+    false
+}
+
+async fn copy_entry(
+    handle: &LogHandle,
+    peer: ReplicaId,
+    damage: DamagedEntry,
+) -> Result<(), TransportError> {
+    let mut connection = connect_to_peer(handle, peer).await?;
+    connection.sender.send(|output| FetchEntry { index: damage.get_index() }.encode(output, 0));
+    let reply = timeout(FETCH_TIMEOUT, connection.reader.read_frame()).await;
+    let mut frame = reply.map_err(std::io::Error::from)??;
+    if frame.kind != FrameKind::Replication {
+        let peer_start = parse_reply(&frame)?;
+        let log_start =
+            handle.inspect_replica(|replica| replica.get_log().clamp_to_segments(peer_start));
+        handle.0.storage.advance_log_start(log_start);
+        return Ok(());
+    }
+    let mut entries = Vec::new();
+    while !frame.body.is_empty() {
+        entries.push(Entry::decode(&mut frame.body, 0)?);
+    }
+    let last_index = handle.inspect_replica(|replica| replica.get_log().get_stable_index());
+    entries.retain(|entry| entry.end.index <= last_index);
+    let write_entry = handle.run_blocking(move |node| {
+        let _guard = node.maintenance_lock.lock();
+        node.storage.repair_entries(damage, &entries)
+    });
+    Ok(write_entry.await?)
 }

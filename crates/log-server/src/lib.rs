@@ -7,6 +7,7 @@ mod archive;
 mod connection;
 mod disk;
 mod driver;
+mod epoch;
 mod epoch_gate;
 mod fixed_settings;
 mod handle;
@@ -16,9 +17,11 @@ mod peer;
 mod placement;
 mod reachability;
 mod repair;
+mod shard_map_cache;
 mod shard_maps;
 mod startup;
 mod subscription;
+mod timers;
 mod writer;
 
 use std::io;
@@ -132,8 +135,8 @@ async fn serve_replica(
     let writer_failure = writer::spawn_writer(handle.clone(), segment_writer, write_receiver)?;
     damage.into_iter().for_each(|damage| startup::report_damage(&handle, damage));
     peer::spawn_peer_links(&handle);
-    tokio::spawn(driver::run_timers(handle.clone()));
-    tokio::spawn(epoch_gate::run_epoch_gate(handle.clone()));
+    tokio::spawn(timers::run_timers(handle.clone()));
+    tokio::spawn(epoch::run_epoch_gate(handle.clone()));
     tokio::spawn(repair::run_scrub(handle.clone()));
     spawn_background_thread(handle.clone())?;
     let subscriptions = subscription::Subscriptions::spawn(handle.clone())?;
@@ -146,7 +149,7 @@ async fn serve_replica(
         _ = interrupt_signal.recv() => {}
     }
     // After the timeout, the other replicas elect a leader by themselves.
-    let _ = tokio::time::timeout(HANDOVER_TIMEOUT, driver::hand_over_leadership(&handle)).await;
+    let _ = tokio::time::timeout(HANDOVER_TIMEOUT, timers::hand_over_leadership(&handle)).await;
     tracing::info!(%id, "log replica stopped");
     Ok(())
 }

@@ -10,18 +10,17 @@ use surgepage_protocol::control::leader_health::GetLeaderHealth;
 use surgepage_protocol::control::log::{GetReplicaStatus, SetReplicaAddress};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
-use surgepage_transport::{Connection, Endpoint, TransportError};
+use surgepage_transport::{Connection, TransportError};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::LogHandle;
+use crate::handle::connect_to_peer;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
 /// After a partition heals, TCP's own retransmission can take minutes. A connection that does not
 /// answer a probe in this time is replaced instead.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -60,15 +59,6 @@ impl LogHandle {
         (!causes.is_empty())
             .then(|| Problem::new("unreachable_address", Impact::Degraded, causes.join("; ")))
     }
-}
-
-pub(crate) async fn connect_to_peer(
-    handle: &LogHandle,
-    peer: ReplicaId,
-) -> Result<Connection, TransportError> {
-    let address = handle.0.peer_addresses[&peer].borrow().clone();
-    let handshake = handle.0.connector.connect(&address, Endpoint::LogReplica(peer));
-    timeout(CONNECT_TIMEOUT, handshake).await.map_err(std::io::Error::from)?
 }
 
 async fn maintain_link(handle: LogHandle, peer: ReplicaId) {

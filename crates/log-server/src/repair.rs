@@ -1,26 +1,16 @@
-//! Finds bit rot with a slow scrub, and repairs a damaged entry with another replica's copy.
+//! Finds bit rot with a slow scrub, whose reads repair it, and supplies entries to damaged peers.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use surgepage_log::entry::Entry;
-use surgepage_log::storage::{DamagedEntry, ReadError, ReadStart};
-use surgepage_protocol::ReplicaId;
-use surgepage_protocol::control::ControlRequest;
-use surgepage_protocol::control::log::FetchEntry;
-use surgepage_protocol::control::problem::{Impact, Problem};
-use surgepage_protocol::frame::FrameKind;
-use surgepage_transport::{TransportError, parse_reply};
-use tokio::time::{Instant, sleep, timeout};
+use surgepage_log::storage::{ReadError, ReadStart};
+use tokio::time::{Instant, sleep};
 
 use crate::LogHandle;
-use crate::peer::connect_to_peer;
-
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::handle::UNREPAIRED_PROBLEM;
 
 const FETCH_BYTES: usize = 1 << 20;
-
-const UNREPAIRED_PROBLEM: &str = "log_entry_damaged";
 
 /// The scrub's read rate. It covers a whole burst's log, 420 GB, in about a day.
 const SCRUB_BYTES_PER_SECOND: f64 = 5e6;
@@ -30,62 +20,7 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(600);
 
 const SCRUB_START_DELAY: Duration = Duration::from_secs(1);
 
-/// Returns whether the entry was repaired, or turned out to be trimmed elsewhere.
-pub(crate) async fn repair_entry(handle: &LogHandle, damage: DamagedEntry) -> bool {
-    let index = damage.get_index();
-    handle.0.gauges.damage_count.fetch_add(1, Relaxed);
-    for &peer in handle.0.peer_addresses.keys() {
-        match copy_entry(handle, peer, damage).await {
-            Ok(()) => {
-                handle.0.gauges.repair_count.fetch_add(1, Relaxed);
-                handle.0.disk_problems.clear_problem(UNREPAIRED_PROBLEM);
-                tracing::warn!(index, %peer, "repaired a damaged log entry");
-                return true;
-            }
-            Err(error) => {
-                tracing::error!(index, %peer, %error, "cannot repair a damaged log entry")
-            }
-        }
-    }
-    let cause = format!("{}, and no other replica has supplied a copy", ReadError::Damaged(damage));
-    handle.0.disk_problems.set_problem(Problem::new(
-        UNREPAIRED_PROBLEM,
-        Impact::NodeUnavailable,
-        cause,
-    ));
-    false
-}
-
-async fn copy_entry(
-    handle: &LogHandle,
-    peer: ReplicaId,
-    damage: DamagedEntry,
-) -> Result<(), TransportError> {
-    let mut connection = connect_to_peer(handle, peer).await?;
-    connection.sender.send(|output| FetchEntry { index: damage.get_index() }.encode(output, 0));
-    let reply = timeout(FETCH_TIMEOUT, connection.reader.read_frame()).await;
-    let mut frame = reply.map_err(std::io::Error::from)??;
-    if frame.kind != FrameKind::Replication {
-        let peer_start = parse_reply(&frame)?;
-        let log_start =
-            handle.inspect_replica(|replica| replica.get_log().clamp_to_segments(peer_start));
-        handle.0.storage.advance_log_start(log_start);
-        return Ok(());
-    }
-    let mut entries = Vec::new();
-    while !frame.body.is_empty() {
-        entries.push(Entry::decode(&mut frame.body, 0)?);
-    }
-    let last_index = handle.inspect_replica(|replica| replica.get_log().get_stable_index());
-    entries.retain(|entry| entry.end.index <= last_index);
-    let write_entry = handle.run_blocking(move |node| {
-        let _guard = node.maintenance_lock.lock();
-        node.storage.repair_entries(damage, &entries)
-    });
-    Ok(write_entry.await?)
-}
-
-/// Answers [`FetchEntry`]. It repairs nothing, so two replicas never wait for each other.
+/// Answers `FetchEntry`. It repairs nothing, so two replicas never wait for each other.
 pub(crate) async fn fetch_local_entries(
     handle: &LogHandle,
     index: u64,

@@ -2,7 +2,6 @@
 //! each version, on a blocking thread and outside the replica's lock.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,46 +11,12 @@ use surgepage_log::{EncodedShardMap, Replica};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::{GetShardMapUpdate, ShardMapUpdate};
 use surgepage_protocol::frame::{FrameKind, encode_header};
-use surgepage_protocol::shard::{ShardMap, ShardMapId};
+use surgepage_protocol::shard::ShardMap;
 use surgepage_transport::FrameSender;
-use tokio::sync::{Mutex, MutexGuard, OnceCell};
+use tokio::sync::MutexGuard;
 
 use crate::LogHandle;
-
-/// The bounds on the earlier maps from which a client can get a delta.
-const MAX_HISTORY_BYTES: usize = 32 << 20;
-const MAX_HISTORY_LENGTH: usize = 64;
-
-#[derive(Default)]
-pub(crate) struct ShardMapCache {
-    /// The recently committed maps, newest first.
-    history: std::sync::Mutex<VecDeque<(ShardMapId, Bytes)>>,
-    decoded: Mutex<DecodedMap>,
-    shard_count_check: OnceCell<Result<(), String>>,
-}
-
-#[derive(Default)]
-struct DecodedMap {
-    map: Arc<ShardMap>,
-    /// The body and checksum of the reply for each base. Without a base it is the whole map.
-    replies: BTreeMap<Option<ShardMapId>, (Bytes, u32)>,
-}
-
-impl ShardMapCache {
-    /// Takes the committed `map`, which may be the same as in the last call.
-    pub fn record_map(&self, map: &EncodedShardMap) {
-        let mut history = self.history.lock().expect("no holder panics");
-        if history.front().is_none_or(|(id, _)| *id != map.get_id()) {
-            history.truncate(MAX_HISTORY_LENGTH.min(MAX_HISTORY_BYTES / map.get_byte_count()));
-            history.push_front((map.get_id(), map.clone().into()));
-        }
-    }
-
-    fn find_map_bytes(&self, id: ShardMapId) -> Option<Bytes> {
-        let history = self.history.lock().expect("no holder panics");
-        history.iter().find(|entry| entry.0 == id).map(|(_, bytes)| bytes.clone())
-    }
-}
+use crate::shard_map_cache::DecodedMap;
 
 fn encode_body(reply: &impl Serialize) -> (Bytes, u32) {
     let json = serde_json::to_vec(reply).expect("a shard map serializes to JSON");

@@ -13,6 +13,7 @@ use surgepage_log::Replica;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
+use super::update_health;
 use super::verify::{OwnedArchive, UploadError, fill_segment};
 use crate::LogHandle;
 
@@ -38,7 +39,7 @@ pub(super) async fn run_uploads(handle: &LogHandle, upload_interval: Duration) {
             link.verified.send_replace(None);
             link.status.send_modify(|status| status.archive_id = None);
         }
-        link.update_health(handle, |health| {
+        update_health(handle, |health| {
             if error.is_conflict() {
                 health.conflict = Some(error.to_string());
             }
@@ -60,7 +61,7 @@ async fn upload_until_error(
         (status.archive_id, status.archived) = (Some(owned.archive.get_id()), owned.archived)
     });
     handle.set_archived(owned.archived);
-    link.update_health(handle, |health| (health.was_verified, health.conflict) = (true, None));
+    update_health(handle, |health| (health.was_verified, health.conflict) = (true, None));
     let saved_position = handle.watch_saved_position();
     // When unarchived log was first seen, and when its upload became due.
     let (mut pending_since, mut due_since) = (Instant::now(), None);
@@ -139,7 +140,7 @@ fn record_progress(handle: &LogHandle, archived: Position) {
     handle.set_archived(archived);
     link.status.send_modify(|status| status.archived = archived);
     link.record_step();
-    link.update_health(handle, |health| {
+    update_health(handle, |health| {
         if health.error.take().is_some() {
             tracing::info!(%archived, "archiving has resumed");
         }

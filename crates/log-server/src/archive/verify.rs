@@ -12,6 +12,7 @@ use surgepage_log::storage::{ReadError, ReadStart};
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use tokio::time::sleep;
 
+use super::update_health;
 use crate::LogHandle;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -69,7 +70,7 @@ impl<'a> OwnedArchive<'a> {
         let claimant = Claimant::new(config, id, directory)?;
         let archive = open_or_create_archive(handle).await?;
         let last_end = archive.find_last_segment_end().await?;
-        handle.0.archive.update_health(handle, |health| health.archive_end = last_end);
+        update_health(handle, |health| health.archive_end = last_end);
         // A replica that is catching up may not know the owner's epoch yet.
         while get_lineage(handle).get_epoch() == ANY_EPOCH || handle.get_status().is_recovering {
             wait_for_log(handle).await;

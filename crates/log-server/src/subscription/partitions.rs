@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use super::Subscribers;
 use super::live::LiveFanout;
-use super::target::SubscriberConnection;
+use super::target::{JoinSender, SubscriberConnection};
 use crate::LogHandle;
 
 const WORKERS_PER_PARTITION: usize = 100;
@@ -21,9 +21,6 @@ const WORKERS_PER_PARTITION: usize = 100;
 const MAX_PARTITION_COUNT: usize = 16;
 
 const MAX_QUEUED_JOINS: usize = 1024;
-
-/// A partition's queue of joining subscribers. Each connection of the partition holds a reference.
-pub(super) type JoinSender = Arc<mpsc::Sender<Subscribers>>;
 
 /// The partitions, which start as the cluster grows.
 pub(super) struct LivePartitions {

@@ -14,12 +14,16 @@ use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
 use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
 use surgepage_transport::FrameSender;
+use tokio::sync::mpsc;
 
-use super::partitions::JoinSender;
+use super::Subscribers;
 use crate::LogHandle;
 
 /// A larger buffer is freed after its write.
 const MAX_SPARE_BUFFER_BYTES: usize = 1 << 20;
+
+/// A partition's queue of joining subscribers. Each connection of the partition holds a reference.
+pub(super) type JoinSender = Arc<mpsc::Sender<Subscribers>>;
 
 thread_local! {
     /// All connections of a thread encode into this allocation, so it stays in the CPU cache.

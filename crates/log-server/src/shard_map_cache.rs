@@ -1,0 +1,44 @@
+//! The recently committed shard maps, and the decoded form of the newest.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use surgepage_log::EncodedShardMap;
+use surgepage_protocol::shard::{ShardMap, ShardMapId};
+use tokio::sync::{Mutex, OnceCell};
+
+/// The bounds on the earlier maps from which a client can get a delta.
+const MAX_HISTORY_BYTES: usize = 32 << 20;
+const MAX_HISTORY_LENGTH: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct ShardMapCache {
+    /// The recently committed maps, newest first.
+    history: std::sync::Mutex<VecDeque<(ShardMapId, Bytes)>>,
+    pub decoded: Mutex<DecodedMap>,
+    pub shard_count_check: OnceCell<Result<(), String>>,
+}
+
+#[derive(Default)]
+pub(crate) struct DecodedMap {
+    pub map: Arc<ShardMap>,
+    /// The body and checksum of the reply for each base. Without a base it is the whole map.
+    pub replies: BTreeMap<Option<ShardMapId>, (Bytes, u32)>,
+}
+
+impl ShardMapCache {
+    /// Takes the committed `map`, which may be the same as in the last call.
+    pub fn record_map(&self, map: &EncodedShardMap) {
+        let mut history = self.history.lock().expect("no holder panics");
+        if history.front().is_none_or(|(id, _)| *id != map.get_id()) {
+            history.truncate(MAX_HISTORY_LENGTH.min(MAX_HISTORY_BYTES / map.get_byte_count()));
+            history.push_front((map.get_id(), map.clone().into()));
+        }
+    }
+
+    pub fn find_map_bytes(&self, id: ShardMapId) -> Option<Bytes> {
+        let history = self.history.lock().expect("no holder panics");
+        history.iter().find(|entry| entry.0 == id).map(|(_, bytes)| bytes.clone())
+    }
+}

@@ -1,0 +1,52 @@
+//! The tasks that tick the replica and hand over its leadership at shutdown.
+
+use std::time::Duration;
+
+use surgepage_log::{Replica, TICK_INTERVAL};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::LogHandle;
+
+/// Ticks the replica, polls it when it asks for that, and logs changes of its role.
+pub(crate) async fn run_timers(handle: LogHandle) {
+    let (mut next_tick_time, mut logged_role) = (Instant::now(), None);
+    loop {
+        let deadline = handle.step_replica(|driver| {
+            let now = Instant::now();
+            if now >= next_tick_time {
+                next_tick_time = now + TICK_INTERVAL;
+                if let Some(cause) = driver.replica.handle_tick() {
+                    tracing::warn!(?cause, "handing over the leadership");
+                }
+            }
+            driver.timer_deadline = next_tick_time;
+            driver.advance_timer_deadline();
+            driver.timer_deadline
+        });
+        let status = handle.inspect_replica(Replica::get_status);
+        let role = (status.leader, status.disk_trust);
+        if logged_role.replace(role) != Some(role) {
+            let leader = status.leader.map(|leader| leader.0);
+            tracing::info!(term = status.term, leader, disk_trust = ?role.1, "log role changed");
+        }
+        tokio::select! {
+            () = sleep_until(deadline) => {}
+            () = handle.0.timer_wakeup.notified() => {}
+        }
+    }
+}
+
+/// Returns once this replica is not the leader, or has no follower that could take over.
+pub(crate) async fn hand_over_leadership(handle: &LogHandle) {
+    /// How long a follower may take to become a candidate, and the last replies to leave.
+    const GRACE_TIME: Duration = Duration::from_millis(100);
+    let start_time = Instant::now();
+    handle.step_replica(|driver| driver.replica.begin_shutdown());
+    while handle.inspect_replica(|replica| {
+        let has_successor = replica.get_status().leader != Some(handle.get_id());
+        replica.is_leader() && (has_successor || start_time.elapsed() < GRACE_TIME)
+    }) {
+        sleep(TICK_INTERVAL).await;
+    }
+    sleep(TICK_INTERVAL).await;
+}
