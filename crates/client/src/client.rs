@@ -2,7 +2,8 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -16,11 +17,12 @@ use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
 use crate::channel::Channel;
-use crate::discovery::{LogKnowledge, Poller};
+use crate::knowledge::LogKnowledge;
 use crate::log_service::{LogService, RETRY_DELAY};
 use crate::machines::HedgePolicy;
 use crate::routing::{Router, Routes};
@@ -43,6 +45,17 @@ pub(crate) struct SharedState {
     pub router: Arc<Router>,
     pub hedge_policy: HedgePolicy,
     pub poller: Poller,
+}
+
+/// The polling state of one set of connections. A sibling's runtime may be suspended for any time,
+/// so siblings share no lock that is held during a call.
+#[derive(Default)]
+pub(crate) struct Poller {
+    /// One task, which ends with the client.
+    pub task: OnceLock<JoinSet<()>>,
+    pub poll_lock: tokio::sync::Mutex<()>,
+    pub search_lock: Arc<tokio::sync::Mutex<()>>,
+    pub is_reader: AtomicBool,
 }
 
 impl SharedState {

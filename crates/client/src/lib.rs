@@ -12,6 +12,7 @@ mod cleanup;
 mod client;
 mod discovery;
 mod error;
+mod knowledge;
 mod lease;
 mod log_channel;
 mod log_service;

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
 use crate::channel::{Channel, Target};
-use crate::discovery::LogKnowledge;
+use crate::knowledge::LogKnowledge;
 use crate::partition_report::{Caller, PartitionDetector};
 
 /// How long a replica may be silent before the others are asked whether one of them leads.

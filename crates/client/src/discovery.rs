@@ -4,21 +4,14 @@
 //! A background task polls every log replica. If no majority answers, it asks page servers where
 //! the replicas have moved.
 
-mod addresses;
-mod epoch;
-
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use surgepage_config::ClusterConfig;
-use surgepage_protocol::control::discovery::{
-    GetLogView, LogView, MAX_POLL_INTERVAL, MovedReplica,
-};
+use surgepage_protocol::control::discovery::{GetLogView, LogView, MovedReplica};
 use surgepage_protocol::control::log::SetReplicaAddress;
 use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::{ReplicaId, ServiceError};
@@ -27,13 +20,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::addresses::AddressTable;
-use self::epoch::{EpochLease, EpochVote, decide_epoch, find_majority_epoch};
 use crate::client::{SharedState, retry_until_timeout};
+use crate::knowledge::{EpochVote, READER_POLL_INTERVAL, decide_epoch, find_majority_epoch};
 use crate::{Client, ClientError};
-
-/// A reader polls often enough that its epoch lease outlasts one [`MAJORITY_TIMEOUT`].
-const READER_POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 /// The interval while calls to the log fail.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,44 +41,6 @@ const SEARCHED_SERVER_COUNT: usize = 4;
 
 /// The shortest time between two fetches of a shard map that no read has asked for.
 const MAP_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-
-/// What a client and its siblings know about the log.
-pub(crate) struct LogKnowledge {
-    pub epoch: EpochLease,
-    pub addresses: Arc<AddressTable>,
-    has_reader: AtomicBool,
-    /// The start of the last completed poll.
-    poll_time: Mutex<Option<Instant>>,
-}
-
-impl LogKnowledge {
-    pub fn new(config: &ClusterConfig, address_path: Option<PathBuf>) -> Self {
-        Self {
-            epoch: EpochLease::new(Instant::now()),
-            addresses: AddressTable::new(config, address_path).into(),
-            has_reader: false.into(),
-            poll_time: None.into(),
-        }
-    }
-
-    fn compute_poll_delay(&self) -> Duration {
-        let interval =
-            if self.has_reader.load(Relaxed) { READER_POLL_INTERVAL } else { MAX_POLL_INTERVAL };
-        let poll_time = *self.poll_time.lock().expect("no holder panics");
-        poll_time.map_or(Duration::ZERO, |time| interval.saturating_sub(time.elapsed()))
-    }
-}
-
-/// The polling state of one set of connections. A sibling's runtime may be suspended for any time,
-/// so siblings share no lock that is held during a call.
-#[derive(Default)]
-pub(crate) struct Poller {
-    /// One task, which ends with the client.
-    task: OnceLock<JoinSet<()>>,
-    poll_lock: tokio::sync::Mutex<()>,
-    search_lock: Arc<tokio::sync::Mutex<()>>,
-    is_reader: AtomicBool,
-}
 
 async fn run_polls(state: Weak<SharedState>) {
     let mut is_requested = false;

@@ -17,7 +17,7 @@ use crate::ClientError;
 
 /// What one log replica says about the epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum EpochVote {
+pub(crate) enum EpochVote {
     Epoch {
         epoch: u64,
         is_proven: bool,
@@ -29,13 +29,13 @@ pub(super) enum EpochVote {
 }
 
 /// Returns the epoch that a majority of `votes` names.
-pub(super) fn find_majority_epoch(votes: &[EpochVote]) -> Option<u64> {
+pub(crate) fn find_majority_epoch(votes: &[EpochVote]) -> Option<u64> {
     count_votes(votes).into_iter().find(|(_, count)| 2 * count > votes.len()).map(|entry| entry.0)
 }
 
 /// Returns the epoch that `votes` confirm. Only a majority changes `known_epoch`, but one replica
 /// keeps it, so that reads continue while the log has no quorum.
-pub(super) fn decide_epoch(votes: &[EpochVote], known_epoch: u64) -> Option<u64> {
+pub(crate) fn decide_epoch(votes: &[EpochVote], known_epoch: u64) -> Option<u64> {
     let has_evidence = !votes.contains(&EpochVote::Unknown)
         || votes.iter().any(|vote| matches!(vote, EpochVote::Epoch { is_proven: true, .. }));
     let epochs: Vec<u64> = count_votes(votes).into_keys().collect();

@@ -1,0 +1,47 @@
+//! What a client knows about the log: its epoch and the addresses of its replicas.
+
+mod addresses;
+mod epoch;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use surgepage_config::ClusterConfig;
+use surgepage_protocol::control::discovery::MAX_POLL_INTERVAL;
+use tokio::time::Instant;
+
+use self::addresses::AddressTable;
+use self::epoch::EpochLease;
+pub(crate) use self::epoch::{EpochVote, decide_epoch, find_majority_epoch};
+
+/// A reader polls often enough that its epoch lease outlasts one [`MAJORITY_TIMEOUT`].
+pub(crate) const READER_POLL_INTERVAL: Duration = Duration::from_millis(300);
+
+/// What a client and its siblings know about the log.
+pub(crate) struct LogKnowledge {
+    pub epoch: EpochLease,
+    pub addresses: Arc<AddressTable>,
+    pub has_reader: AtomicBool,
+    /// The start of the last completed poll.
+    pub poll_time: Mutex<Option<Instant>>,
+}
+
+impl LogKnowledge {
+    pub fn new(config: &ClusterConfig, address_path: Option<PathBuf>) -> Self {
+        Self {
+            epoch: EpochLease::new(Instant::now()),
+            addresses: AddressTable::new(config, address_path).into(),
+            has_reader: false.into(),
+            poll_time: None.into(),
+        }
+    }
+
+    pub fn compute_poll_delay(&self) -> Duration {
+        let interval =
+            if self.has_reader.load(Relaxed) { READER_POLL_INTERVAL } else { MAX_POLL_INTERVAL };
+        let poll_time = *self.poll_time.lock().expect("no holder panics");
+        poll_time.map_or(Duration::ZERO, |time| interval.saturating_sub(time.elapsed()))
+    }
+}
