@@ -24,7 +24,7 @@ pub use backend::Engine;
 pub use descriptors::wait_for_descriptor;
 pub use directory::{DataDirectory, DirectoryError, DiskSpace, Identity, sync_directory};
 pub use file::{DiskFile, Operation};
-pub use queue::{Disk, DiskStatistics};
+pub use queue::Disk;
 pub use removal::remove_file_gradually;
 pub use request::{Completion, Priority, Request};
 pub use surgepage_format::{AlignedBuffer, BLOCK_BYTES};

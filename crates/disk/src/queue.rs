@@ -9,6 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use surgepage_protocol::disk_counters::DiskCounters;
 use tokio::time::Sleep;
 
 use crate::backend::Backend;
@@ -23,25 +24,6 @@ const MAX_FOREGROUND_IN_FLIGHT: usize =
 const MAX_FOREGROUND_PART_BYTES: usize = 64 << 20;
 const MAX_BACKGROUND_PART_BYTES: usize = 256 << 10;
 
-/// Counters since a [`Disk`] was created.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct DiskStatistics {
-    /// The bytes read.
-    pub read_bytes: u64,
-    /// The bytes written.
-    pub written_bytes: u64,
-    /// The read system calls.
-    pub read_count: u64,
-    /// The write system calls.
-    pub write_count: u64,
-    /// The time during which background transfers were in flight.
-    pub background_busy_time: Duration,
-    /// The finished system calls of any kind.
-    pub operation_count: u64,
-    /// The sum of their latencies, without the time in this queue.
-    pub operation_time: Duration,
-}
-
 /// A queue of asynchronous disk requests. See the crate's documentation.
 pub struct Disk<Buffer> {
     backend: Backend<Buffer>,
@@ -55,7 +37,7 @@ pub struct Disk<Buffer> {
     delayed_parts: VecDeque<(Instant, FinishedPart<Buffer>)>,
     delay_timer: Pin<Box<Sleep>>,
     completions: VecDeque<Completion<Buffer>>,
-    statistics: DiskStatistics,
+    counters: DiskCounters,
 }
 
 impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
@@ -74,7 +56,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
             delayed_parts: VecDeque::new(),
             delay_timer: Box::pin(tokio::time::sleep_until(now.into())),
             completions: VecDeque::new(),
-            statistics: DiskStatistics::default(),
+            counters: DiskCounters::default(),
         })
     }
 
@@ -177,8 +159,8 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
     }
 
     /// Returns the counters.
-    pub fn get_statistics(&self) -> DiskStatistics {
-        self.statistics
+    pub fn get_counters(&self) -> DiskCounters {
+        self.counters
     }
 
     fn select_queue(&mut self, job: &Job<Buffer>) -> &mut VecDeque<Job<Buffer>> {
@@ -235,8 +217,8 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
 
     fn finish_part(&mut self, (mut job, result): FinishedPart<Buffer>, now: Instant) {
         self.in_flight_count -= 1;
-        self.statistics.operation_count += 1;
-        self.statistics.operation_time += now - job.part_start_time;
+        self.counters.operation_count += 1;
+        self.counters.operation_time += now - job.part_start_time;
         let operation = job.request.operation;
         if job.is_paced {
             let is_limiting = !self.background_jobs.is_empty();
@@ -246,13 +228,13 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
                 is_limiting,
                 now,
             );
-            self.statistics.background_busy_time +=
+            self.counters.background_busy_time +=
                 now - job.part_start_time.max(self.background_busy_until);
             self.background_busy_until = now;
         }
         let length = job.request.buffer.as_ref().len();
         let result = result.and_then(|byte_count| {
-            self.statistics.count_transfer(operation, byte_count as u64);
+            count_transfer(&mut self.counters, operation, byte_count as u64);
             let buffer = &mut job.request.buffer;
             job.finished_bytes =
                 count_finished_bytes(operation, buffer, job.finished_bytes, byte_count)?;
@@ -277,14 +259,12 @@ fn start_preallocation(write: &Request<impl AsRef<[u8]>>) {
     }
 }
 
-impl DiskStatistics {
-    fn count_transfer(&mut self, operation: Operation, byte_count: u64) {
-        if operation == Operation::Read {
-            self.read_count += 1;
-            self.read_bytes += byte_count;
-        } else if operation.is_write() {
-            self.write_count += 1;
-            self.written_bytes += byte_count;
-        }
+fn count_transfer(counters: &mut DiskCounters, operation: Operation, byte_count: u64) {
+    if operation == Operation::Read {
+        counters.read_count += 1;
+        counters.read_bytes += byte_count;
+    } else if operation.is_write() {
+        counters.write_count += 1;
+        counters.written_bytes += byte_count;
     }
 }

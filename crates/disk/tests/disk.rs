@@ -54,7 +54,7 @@ async fn more_requests_than_the_ring_holds_read_back() {
             result.unwrap();
             assert_eq!(*request.buffer, [(request.offset / 4096) as u8; 4096], "{engine:?}");
         }
-        assert_eq!(disk.get_statistics().read_bytes, 1500 * 4096);
+        assert_eq!(disk.get_counters().read_bytes, 1500 * 4096);
     }
 }
 

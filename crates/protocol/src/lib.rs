@@ -6,6 +6,7 @@
 pub mod backoff;
 pub mod byte_size;
 pub mod control;
+pub mod disk_counters;
 pub mod duration;
 mod error;
 pub mod frame;

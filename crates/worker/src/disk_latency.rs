@@ -3,8 +3,7 @@
 use std::time::{Duration, Instant};
 
 use surgepage_protocol::control::progress::DiskCondition;
-
-use crate::host::DiskCounters;
+use surgepage_protocol::disk_counters::DiskCounters;
 
 const MIN_WINDOW_DURATION: Duration = Duration::from_millis(150);
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use surgepage_protocol::disk_counters::DiskCounters;
 use surgepage_store::{IoRequest, StoreFile};
 
 /// The clock, the disk queue and the memory measurement of one worker.
@@ -50,25 +51,6 @@ pub trait ReplySink {
     }
     /// Asks for [`crate::Worker::handle_drain`] once no bytes are queued.
     fn request_drain_notification(&self);
-}
-
-/// The totals of a disk queue since its process started.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct DiskCounters {
-    /// The bytes read.
-    pub read_bytes: u64,
-    /// The bytes written.
-    pub written_bytes: u64,
-    /// The read operations.
-    pub read_count: u64,
-    /// The write operations.
-    pub write_count: u64,
-    /// The time during which background requests were in flight.
-    pub background_busy_time: Duration,
-    /// The finished operations of any kind.
-    pub operation_count: u64,
-    /// The sum of their latencies at the device.
-    pub operation_time: Duration,
 }
 
 /// The size of a store's file system.

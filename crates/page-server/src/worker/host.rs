@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use surgepage_disk::{Completion, Disk, DiskStatistics, Operation, Priority, Request};
+use surgepage_disk::{Completion, Disk, Operation, Priority, Request};
+use surgepage_protocol::disk_counters::DiskCounters;
 use surgepage_store::{IoPriority, IoRequest, StoreFile};
 use surgepage_transport::fault::{get_disk_delay, is_disk_full, is_sync_failing};
-use surgepage_worker::{DiskCounters, DiskSpace, Host};
+use surgepage_worker::{DiskSpace, Host};
 
 use crate::memory::MemoryGovernor;
 use crate::server::Server;
@@ -103,24 +104,7 @@ impl Host for MachineHost {
     }
 
     fn get_disk_counters(&self) -> DiskCounters {
-        let DiskStatistics {
-            read_bytes,
-            written_bytes,
-            read_count,
-            write_count,
-            background_busy_time,
-            operation_count,
-            operation_time,
-        } = self.disk.get_statistics();
-        DiskCounters {
-            read_bytes,
-            written_bytes,
-            read_count,
-            write_count,
-            background_busy_time,
-            operation_count,
-            operation_time,
-        }
+        self.disk.get_counters()
     }
 
     fn measure_disk_space(&self) -> io::Result<DiskSpace> {

@@ -8,11 +8,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use surgepage_protocol::disk_counters::DiskCounters;
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_store::simulated_disk::SimulatedDisk;
 use surgepage_store::{BlockingIo, IoKind, IoRequest, StoreFile};
-use surgepage_worker::{DiskCounters, DiskSpace, Host};
+use surgepage_worker::{DiskSpace, Host};
 
 use crate::world::World;
 
