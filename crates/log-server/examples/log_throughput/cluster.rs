@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit};
+use surgepage_disk::pin_thread;
 use surgepage_local_cluster::{ClusterLayout, LocalCluster, NodeId};
 use surgepage_protocol::ReplicaId;
 use tempfile::TempDir;
 
 use crate::Options;
-use crate::runtimes::{list_allowed_cpus, pin_thread};
+use crate::runtimes::list_allowed_cpus;
 
 /// The time for the first election, and for every replica to get its proof.
 const STARTUP_DELAY: Duration = Duration::from_secs(1);
@@ -40,7 +41,9 @@ impl Cluster {
             processes.start(node)?;
         }
         let load_cpus = cpus.get(layout.log_replica_count as usize * options.cores_per_replica..);
-        pin_thread(load_cpus.unwrap_or_default()).context("no CPU is left for the load")?;
+        pin_thread(
+            load_cpus.filter(|cpus| !cpus.is_empty()).context("no CPU is left for the load")?,
+        )?;
         std::thread::sleep(STARTUP_DELAY);
         Ok(Self { processes, _directory: directory })
     }

@@ -3,7 +3,8 @@
 
 use std::io;
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity};
+use surgepage_disk::pin_thread;
 use tokio::runtime::{Builder, Handle};
 
 /// The writers get one core in this many. With fewer cores, they share those of the subscribers.
@@ -12,13 +13,6 @@ const CORES_PER_WRITER_CORE: usize = 6;
 pub fn list_allowed_cpus() -> io::Result<Vec<usize>> {
     let cpu_set = sched_getaffinity(None)?;
     Ok((0..CpuSet::MAX_CPU).filter(|cpu| cpu_set.is_set(*cpu)).collect())
-}
-
-/// Restricts this thread and its future threads to `cpus`.
-pub fn pin_thread(cpus: &[usize]) -> io::Result<()> {
-    let mut cpu_set = CpuSet::new();
-    cpus.iter().for_each(|cpu| cpu_set.set(*cpu));
-    Ok(sched_setaffinity(None, &cpu_set)?)
 }
 
 /// Starts the subscribers' runtimes, and moves this thread to the writers' cores.
