@@ -15,12 +15,12 @@ use uuid::Uuid;
 
 use crate::backend::{Backend, MAX_SMALL_REQUESTS_IN_FLIGHT};
 use crate::envelope::{Envelope, FORMAT_VERSION, HEADER_BYTES};
+use crate::paths::IDENTITY_PATH;
 use crate::{ArchiveError, ReadCounters};
 
 /// How long a request is retried if its failure would discard much work.
 const LONG_RETRY_TIMEOUT: Duration = Duration::from_mins(5);
 
-pub(crate) const IDENTITY_PATH: &str = "identity";
 const IMPORT_COMPLETE_PATH: &str = "import-complete";
 const OBJECT_DIRECTORY: &str = "objects";
 

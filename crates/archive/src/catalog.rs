@@ -7,7 +7,8 @@ use surgepage_format::Position;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::backend::MAX_SMALL_REQUESTS_IN_FLIGHT;
-use crate::snapshot::{BlockLocation, MANIFEST_DIRECTORY, Manifest, SnapshotName};
+use crate::paths::MANIFEST_DIRECTORY;
+use crate::snapshot::{BlockLocation, Manifest, SnapshotName};
 use crate::{Archive, ArchiveError};
 
 /// One shard's part of a snapshot.

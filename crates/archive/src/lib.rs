@@ -31,6 +31,7 @@ mod log_segment;
 mod owner;
 mod page_directory;
 mod page_window;
+mod paths;
 mod reconstruct;
 mod reconstruct_options;
 mod record_spill;

@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 
 use crate::archive::parse_name_fields;
 use crate::backend::MAX_WRITES_IN_FLIGHT;
+use crate::paths::LOG_DIRECTORY;
 use crate::{Archive, ArchiveError, envelope};
 
 /// The log bytes at which a segment is full.
@@ -26,7 +27,6 @@ const MAX_UPLOAD_SPAN_BYTES: u64 =
 
 /// A directory holds the segments that end in one GiB of log, which keeps listings short.
 const DIRECTORY_SHIFT: u32 = 30;
-pub(crate) const LOG_DIRECTORY: &str = "log";
 pub(crate) const LOG_START_PATH: &str = "log-start";
 
 /// One atomic append.

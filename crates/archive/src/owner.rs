@@ -18,9 +18,8 @@ use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::Lineage;
 
 use crate::archive::parse_name_fields;
+use crate::paths::OWNER_DIRECTORY;
 use crate::{Archive, ArchiveError};
-
-pub(crate) const OWNER_DIRECTORY: &str = "owners";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Owner {

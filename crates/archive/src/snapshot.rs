@@ -22,6 +22,7 @@ use surgepage_protocol::shard::ShardId;
 use uuid::Uuid;
 
 use crate::archive::parse_name_fields;
+use crate::paths::MANIFEST_DIRECTORY;
 use crate::{Archive, ArchiveError, envelope};
 
 /// A snapshot without a manifest is abandoned once it has had no new pack for this long.
@@ -36,7 +37,6 @@ const PACK_BYTES: usize = 4 << 20;
 /// The pack count after which a snapshot takes no further shard. It bounds the work a crash loses.
 const FULL_PACK_COUNT: u32 = 32;
 
-pub(crate) const MANIFEST_DIRECTORY: &str = "manifests";
 pub(crate) const PACK_DIRECTORY: &str = "packs";
 
 /// A page that exists at some position.

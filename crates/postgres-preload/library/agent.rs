@@ -13,7 +13,7 @@ use crate::cancellation::try_abandon_read;
 use crate::message::{FAILURE, PAGE_SOCKET_NAME, Request, SOCKET_NAME};
 use crate::retention::{PAGE_BYTES, Page};
 use crate::shared::{get_catch_up_end, get_shared_state};
-use crate::{postgres, reader_xmin, wal_history};
+use crate::{postgres, reader_xmin, wal_control};
 
 const SOCKET_NAMES: [&str; 2] = [SOCKET_NAME, PAGE_SOCKET_NAME];
 const ECANCELED: i32 = 125;
@@ -86,7 +86,7 @@ pub fn flush_wal() -> io::Result<()> {
     if postgres::RecoveryInProgress() {
         // The node is becoming the primary, and has not yet accepted a write.
         reader_xmin::wait_for_reader_xmin();
-        wal_history::reset_last_removed_segment();
+        wal_control::reset_last_removed_segment();
     }
     let shared = get_shared_state();
     let request = Request::FlushWal {

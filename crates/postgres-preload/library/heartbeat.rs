@@ -8,7 +8,7 @@ use crate::agent::send_request;
 use crate::message::{Request, ServerPhase};
 use crate::shared::get_shared_state;
 use crate::worker::run_worker_loop;
-use crate::{libc, postgres, reader_xmin, wal_history};
+use crate::{libc, postgres, reader_xmin, wal_control};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// The interval while the agent waits for the server to open.
@@ -29,7 +29,7 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
         }
         let redo_start = postgres::GetRedoRecPtr();
         let retained_start =
-            wal_history::find_retained_start(replayed.max(shared.saved_position.load(SeqCst)));
+            wal_control::find_retained_start(replayed.max(shared.saved_position.load(SeqCst)));
         let request = Request::Heartbeat { replayed, phase, redo_start, retained_start };
         match send_request(request, &mut []) {
             Ok(xmin) if phase >= ServerPhase::TakingOver => {

@@ -19,6 +19,7 @@ mod durable_files;
 mod heartbeat;
 mod hooks;
 mod libc;
+mod memory_hooks;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/message.rs"]
 mod message;
@@ -48,6 +49,7 @@ mod slru_history;
 mod sweeper;
 mod unlogged;
 mod visibility_map;
+mod wal_control;
 mod wal_history;
 mod wal_sender;
 mod worker;
@@ -84,7 +86,7 @@ extern "C" fn _PG_init() {
     configuration_check::check_startup_files();
     std::sync::LazyLock::force(&durable_files::ORIGINAL_KILL);
     primary_lease::install_lease_hook();
-    shared::install_memory_hooks();
+    memory_hooks::install_memory_hooks();
     redo::install_redo_hook();
     wal_sender::install_send_hook();
     worker::register_worker(c"surgepage heartbeat", c"surgepage_run_heartbeat");

@@ -1,24 +1,20 @@
 //! The library's part of PostgreSQL's shared memory.
 
-use std::ffi::CStr;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 
 use crate::descriptor::Segment;
 use crate::message::CATCH_UP_END_VARIABLE;
-use crate::postgres::{self, Hook, LockMode, PaddedLock};
-use crate::{server_state, wal_history};
+use crate::postgres::{self, LockMode, PaddedLock};
 
-const NAME: &CStr = c"surgepage";
-const SEGMENT_LOCK_COUNT: usize = 128;
+pub const SEGMENT_LOCK_COUNT: usize = 128;
 /// One for each page of a segment, so two pages of one segment never share a slot.
 const DISCARDED_LSN_SLOT_COUNT: usize = postgres::SEGMENT_PAGES as usize;
 
-static STATE: OnceLock<&SharedState> = OnceLock::new();
-static SEGMENT_LOCKS: AtomicPtr<PaddedLock> = AtomicPtr::new(null_mut());
-static PREVIOUS_HOOKS: OnceLock<[Hook; 2]> = OnceLock::new();
+pub static STATE: OnceLock<&SharedState> = OnceLock::new();
+pub static SEGMENT_LOCKS: AtomicPtr<PaddedLock> = AtomicPtr::new(null_mut());
 
 /// Positions, which only increase, and flags.
 #[repr(C)]
@@ -78,46 +74,4 @@ pub fn run_with_segment_lock<T>(
     // SAFETY: this process holds the lock.
     unsafe { postgres::LWLockRelease(lock) };
     result
-}
-
-pub fn install_memory_hooks() {
-    // SAFETY: the postmaster has one thread, and this is how extensions install hooks.
-    unsafe {
-        PREVIOUS_HOOKS.get_or_init(|| [postgres::shmem_request_hook, postgres::shmem_startup_hook]);
-        postgres::shmem_request_hook = Some(request_memory);
-        postgres::shmem_startup_hook = Some(initialize_memory);
-    }
-}
-
-unsafe extern "C" fn request_memory() {
-    crate::refusal::check_resource_managers();
-    // SAFETY: these calls are valid in `shmem_request_hook`.
-    unsafe {
-        if let Some([Some(previous_hook), _]) = PREVIOUS_HOOKS.get() {
-            previous_hook();
-        }
-        postgres::RequestAddinShmemSpace(size_of::<SharedState>());
-        postgres::RequestNamedLWLockTranche(NAME.as_ptr(), SEGMENT_LOCK_COUNT as i32);
-    }
-}
-
-/// Runs once, because `restart_after_crash` is off.
-unsafe extern "C" fn initialize_memory() {
-    // SAFETY: these calls are valid in `shmem_startup_hook`. The allocation is aligned to a cache
-    // line, lasts as long as the server, and has the same address in every child. Zeros are valid
-    // atomics.
-    let state = unsafe {
-        if let Some([_, Some(previous_hook)]) = PREVIOUS_HOOKS.get() {
-            previous_hook();
-        }
-        SEGMENT_LOCKS.store(postgres::GetNamedLWLockTranche(NAME.as_ptr()), Relaxed);
-        server_state::attach_vacuum_table();
-        wal_history::attach_wal_control();
-        let state: *mut SharedState =
-            postgres::ShmemInitStruct(NAME.as_ptr(), size_of::<SharedState>(), &mut false).cast();
-        state.write_bytes(0, 1);
-        &*state
-    };
-    state.read_position.store(get_catch_up_end().unwrap_or_default(), SeqCst);
-    assert!(STATE.set(state).is_ok(), "a compute node cannot restart in its old data directory");
 }

@@ -10,7 +10,6 @@ mod log;
 mod operator;
 mod page_server;
 mod reader;
-mod socket;
 mod world;
 
 use std::cell::Cell;

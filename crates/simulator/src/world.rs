@@ -1,5 +1,7 @@
 //! Simulated time, randomness and the network.
 
+mod socket;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
@@ -13,8 +15,8 @@ use surgepage_log::{EntryRead, Reply, Request, RequestToken};
 use surgepage_protocol::frame::Frame;
 use surgepage_worker::{LogCommand, LogEvent};
 
+pub use self::socket::Socket;
 use crate::Summary;
-use crate::socket::Socket;
 
 pub const MAX_PACKET_DELAY: Duration = Duration::from_micros(MAX_PACKET_DELAY_MICROS);
 const MAX_PACKET_DELAY_MICROS: u64 = 2_000_000;

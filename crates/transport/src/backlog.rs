@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use crate::send_queue::SendQueue;
+use tokio::sync::Notify;
 
 /// While the backlogs of its connections exceed the limit, it closes the one that has waited longest.
 pub struct BacklogLimit {
@@ -16,7 +16,7 @@ pub struct BacklogLimit {
 #[derive(Default)]
 struct BacklogTable {
     /// By the sequence number of their waits.
-    backlogs: BTreeMap<u64, (usize, Weak<SendQueue>)>,
+    backlogs: BTreeMap<u64, (usize, Weak<Notify>)>,
     total_bytes: usize,
     wait_count: u64,
     closed_count: u64,
@@ -45,7 +45,7 @@ impl BacklogLimit {
 /// One connection's part of a [`BacklogLimit`].
 pub(crate) struct BacklogShare {
     limit: Arc<BacklogLimit>,
-    queue: Weak<SendQueue>,
+    abort_signal: Weak<Notify>,
     wait_number: Option<u64>,
     /// The received bytes that wait to be parsed.
     pub input_bytes: usize,
@@ -54,8 +54,8 @@ pub(crate) struct BacklogShare {
 }
 
 impl BacklogShare {
-    pub fn new(limit: Arc<BacklogLimit>, queue: Weak<SendQueue>) -> Self {
-        Self { limit, queue, wait_number: None, input_bytes: 0, request_bytes: 0 }
+    pub fn new(limit: Arc<BacklogLimit>, abort_signal: Weak<Notify>) -> Self {
+        Self { limit, abort_signal, wait_number: None, input_bytes: 0, request_bytes: 0 }
     }
 
     /// Records that the peer has read the blocked output, which ends the current wait.
@@ -75,10 +75,10 @@ impl BacklogShare {
         }
         table.wait_count += 1;
         let number = *self.wait_number.insert(old_number.unwrap_or(table.wait_count));
-        table.backlogs.insert(number, (byte_count, self.queue.clone()));
+        table.backlogs.insert(number, (byte_count, self.abort_signal.clone()));
         table.total_bytes += byte_count;
         while table.total_bytes > self.limit.max_bytes
-            && let Some((_, (byte_count, queue))) = table.backlogs.pop_first()
+            && let Some((_, (byte_count, abort_signal))) = table.backlogs.pop_first()
         {
             table.total_bytes -= byte_count;
             table.closed_count += 1;
@@ -89,7 +89,7 @@ impl BacklogShare {
                     "closing the connection that has stalled longest, to free its buffers"
                 );
             }
-            queue.upgrade().inspect(|queue| queue.abort_connection());
+            abort_signal.upgrade().inspect(|signal| signal.notify_one());
         }
     }
 }

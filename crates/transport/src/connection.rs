@@ -38,7 +38,7 @@ impl Connection {
     /// Counts the connection's buffers towards `limit`, which may close it.
     pub fn limit_backlog(&self, limit: Arc<BacklogLimit>) -> io::Result<()> {
         let queue = &self.sender.queue;
-        queue.set_share(BacklogShare::new(limit, Arc::downgrade(queue)));
+        queue.set_share(BacklogShare::new(limit, queue.get_abort_signal()));
         SockRef::from(self.reader.stream.as_ref()).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)
     }
 

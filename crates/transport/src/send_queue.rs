@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -29,7 +29,7 @@ pub(crate) struct SendQueue {
     has_frames: Notify,
     /// Notified after each batch, and after a failure.
     has_drained: Notify,
-    is_aborted: Notify,
+    is_aborted: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -144,9 +144,9 @@ impl SendQueue {
         }
     }
 
-    /// Makes the writer task discard the queue and reset the connection. It takes no lock.
-    pub fn abort_connection(&self) {
-        self.is_aborted.notify_one();
+    /// Returns the signal that makes the writer task discard the queue and reset the connection.
+    pub fn get_abort_signal(&self) -> Weak<Notify> {
+        Arc::downgrade(&self.is_aborted)
     }
 
     pub async fn wait_until_failed(&self) {

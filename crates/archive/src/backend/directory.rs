@@ -7,8 +7,8 @@ use std::path::Path;
 
 use object_store::PutMode;
 
-use crate::archive::IDENTITY_PATH;
 use crate::direct_write::write_direct;
+use crate::paths::IDENTITY_PATH;
 
 /// Holds objects while they are written.
 pub const STAGING_DIRECTORY: &str = "staging";

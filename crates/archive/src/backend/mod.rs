@@ -25,9 +25,7 @@ use surgepage_protocol::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
 use crate::ArchiveError;
-use crate::log_segment::LOG_DIRECTORY;
-use crate::owner::OWNER_DIRECTORY;
-use crate::snapshot::MANIFEST_DIRECTORY;
+use crate::paths::{LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY};
 
 /// Enough parallel requests for 700 MB/s at 60 MB/s for each connection.
 pub const MAX_WRITES_IN_FLIGHT: usize = 12;

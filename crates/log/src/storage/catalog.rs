@@ -2,9 +2,31 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+
+use super::LogFile;
 use super::format::{SegmentHeader, SegmentRecord};
-use super::{LogFile, ReadStart};
 use crate::entry::LogPoint;
+
+/// Selects the first entry of a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadStart {
+    /// The entry after this index.
+    AfterIndex(u64),
+    /// The first entry that ends after this position.
+    AfterPosition(Position),
+}
+
+impl ReadStart {
+    /// Returns whether the read includes the entry that ends at `point`.
+    pub fn is_before(self, point: LogPoint) -> bool {
+        match self {
+            Self::AfterIndex(index) => index < point.index,
+            Self::AfterPosition(position) => position < point.position,
+        }
+    }
+}
 
 /// The offset of the entry that follows `previous`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,27 +6,9 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use serde::{Deserialize, Serialize};
-use surgepage_format::Position;
-
-use super::format::FILE_HEADER_BYTES;
+use super::format::{FILE_HEADER_BYTES, LogDamage};
 use super::maintenance::MAX_SPARE_FILE_COUNT;
 use super::{LogFile, LogStorage, ReadError, ReadStart};
-use crate::entry::LogPoint;
-
-/// A part of a data directory that is known to be lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message describes it")]
-pub enum LogDamage {
-    #[error("{file} is missing or damaged, so the log before position {} is incomplete", intact_start.position)]
-    MissingStart { file: LogFile, intact_start: LogPoint },
-    #[error(
-        "{file} is missing, damaged or outdated, so the log after position {intact_end} is lost"
-    )]
-    MissingEnd { file: LogFile, intact_end: Position },
-    #[error("the file {} is missing, damaged or outdated", LogFile::Vote)]
-    MissingVote,
-}
 
 impl LogStorage {
     /// Finds the newest gap before the newest segment, and retires the segments before it.

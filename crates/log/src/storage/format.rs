@@ -9,11 +9,11 @@
 use bytes::{Buf, BufMut, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use surgepage_format::compute_checksum;
+use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
 
-use super::{BLOCK_BYTES, LogDamage, LogDisk, LogFile, StorageError};
+use super::{BLOCK_BYTES, LogDisk, LogFile, StorageError};
 use crate::entry::{Entry, LogPoint};
 
 /// The version of every stored format of the log.
@@ -189,4 +189,18 @@ impl SegmentHeader {
     pub fn get_checksum_mask(&self) -> u32 {
         self.salt as u32
     }
+}
+
+/// A part of a data directory that is known to be lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum LogDamage {
+    #[error("{file} is missing or damaged, so the log before position {} is incomplete", intact_start.position)]
+    MissingStart { file: LogFile, intact_start: LogPoint },
+    #[error(
+        "{file} is missing, damaged or outdated, so the log after position {intact_end} is lost"
+    )]
+    MissingEnd { file: LogFile, intact_end: Position },
+    #[error("the file {} is missing, damaged or outdated", LogFile::Vote)]
+    MissingVote,
 }

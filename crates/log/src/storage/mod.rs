@@ -21,10 +21,10 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use self::catalog::Catalog;
-pub use self::damage::LogDamage;
+pub use self::catalog::ReadStart;
 pub use self::disk::{BLOCK_BYTES, LogDisk, LogFile};
-pub use self::format::{FORMAT_VERSION, RECORD_BYTES, SegmentStart, VoteRecord};
-pub use self::reader::{DamagedEntry, ReadError, ReadStart};
+pub use self::format::{FORMAT_VERSION, LogDamage, RECORD_BYTES, SegmentStart, VoteRecord};
+pub use self::reader::{DamagedEntry, ReadError};
 pub use self::recovery::RecoveredLog;
 pub use self::writer::{SegmentWriter, StorageWrite};
 use crate::entry::LogPoint;

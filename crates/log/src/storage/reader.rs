@@ -3,35 +3,14 @@
 use std::io;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
 
 use super::LogStorage;
-use super::catalog::{EntryLocation, ReadCursor};
+use super::catalog::{EntryLocation, ReadCursor, ReadStart};
 use crate::entry::{ENTRY_HEADER_BYTES, Entry, LogPoint};
 
 /// How many reads cover a segment. The sparse index has one location for each.
 const READS_PER_SEGMENT: usize = 32;
-
-/// Selects the first entry of a read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReadStart {
-    /// The entry after this index.
-    AfterIndex(u64),
-    /// The first entry that ends after this position.
-    AfterPosition(Position),
-}
-
-impl ReadStart {
-    /// Returns whether the read includes the entry that ends at `point`.
-    pub fn is_before(self, point: LogPoint) -> bool {
-        match self {
-            Self::AfterIndex(index) => index < point.index,
-            Self::AfterPosition(position) => position < point.position,
-        }
-    }
-}
 
 /// An entry that cannot be read from this replica's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,13 +8,11 @@ use surgepage_postgres_preload::message::LIBRARY_PATH;
 use surgepage_postgres_process::Account;
 use tempfile::TempDir;
 
+use super::directory::CHECK_DIRECTORY_PREFIX;
 use super::postmaster::{CONFIG_FILE_NAME, Launcher};
 use crate::control_file::CONTROL_FILE_PATH;
 use crate::error::{ComputeError, Result, WithPath};
 use crate::snapshot::{Contents, FileSet, MetadataStore, run_blocking};
-
-/// Beside the data directory, so that relative `include` paths have the same targets.
-pub const CHECK_DIRECTORY_PREFIX: &str = ".check-";
 
 pub struct ConfigurationChecker {
     launcher: Launcher,

@@ -8,7 +8,6 @@ use surgepage_postgres_preload::slru::SLRU_DIRECTORIES;
 use surgepage_postgres_process::Account;
 use tokio::net::UnixListener;
 
-use super::configuration_check::CHECK_DIRECTORY_PREFIX;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{FileKind, classify_path, get_segment_cache_directory};
 
@@ -16,6 +15,9 @@ pub const DATA_DIRECTORY_NAME: &str = "data";
 
 /// Marks the directory as disposable, and is locked while its agent runs.
 const LOCK_FILE_NAME: &str = "compute-node.lock";
+
+/// Beside the data directory, so that relative `include` paths have the same targets.
+pub const CHECK_DIRECTORY_PREFIX: &str = ".check-";
 
 pub struct NodeDirectory {
     pub path: PathBuf,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surgepage_log::{HEALTH_PROBE_INTERVAL, HandoverCause, PartitionReporter};
+use surgepage_log::{HEALTH_PROBE_INTERVAL, PartitionReporter};
 use surgepage_protocol::ReplicaId;
 
 use super::replica::ReplicaMachine;
@@ -41,14 +41,5 @@ pub fn exchange_probes(replicas: &mut [ReplicaMachine], world: &mut World) {
                 process.replica.handle_partition_report(ReplicaId(silent_index as u32), reporter);
             }
         }
-    }
-}
-
-pub fn get_counter_name(cause: HandoverCause) -> &'static str {
-    match cause {
-        HandoverCause::WriterPartition => "handover: partition from writers",
-        HandoverCause::PageServerPartition => "handover: partition from page servers",
-        HandoverCause::SlowLink => "handover: slow link",
-        HandoverCause::SlowDisk => "handover: slow disk",
     }
 }

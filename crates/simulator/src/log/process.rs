@@ -9,10 +9,9 @@ use surgepage_log::entry::Entry;
 use surgepage_log::storage::{
     DamagedEntry, LogStorage, ReadError, ReadStart, SegmentWriter, StorageWrite,
 };
-use surgepage_log::{Limits, Message, Replica, RequestToken};
+use surgepage_log::{HandoverCause, Limits, Message, Replica, RequestToken};
 use surgepage_protocol::ReplicaId;
 
-use super::health_probes::get_counter_name;
 use crate::world::{Address, ReplicaEvent, World};
 
 /// Small enough that every run recycles segments and reads old entries from disk.
@@ -101,5 +100,14 @@ impl Process {
             }
         }
         Ok(())
+    }
+}
+
+fn get_counter_name(cause: HandoverCause) -> &'static str {
+    match cause {
+        HandoverCause::WriterPartition => "handover: partition from writers",
+        HandoverCause::PageServerPartition => "handover: partition from page servers",
+        HandoverCause::SlowLink => "handover: slow link",
+        HandoverCause::SlowDisk => "handover: slow disk",
     }
 }

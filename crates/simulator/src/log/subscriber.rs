@@ -18,8 +18,7 @@ use surgepage_worker::{LogCommand, LogEvent, SubscriptionId, SubscriptionMessage
 use super::checker::LogChecker;
 use super::frames::check_frame;
 use super::process::Process;
-use crate::socket::Socket;
-use crate::world::World;
+use crate::world::{Socket, World};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(80);
 const BATCHES_PER_ARCHIVE_READ: usize = 50;

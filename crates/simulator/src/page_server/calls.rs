@@ -17,8 +17,7 @@ use surgepage_worker::{Call, CallError, CallId, CallReply, IntervalId, PageHisto
 use super::host::ServerFiles;
 use crate::environment::Environment;
 use crate::log::follow_redirect;
-use crate::socket::Socket;
-use crate::world::{Address, World};
+use crate::world::{Address, Socket, World};
 
 const REPORT_TIMEOUT: Duration = Duration::from_millis(100);
 const PEER_TIMEOUT: Duration = Duration::from_millis(1500);

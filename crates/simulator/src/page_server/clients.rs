@@ -9,8 +9,7 @@ use surgepage_protocol::frame::Frame;
 use surgepage_worker::{ClientId, ReplySink, Worker};
 
 use super::host::SimulatedHost;
-use crate::socket::Socket;
-use crate::world::World;
+use crate::world::{Socket, World};
 
 #[derive(Clone, Default)]
 struct SendQueue {

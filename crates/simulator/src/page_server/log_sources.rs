@@ -6,8 +6,7 @@ use std::time::Duration;
 use surgepage_worker::{LogCommand, LogEvent, SourceId, Worker};
 
 use super::host::SimulatedHost;
-use crate::socket::Socket;
-use crate::world::{Address, World};
+use crate::world::{Address, Socket, World};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -15,8 +15,7 @@ use surgepage_protocol::message::GetPages;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{DecodeError, ServerId, WorkerId};
 
-use crate::socket::Socket;
-use crate::world::{Address, World};
+use crate::world::{Address, Socket, World};
 
 const WATCH_LOAD_REQUEST_ID: u64 = 0;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);

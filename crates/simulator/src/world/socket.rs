@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use surgepage_protocol::frame::{Frame, MAX_BODY_BYTES};
 
-use crate::world::{Address, World};
+use super::{Address, World};
 
 /// The unreceived messages at which a sender that observes flow control stops.
 const WINDOW_MESSAGE_COUNT: usize = 32;

@@ -1,0 +1,63 @@
+//! PostgreSQL's shared state of the WAL, which decides the segments that it retains.
+
+use std::ffi::c_int;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::postgres;
+
+/// `XLogCtlData`. PostgreSQL accesses each of these fields with one aligned load or store.
+#[repr(C)]
+struct WalControl {
+    _insertion_and_requests: [AtomicU64; 28],
+    oldest_slot_position: AtomicU64,
+    last_removed_segment: AtomicU64,
+}
+
+static WAL_CONTROL: OnceLock<&WalControl> = OnceLock::new();
+
+unsafe extern "C" {
+    static mut wal_keep_size_mb: c_int;
+    safe fn XLOGShmemSize() -> usize;
+    pub safe fn XLogGetLastRemovedSegno() -> u64;
+    safe fn XLogSetReplicationSlotMinimumLSN(position: u64);
+}
+
+/// Finds `XLogCtlData` and checks its layout, which is private to PostgreSQL.
+///
+/// # Safety
+/// The caller must be `shmem_startup_hook`.
+pub unsafe fn attach_wal_control() {
+    // SAFETY: PostgreSQL has created the entry with this name and size, and never frees it.
+    let control: &WalControl = unsafe {
+        &*postgres::ShmemInitStruct(c"XLOG Ctl".as_ptr(), XLOGShmemSize(), &mut false).cast()
+    };
+    for value in [1, 0] {
+        XLogSetReplicationSlotMinimumLSN(2 * value);
+        control.last_removed_segment.store(value, SeqCst);
+        let actual = (control.oldest_slot_position.load(SeqCst), XLogGetLastRemovedSegno());
+        assert_eq!(actual, (2 * value, value), "XLogCtlData has an unsupported layout");
+    }
+    WAL_CONTROL.get_or_init(|| control);
+}
+
+fn get_wal_control() -> &'static WalControl {
+    WAL_CONTROL.get().expect("shared memory exists")
+}
+
+/// Returns the oldest position that recovery, a slot or `wal_keep_size` needs.
+pub fn find_retained_start(wal_end: u64) -> u64 {
+    // SAFETY: only this single-threaded process changes its copy of the setting.
+    let keep_bytes = (unsafe { wal_keep_size_mb } as u64) << 20;
+    let start = postgres::GetRedoRecPtr().min(wal_end.saturating_sub(keep_bytes));
+    match get_wal_control().oldest_slot_position.load(SeqCst) {
+        0 => start,
+        slot_position => start.min(slot_position),
+    }
+}
+
+/// Lets a promoted node read the segments that it removed before it had the primary's slots.
+pub fn reset_last_removed_segment() {
+    get_wal_control().last_removed_segment.store(0, SeqCst);
+}
