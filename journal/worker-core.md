@@ -53,3 +53,14 @@ A read that waited for its position could also get it from a later epoch. That w
 Seeds 0 to 9,999 pass: 32 million pages checked, 1,314 forced recoveries, 61,180 failed disk reads, 91,171 writes to a full disk.
 Two planted bugs needed more than random faults. `ReportUncommittedShards` needs a crash within milliseconds, so each new claim is
 checked on a copy of the disk. `ForgetLostReplies` needs a closed session, because a fenced one still answers duplicates.
+
+## Crate and module structure
+
+| Question | Choice | Why |
+|---|---|---|
+| Fault injection behind a Cargo feature | No. `enable_test_features` guards it at run time. | `bench` is a command of the release binary, starts that binary as its nodes, and sends them `InjectFault`. Without the feature it could run no partition or disk fault, and a second build would not measure the shipped program. An idle hook costs one or two relaxed atomic loads. |
+| Test variables and planted bugs | The preload library's `test-hooks` feature, and `debug_assertions` | `bench` needs neither. |
+| Users of `local-cluster` | `bench`, `local-postgres`, the command-line crate, tests and examples | `dev`, `restore`, `postgres demo` and `postgres import` create local clusters. No server or client crate depends on it. |
+| Import cycles | None, if a module's imports from its own submodules are not counted | A submodule holds a part of its parent's state or `impl`, so the two are one unit. |
+| Branches for release 0.1.0 | Kept for its stored data and for rolling upgrades | A cluster is upgraded one node at a time. |
+| "Checkpoint" | The durable position of a store. The rewrite of the catalog is journal compaction. | `checkpointed` is a field of the protocol. The other meaning remains only for the files of store format 1. |
