@@ -1,10 +1,10 @@
 //! Divides the CPUs of the process's affinity mask among page servers, log replicas and clients.
 
-use std::collections::BTreeMap;
 use std::io;
 
 use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::Serialize;
+use surgepage_disk::find_interrupt_cpu_index;
 
 use crate::Options;
 use crate::load::{Batching, RateCurve};
@@ -83,29 +83,10 @@ pub(crate) fn list_allowed_cpus() -> io::Result<Vec<usize>> {
     let mask = sched_getaffinity(None)?;
     let cpus = (0..CpuSet::MAX_CPU).filter(|cpu| mask.is_set(*cpu));
     let mut cpus: Vec<usize> = cpus.take(std::thread::available_parallelism()?.get()).collect();
-    let counts =
-        count_device_interrupts(&std::fs::read_to_string("/proc/interrupts").unwrap_or_default());
-    if let Some(index) = (0..cpus.len()).rev().max_by_key(|index| counts.get(&cpus[*index])) {
+    if let Some(index) = find_interrupt_cpu_index(&cpus) {
         cpus[..=index].rotate_right(1);
     }
     Ok(cpus)
-}
-
-/// Sums the numbered rows of `/proc/interrupts` for each CPU.
-fn count_device_interrupts(table: &str) -> BTreeMap<usize, u64> {
-    let mut rows = table.lines().map(str::split_whitespace);
-    let headings = rows.next().into_iter().flatten();
-    let cpus: Vec<usize> =
-        headings.filter_map(|name| name.strip_prefix("CPU")?.parse().ok()).collect();
-    let mut counts = BTreeMap::new();
-    for mut row in rows {
-        if row.next().is_some_and(|label| label.starts_with(char::is_numeric)) {
-            for (cpu, count) in cpus.iter().zip(row) {
-                *counts.entry(*cpu).or_default() += count.parse().unwrap_or(0u64);
-            }
-        }
-    }
-    counts
 }
 
 #[cfg(test)]
@@ -122,11 +103,5 @@ mod tests {
         assert_eq!(layout.page_servers, Vec::from_iter(116..132));
         let shared_layout = CpuLayout::new(vec![3, 5], &options, &workload);
         assert_eq!(shared_layout, CpuLayout { client_threads: vec![None], ..CpuLayout::default() });
-    }
-
-    #[test]
-    fn only_device_interrupts_are_counted() {
-        let table = "  CPU0 CPU2\n 24: 1 70 PCI disk\n 25: 2 5 PCI net\nLOC: 900 0 timer\n";
-        assert_eq!(count_device_interrupts(table), [(0, 3), (2, 75)].into());
     }
 }

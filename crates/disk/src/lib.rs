@@ -19,7 +19,7 @@ mod ring;
 mod usage;
 mod window;
 
-pub use affinity::pin_thread;
+pub use affinity::{find_interrupt_cpu_index, pin_thread};
 pub use backend::Engine;
 pub use descriptors::wait_for_descriptor;
 pub use directory::{DataDirectory, DirectoryError, DiskSpace, Identity, sync_directory};

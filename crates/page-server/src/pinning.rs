@@ -4,6 +4,7 @@ use std::io;
 
 use rustix::thread::{CpuSet, sched_getaffinity};
 use surgepage_config::{ClusterConfig, PageServerConfig, is_loopback_host, parse_host};
+use surgepage_disk::find_interrupt_cpu_index;
 
 /// The CPUs that are left to each log replica on the same host.
 const CPUS_PER_LOG_REPLICA: usize = 2;
@@ -16,7 +17,8 @@ pub(crate) fn assign_cpus(config: &ClusterConfig, server: &mut PageServerConfig)
             (0..CpuSet::MAX_CPU).filter(|cpu| mask.is_set(*cpu)).collect();
         // Under a CPU quota, the CPUs of the mask are shared with other tenants.
         if std::thread::available_parallelism()?.get() >= allowed_cpus.len() {
-            server.cpus = select_cpus(config, server, &allowed_cpus);
+            let interrupt_index = find_interrupt_cpu_index(&allowed_cpus).unwrap_or(0);
+            server.cpus = select_cpus(config, server, allowed_cpus, interrupt_index);
         }
         tracing::info!(cpus = ?server.cpus, "selected the CPUs to which workers are pinned");
     }
@@ -24,10 +26,12 @@ pub(crate) fn assign_cpus(config: &ClusterConfig, server: &mut PageServerConfig)
 }
 
 /// Returns CPUs that no other node of the same host selects, or none if there are too few.
+/// The CPU at `interrupt_index` is used last, because it completes the I/O of every process.
 fn select_cpus(
     config: &ClusterConfig,
     server: &PageServerConfig,
-    allowed_cpus: &[usize],
+    mut allowed_cpus: Vec<usize>,
+    interrupt_index: usize,
 ) -> Vec<usize> {
     fn get_remote_host(address: &str) -> Option<&str> {
         parse_host(address).filter(|host| !is_loopback_host(host))
@@ -44,7 +48,10 @@ fn select_cpus(
     if allowed_cpus.len() < worker_count + log_cpu_count {
         return Vec::new();
     }
-    // The first CPU usually handles the most interrupts.
+    // A swap keeps the choice of a neighbor that started when the counts were different.
+    if allowed_cpus.len() > worker_count {
+        allowed_cpus.swap(0, interrupt_index);
+    }
     let reserved_count = log_cpu_count.max(1).min(allowed_cpus.len() - worker_count);
     // Each host starts at another CPU, because several host names may be one machine.
     let earlier_servers =
@@ -64,6 +71,14 @@ mod tests {
 
     /// Returns the CPUs of two servers with two workers each, beside a log replica on localhost.
     fn select_for_hosts(hosts: [&str; 2], cpu_count: usize) -> Vec<Vec<usize>> {
+        select_beside_interrupts(hosts, cpu_count, 0)
+    }
+
+    fn select_beside_interrupts(
+        hosts: [&str; 2],
+        cpu_count: usize,
+        interrupt_cpu: usize,
+    ) -> Vec<Vec<usize>> {
         let servers = (0..).zip(hosts).map(|(id, host)| PageServerConfig {
             id: ServerId(id),
             address: format!("{host}:750{id}"),
@@ -80,7 +95,7 @@ mod tests {
         config
             .page_servers
             .iter()
-            .map(|server| select_cpus(&config, server, &allowed_cpus))
+            .map(|server| select_cpus(&config, server, allowed_cpus.clone(), interrupt_cpu))
             .collect()
     }
 
@@ -96,5 +111,12 @@ mod tests {
         {
             assert!(select_for_hosts(hosts, cpu_count).concat().is_empty(), "{hosts:?}");
         }
+    }
+
+    #[test]
+    fn cpu_with_the_most_interrupts_is_used_last() {
+        assert_eq!(select_beside_interrupts(["a", "a"], 5, 4), [[0, 3], [2, 1]]);
+        assert_eq!(select_beside_interrupts(["a", "a"], 8, 5), [[7, 6], [0, 4]]);
+        assert_eq!(select_beside_interrupts(["a", "a"], 4, 3), [[3, 2], [1, 0]]);
     }
 }
