@@ -51,12 +51,13 @@ impl Backlog {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.list_age_queues().map(PositionQueue::get_memory_bytes).sum()
+        let queues = [&self.queued_pages, &self.blocked_pages, &self.retried_pages];
+        queues.into_iter().map(PositionQueue::get_memory_bytes).sum()
     }
 
-    /// Returns a position that no pending record without a task precedes.
-    pub fn get_oldest_position(&self) -> Option<Position> {
-        self.list_age_queues().filter_map(|queue| Some(queue.peek_entry()?.0)).min()
+    /// Returns whether pages that fell due while their shard was loading may still wait.
+    pub fn has_blocked_pages(&self) -> bool {
+        !(self.blocked_pages.is_empty() && self.retried_pages.is_empty())
     }
 
     /// Accounts for a pending record of `page` at `position`.
@@ -77,8 +78,9 @@ impl Backlog {
         }
     }
 
-    /// Removes the oldest page, if it has a record at or before `max_position`. The caller must
-    /// start its task or call [`Self::block_page`]. Returns `Some(None)` after a stale entry.
+    /// Removes the oldest page if it has a record at or before `max_position`, or else a blocked one
+    /// to retry. The caller must start its task or call [`Self::block_page`]. Returns `Some(None)`
+    /// after a stale entry.
     pub fn pop_oldest_page(
         &mut self,
         table: &mut PageTable,
@@ -87,9 +89,9 @@ impl Backlog {
         if self.retried_pages.is_empty() && std::mem::take(&mut self.needs_retry) {
             std::mem::swap(&mut self.retried_pages, &mut self.blocked_pages);
         }
-        let (entry, state) = match self.retried_pages.pop_entry(Position::MAX) {
-            Some(entry) => (entry, QueueState::Blocked),
-            None => (self.queued_pages.pop_entry(max_position)?, QueueState::Queued),
+        let (entry, state) = match self.queued_pages.pop_entry(max_position) {
+            Some(entry) => (entry, QueueState::Queued),
+            None => (self.retried_pages.pop_entry(Position::MAX)?, QueueState::Blocked),
         };
         let page = table.get_active_mut(entry.1).filter(|page| page.queue_state == state);
         Some(page.map(|page| {
@@ -135,10 +137,6 @@ impl Backlog {
             .flat_map(|(index, level)| level.iter().map(move |ordinal| (index, *ordinal)))
             .take(max_count)
             .filter_map(|(index, ordinal)| is_at_level(table, ordinal, index).then_some(ordinal))
-    }
-
-    fn list_age_queues(&self) -> impl Iterator<Item = &PositionQueue> {
-        [&self.queued_pages, &self.blocked_pages, &self.retried_pages].into_iter()
     }
 }
 

@@ -60,7 +60,7 @@ impl Store {
             ingest: Ingest::new(&pages),
             pages,
             reads: Reads::default(),
-            replay: Replay::default(),
+            replay: Replay::new(manifest.applied),
             maintenance: Maintenance::new(memory_limit, compactor),
             committer: Committer::new(manifest),
             received_origin: manifest.origin,
@@ -116,12 +116,13 @@ impl Store {
         if self.is_committing() {
             return false;
         }
+        self.replay.applied = self.get_replayed_position();
         let committed = self.committer.committed;
         let manifest = Manifest {
             received: self.pages.received,
             origin: self.received_origin,
             is_origin_unrecorded: committed.is_origin_unrecorded && self.received_origin.is_none(),
-            applied: self.get_replayed_position(),
+            applied: self.replay.applied,
             horizon: self.pages.horizon,
             ..committed
         };
@@ -265,8 +266,8 @@ impl Store {
         self.replay.run_oldest_step(&mut self.pages, max_position)
     }
 
-    /// Returns the position up to which every record is in a version. The next commit makes it the
-    /// applied position.
+    /// Returns the position up to which every record of the ready shards is in a version. The next
+    /// commit makes it the applied position.
     pub fn get_replayed_position(&self) -> Position {
         self.replay.get_replayed_position(&self.pages)
     }
@@ -405,9 +406,16 @@ impl Store {
         transfer::start_backfill(&mut self.pages, shard);
     }
 
+    /// Returns whether the applied position ignores pending records of shards that are not ready.
+    /// Oldest-first replay takes them after [`Self::start_backfill`], when no other page is due.
+    pub fn has_deferred_records(&self) -> bool {
+        self.replay.has_deferred_records(&self.pages)
+    }
+
     /// Makes a shard readable. Every page's history must be installed back to `complete_from`, or
-    /// else to the horizon.
+    /// else to the horizon, and [`Self::has_deferred_records`] must be false.
     pub fn finish_loading(&mut self, shard: ShardId, complete_from: Position) {
+        assert!(!self.has_deferred_records(), "{shard:?} may trail the applied position");
         self.start_backfill(shard);
         if let ShardState::Backfilling { start } = self.get_shard_state(shard) {
             let state = ShardState::Ready { start, complete_from };

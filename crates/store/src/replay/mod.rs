@@ -13,7 +13,7 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 
 pub(crate) use self::task::ReplayCause;
 use self::task::ReplayTask;
-use crate::catalog::{Ordinal, Urgency, list_ordinals};
+use crate::catalog::{ActivePage, Ordinal, ShardState, Urgency, list_ordinals};
 use crate::pages::Pages;
 use crate::read::OpenRead;
 use crate::storage::{AlignedBuffer, Load};
@@ -62,6 +62,9 @@ pub(crate) struct Replay {
     /// Whether oldest-first replay is starting tasks that wait for the disk.
     is_starting_batch: bool,
     newest_task: Ordinal,
+    /// The applied position of the last commit that has started. Only a shard that is not ready has
+    /// pending records up to here.
+    pub applied: Position,
     /// The reads that no longer wait for a task.
     pub released_reads: VecDeque<OpenRead>,
     /// The page and the record count of recent steps of urgent tasks.
@@ -69,6 +72,10 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
+    pub fn new(applied: Position) -> Self {
+        Self { applied, ..Self::default() }
+    }
+
     /// Does one step on a chain above the limit. Returns whether there was work.
     pub fn run_urgent_step(&mut self, pages: &mut Pages) -> bool {
         if !pages.storage.io.has_room_for_writes() {
@@ -181,21 +188,34 @@ impl Replay {
         }
     }
 
-    /// Returns the position up to which every record is in a version.
+    /// Returns the position up to which every record of the ready shards is in a version.
     pub fn get_replayed_position(&self, pages: &Pages) -> Position {
-        let running_pages =
+        let running_positions = (self.iterate_running_pages(pages))
+            .filter(|page| page.oldest_pending > self.applied || is_ready(pages, page.ordinal))
+            .map(|page| page.oldest_pending);
+        let queued_position = pages.backlog.queued_pages.peek_entry().map(|entry| entry.0);
+        let oldest_pending = running_positions.chain(queued_position).min();
+        oldest_pending.map_or(pages.received, |position| Position(position.0 - 1).max(self.applied))
+    }
+
+    /// See [`crate::Store::has_deferred_records`].
+    pub fn has_deferred_records(&self, pages: &Pages) -> bool {
+        pages.backlog.has_blocked_pages()
+            || pages.backlog.queued_pages.peek_entry().is_some_and(|entry| entry.0 <= self.applied)
+            || self.iterate_running_pages(pages).any(|page| page.oldest_pending <= self.applied)
+    }
+
+    fn iterate_running_pages<'a>(&self, pages: &'a Pages) -> impl Iterator<Item = &'a ActivePage> {
+        let active_pages =
             self.tasks.keys().filter_map(|ordinal| pages.catalog.table.get_active(*ordinal));
-        let running_positions =
-            running_pages.filter(|page| page.has_pending_records()).map(|page| page.oldest_pending);
-        let oldest_pending = running_positions.chain(pages.backlog.get_oldest_position()).min();
-        oldest_pending.map_or(pages.received, |position| Position(position.0 - 1))
+        active_pages.filter(|page| page.has_pending_records())
     }
 
     pub fn has_urgent_work(&self, pages: &Pages) -> bool {
         pages.backlog.has_urgent_pages() || self.tasks.values().any(|task| task.is_urgent)
     }
 
-    /// Returns the cost of the chains that have reached twice the limit.
+    /// Returns the cost of the ready shards' chains that have reached twice the limit.
     pub fn sum_overdue_time(&self, pages: &Pages) -> Duration {
         let table = &pages.catalog.table;
         let cost_nanos =
@@ -203,7 +223,7 @@ impl Replay {
                 .filter(|ordinal| !self.has_task(*ordinal))
                 .chain(self.tasks.keys().copied())
                 .filter_map(|ordinal| table.get_active(ordinal))
-                .filter(|page| page.urgency >= OVERDUE_URGENCY)
+                .filter(|page| page.urgency >= OVERDUE_URGENCY && is_ready(pages, page.ordinal))
                 .map(|page| page.pending_cost_nanos);
         Duration::from_nanos(cost_nanos.sum())
     }
@@ -221,13 +241,15 @@ impl Replay {
             return false;
         };
         let Some((position, ordinal)) = entry else { return true };
+        debug_assert!(position > self.applied || !is_ready(pages, ordinal));
         self.prefetched_count = self.prefetched_count.saturating_sub(1);
         if !pages.can_replay(ordinal) {
             pages.backlog.block_page(pages.catalog.table.activate_page(ordinal), position);
             return true;
         }
         for ordinal in list_pages_to_replay(pages, ordinal) {
-            pages.counters.oldest_replays += 1;
+            // A shard that catches up does not take the pace of the ready ones.
+            pages.counters.oldest_replays += u64::from(position > self.applied);
             self.start_task(pages, ordinal, ReplayCause::Age, None);
             self.newest_task = ordinal;
         }
@@ -294,6 +316,11 @@ impl Replay {
             self.urgent_history.push((page_id, record_count));
         }
     }
+}
+
+fn is_ready(pages: &Pages, ordinal: Ordinal) -> bool {
+    let shard = pages.get_shard(pages.catalog.table.get_page_id(ordinal));
+    matches!(pages.catalog.get_shard_state(shard), ShardState::Ready { .. })
 }
 
 #[inline]

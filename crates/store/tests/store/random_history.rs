@@ -149,14 +149,15 @@ impl RandomRun {
 
     /// Returns whether a shard was loading.
     fn continue_loading(&mut self) -> bool {
-        let loading_shard =
-            list_all_shards().find_map(|shard| match self.harness.store.get_shard_state(shard) {
+        let loading_shards =
+            list_all_shards().filter_map(|shard| match self.harness.store.get_shard_state(shard) {
                 ShardState::Loading { start } | ShardState::Backfilling { start } => {
                     Some((shard, start))
                 }
                 _ => None,
             });
-        let Some((shard, start)) = loading_shard else {
+        let Some((shard, start)) = self.harness.random.choice(Vec::from_iter(loading_shards))
+        else {
             return false;
         };
         let mut pages = self.missing_pages.remove(&shard).unwrap_or_else(|| {
@@ -171,7 +172,9 @@ impl RandomRun {
         }
         if pages.is_empty() {
             self.harness.store.start_backfill(shard);
-            if !(0..16).all(|_| self.continue_backfill(shard)) {
+            if !(0..16).all(|_| self.continue_backfill(shard))
+                && !self.harness.store.has_deferred_records()
+            {
                 self.harness.store.finish_loading(shard, Position(0));
             }
         }
@@ -291,7 +294,9 @@ fn run_seed(seed: u64) {
     run.harness.run_until_idle(Position(0));
     assert!(run.harness.store.can_ingest(), "an idle store refuses input");
     run.check_errors();
-    while run.continue_loading() {}
+    while run.continue_loading() {
+        run.harness.run_until_idle(run.harness.store.get_replayed_position());
+    }
     if run.has_read_errors {
         run.repair_damaged_pages();
     }

@@ -1,0 +1,37 @@
+//! The applied position of a store that loads a shard.
+
+use surgepage_format::Position;
+use surgepage_protocol::shard::ShardId;
+
+use crate::harness::{Harness, SHARD_COUNT};
+
+#[test]
+fn loading_shard_does_not_hold_the_applied_position_back_and_catches_up_before_it_is_ready() {
+    let (mut harness, shard) = (Harness::new(1, 64 << 20), ShardId(0));
+    harness.store.drop_shards([shard]);
+    harness.append_uniform_records(512, 2000);
+    harness.apply_everything();
+    let start = harness.log.end;
+    harness.store.add_shards([shard]);
+    harness.append_uniform_records(512, 2000);
+    harness.ingest_frame(usize::MAX);
+    harness.run_until_idle(Position::MAX);
+    harness.commit();
+    assert_eq!(harness.store.get_positions().applied, harness.log.end);
+    assert!(harness.store.get_usage().pending_page_count > 0);
+
+    let mut page_ids = harness.list_page_ids();
+    page_ids.retain(|page_id| ShardId::for_page(*page_id, SHARD_COUNT) == shard);
+    for &page_id in &page_ids {
+        let interval = harness.log.get_interval(page_id, start, 0);
+        harness.store.install_page(page_id, start, &interval).unwrap();
+    }
+    harness.store.start_backfill(shard);
+    assert!(harness.store.has_deferred_records());
+    harness.run_until_idle(Position(0));
+    assert_eq!(harness.store.get_usage().pending_page_count, 0);
+    harness.store.finish_loading(shard, start);
+    for page_id in page_ids {
+        assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
+    }
+}
