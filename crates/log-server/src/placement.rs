@@ -11,6 +11,7 @@ use surgepage_placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::control::archive::{ChangeServers, PlacementStatus};
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::overrides::Override;
+use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{NodeId, ServerId, ServiceError, WorkerId};
@@ -28,6 +29,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How long a replaced copy keeps answering clients that have an older map.
 const DROP_DELAY: Duration = Duration::from_secs(3);
+
+const EMPTY_SERVER_PROBLEM: &str = "empty_server";
 
 /// Applies an operator's change on the leader.
 pub(crate) async fn change_servers(
@@ -74,6 +77,7 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
         let Some(reports) = reports else {
             handle.0.placement_status.send_replace(None);
             publish_unreachable_servers(handle, &AddressProber::default());
+            handle.0.disk_problems.clear_problem(EMPTY_SERVER_PROBLEM);
             continue;
         };
         let driver = driver.get_or_insert_with(|| PlacementDriver::new(status.term));
@@ -85,6 +89,10 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
         driver.probe_addresses(handle);
         let input = driver.build_planner_input(handle.get_config(), &status);
         handle.0.placement_status.send_replace(Some(driver.compute_status(handle.get_config())));
+        match find_empty_server_problem(&driver.map, &status) {
+            Some(problem) => handle.0.disk_problems.set_problem(problem),
+            None => handle.0.disk_problems.clear_problem(EMPTY_SERVER_PROBLEM),
+        }
         if needs_compaction {
             let map = ShardMap { version: driver.map.version + 1, ..ShardMap::clone(&driver.map) };
             // The next iteration repeats a proposal that failed.
@@ -111,6 +119,26 @@ fn publish_unreachable_servers(handle: &LogHandle, prober: &AddressProber) {
     let mut nodes = handle.lock_unreachable_nodes();
     nodes.retain(|node, _| matches!(node, NodeId::LogReplica(_)));
     nodes.extend(servers.map(|(id, cause)| (NodeId::PageServer(id), cause)));
+}
+
+fn is_rebalancing_paused(status: &ReplicaStatus) -> bool {
+    status.overrides.iter().any(|entry| entry.setting == Override::PauseRebalancing)
+}
+
+fn find_empty_server_problem(map: &ShardMap, status: &ReplicaStatus) -> Option<Problem> {
+    if !is_rebalancing_paused(status) {
+        return None;
+    }
+    let workers = map.shards.iter().flat_map(|copies| copies.serving.iter().chain(&copies.loading));
+    let used_ids = BTreeSet::from_iter(workers.map(|worker| worker.server));
+    let server =
+        map.servers.iter().find(|server| !server.is_draining && !used_ids.contains(&server.id))?;
+    let cause = format!(
+        "page server {} holds no shard while `pause-rebalancing` is in force; end that override \
+         or drain the server that it replaces",
+        server.id
+    );
+    Some(Problem::new(EMPTY_SERVER_PROBLEM, Impact::Degraded, cause))
 }
 
 fn count_loading_copies(map: &ShardMap) -> usize {
@@ -165,15 +193,6 @@ impl PlacementDriver {
         self.prober.list_unreachable_servers().map(|(id, _)| id).filter(|id| self.is_reporting(*id))
     }
 
-    /// Returns whether each shard with a replaced copy has another that is known to be reachable.
-    fn are_replacements_reachable(&self) -> bool {
-        self.map.shards.iter().all(|copies| {
-            copies.leaving.is_empty()
-                || !copies.loading.is_empty()
-                || copies.serving.iter().any(|worker| self.prober.is_reachable(worker.server))
-        })
-    }
-
     fn list_recent_reports(&self) -> impl Iterator<Item = &ReportProgress> {
         self.reports.values().filter(|(age, _)| *age < SILENCE_TIMEOUT).map(|(_, report)| report)
     }
@@ -210,18 +229,22 @@ impl PlacementDriver {
             .collect::<Vec<_>>();
         let ready_reports =
             loaded_reports.iter().filter(|report| report.oldest_readable <= status.horizon);
-        let is_paused =
-            status.overrides.iter().any(|entry| entry.setting == Override::PauseRebalancing);
         PlannerInput {
             silent_servers: (self.list_silent_servers().map(|(id, _)| id))
                 .chain(self.list_unreachable_servers())
                 .collect(),
             failed_servers,
+            unverified_servers: (self.map.servers.iter().map(|server| server.id))
+                .filter(|id| !self.prober.is_reachable(*id))
+                .collect(),
+            deferring_servers: (self.list_recent_reports())
+                .filter_map(|report| report.is_load_deferred.then_some(report.worker.server))
+                .collect(),
             loaded_workers: loaded_reports.iter().map(|report| report.worker).collect(),
             ready_workers: ready_reports.map(|report| report.worker).collect(),
-            may_drop_copies: self.map_time.elapsed() >= DROP_DELAY
-                && self.are_replacements_reachable(),
-            may_rebalance: !is_paused && self.term_start.elapsed() >= SILENCE_TIMEOUT,
+            may_drop_copies: self.map_time.elapsed() >= DROP_DELAY,
+            may_rebalance: !is_rebalancing_paused(status)
+                && self.term_start.elapsed() >= SILENCE_TIMEOUT,
             has_archive: config.archive.is_some(),
             // The previous leader may have trimmed since this replica started.
             copy_count: (!crate::startup::is_copy_count_unsafe(config, status.trimmed))

@@ -21,6 +21,10 @@ pub struct PlannerInput {
     pub silent_servers: BTreeSet<ServerId>,
     /// The silent servers that have exceeded `rereplication_timeout`. Their copies are replaced.
     pub failed_servers: BTreeSet<ServerId>,
+    /// The servers that are not known to answer at their address. No copy is dropped for theirs.
+    pub unverified_servers: BTreeSet<ServerId>,
+    /// The servers that lack the spare capacity to load their new shards.
+    pub deferring_servers: BTreeSet<ServerId>,
     /// The workers that can answer for all their shards of the current map.
     pub loaded_workers: BTreeSet<WorkerId>,
     /// The loaded workers that can do so back to the horizon.
@@ -56,6 +60,7 @@ pub fn plan_next_map(current: &ShardMap, input: &PlannerInput) -> Option<ShardMa
             planner.start_repair(copies);
         }
     }
+    shards.iter_mut().for_each(|copies| planner.redirect_deferred_move(copies));
     if input.may_rebalance && input.silent_servers == input.failed_servers {
         planner.start_rebalancing(&mut shards);
         let is_settled = |copies: &ShardCopies| {
@@ -109,11 +114,32 @@ impl Planner<'_> {
         }
     }
 
-    /// Drops the replaced copy. If every serving copy has failed, a loaded one serves again instead.
+    /// Gives a move that waits for spare capacity to a less loaded server, such as a replacement.
+    fn redirect_deferred_move(&mut self, copies: &mut ShardCopies) {
+        let is_deferring = |worker: WorkerId| self.input.deferring_servers.contains(&worker.server);
+        if let (&[source], &[target]) = (&copies.leaving[..], &copies.loading[..])
+            && is_deferring(target)
+            && let other_copies = list_other_copies(copies, source)
+            && let Some(new_target) = self.loads.choose_worker(&other_copies)
+            && !is_deferring(new_target)
+            && self.is_repair(copies, source, new_target)
+            && self.loads.predict_load(new_target.server, 1)
+                < self.loads.predict_load(target.server, 0)
+        {
+            self.loads.adjust_count(target, -1);
+            self.loads.adjust_count(new_target, 1);
+            copies.loading = vec![new_target];
+        }
+    }
+
+    /// Drops the replaced copy once a serving one is reachable. If every serving copy has failed, a
+    /// loaded one serves again instead.
     fn finish_move(&mut self, copies: &mut ShardCopies) {
         let Some(&source) = copies.leaving.first() else { return };
         let has_failed = |worker: &WorkerId| self.input.failed_servers.contains(&worker.server);
         let is_unavailable = copies.serving.iter().all(has_failed);
+        let is_reachable = (copies.serving.iter())
+            .any(|worker| !self.input.unverified_servers.contains(&worker.server));
         if is_unavailable
             && self.input.loaded_workers.contains(&source)
             && let Some(failed_copy) = copies.serving.first_mut()
@@ -121,7 +147,7 @@ impl Planner<'_> {
             self.loads.adjust_count(*failed_copy, -1);
             self.loads.adjust_count(source, 1);
             std::mem::swap(failed_copy, &mut copies.leaving[0]);
-        } else if self.input.may_drop_copies
+        } else if (self.input.may_drop_copies && is_reachable)
             || (is_unavailable && has_failed(&source) && self.input.has_archive)
         {
             copies.leaving.clear();

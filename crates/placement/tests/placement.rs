@@ -272,9 +272,8 @@ fn repair_proceeds_when_every_serving_copy_fails_before_the_replaced_one_is_drop
         let mut map = build_map(&[1; 6], 0);
         map.shards[0].serving = vec![build_worker(0), build_worker(1)];
         map.shards[0].leaving = vec![build_worker(2)];
-        // The leader allows no drop while a shard with a replaced copy has no reachable one.
         let input = PlannerInput {
-            may_drop_copies: false,
+            unverified_servers: failed_ids.iter().copied().map(ServerId).collect(),
             loaded_workers: (failed_ids.len() as u32..3).map(build_worker).collect(),
             ..build_input(failed_ids)
         };
@@ -286,4 +285,38 @@ fn repair_proceeds_when_every_serving_copy_fails_before_the_replaced_one_is_drop
         let mut workers = map.shards.iter().flat_map(|copies| &copies.serving);
         assert!(workers.all(|worker| !failed_ids.contains(&worker.server.0)));
     }
+}
+
+#[test]
+fn unreachable_shard_keeps_its_replaced_copy_and_delays_no_other_drop() {
+    let build_worker = |id| WorkerId { server: ServerId(id), index: 0 };
+    let mut map = build_map(&[1; 4], 0);
+    for (copies, serving_ids) in map.shards.iter_mut().zip([[0, 1], [0, 3]]) {
+        copies.serving = serving_ids.map(build_worker).into();
+        copies.leaving = vec![build_worker(2)];
+    }
+    let input = PlannerInput {
+        unverified_servers: [0, 1].map(ServerId).into(),
+        may_rebalance: false,
+        ..build_input(&[])
+    };
+    map = plan_next_map(&map, &input).unwrap();
+    assert_eq!(map.shards[0].leaving, [build_worker(2)]);
+    assert_eq!(map.shards[1].leaving, []);
+}
+
+#[test]
+fn deferred_repair_moves_to_a_replacement_server() {
+    let mut map = build_map(&[2; 4], 0);
+    let mut input = PlannerInput { may_rebalance: false, ..build_input(&[0]) };
+    map = plan_next_map(&map, &input).unwrap();
+    input.deferring_servers = [1, 2, 3].map(ServerId).into();
+    assert_eq!(plan_next_map(&map, &input), None);
+
+    apply_change(&mut map, ChangeServers::Add((&build_server(4, 2, 0)).into()));
+    map = plan_next_map(&map, &input).unwrap();
+    let targets = Vec::from_iter(map.shards.iter().flat_map(|copies| &copies.loading));
+    assert_eq!(targets.len(), map.shards.len() / 2);
+    assert!(targets.iter().all(|worker| worker.server == ServerId(4)));
+    assert_eq!(plan_next_map(&map, &input), None);
 }

@@ -6,11 +6,11 @@ use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
+use surgepage_controller::transfer::EndLoad;
 use surgepage_format::{Page, PageId, Position};
 use surgepage_protocol::control::log::{ReplicaStatus, Subscribe};
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
-use surgepage_protocol::control::statistics::LatencyHistogram;
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::shard::{ShardId, ShardSet};
@@ -68,8 +68,8 @@ pub enum Call {
     ListPages { peer: WorkerId, request: ListPages },
     /// Asks `peer` for the intervals `ids` in log `epoch`, for [`CallReply::Intervals`].
     CopyIntervals { peer: WorkerId, ids: Vec<IntervalId>, epoch: u64 },
-    /// Asks a worker for its [`CallReply::ReadLatency`].
-    GetReadLatency(WorkerId),
+    /// Asks a worker for its [`CallReply::PeerLoad`].
+    GetPeerLoad(WorkerId),
     /// Asks how far the archive holds this cluster's log, for [`CallReply::ArchiveEnd`].
     FindArchiveEnd,
     /// Waits until the archive holds `range`, and reconstructs that history of `shards`, for
@@ -106,7 +106,7 @@ define_replies! {
     LeaderStatus(Box<ReplicaStatus>),
     PageList(PageList),
     Intervals(Vec<Result<PageInterval, ServiceError>>),
-    ReadLatency(LatencyHistogram),
+    PeerLoad(EndLoad),
     ArchiveEnd(Position),
     Histories(PageHistories),
 }

@@ -61,6 +61,10 @@ impl ReplayDriver {
         }
     }
 
+    pub fn get_max_apply_lag_bytes(&self) -> u64 {
+        self.controller.get_max_apply_lag_bytes()
+    }
+
     pub fn get_busy_time(&self) -> Duration {
         self.sample.busy_time
     }

@@ -91,11 +91,11 @@ impl CallRunner {
             Call::CopyIntervals { peer, ids, epoch } => CallReply::Intervals(
                 self.call_peer(peer, async |peer| peer.copy_intervals(&ids, epoch).await).await?,
             ),
-            Call::GetReadLatency(peer) => {
+            Call::GetPeerLoad(peer) => {
                 let status = client.call_worker(peer, &GetServerStatus {}).await?;
                 let status = (status.workers.get(usize::from(peer.index)))
                     .ok_or_else(|| ServiceError::invalid(format!("the status has no {peer}")))?;
-                CallReply::ReadLatency(status.reads.latency)
+                CallReply::PeerLoad(status.into())
             }
             Call::FindArchiveEnd => CallReply::ArchiveEnd(
                 find_verified_end(server, &open_archive(server).await?).await?,

@@ -33,6 +33,9 @@ pub struct ReportProgress {
     /// How many of its shards in that map it has yet to copy.
     #[serde(default)]
     pub loading_shard_count: u32,
+    /// Whether they wait for spare capacity.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_load_deferred: bool,
     /// The oldest position that all of its copied shards can answer for.
     #[serde(default)]
     pub oldest_readable: Position,

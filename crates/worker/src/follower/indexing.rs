@@ -36,13 +36,20 @@ pub(super) struct Indexer {
     step_bytes: usize,
     /// The time spent indexing since reads last had a turn.
     indexing_time: Duration,
+    /// The same for all earlier quanta.
+    pub total_time: Duration,
     /// The bytes indexed since the worker was last near the end of the log or had no long chain.
     catch_up_burst_bytes: usize,
 }
 
 impl Indexer {
     pub fn new(step_bytes: usize) -> Self {
-        Self { step_bytes, indexing_time: Duration::ZERO, catch_up_burst_bytes: 0 }
+        Self {
+            step_bytes,
+            indexing_time: Duration::ZERO,
+            total_time: Duration::ZERO,
+            catch_up_burst_bytes: 0,
+        }
     }
 
     pub fn is_quantum_exhausted(&self) -> bool {
@@ -50,7 +57,7 @@ impl Indexer {
     }
 
     pub fn start_quantum(&mut self) {
-        self.indexing_time = Duration::ZERO;
+        self.total_time += std::mem::take(&mut self.indexing_time);
     }
 
     /// Indexes as much of a frame as the limits allow, and leaves the rest in `header` and

@@ -70,6 +70,10 @@ impl LogFollower {
         }
     }
 
+    pub fn get_indexing_time(&self) -> Duration {
+        self.indexer.total_time
+    }
+
     pub fn set_replica_class(&mut self, replica: ReplicaId, class: SourceClass) {
         self.sources.health.0.insert(replica, class);
     }

@@ -36,7 +36,12 @@ impl ArchiveLoad {
         }
     }
 
-    pub fn run_step(&mut self, context: &mut StepContext) -> Result<Progress, TransferError> {
+    /// Adds each finished shard to `copied_shards`, with the position from which it is complete.
+    pub fn run_step(
+        &mut self,
+        context: &mut StepContext,
+        copied_shards: &mut Vec<(ShardId, Position)>,
+    ) -> Result<Progress, TransferError> {
         let state = &mut *context.state;
         let Some(&shard) = self.shards.0.first() else { return Ok(Progress::Finished) };
         if let Some(call) = &self.start_call {
@@ -57,7 +62,8 @@ impl ArchiveLoad {
             self.read_call =
                 Some(state.outbox.start_call(Call::ReadHistories { shard, first_page }));
         } else {
-            state.store.finish_loading(shard, *self.range.start());
+            state.store.start_backfill(shard);
+            copied_shards.push((shard, *self.range.start()));
             self.shards.0.remove(&shard);
             self.histories.next_page = Some(PageId::default());
         }

@@ -2,19 +2,20 @@
 
 use std::time::{Duration, Instant};
 
+use surgepage_controller::transfer::{EndLoad, TransferPacer};
+use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
-use surgepage_protocol::control::statistics::LatencyHistogram;
 use surgepage_protocol::shard::ShardId;
 
 use super::copy::PageCopier;
-use super::pacer::TransferPacer;
 use super::step::{Progress, StepContext, TransferError};
 use crate::output::{Call, PendingCall};
 
 pub(super) const COPIERS_PER_BATCH: usize = 8;
 
-const TARGET_BATCH_DURATION: Duration = Duration::from_millis(400);
-const LATENCY_SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
+/// Each batch starts a new subscription, which delays the reads of the newest position.
+const TARGET_BATCH_DURATION: Duration = Duration::from_millis(1500);
+const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
 
 pub(super) struct BatchCopy {
     pub peer: WorkerId,
@@ -24,7 +25,7 @@ pub(super) struct BatchCopy {
     shard_count: usize,
     start_time: Instant,
     next_sample_time: Instant,
-    latency_call: Option<PendingCall<LatencyHistogram>>,
+    load_call: Option<PendingCall<EndLoad>>,
 }
 
 impl BatchCopy {
@@ -38,8 +39,8 @@ impl BatchCopy {
             first_error: None,
             shard_count: shards.len(),
             start_time: now,
-            next_sample_time: now + LATENCY_SAMPLE_INTERVAL,
-            latency_call: None,
+            next_sample_time: now,
+            load_call: None,
         }
     }
 
@@ -53,23 +54,38 @@ impl BatchCopy {
         COPIERS_PER_BATCH.max((self.shard_count as f64 * growth) as usize)
     }
 
-    /// `own_latency` is the total read latency of this worker.
+    /// Adds each finished shard to `copied_shards`, with the position from which it is complete.
     pub fn run_step(
         &mut self,
         context: &mut StepContext,
         pacer: &mut TransferPacer,
-        own_latency: &LatencyHistogram,
+        copied_shards: &mut Vec<(ShardId, Position)>,
     ) -> Result<Progress, TransferError> {
-        if let Some(result) = self.latency_call.as_ref().and_then(PendingCall::take_result) {
-            (self.latency_call, self.next_sample_time) =
-                (None, context.now + LATENCY_SAMPLE_INTERVAL);
-            if let Ok(peer_latency) = result {
-                pacer.adjust_rate((context.state.id, *own_latency), (self.peer, peer_latency));
+        self.sample_loads(context, pacer);
+        let result = self.run_copier_step(context, pacer);
+        self.copiers.iter_mut().for_each(|copier| copied_shards.append(&mut copier.copied_shards));
+        let pinned_positions = self.copiers.iter().filter_map(PageCopier::get_pinned_position);
+        context.state.log.max_horizon = pinned_positions.min().unwrap_or(Position::MAX);
+        result
+    }
+
+    fn sample_loads(&mut self, context: &mut StepContext, pacer: &mut TransferPacer) {
+        let StepContext { state, measure_load, now, .. } = context;
+        if let Some(result) = self.load_call.as_ref().and_then(PendingCall::take_result) {
+            (self.load_call, self.next_sample_time) = (None, *now + LOAD_SAMPLE_INTERVAL);
+            if let Ok(peer_load) = result {
+                pacer.adjust_rate((state.id, measure_load()), (self.peer, peer_load), *now);
             }
-        } else if self.latency_call.is_none() && context.now >= self.next_sample_time {
-            self.latency_call =
-                Some(context.state.outbox.start_call(Call::GetReadLatency(self.peer)));
+        } else if self.load_call.is_none() && *now >= self.next_sample_time {
+            self.load_call = Some(state.outbox.start_call(Call::GetPeerLoad(self.peer)));
         }
+    }
+
+    fn run_copier_step(
+        &mut self,
+        context: &mut StepContext,
+        pacer: &mut TransferPacer,
+    ) -> Result<Progress, TransferError> {
         for index in 0..self.copiers.len() {
             match self.copiers[index].run_step(context, pacer) {
                 Ok(Progress::Blocked) => continue,

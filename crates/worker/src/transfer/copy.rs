@@ -1,11 +1,12 @@
 //! Copies pages and their retained history from one peer, with one request at a time.
 //!
 //! The newest interval of every page comes first. From then on the store can replay the shard's
-//! records, so a long history does not hold the applied position back.
+//! records, so they do not accumulate while a long history is copied.
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
+use surgepage_controller::transfer::TransferPacer;
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
@@ -14,7 +15,6 @@ use surgepage_protocol::shard::ShardId;
 use surgepage_protocol::{ServiceError, WorkerId};
 use surgepage_store::Store;
 
-use super::pacer::TransferPacer;
 use super::step::{Progress, StepContext, TransferError};
 use crate::output::{Call, IntervalId, PendingCall};
 use crate::state::SharedState;
@@ -39,6 +39,10 @@ pub(super) struct PageCopier {
     unlisted_shards: VecDeque<(ShardId, Option<u32>)>,
     /// The shards that lack only history.
     backfilling_shards: Vec<ShardId>,
+    /// The shards that lack nothing, each with the position from which it is complete.
+    pub copied_shards: Vec<(ShardId, Position)>,
+    /// The position of the last request for newest intervals.
+    request_position: Position,
     /// The pages whose newest intervals have not been requested.
     listed_pages: VecDeque<PageId>,
     /// The next interval of each copied page whose history is incomplete.
@@ -53,7 +57,7 @@ pub(super) struct PageCopier {
 }
 
 impl PageCopier {
-    /// Creates a copier of `shards`, which are loading. It makes them readable at its end.
+    /// Creates a copier of `shards`, which are loading.
     pub fn for_shards(peer: WorkerId, shards: &[ShardId], copies_damage: bool) -> Self {
         let unlisted_shards = shards.iter().map(|&shard| (shard, Some(0))).collect();
         Self { peer, copies_damage, unlisted_shards, ..Self::default() }
@@ -65,6 +69,14 @@ impl PageCopier {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         if let Some(Wait::Pacer(time)) = self.wait { Some(time) } else { None }
+    }
+
+    /// Returns the position of the newest intervals that are requested but not installed. The store's
+    /// horizon must not pass it.
+    pub fn get_pinned_position(&self) -> Option<Position> {
+        let has_intervals =
+            matches!(self.wait, Some(Wait::Intervals(..))) || !self.received_intervals.is_empty();
+        (self.is_copying_newest && has_intervals).then_some(self.request_position)
     }
 
     pub fn run_step(
@@ -132,7 +144,7 @@ impl PageCopier {
         } else if !self.missing_intervals.is_empty() && !PlantedBug::SkipHistoryCopy.is_active() {
             self.wait = reserve_pages(self.missing_intervals.len());
         } else if let Some(shard) = self.backfilling_shards.pop() {
-            state.store.finish_loading(shard, self.complete_from);
+            self.copied_shards.push((shard, self.complete_from));
         } else {
             return Progress::Finished;
         }
@@ -145,6 +157,7 @@ impl PageCopier {
         self.is_copying_newest = !self.listed_pages.is_empty();
         let ids = if self.is_copying_newest {
             let end = state.get_received_position();
+            self.request_position = end;
             let page_ids =
                 self.listed_pages.drain(..self.listed_pages.len().min(PAGES_PER_REQUEST));
             page_ids.map(|page_id| IntervalId { page_id, end }).collect()

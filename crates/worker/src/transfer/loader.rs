@@ -1,18 +1,18 @@
 //! Makes a worker's shards match the shard map: a new or wiped store, and every later move.
 //!
 //! The store indexes a shard's records from the start of its load, so a page may come from any
-//! later position. Shards are copied in batches of a fraction of a second, because the records of a
-//! loading shard cannot be replayed and so hold the worker's applied position back.
+//! later position. Shards are copied in batches, each of which starts only if the worker has the
+//! capacity for its records.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use surgepage_controller::transfer::TransferPacer;
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::backoff::Backoff;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::page_server::{ListPages, PageList};
-use surgepage_protocol::control::statistics::LatencyHistogram;
 use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardId;
@@ -20,7 +20,6 @@ use surgepage_store::ShardState;
 
 use super::archive_load::ArchiveLoad;
 use super::batch::{BatchCopy, COPIERS_PER_BATCH};
-use super::pacer::TransferPacer;
 use super::step::{Progress, StepContext, TransferError};
 use crate::commits::CommitTicket;
 use crate::log_state::lacks_origin;
@@ -32,6 +31,12 @@ const INITIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(25), Duratio
 
 /// How often a load checks whether the store has deleted the pages of dropped shards.
 const DROP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How long a load waits for spare capacity before it asks again.
+const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A deferral is reported until batches have been admitted for this long.
+const DEFERRAL_REPORT_DURATION: Duration = Duration::from_secs(4);
 
 enum Phase {
     /// The store has exactly the assigned shards.
@@ -46,6 +51,8 @@ enum Phase {
     LoadingFromArchive(ArchiveLoad),
     /// Makes shards readable that are empty at the start of the log.
     CreatingEmptyShards,
+    /// Waits until replay has brought the copied shards up to the applied position.
+    CatchingUp,
     /// Waits until the finished shards are durable.
     Committing(CommitTicket),
 }
@@ -54,6 +61,10 @@ pub(crate) struct ShardLoader {
     phase: Phase,
     /// The shards of the current load.
     shards: Vec<ShardId>,
+    /// Those of them that are complete but not yet readable, each with the start of its history.
+    copied_shards: Vec<(ShardId, Position)>,
+    /// When a batch last had to wait, and for which resource.
+    deferral: Option<(Instant, &'static str)>,
     /// The leader's status before the current load.
     leader: Box<ReplicaStatus>,
     next_plan_time: Instant,
@@ -77,8 +88,10 @@ impl ShardLoader {
     pub fn new(state: &mut SharedState, random: fastrand::Rng, now: Instant) -> Self {
         Self {
             // A load that a crash interrupted starts over.
-            phase: end_load(state),
+            phase: end_load(state, &[]),
             shards: Vec::new(),
+            copied_shards: Vec::new(),
+            deferral: None,
             leader: Box::default(),
             next_plan_time: now,
             backoff: INITIAL_BACKOFF,
@@ -105,12 +118,18 @@ impl ShardLoader {
         let received = state.get_received_position();
         tracing::warn!(worker = state.id.index, %received, "the log is trimmed past the store, which will be rebuilt");
         state.store.drop_shards(state.store.list_shards().0);
+        self.copied_shards.clear();
         state.assignment.record_durable_shards(&state.store);
         state.log.invalidate_subscriptions();
         if state.readiness != Readiness::Stopping {
             state.readiness = Readiness::CatchingUp;
         }
         self.finish_load(state);
+    }
+
+    /// Returns the resource for which the missing shards wait, if they do.
+    pub fn get_deferral_cause(&self) -> Option<&'static str> {
+        self.deferral.map(|(_, resource)| resource)
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -121,13 +140,18 @@ impl ShardLoader {
         }
     }
 
-    /// Returns whether there was work. `own_latency` is the total read latency of this worker.
+    /// Returns whether there was work.
     #[inline]
-    pub fn run_step(&mut self, context: &mut StepContext, own_latency: &LatencyHistogram) -> bool {
+    pub fn run_step(&mut self, context: &mut StepContext) -> bool {
         if matches!(self.phase, Phase::Idle) {
             return false;
         }
-        let result = match self.advance_phase(context, own_latency) {
+        let store = &mut context.state.store;
+        if let Some((shard, start)) = self.copied_shards.pop_if(|_| !store.has_deferred_records()) {
+            store.finish_loading(shard, start);
+            return true;
+        }
+        let result = match self.advance_phase(context) {
             Ok(Progress::Blocked) => return false,
             Ok(Progress::Advanced) => return true,
             result => result,
@@ -142,18 +166,17 @@ impl ShardLoader {
         true
     }
 
-    fn advance_phase(
-        &mut self,
-        context: &mut StepContext,
-        own_latency: &LatencyHistogram,
-    ) -> Result<Progress, TransferError> {
+    fn advance_phase(&mut self, context: &mut StepContext) -> Result<Progress, TransferError> {
         let (state, now) = (&mut *context.state, context.now);
         self.phase = match &mut self.phase {
             Phase::Planning if now >= self.next_plan_time => self.plan_next_change(context),
             Phase::AskingLeader(call) => {
                 let Some(result) = call.take_result() else { return Ok(Progress::Blocked) };
                 self.leader = result?;
-                self.choose_source(state, now)?
+                match self.admit_shards(context) {
+                    Some(max_count) => self.choose_source(context.state, max_count, now)?,
+                    None => Phase::Planning,
+                }
             }
             Phase::CheckingPeer(peer, call) => match call.take_result() {
                 None => return Ok(Progress::Blocked),
@@ -170,7 +193,7 @@ impl ShardLoader {
                 }
             },
             Phase::CopyingFromPeer(batch) => {
-                return batch.run_step(context, &mut self.pacer, own_latency);
+                return batch.run_step(context, &mut self.pacer, &mut self.copied_shards);
             }
             Phase::CheckingArchive(call) => {
                 let Some(archive_end) = call.take_result() else { return Ok(Progress::Blocked) };
@@ -186,11 +209,17 @@ impl ShardLoader {
                     &mut state.outbox,
                 ))
             }
-            Phase::LoadingFromArchive(load) => return load.run_step(context),
+            Phase::LoadingFromArchive(load) => {
+                return load.run_step(context, &mut self.copied_shards);
+            }
             Phase::CreatingEmptyShards => {
                 let Some(shard) = self.shards.pop() else { return Ok(Progress::Finished) };
-                state.store.finish_loading(shard, state.config.start_position);
+                state.store.start_backfill(shard);
+                self.copied_shards.push((shard, state.config.start_position));
                 Phase::CreatingEmptyShards
+            }
+            Phase::CatchingUp if self.copied_shards.is_empty() => {
+                Phase::Committing(state.commits.request_commit())
             }
             Phase::Committing(ticket)
                 if state.commits.has_finished(*ticket)
@@ -205,7 +234,9 @@ impl ShardLoader {
                     return Ok(Progress::Blocked);
                 }
             }
-            Phase::Idle | Phase::Planning | Phase::Committing(_) => return Ok(Progress::Blocked),
+            Phase::Idle | Phase::Planning | Phase::CatchingUp | Phase::Committing(_) => {
+                return Ok(Progress::Blocked);
+            }
         };
         Ok(Progress::Advanced)
     }
@@ -236,12 +267,37 @@ impl ShardLoader {
             (None, None, INITIAL_BACKOFF);
         self.failed_peers.clear();
         self.damaged_copies.clear();
+        self.deferral = None;
         Phase::Idle
+    }
+
+    /// Returns how many shards the next batch may have, or `None` if it must wait.
+    ///
+    /// A worker that serves nothing limits no writer, and failed reads are worse than slow writers.
+    fn admit_shards(
+        &mut self,
+        StepContext { state, admission, now, .. }: &StepContext,
+    ) -> Option<usize> {
+        self.deferral.take_if(|(time, _)| *now - *time >= DEFERRAL_REPORT_DURATION);
+        let placement = self.leader.placement.as_ref();
+        if !state.is_serving()
+            || state.assignment.shards.serving.is_empty()
+            || placement.is_some_and(|status| status.unavailable_shard_count > 0)
+        {
+            return Some(usize::MAX);
+        }
+        let result = admission.count_admissible_shards(state.assignment.get_ready_count());
+        if let Err(resource) = result {
+            self.next_plan_time = *now + DEFERRAL_INTERVAL;
+            self.deferral = Some((*now, resource));
+        }
+        result.ok()
     }
 
     fn choose_source(
         &mut self,
         state: &mut SharedState,
+        max_shard_count: usize,
         now: Instant,
     ) -> Result<Phase, TransferError> {
         let (assigned, leader) = (&state.assignment.shards, &self.leader);
@@ -280,7 +336,7 @@ impl ShardLoader {
             self.shards.iter().find_map(find_peer).filter(|_| !is_new_cluster)
         {
             self.shards.retain(|shard| find_peer(shard) == Some(source));
-            self.shards.truncate(self.batch_shard_count);
+            self.shards.truncate(self.batch_shard_count.min(max_shard_count));
             let request = ListPages {
                 shard: self.shards[0],
                 position: leader.saved,
@@ -300,8 +356,8 @@ impl ShardLoader {
             start_load(state, &self.shards, log_start, log_start, true);
             return Ok(Phase::CreatingEmptyShards);
         }
-        // A load from the archive holds back the applied position of the store's other shards for much
-        // longer than a copy does. So a store that has shards first waits for its peers to return.
+        // A load from the archive takes much longer than a copy. So a store that has shards first
+        // waits for its peers to return.
         if !is_new_cluster && !has_outage_timed_out && state.assignment.get_ready_count() > 0 {
             return Err(TransferError::NoPeer);
         }
@@ -332,7 +388,7 @@ impl ShardLoader {
         if matches!(self.phase, Phase::LoadingFromArchive(_)) {
             state.outbox.push_output(Output::EndReconstruction);
         }
-        self.phase = end_load(state);
+        self.phase = end_load(state, &self.copied_shards);
     }
 }
 
@@ -359,18 +415,18 @@ fn start_load(
     state.log.max_horizon
 }
 
-/// Drops the unfinished shards, whose records would hold the applied position back, and starts to
-/// make the finished ones durable.
-fn end_load(state: &mut SharedState) -> Phase {
+/// Drops the shards that are neither ready nor among `copied_shards`.
+fn end_load(state: &mut SharedState, copied_shards: &[(ShardId, Position)]) -> Phase {
     let mut shards = state.store.list_shards().0;
     shards.retain(|shard| !matches!(state.store.get_shard_state(*shard), ShardState::Ready { .. }));
+    copied_shards.iter().for_each(|(shard, _)| _ = shards.remove(shard));
     if !shards.is_empty() {
         state.store.drop_shards(shards);
         state.log.invalidate_subscriptions();
     }
     state.log.max_horizon = Position::MAX;
     pause_log_if_empty(state);
-    Phase::Committing(state.commits.request_commit())
+    Phase::CatchingUp
 }
 
 /// A store without shards keeps its position, from which the next load may start.

@@ -4,7 +4,6 @@ mod archive_load;
 mod batch;
 mod copy;
 mod loader;
-mod pacer;
 mod repair;
 mod step;
 

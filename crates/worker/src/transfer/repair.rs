@@ -5,12 +5,12 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use surgepage_controller::transfer::TransferPacer;
 use surgepage_format::PageId;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::shard::ShardId;
 
 use super::copy::PageCopier;
-use super::pacer::TransferPacer;
 use super::step::{Progress, StepContext};
 
 /// The pause after a page that no peer provided.

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use surgepage_controller::transfer::{EndLoad, ShardAdmission};
 use surgepage_format::PageId;
 use surgepage_protocol::ServiceError;
 use surgepage_store::InstallError;
@@ -13,6 +14,9 @@ pub(crate) struct StepContext<'a> {
     pub state: &'a mut SharedState,
     /// Whether the disk keeps up. Waiting for it paces the transfer.
     pub can_install_pages: bool,
+    pub admission: &'a ShardAdmission,
+    /// Returns the worker's own load.
+    pub measure_load: &'a dyn Fn() -> EndLoad,
     pub now: Instant,
 }
 

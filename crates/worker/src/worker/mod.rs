@@ -1,6 +1,7 @@
 //! The public interface of a worker, which passes each input to the part that has the job.
 
 mod status;
+mod transfers;
 mod turn;
 
 use std::path::PathBuf;
@@ -18,6 +19,7 @@ use surgepage_protocol::shard::ShardId;
 use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
 use surgepage_store::Store;
 
+use self::transfers::CapacityMonitor;
 use self::turn::Schedule;
 use crate::assignment::{AssignedShards, Assignment};
 use crate::commits::{CommitPacer, CommitTicket};
@@ -74,6 +76,7 @@ pub struct Worker<H> {
     replay: ReplayDriver,
     loader: ShardLoader,
     repairer: PageRepairer,
+    capacity: CapacityMonitor,
     scrubber: Scrubber,
     reporter: ProgressReporter,
     schedule: Schedule,
@@ -115,6 +118,7 @@ impl<H: Host> Worker<H> {
             scrubber: Scrubber::new(config.shard_count, &mut random, now),
             loader: ShardLoader::new(&mut state, random, now),
             repairer: PageRepairer::new(now),
+            capacity: CapacityMonitor::new(now),
             reporter: ProgressReporter::WaitingUntil(now),
             schedule: Schedule::new(now),
             data_directory: settings.data_directory,

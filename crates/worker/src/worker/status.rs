@@ -37,6 +37,7 @@ impl<H: Host> Worker<H> {
             scarce_resource: self.replay.get_sample().find_scarce_resource(state.is_serving()),
             shard_map_version: state.assignment.shards.map.version,
             loading_shard_count: state.assignment.loading_count,
+            is_load_deferred: self.loader.get_deferral_cause().is_some(),
             oldest_readable: self.get_oldest_readable(),
             saved: state.log.saved,
             epoch: state.log.lineage.get_epoch(),
@@ -119,6 +120,13 @@ impl<H: Host> Worker<H> {
         }
         if let Some(cause) = &self.loader.archive_failure {
             problems.push(Problem::new("rebuild_failing", Impact::Degraded, cause));
+        }
+        if let Some(resource) = self.loader.get_deferral_cause() {
+            let cause = format!(
+                "it has no spare {resource} capacity for its new shards; they are copied once the \
+                 write rate falls, or to a page server that you add"
+            );
+            problems.push(Problem::new("repair_deferred", Impact::Degraded, cause));
         }
         if self.is_disk_full() {
             let cause = format!(

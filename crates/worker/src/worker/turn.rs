@@ -8,16 +8,12 @@ use super::Worker;
 use crate::follower::IndexingLimits;
 use crate::host::Host;
 use crate::store_io::DiskFailure;
-use crate::transfer::StepContext;
 
 /// How long one turn serves reads.
 const READ_QUANTUM: Duration = Duration::from_micros(200);
 
 /// How long one turn does background work, and so how long a new read may wait for it.
 const BACKGROUND_QUANTUM: Duration = Duration::from_micros(100);
-
-/// The same for installing copied pages.
-const TRANSFER_QUANTUM: Duration = Duration::from_micros(100);
 
 /// How long reads may keep background work waiting. Reads that arrive one by one can occupy a
 /// core at a fraction of its capacity, and a quantum between them only makes their batches larger.
@@ -32,9 +28,6 @@ const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How long no client must have connected or read before work that takes milliseconds may run.
 const MIN_QUIET_TIME: Duration = Duration::from_secs(1);
-
-/// The background requests that may wait for the disk while a transfer installs pages.
-const MAX_BACKGROUND_BACKLOG: usize = 40;
 
 pub(super) struct Schedule {
     next_prefault: Instant,
@@ -147,33 +140,13 @@ impl<H: Host> Worker<H> {
         let (state, now) = (&mut self.state, transfer_end.unwrap_or(start));
         let has_replayed =
             self.replay.run_background_quantum(state, &mut self.io, now, now + BACKGROUND_QUANTUM);
+        if has_replayed {
+            self.capacity.background_time += self.io.host.read_clock() - now;
+        }
         let origin = state.find_received_origin();
         let has_committed = state.commits.advance_commits(&mut state.store, origin, now);
         self.schedule.last_background_turn = now;
         transfer_end.is_some() || has_replayed || has_committed
-    }
-
-    /// Returns whether the disk has caught up with background work, so that a transfer adds to
-    /// neither the apply lag nor the writes that pause ingest.
-    pub(super) fn can_install_pages(&self) -> bool {
-        self.state.store.can_ingest()
-            && !self.state.disk_space.budget.is_exhausted()
-            && self.io.host.get_background_backlog() < MAX_BACKGROUND_BACKLOG
-    }
-
-    /// Steps the shard loader and the page repairer. Returns the end time, if they had work.
-    fn run_transfer_quantum(&mut self, start: Instant) -> Option<Instant> {
-        let (can_install_pages, mut end) = (self.can_install_pages(), None);
-        while end.is_none_or(|end| end < start + TRANSFER_QUANTUM) {
-            let (state, host, now) = (&mut self.state, &self.io.host, end.unwrap_or(start));
-            let context = &mut StepContext { state, can_install_pages, now };
-            let own_latency = &self.reads.get_counters().statistics.latency;
-            if !(self.loader.run_step(context, own_latency) | self.repairer.run_step(context)) {
-                break;
-            }
-            end = Some(host.read_clock());
-        }
-        end
     }
 
     pub(super) fn run_periodic_work(&mut self, now: Instant) {
@@ -193,6 +166,7 @@ impl<H: Host> Worker<H> {
         if !state.log.progress.overrides.is_scrub_paused {
             self.scrubber.start_due_reads(&mut state.store, &mut self.reads.internal, now);
         }
+        self.update_admission(now);
     }
 
     /// Spends up to half of a quiet worker's time on page faults that reads would otherwise meet.

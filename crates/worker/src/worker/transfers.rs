@@ -1,0 +1,77 @@
+//! Gives the shard loader and the page repairer their quanta, and measures the capacity for them.
+
+use std::time::{Duration, Instant};
+
+use surgepage_controller::transfer::{EndLoad, ShardAdmission, WorkTotals};
+
+use super::Worker;
+use crate::host::Host;
+use crate::transfer::StepContext;
+
+/// How long one turn installs copied pages.
+const TRANSFER_QUANTUM: Duration = Duration::from_micros(100);
+
+/// The background requests that may wait for the disk while a transfer installs pages.
+const MAX_BACKGROUND_BACKLOG: usize = 40;
+
+pub(super) struct CapacityMonitor {
+    admission: ShardAdmission,
+    start: Instant,
+    /// The time spent on replay and maintenance.
+    pub background_time: Duration,
+    transfer_time: Duration,
+    lag_fraction: f64,
+}
+
+impl CapacityMonitor {
+    pub fn new(now: Instant) -> Self {
+        let (admission, background_time, transfer_time, lag_fraction) = Default::default();
+        Self { admission, start: now, background_time, transfer_time, lag_fraction }
+    }
+}
+
+impl<H: Host> Worker<H> {
+    /// Returns whether the disk has caught up with background work, so that a transfer adds to
+    /// neither the apply lag nor the writes that pause ingest.
+    pub(super) fn can_install_pages(&self) -> bool {
+        self.state.store.can_ingest()
+            && !self.state.disk_space.budget.is_exhausted()
+            && self.io.host.get_background_backlog() < MAX_BACKGROUND_BACKLOG
+    }
+
+    /// Steps the shard loader and the page repairer. Returns the end time, if they had work.
+    pub(super) fn run_transfer_quantum(&mut self, start: Instant) -> Option<Instant> {
+        let (can_install_pages, mut end) = (self.can_install_pages(), None);
+        let (admission, saved) = (&self.capacity.admission, self.state.log.saved);
+        let measure_load = &|| EndLoad {
+            latency: self.reads.get_counters().statistics.latency,
+            busy_seconds: self.replay.get_busy_time().as_secs_f64(),
+            saved,
+            lag_fraction: self.capacity.lag_fraction,
+        };
+        while end.is_none_or(|end| end < start + TRANSFER_QUANTUM) {
+            let (state, now) = (&mut self.state, end.unwrap_or(start));
+            let context =
+                &mut StepContext { state, can_install_pages, admission, measure_load, now };
+            if !(self.loader.run_step(context) | self.repairer.run_step(context)) {
+                break;
+            }
+            end = Some(self.io.host.read_clock());
+        }
+        end.inspect(|end| self.capacity.transfer_time += *end - start)
+    }
+
+    pub(super) fn update_admission(&mut self, now: Instant) {
+        let (capacity, state) = (&mut self.capacity, &self.state);
+        let totals = WorkTotals {
+            elapsed_time: now - capacity.start,
+            busy_time: self.replay.get_busy_time(),
+            log_time: capacity.background_time + self.follower.get_indexing_time(),
+            transfer_time: capacity.transfer_time,
+            disk_busy_time: self.replay.get_sample().disk_busy_time,
+        };
+        let lag_bytes = state.log.saved.bytes_since(state.store.get_positions().applied);
+        capacity.lag_fraction = lag_bytes as f64 / self.replay.get_max_apply_lag_bytes() as f64;
+        capacity.admission.add_sample(totals, capacity.lag_fraction);
+    }
+}
