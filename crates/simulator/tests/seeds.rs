@@ -24,6 +24,8 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "intervals copied from a peer",
         "page loaded from the archive",
         "shard map proposed",
+        "load deferred",
+        "loading shard behind the applied position",
         "forced recovery",
         "failed disk read",
         "write to a full disk",

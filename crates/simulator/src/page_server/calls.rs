@@ -161,7 +161,7 @@ impl CallRunner {
                 peer_replies.sort_by_key(|frame| frame.request_id);
                 CallReply::Intervals(peer_replies.iter().zip(ids).map(parse_interval).collect())
             }
-            Call::GetReadLatency(_) => CallReply::ReadLatency(Default::default()),
+            Call::GetPeerLoad(_) => CallReply::PeerLoad(Default::default()),
             Call::FindArchiveEnd => CallReply::ArchiveEnd(environment.log.archived),
             Call::StartReconstruction { range, .. } if *range.end() > environment.log.archived => {
                 return None;

@@ -65,8 +65,11 @@ impl WorkerChecker {
         &mut self,
         report: &ReportProgress,
         map: &ShardMap,
-        Environment { log, pages, world, .. }: &Environment,
+        Environment { log, pages, world, .. }: &mut Environment,
     ) {
+        if report.is_load_deferred {
+            world.count_occurrence("load deferred");
+        }
         if report.loading_shard_count == 0 && report.shard_map_version == map.version {
             let previous_shards =
                 std::mem::replace(&mut self.loaded_shards, map.list_shards(self.id).0);
@@ -111,6 +114,9 @@ impl WorkerChecker {
             "P4: {} has indexed up to a lag of {lag_bytes}",
             self.id
         );
+        if store.has_deferred_records() {
+            world.count_occurrence("loading shard behind the applied position");
+        }
         if store.compute_memory_usage() >= 1.0 {
             world.count_occurrence("memory exhausted");
         }

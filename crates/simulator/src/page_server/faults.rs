@@ -13,6 +13,7 @@ pub enum Fault {
     StalledDisk,
     FullDisk,
     MemoryPressure,
+    SlowCpu,
     Partition,
     Wipe,
     Rollback,
@@ -29,13 +30,14 @@ pub enum DataRisk {
 }
 
 /// Each fault with its counter's name and its risk.
-const FAULTS: [(Fault, &str, DataRisk); 11] = [
+const FAULTS: [(Fault, &str, DataRisk); 12] = [
     (Fault::Crash, "page server fault: crash", DataRisk::None),
     (Fault::PowerLoss, "page server fault: power loss", DataRisk::None),
     (Fault::Pause, "page server fault: pause", DataRisk::None),
     (Fault::StalledDisk, "page server fault: stalled disk", DataRisk::None),
     (Fault::FullDisk, "page server fault: full disk", DataRisk::None),
     (Fault::MemoryPressure, "page server fault: memory pressure", DataRisk::None),
+    (Fault::SlowCpu, "page server fault: slow CPU", DataRisk::None),
     (Fault::Partition, "page server fault: partition", DataRisk::None),
     (Fault::Wipe, "page server fault: wipe", DataRisk::Loss),
     (Fault::Rollback, "page server fault: rollback", DataRisk::Loss),

@@ -19,6 +19,8 @@ use crate::world::World;
 
 const DISK_BYTES: u64 = 1 << 30;
 
+const SLOW_STEP_TIME: Duration = Duration::from_millis(2);
+
 /// The contents of a data directory.
 #[derive(Clone, Default)]
 pub struct ServerFiles {
@@ -35,6 +37,7 @@ pub struct ResourceFaults {
     pub full_disk: Duration,
     /// Other memory of the process leaves none for the cache and for pending records.
     pub memory_pressure: Duration,
+    pub slow_cpu: Duration,
 }
 
 pub struct SimulatedHost {
@@ -46,6 +49,7 @@ pub struct SimulatedHost {
     completions: VecDeque<(IoRequest, io::Result<()>)>,
     is_disk_full: bool,
     has_memory_pressure: bool,
+    is_cpu_slow: bool,
 }
 
 impl SimulatedHost {
@@ -60,6 +64,7 @@ impl SimulatedHost {
             completions,
             is_disk_full,
             has_memory_pressure,
+            is_cpu_slow: false,
         }
     }
 
@@ -72,6 +77,7 @@ impl SimulatedHost {
     pub fn advance_hardware(&mut self, faults: &ResourceFaults, world: &mut World) {
         self.is_disk_full = world.now < faults.full_disk;
         self.has_memory_pressure = world.now < faults.memory_pressure;
+        self.is_cpu_slow = world.now < faults.slow_cpu;
         while self.is_disk_busy(faults, world) && world.draw_bool(0.9) {
             let index = world.random.usize(..self.unfinished_requests.len());
             let mut request = self.unfinished_requests.swap_remove(index);
@@ -99,7 +105,8 @@ impl SimulatedHost {
 
 impl Host for SimulatedHost {
     fn read_clock(&self) -> Instant {
-        self.clock.update(|time| time + self.step_time);
+        let step_time = if self.is_cpu_slow { SLOW_STEP_TIME } else { self.step_time };
+        self.clock.update(|time| time + step_time);
         self.clock.get()
     }
 

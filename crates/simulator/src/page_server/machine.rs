@@ -78,6 +78,7 @@ impl ServerMachine {
             Fault::StalledDisk => self.resource_faults.stalled_disk = end_time,
             Fault::FullDisk => self.resource_faults.full_disk = end_time,
             Fault::MemoryPressure => self.resource_faults.memory_pressure = end_time,
+            Fault::SlowCpu => self.resource_faults.slow_cpu = world.now + 4 * duration,
             Fault::FailingReads => self.resource_faults.failing_reads = end_time,
             Fault::Partition => {
                 let (is_incoming, probability) =
@@ -116,9 +117,9 @@ impl ServerMachine {
     }
 
     pub fn is_free_of_faults(&self, world: &World) -> bool {
-        let ResourceFaults { stalled_disk, failing_reads, full_disk, memory_pressure } =
+        let ResourceFaults { stalled_disk, failing_reads, full_disk, memory_pressure, slow_cpu } =
             self.resource_faults;
-        [self.stopped_until, stalled_disk, failing_reads, full_disk, memory_pressure]
+        [self.stopped_until, stalled_disk, failing_reads, full_disk, memory_pressure, slow_cpu]
             .iter()
             .all(|end| world.now >= *end)
     }
@@ -182,6 +183,8 @@ impl ServerMachine {
         host.advance_hardware(&self.resource_faults, world);
         let has_worked = process.run_turn(now, &mut self.checker, environment);
         let (world, worker) = (&mut *environment.world, &mut process.worker);
+        let busy_time = worker.get_host_mut().clock.get() - now;
+        worker.add_busy_time(busy_time);
         let deadline = if has_worked { now } else { worker.get_deadline(now) };
         let host = worker.get_host_mut();
         world.set_timer(
