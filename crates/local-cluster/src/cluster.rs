@@ -16,7 +16,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_log_server::get_mark_path;
 use surgepage_protocol::{NodeId, ServerId};
 
-use crate::process::{find_process, spawn_process};
+use crate::process::{find_process, has_stopped_thread, spawn_process};
 use crate::readiness::check_readiness;
 use crate::{ClusterLayout, LocalClusterError, PortReservation, describe_io_error};
 
@@ -221,9 +221,12 @@ impl LocalCluster {
         nodes.iter().for_each(|node| self.kill(*node));
     }
 
-    /// Freezes `node` with SIGSTOP.
+    /// Freezes `node` with SIGSTOP, and blocks until the signal has taken effect.
     pub fn pause(&self, node: NodeId) {
-        self.send_signal(node, Signal::STOP);
+        while self.get_pid(node).is_some_and(|pid| !has_stopped_thread(pid)) {
+            self.send_signal(node, Signal::STOP);
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// Continues `node` with SIGCONT.

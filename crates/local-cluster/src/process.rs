@@ -83,3 +83,11 @@ pub(crate) fn find_process(pid_path: &Path) -> Option<Pid> {
     let Err(TryLockError::WouldBlock) = pid_file.try_lock_shared() else { return None };
     Pid::from_raw(io::read_to_string(pid_file).ok()?.trim().parse().ok()?)
 }
+
+/// Linux delivers SIGSTOP to one thread, and the others run until that one has handled it.
+pub(crate) fn has_stopped_thread(pid: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten();
+    threads
+        .flat_map(|thread| std::fs::read_to_string(thread?.path().join("status")))
+        .any(|status| status.contains("State:\tT"))
+}
