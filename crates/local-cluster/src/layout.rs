@@ -60,6 +60,11 @@ impl PortReservation {
         Ok(Self { port, _lock: UdpSocket::bind((Ipv4Addr::LOCALHOST, port))? })
     }
 
+    /// Returns the port number.
+    pub fn get_port(&self) -> u16 {
+        self.port
+    }
+
     /// Returns `127.0.0.1:PORT`.
     pub fn get_address(&self) -> String {
         format!("{}:{}", Ipv4Addr::LOCALHOST, self.port)

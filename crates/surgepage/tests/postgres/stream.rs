@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
+use surgepage_local_cluster::PortReservation;
 use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer, run_command};
 
 use crate::harness::{
@@ -35,6 +36,8 @@ fn stream_saves_every_synchronous_commit_of_a_stock_primary() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let mut primary =
         TemporaryServer::create(&installation, &["--auth-host=scram-sha-256", "--wal-segsize=1"])?;
+    let port = PortReservation::acquire()?;
+    primary.endpoint.port = port.get_port();
     primary.append_settings(&["fsync = off", "listen_addresses = '127.0.0.1'"])?;
     primary.start()?;
     let endpoint = primary.endpoint.clone();

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
+use surgepage_local_cluster::PortReservation;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 
 use crate::harness::{ChildGuard, TestDatabase, wait_until};
@@ -90,6 +91,8 @@ fn stream_accepts_the_connections_that_libpq_accepts() -> Result<()> {
     const VERIFY_FULL: &str = "sslmode=verify-full sslrootcert=root.crt";
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let mut server = TemporaryServer::create(&installation, &["--wal-segsize=1"])?;
+    let port = PortReservation::acquire()?;
+    server.endpoint.port = port.get_port();
     let database = TestDatabase::import(&server, |_| {})?;
     create_certificates(&installation, server.directory.path())?;
     server.append_settings(&["fsync = off", "wal_keep_size = 1GB"])?;
