@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use surgepage_disk::{BLOCK_BYTES, DiskFile, Operation, sync_directory};
+use surgepage_disk::{BLOCK_BYTES, DiskFile, Operation, ReadAhead, sync_directory};
 use surgepage_format::RecordFormat;
 use surgepage_store::{BlockingIo, IoKind, OpenError, Store, StoreConfig, StoreFile};
 
@@ -23,6 +23,7 @@ struct StoreDirectory {
     files: BTreeMap<StoreFile, DiskFile>,
     /// Takes the writes of a migration if the directory must not change.
     written_blocks: Option<BTreeMap<(StoreFile, u64), Vec<u8>>>,
+    journal_reader: Option<ReadAhead>,
 }
 
 impl StoreDirectory {
@@ -35,7 +36,9 @@ impl StoreDirectory {
                 files.insert(file, open_file(&path)?);
             }
         }
-        Ok(Self { files, written_blocks: is_read_only.then(BTreeMap::new) })
+        let journal_reader =
+            files.get(&StoreFile::Journal).cloned().map(ReadAhead::new).transpose()?;
+        Ok(Self { files, written_blocks: is_read_only.then(BTreeMap::new), journal_reader })
     }
 }
 
@@ -48,9 +51,12 @@ impl BlockingIo for StoreDirectory {
         buffer: &mut [u8],
     ) -> io::Result<()> {
         if kind == IoKind::Read || self.written_blocks.is_none() {
-            match self.files.get(&file) {
-                Some(file) => file.run_operation(convert_io_kind(kind), offset, buffer)?,
-                None => buffer.fill(0),
+            match (self.files.get(&file), &mut self.journal_reader) {
+                (_, Some(reader)) if (kind, file) == (IoKind::Read, StoreFile::Journal) => {
+                    reader.read_range(offset, buffer)?
+                }
+                (Some(file), _) => file.run_operation(convert_io_kind(kind), offset, buffer)?,
+                (None, _) => buffer.fill(0),
             }
         }
         let Some(blocks) = &mut self.written_blocks else { return Ok(()) };
@@ -62,6 +68,10 @@ impl BlockingIo for StoreDirectory {
             }
         }
         Ok(())
+    }
+
+    fn announce_journal_read(&mut self, offset: u64, byte_count: usize) {
+        self.journal_reader.iter_mut().for_each(|reader| reader.start_read(offset, byte_count));
     }
 
     fn get_length(&mut self, file: StoreFile) -> io::Result<u64> {

@@ -3,16 +3,18 @@
 //!
 //! Images are zeros and are not stored. It needs about 12 GB of memory and 10 GB in `TMPDIR`.
 //!
+//! Every run takes the same steps. So a step that is slow in only some runs was delayed by the
+//! machine, and the last figures count each step with its shortest time.
+//!
 //! ```sh
-//! cargo run --release -p surgepage-store --example measure_large_store [MILLION_PAGES]
+//! cargo run --release -p surgepage-store --example measure_large_store [MILLION_PAGES [RUN_COUNT]]
 //! ```
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use surgepage_disk::{DiskFile, Operation as DiskOperation, ReadAhead, get_process_usage};
 use surgepage_format::native::{NativeFormat, Operation, RECORD_HEADER_BYTES, encode_record};
 use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, Truncation};
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
@@ -31,7 +33,14 @@ const RECORD_BYTES: u64 = 130;
 const FRAMES_PER_COMMIT: u32 = 400;
 const MAINTENANCE_STEPS_PER_COMMIT: u32 = 4000;
 
-struct Files(BTreeMap<StoreFile, File>);
+/// A virtual machine returns freed memory to its host within this time, and is slow to get it back.
+const MEMORY_RETURN_TIME: Duration = Duration::from_secs(30);
+
+/// The duration of each step, by stage and kind.
+type StepTimes = BTreeMap<[&'static str; 2], Vec<Duration>>;
+
+/// Uses direct I/O and reads ahead, as a page server does.
+struct Files(BTreeMap<StoreFile, DiskFile>, ReadAhead);
 
 impl BlockingIo for Files {
     fn run_operation(
@@ -42,30 +51,35 @@ impl BlockingIo for Files {
         buffer: &mut [u8],
     ) -> std::io::Result<()> {
         match kind {
-            IoKind::Read => {
-                self.0[&file].read_at(buffer, offset).map(|count| buffer[count..].fill(0))
-            }
-            IoKind::Write => self.0[&file].write_all_at(buffer, offset),
+            IoKind::Read if file == StoreFile::Journal => self.1.read_range(offset, buffer),
+            IoKind::Read => self.0[&file].run_operation(DiskOperation::Read, offset, buffer),
+            IoKind::Write => self.0[&file].run_operation(DiskOperation::Write, offset, buffer),
             IoKind::Sync => Ok(()),
         }
     }
 
+    fn announce_journal_read(&mut self, offset: u64, byte_count: usize) {
+        self.1.start_read(offset, byte_count);
+    }
+
     fn get_length(&mut self, file: StoreFile) -> std::io::Result<u64> {
-        self.0.get(&file).map_or(Ok(0), |file| Ok(file.metadata()?.len()))
+        self.0.get(&file).map_or(Ok(0), DiskFile::get_length)
     }
 }
 
 struct Driver {
     store: Store,
     files: Files,
-    step_times: BTreeMap<&'static str, Vec<Duration>>,
+    stage: &'static str,
+    step_times: StepTimes,
 }
 
 impl Driver {
     fn time_step<T>(&mut self, name: &'static str, step: impl FnOnce(&mut Store) -> T) -> T {
         let start = Instant::now();
         let result = step(&mut self.store);
-        self.step_times.entry(name).or_default().push(start.elapsed());
+        let duration = start.elapsed();
+        self.step_times.entry([self.stage, name]).or_default().push(duration);
         while let Some(mut request) = self.store.poll_io() {
             // A commit's image write has the marker that a restart checks.
             if (request.file, request.kind) != (StoreFile::Images, IoKind::Write)
@@ -105,17 +119,17 @@ impl Driver {
         };
         self.time_step("ingest", |store| store.ingest(&RecordsFrame { header, entries })).unwrap();
     }
+}
 
-    fn print_step_times(&mut self, stage: &str) {
-        for (name, mut times) in std::mem::take(&mut self.step_times) {
-            times.sort_unstable();
-            let count = times.len();
-            let slow_count = count - times.partition_point(|time| time.as_millis() < 1);
-            let (p999, longest) = (times[count * 999 / 1000], times[count - 1]);
-            println!(
-                "{stage}, {name}: {count} steps, p99.9 {p999:.0?}, longest {longest:.1?}, {slow_count} over 1 ms"
-            );
-        }
+fn print_step_times(step_times: &StepTimes) {
+    for ([stage, name], mut times) in step_times.clone() {
+        times.sort_unstable();
+        let count = times.len();
+        let slow_count = count - times.partition_point(|time| time.as_millis() < 1);
+        let (p999, longest) = (times[count * 999 / 1000], times[count - 1]);
+        println!(
+            "{stage}, {name}: {count} steps, p99.9 {p999:.0?}, longest {longest:.1?}, {slow_count} over 1 ms"
+        );
     }
 }
 
@@ -124,14 +138,36 @@ fn get_page_id(index: u32) -> PageId {
 }
 
 fn main() {
-    let page_count =
-        std::env::args().nth(1).map_or(46, |text| text.parse::<u32>().unwrap()) * 1_000_000;
+    let [million_pages, run_count] = [(1, 46), (2, 3)].map(|(index, default)| {
+        std::env::args().nth(index).map_or(default, |text| text.parse::<u32>().unwrap())
+    });
+    let mut shortest_times = measure_run(million_pages * 1_000_000);
+    for _ in 1..run_count {
+        for (key, times) in measure_run(million_pages * 1_000_000) {
+            let shortest = shortest_times.get_mut(&key).unwrap();
+            assert_eq!(shortest.len(), times.len(), "the runs differ in the steps of {key:?}");
+            shortest
+                .iter_mut()
+                .zip(times)
+                .for_each(|(shortest, time)| *shortest = time.min(*shortest));
+        }
+    }
+    println!("each step's shortest time in {run_count} runs:");
+    print_step_times(&shortest_times);
+}
+
+fn measure_run(page_count: u32) -> StepTimes {
     let config =
         StoreConfig::new(SHARD_COUNT, Position(0), u64::from(page_count) * PAGE_SIZE as u64 / 10);
-    let mut files = Files(StoreFile::ALL.map(|file| (file, tempfile::tempfile().unwrap())).into());
+    let directory = tempfile::tempdir().unwrap();
+    let open_file =
+        |file: StoreFile| DiskFile::open(&directory.path().join(file.get_name())).unwrap();
+    let journal_reader = ReadAhead::new(open_file(StoreFile::Journal)).unwrap();
+    let mut files =
+        Files(StoreFile::ALL.map(|file| (file, open_file(file))).into(), journal_reader);
     let format = Arc::new(NativeFormat::default());
     let store = Store::open(config, format.clone(), &mut files).unwrap();
-    let mut driver = Driver { store, files, step_times: BTreeMap::new() };
+    let mut driver = Driver { store, files, stage: "backlog", step_times: BTreeMap::new() };
 
     driver.store.add_shards((0..SHARD_COUNT).map(ShardId));
     let interval =
@@ -173,22 +209,29 @@ fn main() {
             break;
         }
     }
-    driver.print_step_times("backlog");
     println!("{:?}", driver.store.get_usage());
 
-    let Driver { store, mut files, step_times } = driver;
-    drop(store);
-    let start = Instant::now();
-    let store = Store::open(config, format, &mut files).unwrap();
-    println!("restart with the journal in the kernel's page cache: {:.2?}", start.elapsed());
-    let mut driver = Driver { store, files, step_times };
+    for pause in [Duration::ZERO, MEMORY_RETURN_TIME] {
+        drop(driver.store);
+        std::thread::sleep(pause);
+        let (start, initial) = (Instant::now(), get_process_usage());
+        driver.store = Store::open(config, format.clone(), &mut driver.files).unwrap();
+        let (duration, usage) = (start.elapsed(), get_process_usage());
+        println!(
+            "restart after {pause:?}: {duration:.2?}, {:.2} s of CPU, {} MB of new memory",
+            usage.cpu_seconds - initial.cpu_seconds,
+            usage.memory_bytes.saturating_sub(initial.memory_bytes) / 1_000_000
+        );
+    }
 
     let truncation = Truncation { first_file: FileId(0), last_file: FileId(0), block_count: 0 };
     entries.clear();
     encode_truncation_entry(&mut entries, driver.store.get_positions().received + 1, truncation);
     for (stage, entries) in [("drop", &entries[..]), ("expiry", &[])] {
+        driver.stage = stage;
         driver.ingest_entries(entries, 1);
         (0..2).for_each(|_| driver.run_background_work(true));
-        driver.print_step_times(stage);
     }
+    print_step_times(&driver.step_times);
+    driver.step_times
 }

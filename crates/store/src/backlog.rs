@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use surgepage_format::Position;
 
-use crate::catalog::{ActivePage, Ordinal, PageTable, QueueState, Urgency};
+use crate::catalog::{ActivePage, Catalog, Ordinal, PageTable, QueueState, Urgency};
 use crate::position_queue::PositionQueue;
 use crate::record::DEFAULT_CHAIN_LIMIT_NANOS;
 
@@ -60,6 +60,39 @@ impl Backlog {
         !(self.blocked_pages.is_empty() && self.retried_pages.is_empty())
     }
 
+    /// Returns the oldest entry of the pages that are not blocked.
+    #[inline]
+    pub fn peek_oldest_entry(&self, table: &PageTable) -> Option<(Position, Ordinal)> {
+        self.queued_pages.peek_entry().into_iter().chain(table.packed_pages.peek_entry()).min()
+    }
+
+    /// Like [`PositionQueue::sample_entries`], for all the pages that are not blocked.
+    pub fn sample_entries(
+        &self,
+        table: &PageTable,
+        sample_count: usize,
+    ) -> Vec<(Position, Ordinal, u64)> {
+        let mut samples = self.queued_pages.sample_entries(sample_count);
+        if table.packed_pages.peek_entry().is_none() {
+            return samples;
+        }
+        let mut previous_rank = 0;
+        samples
+            .iter_mut()
+            .for_each(|(.., rank)| *rank -= std::mem::replace(&mut previous_rank, *rank));
+        samples.extend(table.packed_pages.list_samples());
+        samples.sort();
+        let (page_count, mut rank) = (samples.iter().map(|sample| sample.2).sum::<u64>(), 0);
+        let get_quantile = |rank| rank * sample_count as u64 / page_count;
+        samples.retain_mut(|(.., count)| {
+            let previous_quantile = get_quantile(rank);
+            rank += *count;
+            *count = rank;
+            get_quantile(rank) > previous_quantile
+        });
+        samples
+    }
+
     /// Accounts for a pending record of `page` at `position`.
     #[inline]
     pub fn enqueue_page(&mut self, page: &mut ActivePage, position: Position) {
@@ -83,17 +116,25 @@ impl Backlog {
     /// after a stale entry.
     pub fn pop_oldest_page(
         &mut self,
-        table: &mut PageTable,
+        catalog: &mut Catalog,
         max_position: Position,
     ) -> Option<Option<(Position, Ordinal)>> {
         if self.retried_pages.is_empty() && std::mem::take(&mut self.needs_retry) {
             std::mem::swap(&mut self.retried_pages, &mut self.blocked_pages);
         }
-        let (entry, state) = match self.queued_pages.pop_entry(max_position) {
-            Some(entry) => (entry, QueueState::Queued),
-            None => (self.retried_pages.pop_entry(Position::MAX)?, QueueState::Blocked),
+        let oldest = if self.peek_oldest_entry(&catalog.table) == self.queued_pages.peek_entry() {
+            (self.queued_pages.pop_entry(max_position), QueueState::Queued)
+        } else if catalog.table.packed_pages.is_first_entry_obsolete() {
+            return catalog.table.packed_pages.pop_entry(Position::MAX).map(|_| None);
+        } else {
+            (catalog.table.packed_pages.pop_entry(max_position), QueueState::Unpacked)
         };
-        let page = table.get_active_mut(entry.1).filter(|page| page.queue_state == state);
+        let (entry, state) = match oldest {
+            (Some(entry), state) => (entry, state),
+            (None, _) => (self.retried_pages.pop_entry(Position::MAX)?, QueueState::Blocked),
+        };
+        catalog.unpack_page(entry.1);
+        let page = catalog.table.get_active_mut(entry.1).filter(|page| page.queue_state == state);
         Some(page.map(|page| {
             page.queue_state = QueueState::Unqueued;
             entry

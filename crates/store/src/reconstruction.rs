@@ -49,7 +49,7 @@ impl Plan {
         target: Position,
         cached_position: Option<Position>,
     ) -> Option<Self> {
-        assert!(catalog.table.get_packed(ordinal).is_none(), "page {ordinal} is still packed");
+        assert!(!catalog.table.packed_pages.has_page(ordinal), "page {ordinal} is still packed");
         let page = catalog.table.get_active(ordinal);
         let (base, next_version) = match page {
             Some(page) => page.find_base(target)?,

@@ -18,9 +18,10 @@ use crate::maintenance::StagedHistories;
 use crate::memory::PageCache;
 use crate::migration::migrate_store;
 use crate::open_checks::{check_length, check_shard_count, read_bytes};
+use crate::ordinal::list_masked_ordinals;
 use crate::pages::Pages;
 use crate::position_queue::PositionQueue;
-use crate::prefetch::prefetch;
+use crate::prefetch::BATCH_PAGES;
 use crate::storage::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, Entry, ImageMarker, IoKind, JournalCursor,
     MANIFEST_FILE_BYTES, Manifest, Storage, StoreFile, StoredManifest, decode_stripe,
@@ -30,13 +31,6 @@ use crate::{OpenError, StoreConfig, StoreCounters};
 
 /// A smaller store would waste a large share of its last huge pages.
 const MIN_JOURNAL_BYTES_FOR_HUGE_PAGES: u64 = 128 << 20;
-
-#[derive(Clone, Copy)]
-#[repr(Rust, packed(4))]
-struct PendingPage {
-    position: Position,
-    ordinal: Ordinal,
-}
 
 pub(crate) type SweepMarks = VecDeque<(SweepPoint, JournalCursor)>;
 
@@ -75,8 +69,7 @@ pub(crate) fn recover_pages(
 ) -> Result<(Pages, SweepMarks), OpenError> {
     check_last_writes(manifest, disk)?;
     let journal_bytes = manifest.journal_end.address - manifest.journal_start.address;
-    let mut catalog =
-        Catalog::new(manifest.shard_count, config.memory_limit_bytes.max(journal_bytes))?;
+    let mut catalog = Catalog::new(manifest.shard_count, config.memory_limit_bytes, journal_bytes)?;
     catalog.use_huge_pages(journal_bytes >= MIN_JOURNAL_BYTES_FOR_HUGE_PAGES);
     let mut storage = Storage::new(manifest, config.spare_slot_fraction);
     let marks = apply_journal(&mut catalog, &mut storage, manifest, disk)?;
@@ -167,11 +160,9 @@ fn apply_journal(
         let is_known = |known_stripes: &[bool], ordinal| {
             known_stripes.get((ordinal / STRIPE_PAGES) as usize) == Some(&true)
         };
-        let records = entries.iter().filter(|entry| matches!(entry, Entry::Record(..)));
         ordinals.clear();
         ordinals.extend(
-            records
-                .filter_map(Entry::get_ordinal)
+            (entries.iter().filter_map(Entry::get_ordinal))
                 .filter(|ordinal| is_known(&known_stripes, *ordinal)),
         );
         catalog.prefetch_buffer_ends(ordinals.iter().copied());
@@ -191,7 +182,7 @@ fn apply_journal(
                     }
                 }
                 Entry::Update(Update::ResetStripe { stripe_index, .. })
-                | Entry::Stripe(stripe_index, _) => {
+                | Entry::Stripe(stripe_index, ..) => {
                     known_stripes.resize(catalog.table.get_stripe_count() as usize, false);
                     known_stripes[stripe_index as usize] = true;
                 }
@@ -210,16 +201,17 @@ fn apply_journal(
 #[inline]
 fn apply_entry(catalog: &mut Catalog, entry: Entry<'_>) {
     match entry {
-        Entry::Record(ordinal, record) => _ = catalog.add_record(ordinal, &record),
+        Entry::Record(ordinal, record) => catalog.recover_record(ordinal, &record),
         Entry::Update(update) => {
             catalog.apply_update(update);
             if let Update::ChangePage(ordinal, PageChange::AddRun { run, .. }) = update {
                 catalog.trim_buffer(ordinal, run.end);
             }
         }
-        Entry::Stripe(stripe_index, body) => {
+        Entry::Stripe(stripe_index, body, runs) => {
             let (first_page, contents) = decode_stripe(body);
-            catalog.reset_stripe(stripe_index, first_page, &contents)
+            catalog.reset_stripe(stripe_index, first_page, &contents);
+            catalog.add_packed_runs(stripe_index, runs);
         }
     }
 }
@@ -230,42 +222,48 @@ fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError>
     let horizon = pages.get_expiry_horizon();
     let Pages { catalog, storage: Storage { images, runs, .. }, .. } = pages;
     let (mut pending_pages, mut versions, mut run_bytes) = (Vec::new(), Vec::new(), 0);
-    pending_pages.reserve_exact(catalog.totals.pending_count as usize);
+    let packed_count = catalog.table.packed_pages.get_page_count();
+    pending_pages.reserve_exact(catalog.totals.pending_count as usize - packed_count);
     manifest.newest_run.inspect(|run| runs.add_reference(run.get_offset()));
-    let mut claim_slot = |slot: Option<u32>| match slot
-        .filter(|slot| !images.slots.claim_slot(*slot))
-    {
-        Some(slot) => Err(OpenError::Corrupt(format!("two page versions name image slot {slot}"))),
-        None => Ok(()),
+    let mut add_run = |run: &Run| {
+        runs.add_reference(run.get_offset());
+        run_bytes = run_bytes.max(run.get_offset() + run.get_length() as u64);
     };
-    claim_slot(manifest.image_marker.map(|marker| marker.slot))?;
-    for ordinal in 0..catalog.table.get_stripe_count() * STRIPE_PAGES {
-        if ordinal.is_multiple_of(STRIPE_PAGES) {
-            catalog.table.prefetch_pages(ordinal..ordinal + STRIPE_PAGES);
-        }
-        if catalog.table.is_active(ordinal) {
+    let mut claim_slot = |slot: u32| match images.slots.claim_slot(slot) {
+        true => Ok(()),
+        false => Err(OpenError::Corrupt(format!("two page versions name image slot {slot}"))),
+    };
+    manifest.image_marker.iter().try_for_each(|marker| claim_slot(marker.slot))?;
+    let mut active_ordinals = Vec::with_capacity(catalog.table.get_active_count() - packed_count);
+    for stripe_index in 0..catalog.table.get_stripe_count() {
+        let table = &catalog.table;
+        table.list_inactive_slots(stripe_index).try_for_each(&mut claim_slot)?;
+        table.packed_pages.list_runs(stripe_index).for_each(|(_, packed)| add_run(&packed.run));
+        active_ordinals
+            .extend(list_masked_ordinals(stripe_index, table.get_active_mask(stripe_index)));
+    }
+    for batch in active_ordinals.chunks(BATCH_PAGES) {
+        catalog.table.prefetch_pages(batch.iter().copied());
+        for &ordinal in batch {
             // A page that the journal has unpacked has no queue entry yet either.
             catalog.table.activate_page(ordinal).queue_state = QueueState::Unqueued;
             catalog.expire_page(ordinal, horizon);
+            catalog.table.get_content(ordinal).get_slot().map_or(Ok(()), &mut claim_slot)?;
+            let Some(page) = catalog.table.get_active(ordinal) else { continue };
+            pending_pages
+                .extend(page.has_pending_records().then_some((page.oldest_pending, ordinal)));
+            (page.older_versions.iter().filter_map(|version| version.content.get_slot()))
+                .try_for_each(&mut claim_slot)?;
+            page.runs.iter().for_each(&mut add_run);
+            let positions = page.list_versions().map(|version| version.position);
+            versions.extend(
+                positions
+                    .filter(|position| *position > horizon)
+                    .map(|position| (position, ordinal)),
+            );
         }
-        claim_slot(catalog.table.get_content(ordinal).get_slot())?;
-        let mut add_run = |run: &Run| {
-            runs.add_reference(run.get_offset());
-            run_bytes = run_bytes.max(run.get_offset() + run.get_length() as u64);
-        };
-        catalog.table.get_packed(ordinal).inspect(|page| add_run(&page.run));
-        let oldest_pending = catalog.table.get_oldest_pending(ordinal);
-        pending_pages.extend(oldest_pending.map(|position| PendingPage { position, ordinal }));
-        let Some(page) = catalog.table.get_active(ordinal) else { continue };
-        page.older_versions
-            .iter()
-            .try_for_each(|version| claim_slot(version.content.get_slot()))?;
-        page.runs.iter().for_each(add_run);
-        let positions = page.list_versions().map(|version| version.position);
-        versions.extend(
-            positions.filter(|position| *position > horizon).map(|position| (position, ordinal)),
-        );
     }
+    catalog.table.packed_pages.build_queue();
     catalog.retired = Default::default();
     pages.directory.insert_all_stripes(&mut catalog.table);
     versions.sort_unstable_by_key(|entry| entry.0);
@@ -276,18 +274,13 @@ fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError>
     Ok(run_bytes)
 }
 
-fn enqueue_pending_pages(pages: &mut Pages, mut pending_pages: Vec<PendingPage>) {
+fn enqueue_pending_pages(pages: &mut Pages, mut entries: Vec<(Position, Ordinal)>) {
     let (table, backlog) = (&mut pages.catalog.table, &mut pages.backlog);
-    pending_pages.sort_unstable_by_key(|page| page.position);
-    for batch in pending_pages.chunks(64) {
-        table.prefetch_pages(batch.iter().map(|page| page.ordinal));
-        batch.iter().filter_map(|page| table.get_packed(page.ordinal)).for_each(prefetch);
-        for &PendingPage { position, ordinal } in batch {
-            if let Some(page) = table.get_packed_mut(ordinal) {
-                page.queue_handle = backlog.queued_pages.push_entry(position, ordinal);
-            } else {
-                backlog.enqueue_page(table.activate_page(ordinal), position);
-            }
+    entries.sort_unstable_by_key(|entry| entry.0);
+    for batch in entries.chunks(BATCH_PAGES) {
+        table.prefetch_pages(batch.iter().map(|entry| entry.1));
+        for &(position, ordinal) in batch {
+            backlog.enqueue_page(table.activate_page(ordinal), position);
         }
     }
 }

@@ -15,7 +15,7 @@ impl Pages {
     /// Unpacks the page and applies any unfinished truncation. It must precede every other use.
     #[inline]
     pub fn apply_truncations(&mut self, ordinal: Ordinal) {
-        self.catalog.table.unpack_page(ordinal);
+        self.catalog.unpack_page(ordinal);
         if !self.catalog.truncations.is_empty() {
             self.remove_page_if_truncated(ordinal);
         }

@@ -79,7 +79,13 @@ impl StripeDirectory {
 
     /// Fills an empty directory.
     pub fn insert_all_stripes(&mut self, table: &mut PageTable) {
-        let (mut keys, mut by_shard) = (Vec::new(), vec![Vec::new(); self.by_shard.len()]);
+        let stripe_count = table.get_stripe_count() as usize;
+        for stripes in &mut *self.by_page {
+            *stripes = HashTable::with_capacity(stripe_count / HASH_TABLE_COUNT);
+            self.stripe_bytes += stripes.allocation_size();
+        }
+        let (mut keys, mut by_shard) =
+            (Vec::with_capacity(stripe_count), vec![Vec::new(); self.by_shard.len()]);
         for stripe_index in 0..table.get_stripe_count() {
             if table.is_stripe_empty(stripe_index) {
                 table.release_entries(stripe_index);

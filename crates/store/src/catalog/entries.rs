@@ -104,6 +104,36 @@ impl EntryTable {
         self.stripe_handles.push(NO_ENTRIES);
     }
 
+    pub fn has_entries(&self, stripe_index: u32) -> bool {
+        self.stripe_handles[stripe_index as usize] != NO_ENTRIES
+    }
+
+    /// Returns the stripe's allocated entries, and the ordinal of the first.
+    #[inline]
+    pub fn get_entries(&self, stripe_index: u32) -> (Ordinal, &[Entry]) {
+        match self.stripe_handles[stripe_index as usize] {
+            NO_ENTRIES => (0, &[]),
+            handle @ SINGLE_BIT.. => {
+                let (ordinal, entry) =
+                    &self.single_entries.elements[(handle - SINGLE_BIT) as usize];
+                (*ordinal, std::slice::from_ref(entry))
+            }
+            handle => (stripe_index * STRIPE_PAGES, &self.dense_entries.elements[handle as usize]),
+        }
+    }
+
+    /// Allocates all the entries of a stripe that has none.
+    #[inline]
+    pub fn add_dense_entries(
+        &mut self,
+        stripe_index: u32,
+        contents: &[Content; STRIPE_PAGES as usize],
+    ) {
+        let entries =
+            std::array::from_fn(|offset| Entry { content: contents[offset], ..Entry::EMPTY });
+        self.stripe_handles[stripe_index as usize] = self.dense_entries.insert_element(entries);
+    }
+
     /// Makes the stripe's entries available to any stripe, if its pages are absent and uncached.
     pub fn release_entries(&mut self, stripe_index: u32) {
         let is_in_use = list_ordinals(stripe_index).map(|ordinal| self[ordinal]).any(|entry| {

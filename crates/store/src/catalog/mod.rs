@@ -4,6 +4,8 @@
 mod directory;
 mod entries;
 mod file_sizes;
+mod packed;
+mod packed_run;
 mod page;
 mod table;
 mod truncations;
@@ -18,19 +20,24 @@ use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 pub(crate) use directory::{StripeDirectory, get_first_page};
 pub(crate) use entries::CacheHandle;
 use file_sizes::FileSizes;
+pub(crate) use packed_run::{EncodedRun, PackedRun, PackedRuns};
 pub(crate) use page::{ActivePage, QueueState, Urgency, Version};
-pub(crate) use table::PageTable;
+pub(crate) use table::{PageTable, StripeContents};
 pub(crate) use truncations::RangeDrop;
 use truncations::UnfinishedTruncations;
 pub(crate) use update::{HistoryPart, PageChange, SizeChange, SweepItem, SweepPoint, Update};
 
 use crate::location::{Content, RetiredSpace, Run};
-use crate::memory::{Arena, RecordBuffers, Reservation};
+use crate::memory::{Arena, Buffer, RecordBuffers, Reservation};
+use crate::ordinal::list_masked_ordinals;
 pub(crate) use crate::ordinal::{Ordinal, list_ordinals};
 use crate::prefetch::prefetch_bytes;
-use crate::record::{Record, get_first_position, split_records, sum_cost_nanos};
+use crate::record::{
+    DEFAULT_CHAIN_LIMIT_NANOS, Record, get_first_position, split_records, sum_cost_nanos,
+};
 
-pub(crate) type StripeContents = [Content; STRIPE_PAGES as usize];
+/// A page with a larger record would gain little from being packed.
+const MAX_PACKED_RECORD_BYTES: usize = 512;
 
 /// What a store holds of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,13 +114,18 @@ pub(crate) struct Catalog {
 }
 
 impl Catalog {
-    /// Creates an empty catalog that can grow well past `expected_bytes` of memory.
-    pub fn new(shard_count: u32, expected_bytes: u64) -> std::io::Result<Self> {
+    /// Creates an empty catalog that can grow well past its memory limit and its journal.
+    pub fn new(
+        shard_count: u32,
+        memory_limit_bytes: u64,
+        journal_bytes: u64,
+    ) -> std::io::Result<Self> {
+        let expected_bytes = memory_limit_bytes.max(journal_bytes);
         Ok(Self {
             shard_states: vec![ShardState::Absent; shard_count as usize],
             file_sizes: FileSizes::default(),
             truncations: UnfinishedTruncations::default(),
-            table: PageTable::new(expected_bytes)?,
+            table: PageTable::new(expected_bytes, memory_limit_bytes)?,
             totals: PageTotals::default(),
             buffers: RecordBuffers::new(),
             arena: Arena::new(Reservation::new(expected_bytes)?),
@@ -238,6 +250,12 @@ impl Catalog {
     ) {
         self.table.set_first_page(stripe_index, first_page);
         self.staged_positions.retain(|ordinal, _| ordinal / STRIPE_PAGES != stripe_index);
+        let present_count = contents.iter().filter(|content| **content != Content::ABSENT).count();
+        if present_count > 1 && self.table.fill_new_stripe(stripe_index, contents) {
+            return self.totals.present_count += present_count as u64;
+        }
+        list_ordinals(stripe_index).for_each(|ordinal| self.unpack_page(ordinal));
+        self.table.packed_pages.clear_stripe(stripe_index);
         *self.table.get_pending_count_mut(stripe_index * STRIPE_PAGES) = 0;
         for (ordinal, &content) in list_ordinals(stripe_index).zip(contents) {
             let old_content = self.table.get_content(ordinal);
@@ -273,13 +291,6 @@ impl Catalog {
     pub fn apply_update(&mut self, update: Update) {
         match update {
             Update::ChangePage(ordinal, change) => self.change_page(ordinal, change),
-            Update::RestorePackedPage { ordinal, oldest_pending, run } => {
-                self.totals.present_count += u64::from(!self.table.has_history(ordinal));
-                self.totals.pending_count += 1;
-                self.totals.pending_cost_nanos += u64::from(run.cost_nanos);
-                *self.table.get_pending_count_mut(ordinal) += 1;
-                self.table.add_packed_page(ordinal, oldest_pending, run);
-            }
             Update::ResetStripe { stripe_index, first_page } => self.reset_stripe(
                 stripe_index,
                 PageId::from_bytes(&first_page),
@@ -317,6 +328,7 @@ impl Catalog {
         ) {
             self.staged_positions.remove(&ordinal);
         }
+        self.unpack_page(ordinal);
         let page = self.table.activate_page(ordinal);
         let old_totals = PageTotals::from_page(page);
         match change {
@@ -385,5 +397,71 @@ impl Catalog {
             0
         };
         (page.is_replaying, page.is_latest_derived) = (false, false);
+    }
+}
+
+/// Packed pages.
+impl Catalog {
+    /// Packs pages of a stripe that has just been reset. Only recovery packs pages.
+    #[inline]
+    pub fn add_packed_runs(&mut self, stripe_index: u32, runs: PackedRuns<'_>) {
+        if runs.page_mask != 0 {
+            self.table.packed_pages.insert_runs(stripe_index, runs);
+        }
+        for (ordinal, run) in list_masked_ordinals(stripe_index, runs.page_mask).zip(runs.runs) {
+            self.totals.present_count += u64::from(self.table.mark_as_packed(ordinal));
+            self.totals.pending_count += 1;
+            self.totals.pending_cost_nanos +=
+                u64::from(PackedRun::decode(run, runs.base).run.cost_nanos);
+        }
+    }
+
+    /// Like [`Self::add_record`], for recovery. The page stays or becomes packed if it can.
+    #[inline]
+    pub fn recover_record(&mut self, ordinal: Ordinal, record: &Record<'_>) {
+        let (table, cost_nanos) = (&mut self.table, record.get_cost_nanos());
+        let was_packed = table.packed_pages.has_page(ordinal);
+        let run_cost_nanos =
+            table.packed_pages.get_run(ordinal).map_or(0, |run| run.run.cost_nanos);
+        let is_packed = !table.is_active(ordinal)
+            && record.get_encoded_bytes() <= MAX_PACKED_RECORD_BYTES
+            && run_cost_nanos + cost_nanos < DEFAULT_CHAIN_LIMIT_NANOS
+            && table.packed_pages.insert_record(ordinal, record);
+        if !is_packed {
+            self.unpack_page(ordinal);
+            self.add_record(ordinal, record);
+            return;
+        }
+        self.totals.pending_cost_nanos += u64::from(cost_nanos);
+        if !was_packed {
+            self.totals.present_count += u64::from(table.mark_as_packed(ordinal));
+            self.totals.pending_count += 1;
+        }
+    }
+
+    /// Makes the page active if it is packed.
+    #[inline(always)]
+    pub fn unpack_page(&mut self, ordinal: Ordinal) {
+        if self.table.packed_pages.has_page(ordinal) {
+            self.activate_packed_page(ordinal);
+        }
+    }
+
+    #[cold]
+    fn activate_packed_page(&mut self, ordinal: Ordinal) {
+        let mut buffer = Buffer::default();
+        let record = self.table.packed_pages.get_record(ordinal).map(|record| {
+            let (buffer, byte_count) = ((ordinal, &mut buffer), record.get_encoded_bytes());
+            record.encode(self.buffers.extend_buffer(&mut self.arena, buffer, byte_count));
+            (record.position, record.get_cost_nanos())
+        });
+        let page = self.table.unpack_run(ordinal);
+        let Some((position, cost_nanos)) = record else { return };
+        assert!(position > page.newest, "a record does not follow its page's last change");
+        if !page.has_pending_records() {
+            page.oldest_pending = position;
+        }
+        (page.newest, page.buffer, page.buffer_cost_nanos) = (position, buffer, cost_nanos);
+        page.pending_cost_nanos += u64::from(cost_nanos);
     }
 }

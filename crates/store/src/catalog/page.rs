@@ -21,6 +21,8 @@ pub(crate) enum QueueState {
     Queued,
     /// The page was due while its shard was loading.
     Blocked,
+    /// The page was packed, and its entry is still in the queue of such pages.
+    Unpacked,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -61,35 +63,6 @@ pub(crate) struct ActivePage {
     pub runs: SmallVec<[Run; 1]>,
     /// The retained versions before `latest`, oldest first.
     pub older_versions: SmallVec<[Version; 1]>,
-}
-
-/// A pending page that has not been used since a restart, in 40% of the memory of an [`ActivePage`].
-/// It has no history, `run` is all its pending records, and it is in the backlog's age queue.
-#[derive(Clone, Copy)]
-pub(crate) struct PackedPage {
-    pub run: Run,
-    pub oldest_pending: Position,
-    pub content: Content,
-    pub queue_handle: QueueHandle,
-    pub ordinal: Ordinal,
-}
-
-impl From<PackedPage> for ActivePage {
-    fn from(
-        PackedPage { run, oldest_pending, content, queue_handle, ordinal }: PackedPage,
-    ) -> Self {
-        Self {
-            newest: run.end,
-            oldest_pending,
-            pending_cost_nanos: run.cost_nanos.into(),
-            queue_handle,
-            ordinal,
-            queue_state: QueueState::Queued,
-            latest: Version { position: Position(0), content },
-            runs: [run].into(),
-            ..Self::default()
-        }
-    }
 }
 
 impl ActivePage {

@@ -1,6 +1,6 @@
 //! The table of pages: 12 bytes for each page, plus an [`ActivePage`] for recent ones.
 //!
-//! Mutable access turns a [`PackedPage`] into an [`ActivePage`]. Until then it is not active.
+//! A packed page is not active, and must be unpacked before any change.
 
 use std::hint::select_unpredictable;
 
@@ -8,26 +8,25 @@ use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use super::entries::{CacheHandle, Entry, EntryTable};
-use super::page::{ActivePage, PackedPage};
-use crate::location::{Content, Run};
+use super::packed::PackedPages;
+use super::packed_run::PackedRun;
+use super::page::{ActivePage, QueueState};
+use crate::location::Content;
 use crate::memory::{MappedList, Reservation};
-use crate::ordinal::{Ordinal, list_ordinals};
+use crate::ordinal::Ordinal;
 use crate::prefetch::prefetch;
 
 /// The slot of an entry whose checksum is the index of an [`ActivePage`].
 const ACTIVE: u32 = Content::DAMAGED.slot - 1;
 
-/// The slot of an entry whose checksum is the index of a [`PackedPage`].
-const PACKED: u32 = ACTIVE - 1;
+/// The entry of a packed page without an image. That of any other has its content.
+const PACKED_ABSENT: Content = Content { slot: ACTIVE - 1, checksum: 0 };
 
-const PACKED_PAGES_PER_RELEASE: usize = 4096;
+const STALE_ENTRIES_PER_STEP: usize = 64;
+
+pub(crate) type StripeContents = [Content; STRIPE_PAGES as usize];
 
 impl Entry {
-    #[inline]
-    fn get_packed_index(&self) -> Option<usize> {
-        (self.content.slot == PACKED).then_some(self.content.checksum as usize)
-    }
-
     #[inline]
     fn get_active_index(&self) -> Option<usize> {
         (self.content.slot == ACTIVE).then_some(self.content.checksum as usize)
@@ -50,17 +49,17 @@ pub(crate) struct PageTable {
     /// The elements of `active_pages` that belong to no page, and have the default value.
     /// Compaction leaves indexes that are past the end.
     unused_active_indexes: MappedList<u32>,
-    packed_pages: MappedList<PackedPage>,
+    pub packed_pages: PackedPages,
 }
 
 impl PageTable {
     /// Creates an empty table that can grow well past `expected_bytes`.
-    pub fn new(expected_bytes: u64) -> std::io::Result<Self> {
+    pub fn new(expected_bytes: u64, memory_limit_bytes: u64) -> std::io::Result<Self> {
         Ok(Self {
             stripes: MappedList::new(Reservation::new(expected_bytes / 8)?),
             entries: EntryTable::new(expected_bytes)?,
             active_pages: MappedList::new(Reservation::new(expected_bytes)?),
-            packed_pages: MappedList::new(Reservation::new(expected_bytes)?),
+            packed_pages: PackedPages::new(expected_bytes, memory_limit_bytes)?,
             active_count: 0,
             unused_active_indexes: MappedList::new(Reservation::new(expected_bytes / 16)?),
         })
@@ -79,12 +78,12 @@ impl PageTable {
 
     /// Returns how many pages are active or packed.
     pub fn get_active_count(&self) -> usize {
-        self.active_count + self.packed_pages.len()
+        self.active_count + self.packed_pages.get_page_count()
     }
 
     /// Returns the part of [`Self::get_active_bytes`] that belongs to pages.
     pub fn get_used_active_bytes(&self) -> usize {
-        self.active_count * size_of::<ActivePage>() + size_of_val(&self.packed_pages[..])
+        self.active_count * size_of::<ActivePage>() + self.packed_pages.get_memory_bytes()
     }
 
     pub fn get_index_bytes(&self) -> usize {
@@ -104,7 +103,7 @@ impl PageTable {
     pub fn get_active_bytes(&self) -> usize {
         size_of_val(&self.active_pages[..])
             + size_of_val(&self.unused_active_indexes[..])
-            + size_of_val(&self.packed_pages[..])
+            + self.packed_pages.get_memory_bytes()
     }
 
     #[inline]
@@ -126,7 +125,36 @@ impl PageTable {
 
     /// Returns whether no page of the stripe exists at any retained position.
     pub fn is_stripe_empty(&self, stripe_index: u32) -> bool {
-        list_ordinals(stripe_index).all(|ordinal| !self.has_history(ordinal))
+        self.entries
+            .get_entries(stripe_index)
+            .1
+            .iter()
+            .all(|entry| entry.content == Content::ABSENT)
+    }
+
+    /// Settles all the pages of a stripe, if it has never had any. Returns whether it did.
+    #[inline]
+    pub fn fill_new_stripe(&mut self, stripe_index: u32, contents: &StripeContents) -> bool {
+        let is_new = !self.entries.has_entries(stripe_index);
+        if is_new {
+            self.entries.add_dense_entries(stripe_index, contents);
+        }
+        is_new
+    }
+
+    /// Returns the stripe's active pages as a mask.
+    #[inline]
+    pub fn get_active_mask(&self, stripe_index: u32) -> u32 {
+        let (first_ordinal, entries) = self.entries.get_entries(stripe_index);
+        let bits = entries.iter().rev().map(|entry| u32::from(entry.content.slot == ACTIVE));
+        bits.fold(0, |mask, bit| mask << 1 | bit) << (first_ordinal % STRIPE_PAGES)
+    }
+
+    /// Returns the image slots of the stripe's pages that are not active.
+    #[inline]
+    pub fn list_inactive_slots(&self, stripe_index: u32) -> impl Iterator<Item = u32> {
+        let entries = self.entries.get_entries(stripe_index).1.iter();
+        entries.map(|entry| entry.content.slot).filter(|slot| *slot < PACKED_ABSENT.slot)
     }
 
     /// Returns whether the page may exist at some retained position.
@@ -148,7 +176,7 @@ impl PageTable {
             Content { slot: ACTIVE, checksum: index } => {
                 self.active_pages[index as usize].latest.content
             }
-            Content { slot: PACKED, checksum: index } => self.packed_pages[index as usize].content,
+            PACKED_ABSENT => Content::ABSENT,
             content => content,
         }
     }
@@ -158,49 +186,51 @@ impl PageTable {
     pub fn get_oldest_pending(&self, ordinal: Ordinal) -> Option<Position> {
         match self.get_active(ordinal) {
             Some(page) => page.has_pending_records().then_some(page.oldest_pending),
-            None => self.get_packed(ordinal).map(|page| page.oldest_pending),
+            None => self.packed_pages.get_oldest_pending(ordinal),
         }
     }
 
-    /// Gives a settled page the pending records of `run`. The caller must set its queue handle.
-    pub fn add_packed_page(&mut self, ordinal: Ordinal, oldest_pending: Position, run: Run) {
-        let reference = Content { slot: PACKED, checksum: self.packed_pages.len() as u32 };
-        let content = std::mem::replace(&mut self.entries[ordinal].content, reference);
-        assert!(!matches!(content.slot, ACTIVE | PACKED), "page {ordinal} is not settled");
-        let queue_handle = Default::default();
-        self.packed_pages.push(PackedPage { run, oldest_pending, content, queue_handle, ordinal });
-    }
-
+    /// Must follow the packing of a settled page. Returns whether the page was absent.
     #[inline]
-    pub fn get_packed(&self, ordinal: Ordinal) -> Option<&PackedPage> {
-        Some(&self.packed_pages[self.entries[ordinal].get_packed_index()?])
+    pub(super) fn mark_as_packed(&mut self, ordinal: Ordinal) -> bool {
+        *self.get_pending_count_mut(ordinal) += 1;
+        let is_absent = !self.has_history(ordinal);
+        if is_absent {
+            self.entries[ordinal].content = PACKED_ABSENT;
+        }
+        is_absent
     }
 
-    pub fn get_packed_mut(&mut self, ordinal: Ordinal) -> Option<&mut PackedPage> {
-        Some(&mut self.packed_pages[self.entries[ordinal].get_packed_index()?])
+    /// Makes a packed page active, with its run. The caller must add its record.
+    pub(super) fn unpack_run(&mut self, ordinal: Ordinal) -> &mut ActivePage {
+        let (content, run) = (self.get_content(ordinal), self.packed_pages.get_run(ordinal));
+        self.packed_pages.remove_page(ordinal);
+        let page = self.activate_page(ordinal);
+        (page.latest.content, page.queue_state) = (content, QueueState::Unpacked);
+        if let Some(PackedRun { oldest_pending, run }) = run {
+            (page.oldest_pending, page.newest) = (oldest_pending, run.end);
+            page.pending_cost_nanos = run.cost_nanos.into();
+            page.runs.push(run);
+        }
+        page
     }
 
-    /// Makes the page active if it is packed.
-    #[inline(always)]
-    pub fn unpack_page(&mut self, ordinal: Ordinal) {
-        if let Some(index) = self.entries[ordinal].get_packed_index() {
-            self.unpack_element(index);
+    /// Removes stale entries from the front of the packed pages' queue, where they would hold back
+    /// the applied position, or frees its memory. Returns whether there was work.
+    pub fn trim_packed_queue(&mut self) -> bool {
+        for popped_count in 0..STALE_ENTRIES_PER_STEP {
+            let Some((_, ordinal)) = self.packed_pages.peek_entry() else {
+                return self.packed_pages.release_memory();
+            };
+            let state = self.get_active(ordinal).map(|page| page.queue_state);
+            let is_queued =
+                self.packed_pages.has_page(ordinal) || state == Some(QueueState::Unpacked);
+            if is_queued && !self.packed_pages.is_first_entry_obsolete() {
+                return popped_count > 0;
+            }
+            self.packed_pages.pop_entry(Position::MAX);
         }
-    }
-
-    #[cold]
-    fn unpack_element(&mut self, index: usize) {
-        let page = self.packed_pages[index];
-        let last_page = self.packed_pages.pop().expect("the list has the page");
-        if let Some(element) = self.packed_pages.get_mut(index) {
-            *element = last_page;
-            self.entries[last_page.ordinal].content.checksum = index as u32;
-        }
-        if self.packed_pages.len().is_multiple_of(PACKED_PAGES_PER_RELEASE) {
-            self.packed_pages.release_unused_memory();
-        }
-        self.active_count += 1;
-        *self.assign_active_element(page.ordinal) = page.into();
+        true
     }
 
     /// Gives the page `content` at every retained position. Returns its state if it was active.
@@ -231,7 +261,6 @@ impl PageTable {
 
     #[inline]
     pub fn get_active_mut(&mut self, ordinal: Ordinal) -> Option<&mut ActivePage> {
-        self.unpack_page(ordinal);
         Some(&mut self.active_pages[self.entries[ordinal].get_active_index()?])
     }
 
@@ -243,11 +272,11 @@ impl PageTable {
     /// Returns the page's [`ActivePage`], to which the caller must add a record or a version.
     #[inline(always)]
     pub fn activate_page(&mut self, ordinal: Ordinal) -> &mut ActivePage {
-        self.unpack_page(ordinal);
         let entry = self.entries[ordinal];
         if let Some(index) = entry.get_active_index() {
             return &mut self.active_pages[index];
         }
+        assert!(!self.packed_pages.has_page(ordinal), "page {ordinal} is still packed");
         self.active_count += 1;
         let page = self.assign_active_element(ordinal);
         (page.ordinal, page.latest.content) = (ordinal, entry.content);
@@ -289,6 +318,10 @@ impl PageTable {
     #[inline]
     pub fn prefetch_pages(&self, ordinals: impl Iterator<Item = Ordinal> + Clone) {
         ordinals.clone().for_each(|ordinal| prefetch(&self.entries[ordinal].content.checksum));
+        if self.packed_pages.get_page_count() > 0 {
+            ordinals.clone().for_each(|ordinal| self.packed_pages.prefetch_stripe(ordinal));
+            ordinals.clone().for_each(|ordinal| self.packed_pages.prefetch_run(ordinal));
+        }
         let Some(first_page) = self.active_pages.first() else { return };
         for ordinal in ordinals {
             let content = self.entries[ordinal].content;

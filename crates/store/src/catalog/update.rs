@@ -46,12 +46,6 @@ pub(crate) enum Update {
     FinishRangeDrop(RangeDrop),
     /// Journals a long history in parts, ahead of its stripe's snapshot. Only recovery applies it.
     StageHistory(Ordinal, HistoryPart),
-    /// Replaces [`PageChange::Restore`] for a page without history whose pending records are `run`.
-    RestorePackedPage {
-        ordinal: Ordinal,
-        oldest_pending: Position,
-        run: Run,
-    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

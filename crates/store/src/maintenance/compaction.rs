@@ -192,6 +192,9 @@ fn copy_file_sizes(pages: &mut Pages, file: FileId, position: Position) -> Sweep
 
 /// Also releases the stripe if it is empty. Returns `false` if it needs another step.
 fn copy_stripe(pages: &mut Pages, stripe_index: u32) -> bool {
+    for ordinal in pages.catalog.table.packed_pages.list_pages_with_records(stripe_index) {
+        pages.catalog.unpack_page(ordinal);
+    }
     let table = &pages.catalog.table;
     let active_ordinals: ArrayVec<_, { STRIPE_PAGES as usize }> =
         list_ordinals(stripe_index).filter(|ordinal| table.is_active(*ordinal)).collect();

@@ -75,6 +75,7 @@ impl MemoryLimit {
             | buffers.compact_blocks(arena, |ordinal, update| {
                 update(&mut table.activate_page(ordinal).buffer)
             })
+            | table.trim_packed_queue()
             | table.compact_active_pages(self.total_bytes as usize / bytes_per_unused_byte)
     }
 }

@@ -5,15 +5,16 @@
 
 use std::collections::BTreeMap;
 
+use arrayvec::ArrayVec;
 use surgepage_format::Position;
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::catalog::{
-    ActivePage, Catalog, HistoryPart, Ordinal, PageChange, PageTable, Update, list_ordinals,
+    ActivePage, Catalog, EncodedRun, HistoryPart, Ordinal, PackedRun, PackedRuns, PageChange,
+    PageTable, Update, list_ordinals,
 };
-use crate::location::Run;
+use crate::ordinal::{get_page_bit, list_masked_ordinals};
 use crate::pages::Pages;
-use crate::record::DEFAULT_CHAIN_LIMIT_NANOS;
 use crate::storage::Storage;
 
 /// A snapshot has at most this many versions of each page besides the staged ones.
@@ -62,13 +63,12 @@ pub(crate) fn write_stripe_snapshot(catalog: &Catalog, storage: &mut Storage, st
     let (table, Storage { journal, io, .. }) = (&catalog.table, storage);
     let first_ordinal = stripe_index * STRIPE_PAGES;
     let contents = std::array::from_fn(|offset| table.get_content(first_ordinal + offset as u32));
-    journal.append_stripe(stripe_index, table.get_page_id(first_ordinal), &contents, io);
-    for ordinal in list_ordinals(stripe_index) {
-        if let Some((oldest_pending, run)) = find_packed_form(table, ordinal) {
-            journal.append_update(&Update::RestorePackedPage { ordinal, oldest_pending, run }, io);
-            continue;
-        }
-        let Some(page) = table.get_active(ordinal) else { continue };
+    let mut runs = ArrayVec::new();
+    let runs = pack_runs(table, stripe_index, &mut runs);
+    journal.append_stripe(stripe_index, table.get_page_id(first_ordinal), &contents, runs, io);
+    let page_mask = table.get_active_mask(stripe_index) & !runs.page_mask;
+    for ordinal in list_masked_ordinals(stripe_index, page_mask) {
+        let page = table.get_active(ordinal).expect("the page is active");
         let &ActivePage { oldest_pending, newest, pending_cost_nanos: cost_nanos, .. } = page;
         let latest = page.latest.position;
         let change = PageChange::Restore { latest, oldest_pending, newest, cost_nanos };
@@ -83,16 +83,37 @@ pub(crate) fn write_stripe_snapshot(catalog: &Catalog, storage: &mut Storage, st
     }
 }
 
-/// Returns the page's oldest pending position and its only run, if it can be restored packed.
-fn find_packed_form(table: &PageTable, ordinal: Ordinal) -> Option<(Position, Run)> {
-    let Some(page) = table.get_active(ordinal) else {
-        return table.get_packed(ordinal).map(|page| (page.oldest_pending, page.run));
-    };
+/// Encodes the pages that can be restored packed, which include all that are packed now.
+fn pack_runs<'a>(
+    table: &PageTable,
+    stripe_index: u32,
+    runs: &'a mut ArrayVec<EncodedRun, { STRIPE_PAGES as usize }>,
+) -> PackedRuns<'a> {
+    let candidates: ArrayVec<_, { STRIPE_PAGES as usize }> = list_ordinals(stripe_index)
+        .filter_map(|ordinal| Some((ordinal, find_packed_form(table, ordinal)?)))
+        .collect();
+    // An older base could put the positions of a packed page out of range.
+    let bases =
+        candidates.iter().map(|(ordinal, run)| (table.is_active(*ordinal), run.oldest_pending));
+    let (base, mut page_mask) = (bases.min().unwrap_or_default().1, 0);
+    for (ordinal, run) in candidates {
+        let Some(encoded_run) = run.encode(base) else {
+            assert!(table.is_active(ordinal), "packed page {ordinal} cannot be encoded again");
+            continue;
+        };
+        runs.push(encoded_run);
+        page_mask |= get_page_bit(ordinal);
+    }
+    PackedRuns { base, page_mask, runs }
+}
+
+/// Returns the run of a page that has no history, and no other pending record.
+fn find_packed_form(table: &PageTable, ordinal: Ordinal) -> Option<PackedRun> {
+    let Some(page) = table.get_active(ordinal) else { return table.packed_pages.get_run(ordinal) };
     let ([], &[run]) = (&page.older_versions[..], &page.runs[..]) else { return None };
     let is_packable = page.latest.position == Position(0)
-        && (run.end, run.cost_nanos.into()) == (page.newest, page.pending_cost_nanos)
-        && run.cost_nanos < DEFAULT_CHAIN_LIMIT_NANOS;
-    is_packable.then_some((page.oldest_pending, run))
+        && (run.end, run.cost_nanos.into()) == (page.newest, page.pending_cost_nanos);
+    is_packable.then_some(PackedRun { oldest_pending: page.oldest_pending, run })
 }
 
 /// The staged histories that recovery has read, and that no snapshot has referred to yet.

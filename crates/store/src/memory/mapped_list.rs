@@ -48,6 +48,37 @@ impl<T> MappedList<T> {
     }
 }
 
+impl<T: Copy> MappedList<T> {
+    #[inline]
+    pub fn extend_from_slice(&mut self, items: &[T]) {
+        let bytes = &mut self.memory[self.length * size_of::<T>()..][..size_of_val(items)];
+        // SAFETY: `bytes` is the aligned and unused space of the next items.
+        unsafe {
+            bytes.as_mut_ptr().cast::<T>().copy_from_nonoverlapping(items.as_ptr(), items.len())
+        };
+        self.length += items.len();
+    }
+
+    /// Removes up to `max_bytes` of items, and frees their memory. Returns whether there were any.
+    pub fn release_last_items(&mut self, max_bytes: usize) -> bool {
+        let old_length = self.length;
+        self.peak_length = self.peak_length.max(old_length);
+        self.length = old_length.saturating_sub(max_bytes / size_of::<T>());
+        self.release_unused_memory();
+        old_length > 0
+    }
+}
+
+impl MappedList<u8> {
+    /// Appends `byte_count` arbitrary bytes, and returns them.
+    #[inline]
+    pub fn extend_bytes(&mut self, byte_count: usize) -> &mut [u8] {
+        let bytes = &mut self.memory[self.length..][..byte_count];
+        self.length += byte_count;
+        bytes
+    }
+}
+
 impl<T> Deref for MappedList<T> {
     type Target = [T];
 

@@ -58,7 +58,7 @@ pub(crate) fn migrate_store(
         old_manifest,
         format,
         reader: JournalReader::new(disk, header.segment_tables, segment_bytes),
-        catalog: Catalog::new(shard_count, config.memory_limit_bytes.max(old_checkpoint_bytes))?,
+        catalog: Catalog::new(shard_count, config.memory_limit_bytes, old_checkpoint_bytes)?,
         storage: Storage::new(&first_manifest, 0.0),
         committer: Committer::new(first_manifest),
     };

@@ -149,6 +149,7 @@ impl Replay {
         cause: ReplayCause,
         read: Option<OpenRead>,
     ) {
+        pages.catalog.unpack_page(ordinal);
         let mut needs_start = false;
         let task = self.tasks.entry(ordinal).or_insert_with(|| {
             needs_start = true;
@@ -193,7 +194,8 @@ impl Replay {
         let running_positions = (self.iterate_running_pages(pages))
             .filter(|page| page.oldest_pending > self.applied || is_ready(pages, page.ordinal))
             .map(|page| page.oldest_pending);
-        let queued_position = pages.backlog.queued_pages.peek_entry().map(|entry| entry.0);
+        let queued_position =
+            pages.backlog.peek_oldest_entry(&pages.catalog.table).map(|entry| entry.0);
         let oldest_pending = running_positions.chain(queued_position).min();
         oldest_pending.map_or(pages.received, |position| Position(position.0 - 1).max(self.applied))
     }
@@ -201,7 +203,10 @@ impl Replay {
     /// See [`crate::Store::has_deferred_records`].
     pub fn has_deferred_records(&self, pages: &Pages) -> bool {
         pages.backlog.has_blocked_pages()
-            || pages.backlog.queued_pages.peek_entry().is_some_and(|entry| entry.0 <= self.applied)
+            || pages
+                .backlog
+                .peek_oldest_entry(&pages.catalog.table)
+                .is_some_and(|entry| entry.0 <= self.applied)
             || self.iterate_running_pages(pages).any(|page| page.oldest_pending <= self.applied)
     }
 
@@ -236,8 +241,7 @@ impl Replay {
         if self.prefetched_count == 0 {
             self.prefetched_count = prefetch_oldest_pages(pages, max_position);
         }
-        let Some(entry) = pages.backlog.pop_oldest_page(&mut pages.catalog.table, max_position)
-        else {
+        let Some(entry) = pages.backlog.pop_oldest_page(&mut pages.catalog, max_position) else {
             return false;
         };
         let Some((position, ordinal)) = entry else { return true };
@@ -334,8 +338,8 @@ fn get_queue_index(task: &ReplayTask) -> usize {
 
 /// See [`crate::Store::sample_backlog`].
 pub(crate) fn sample_backlog(pages: &Pages, sample_count: usize) -> Vec<(Position, u64)> {
-    let (table, samples) =
-        (&pages.catalog.table, pages.backlog.queued_pages.sample_entries(sample_count));
+    let table = &pages.catalog.table;
+    let samples = pages.backlog.sample_entries(table, sample_count);
     // A page of a dense stripe is replayed with the oldest one of that stripe.
     let mut positions = Vec::from_iter(samples.iter().map(|&(position, ordinal, _)| {
         let ordinals = list_pages_to_replay(pages, ordinal).into_iter();

@@ -71,6 +71,9 @@ pub trait BlockingIo {
         buffer: &mut [u8],
     ) -> std::io::Result<()>;
 
+    /// Names the range of the next operation, which reads the journal. It may be started now.
+    fn announce_journal_read(&mut self, _offset: u64, _byte_count: usize) {}
+
     /// Returns the length of `file`.
     fn get_length(&mut self, file: StoreFile) -> std::io::Result<u64>;
 }

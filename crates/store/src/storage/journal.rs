@@ -11,20 +11,21 @@
 //! | 16 | entries |
 //!
 //! An entry is the byte 255, a `u32` ordinal and a [`Record`]; or the byte 254, a `u32` stripe
-//! index, its first page and each page's `u32` slot and checksum; or an [`Update`].
+//! index, its first page, each page's `u32` slot and checksum, and the `u32` mask, the `u64` base
+//! and the runs of its [`PackedRuns`]; or an [`Update`].
 
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
-use surgepage_format::{PageId, compute_checksum, mix_bits};
+use surgepage_format::{PageId, Position, compute_checksum, mix_bits};
 
 use super::segments::SegmentAllocator;
 use super::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, IoKind, IoPurpose, IoQueue, StoreFile, TRANSFER_BYTES,
 };
 use crate::OpenError;
-use crate::catalog::{Ordinal, StripeContents, Update};
+use crate::catalog::{EncodedRun, Ordinal, PackedRuns, StripeContents, Update};
 use crate::location::{Content, RetiredSpace};
 use crate::record::Record;
 
@@ -42,6 +43,7 @@ const STRIPE: u8 = 254;
 /// The tag, and the ordinal or the stripe index.
 const PREFIX_BYTES: usize = 5;
 const STRIPE_BODY_BYTES: usize = PageId::ENCODED_BYTES + size_of::<StripeContents>();
+const PACKED_HEADER_BYTES: usize = 12;
 const MAX_UPDATE_BYTES: usize = 64;
 
 const BATCH_ENTRIES: usize = 96;
@@ -58,8 +60,8 @@ pub(crate) struct JournalCursor {
 #[derive(Clone, Copy)]
 pub(crate) enum Entry<'a> {
     Record(Ordinal, Record<'a>),
-    /// A stripe's index, and the input of [`decode_stripe`].
-    Stripe(u32, &'a [u8; STRIPE_BODY_BYTES]),
+    /// A stripe's index, the input of [`decode_stripe`], and its packed pages.
+    Stripe(u32, &'a [u8; STRIPE_BODY_BYTES], PackedRuns<'a>),
     Update(Update),
 }
 
@@ -68,10 +70,9 @@ impl Entry<'_> {
     #[inline]
     pub fn get_ordinal(&self) -> Option<Ordinal> {
         match self {
-            Self::Record(ordinal, _)
-            | Self::Update(
-                Update::ChangePage(ordinal, _) | Update::RestorePackedPage { ordinal, .. },
-            ) => Some(*ordinal),
+            Self::Record(ordinal, _) | Self::Update(Update::ChangePage(ordinal, _)) => {
+                Some(*ordinal)
+            }
             _ => None,
         }
     }
@@ -129,9 +130,15 @@ impl Journal {
         stripe_index: u32,
         first_page: PageId,
         contents: &StripeContents,
+        PackedRuns { base, page_mask, runs }: PackedRuns<'_>,
         io: &mut IoQueue,
     ) {
-        let body = self.append_body(STRIPE, stripe_index, STRIPE_BODY_BYTES, io);
+        let byte_count = STRIPE_BODY_BYTES + PACKED_HEADER_BYTES + size_of_val(runs);
+        let (body, packed) =
+            self.append_body(STRIPE, stripe_index, byte_count, io).split_at_mut(STRIPE_BODY_BYTES);
+        packed[..4].copy_from_slice(&page_mask.to_le_bytes());
+        packed[4..PACKED_HEADER_BYTES].copy_from_slice(&base.0.to_le_bytes());
+        packed[PACKED_HEADER_BYTES..].copy_from_slice(runs.as_flattened().as_flattened());
         let (page_id, fields) = body.split_at_mut(PageId::ENCODED_BYTES);
         page_id.copy_from_slice(&first_page.to_bytes());
         for (field, content) in fields.as_chunks_mut().0.iter_mut().zip(contents) {
@@ -246,6 +253,9 @@ pub(crate) fn read_journal(
         let segment_offset = cursor.offset - cursor.offset % segment_bytes;
         if loaded_offset.replace(segment_offset) != Some(segment_offset) {
             disk.run_operation(IoKind::Read, StoreFile::Journal, segment_offset, &mut segment)?;
+            if let Some(offset) = find_next_segment(&segment, cursor, end) {
+                disk.announce_journal_read(offset, segment.len());
+            }
         }
         let bytes = &segment[(cursor.offset - segment_offset) as usize..];
         let length = u32::from_le_bytes(*bytes[4..].first_chunk().expect("a chunk has a block"));
@@ -258,6 +268,18 @@ pub(crate) fn read_journal(
         journal.pass_chunk(chunk.ok_or_else(|| OpenError::from_mismatch(StoreFile::Journal))?);
     }
     Ok(())
+}
+
+/// Returns the offset of the segment after that of `start`, from headers that are not verified yet.
+fn find_next_segment(segment: &[u8], start: JournalCursor, end: JournalCursor) -> Option<u64> {
+    let segment_bytes = segment.len() as u64;
+    let offsets = std::iter::successors(Some(start.offset), |offset| {
+        let header = segment[(offset % segment_bytes) as usize..].first_chunk()?;
+        Some((u128::from_le_bytes(*header) >> 64) as u64)
+    });
+    (offsets.skip(1).take(segment.len() / BLOCK_BYTES))
+        .take_while(|offset| *offset != end.offset && offset / segment_bytes <= u32::MAX.into())
+        .find(|offset| offset.is_multiple_of(segment_bytes))
 }
 
 /// Returns `None` if `entries` is malformed.
@@ -283,8 +305,17 @@ fn decode_entry<'a>(entries: &mut &'a [u8]) -> Option<Entry<'a>> {
         return Some(Entry::Update(update));
     }
     let index = u32::from_le_bytes(*entries.split_off(..PREFIX_BYTES)?.last_chunk()?);
-    Some(match tag {
-        RECORD => Entry::Record(index, Record::decode(entries)?),
-        _ => Entry::Stripe(index, entries.split_off(..STRIPE_BODY_BYTES)?.first_chunk()?),
-    })
+    if tag == RECORD {
+        return Some(Entry::Record(index, Record::decode(entries)?));
+    }
+    let body = entries.split_off(..STRIPE_BODY_BYTES)?.first_chunk()?;
+    let header = entries.split_off(..PACKED_HEADER_BYTES)?;
+    let page_mask = u32::from_le_bytes(*header.first_chunk()?);
+    let base = Position(u64::from_le_bytes(*header.last_chunk()?));
+    let runs = entries.split_off(..page_mask.count_ones() as usize * size_of::<EncodedRun>())?;
+    Some(Entry::Stripe(
+        index,
+        body,
+        PackedRuns { base, page_mask, runs: runs.as_chunks().0.as_chunks().0 },
+    ))
 }

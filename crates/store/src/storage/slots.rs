@@ -72,6 +72,7 @@ impl SlotAllocator {
     }
 
     /// Marks `slot` as used during recovery. Returns whether it was free.
+    #[inline]
     pub fn claim_slot(&mut self, slot: u32) -> bool {
         while self.get_slot_count() <= slot.into() {
             self.add_extent();

@@ -7,5 +7,6 @@ mod memory;
 mod migration;
 mod model;
 mod random_history;
+mod restart;
 mod scenarios;
 mod steps;
