@@ -18,6 +18,10 @@ use crate::{FrameReader, FrameSender};
 /// With a backlog limit, the kernel holds this much beyond the peer's window, instead of megabytes.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 
+/// The same until the peer has shown that it reads. Thousands that do not would otherwise put the
+/// kernel under TCP memory pressure, which drops the packets of every connection.
+const INITIAL_UNSENT_SOCKET_BYTES: u32 = 8 << 10;
+
 /// A connection whose handshake is complete.
 pub struct Connection {
     /// The receiving half.
@@ -39,6 +43,12 @@ impl Connection {
     pub fn limit_backlog(&self, limit: Arc<BacklogLimit>) -> io::Result<()> {
         let queue = &self.sender.queue;
         queue.set_share(BacklogShare::new(limit, queue.get_abort_signal()));
+        SockRef::from(self.reader.stream.as_ref())
+            .set_tcp_notsent_lowat(INITIAL_UNSENT_SOCKET_BYTES)
+    }
+
+    /// Lets the kernel hold more output after [`Self::limit_backlog`], once the peer is known to read.
+    pub fn raise_unsent_limit(&self) -> io::Result<()> {
         SockRef::from(self.reader.stream.as_ref()).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)
     }
 

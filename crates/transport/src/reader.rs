@@ -94,6 +94,15 @@ impl FrameReader {
         }
     }
 
+    /// Waits until [`Self::read_frame`] may have input, without receiving any.
+    pub async fn wait_for_input(&mut self) -> io::Result<()> {
+        if self.buffer.get_buffered_bytes() > 0 {
+            return Ok(());
+        }
+        self.buffer.shrink_to_fit();
+        poll_fn(|context| self.stream.as_ref().poll_read_ready(context)).await
+    }
+
     /// Waits for `resumption` without holding a receive buffer. It fails once the connection
     /// can no longer send.
     pub async fn pause_until(&mut self, resumption: impl Future) -> Result<(), TransportError> {

@@ -51,6 +51,8 @@ pub trait ReplySink {
     }
     /// Asks for [`crate::Worker::handle_drain`] once no bytes are queued.
     fn request_drain_notification(&self);
+    /// Called once, when the client has been served more pages than its socket holds unread.
+    fn mark_as_established(&self) {}
 }
 
 /// The size of a store's file system.

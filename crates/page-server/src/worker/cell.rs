@@ -14,6 +14,9 @@ use crate::server::Server;
 /// It exceeds the one connection that a turn accepts.
 const CLOSES_PER_TURN: usize = 4;
 
+/// How many connections that are not established may receive requests in one turn.
+const NEW_RECEIVES_PER_TURN: usize = 16;
+
 /// No borrow lasts across an `await`.
 pub(super) struct WorkerCell {
     pub id: WorkerId,
@@ -23,6 +26,8 @@ pub(super) struct WorkerCell {
     pub backlog_limit: Arc<BacklogLimit>,
     /// Spreads the closing of many sockets over turns.
     pub closing_permits: Semaphore,
+    /// Keeps thousands of readable sockets from delaying those of established clients.
+    receive_permits: Semaphore,
     /// Wakes the scheduler.
     pub has_input: Notify,
     /// Notified after each turn.
@@ -41,10 +46,24 @@ impl WorkerCell {
             worker: RefCell::new(worker),
             backlog_limit,
             closing_permits: Semaphore::new(CLOSES_PER_TURN),
+            receive_permits: Semaphore::new(NEW_RECEIVES_PER_TURN),
             has_input,
             turn_finished,
             snapshot_reply,
         }
+    }
+
+    /// Waits until a connection that is not established may receive.
+    pub async fn take_receive_permit(&self) {
+        self.receive_permits.acquire().await.expect("the semaphore stays open").forget();
+        self.has_input.notify_one();
+    }
+
+    /// Wakes the tasks that wait for the end of a turn.
+    pub fn finish_turn(&self) {
+        self.turn_finished.notify_waiters();
+        let permits = &self.receive_permits;
+        permits.add_permits(NEW_RECEIVES_PER_TURN.saturating_sub(permits.available_permits()));
     }
 
     pub fn borrow_worker(&self) -> Ref<'_, Worker<MachineHost>> {

@@ -4,6 +4,7 @@
 //! costs a bounded amount of memory and delays only itself. A paused task wakes only after a turn
 //! of its own client.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::rc::Rc;
@@ -38,6 +39,7 @@ const MIN_REPORTED_REQUEST_BYTES: usize = 1 << 10;
 struct SocketSink {
     sender: FrameSender,
     output_is_full: Rc<Notify>,
+    is_established: Rc<Cell<bool>>,
 }
 
 impl ReplySink for SocketSink {
@@ -56,6 +58,10 @@ impl ReplySink for SocketSink {
     fn request_drain_notification(&self) {
         self.output_is_full.notify_one();
     }
+
+    fn mark_as_established(&self) {
+        self.is_established.set(true);
+    }
 }
 
 struct RequestReader {
@@ -73,7 +79,12 @@ pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: Box<Incomin
         Err(error) => return tracing::debug!(%error, "a handshake failed"),
     };
     let (sender, output_is_full) = (connection.sender.clone(), Rc::new(Notify::new()));
-    let sink = SocketSink { sender: sender.clone(), output_is_full: output_is_full.clone() };
+    let is_established = Rc::new(Cell::new(false));
+    let sink = SocketSink {
+        sender: sender.clone(),
+        output_is_full: output_is_full.clone(),
+        is_established: is_established.clone(),
+    };
     let client = cell.borrow_for_input().handle_connect(Instant::now(), Box::new(sink));
     let drain_task = spawn_local(resume_after_drain(cell.clone(), client, sender, output_is_full));
     let mut reader = RequestReader {
@@ -83,7 +94,7 @@ pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: Box<Incomin
         control_tasks: JoinSet::new(),
         reported_request_bytes: 0,
     };
-    let Err(error) = reader.read_requests().await;
+    let Err(error) = reader.read_requests(&is_established).await;
     drain_task.abort();
     reader.cell.borrow_for_input().handle_disconnect(client);
     if let TransportError::Decode(error) = error {
@@ -134,8 +145,21 @@ async fn resume_after_drain(
 }
 
 impl RequestReader {
-    async fn read_requests(&mut self) -> Result<Infallible, TransportError> {
+    async fn read_requests(
+        &mut self,
+        is_established: &Cell<bool>,
+    ) -> Result<Infallible, TransportError> {
+        let mut needs_permit = true;
         loop {
+            if needs_permit {
+                self.connection.reader.wait_for_input().await?;
+                needs_permit = !is_established.get();
+                if needs_permit {
+                    Box::pin(self.cell.take_receive_permit()).await;
+                } else {
+                    self.connection.raise_unsent_limit()?;
+                }
+            }
             let frame = self.connection.reader.read_frame().await?;
             let now = Instant::now();
             // The boxes keep the state of these rare waits out of every connection's task.

@@ -30,7 +30,7 @@ pub(super) async fn run_scheduler(
     loop {
         let start = now;
         let has_worked = run_turn(&cell, &mut dispatcher, start)?;
-        cell.turn_finished.notify_waiters();
+        cell.finish_turn();
         if idle_policy.should_sleep(has_worked || has_indexed, start) {
             let deadline = cell.borrow_worker().get_deadline(start);
             wait_for_work(&cell, timer.as_mut(), deadline).await;

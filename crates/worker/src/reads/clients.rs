@@ -298,6 +298,7 @@ impl ClientTable {
             let load = std::mem::take(&mut state.counted_load);
             self.loads[state.class as usize].replace_part(load, Load::default());
             state.class = ClientClass::Established;
+            state.sink.mark_as_established();
         }
         if had_room {
             if let Some(waker) = state.turn_waker.take() {
