@@ -22,6 +22,9 @@ use crate::partition_report::{Caller, PartitionDetector};
 /// How long a replica may be silent before the others are asked whether one of them leads.
 pub(crate) const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A writer repeats its first checks this often, which spans the shortest election timeout.
+const EARLY_CHECK_INTERVALS: [Duration; 8] = [Duration::from_millis(15); 8];
+
 /// The delay between attempts while no leader is known.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(15);
 
@@ -103,8 +106,11 @@ impl LogService {
             if index == silent_index {
                 return std::future::pending().await;
             }
+            let early_intervals =
+                EARLY_CHECK_INTERVALS.into_iter().filter(|_| caller == Caller::Writer);
+            let mut intervals = [LEADER_CHECK_INTERVAL].into_iter().chain(early_intervals);
             loop {
-                sleep(LEADER_CHECK_INTERVAL).await;
+                sleep(intervals.next().unwrap_or(LEADER_CHECK_INTERVAL)).await;
                 let status = self.replicas[index].call(&GetReplicaStatus {}).await;
                 if status.is_ok_and(|status| status.leader == Some(status.id)) {
                     return self.leader_index.store(index, Relaxed);

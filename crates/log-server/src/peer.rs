@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::MutexGuard;
 use std::time::Duration;
 
-use surgepage_log::HEALTH_PROBE_INTERVAL;
-use surgepage_protocol::control::leader_health::GetLeaderHealth;
+use surgepage_log::{HEALTH_PROBE_INTERVAL, LinkSample};
+use surgepage_protocol::control::leader_health::{GetLeaderHealth, SegmentCounts};
 use surgepage_protocol::control::log::{GetReplicaStatus, SetReplicaAddress};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
@@ -94,7 +94,7 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
         driver.peer_senders.insert(peer, connection.sender.clone())
     });
     handle.lock_unreachable_nodes().remove(&NodeId::LogReplica(peer));
-    let mut checked_rejection_time = None;
+    let (mut checked_rejection_time, mut segment_counts) = (None, SegmentCounts::default());
     loop {
         let start_time = Instant::now();
         while start_time.elapsed() < PROBE_INTERVAL {
@@ -105,7 +105,7 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
             }
             // A peer without an incarnation is of release 0.1.0, which lacks the method.
             if incarnation.is_some() {
-                probe_health(handle, peer, &mut connection).await?;
+                probe_health(handle, peer, &mut connection, &mut segment_counts).await?;
             }
         }
         probe_incarnation(&mut connection).await?;
@@ -127,12 +127,15 @@ async fn probe_health(
     handle: &LogHandle,
     peer: ReplicaId,
     connection: &mut Connection,
+    segment_counts: &mut SegmentCounts,
 ) -> Result<(), TransportError> {
     let start_time = Instant::now();
     let probe = timeout(PROBE_TIMEOUT, connection.call(&GetLeaderHealth {}));
     let health = probe.await.map_err(std::io::Error::from)??;
-    let round_trip = start_time.elapsed();
-    handle.step_replica(|driver| driver.replica.handle_probe_reply(peer, round_trip, health));
+    let earlier_counts = std::mem::replace(segment_counts, connection.get_segment_counts()?);
+    let segments = segment_counts.compute_difference(earlier_counts);
+    let sample = LinkSample { round_trip: start_time.elapsed(), segments };
+    handle.step_replica(|driver| driver.replica.handle_probe_reply(peer, sample, health));
     Ok(())
 }
 

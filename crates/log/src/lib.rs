@@ -23,7 +23,7 @@ mod tests;
 
 pub use consensus::quorum::has_quorum;
 pub use consensus::{EntryRead, Message};
-pub use handover::{HEALTH_PROBE_INTERVAL, HandoverCause, PartitionReporter};
+pub use handover::{HEALTH_PROBE_INTERVAL, HandoverCause, LinkSample, PartitionReporter};
 pub use local_log::LocalLog;
 pub use output::Output;
 pub use peer_processes::PeerProcesses;

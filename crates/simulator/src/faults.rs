@@ -24,6 +24,7 @@ enum Fault {
     WriterPartition,
     PageServerPartition,
     SlowLink,
+    LossyLink,
     Heal,
     Wipe,
     Rollback,
@@ -32,7 +33,7 @@ enum Fault {
 }
 
 /// Each fault with its counter's name and its weight.
-const FAULTS: [(Fault, &str, usize); 17] = [
+const FAULTS: [(Fault, &str, usize); 18] = [
     (Fault::Crash, "fault: crash", 4),
     (Fault::PowerLoss, "fault: power loss", 2),
     (Fault::ClusterPowerLoss, "fault: power loss of all replicas", 1),
@@ -45,6 +46,7 @@ const FAULTS: [(Fault, &str, usize); 17] = [
     (Fault::WriterPartition, "fault: partition from writers", 1),
     (Fault::PageServerPartition, "fault: partition from page servers", 1),
     (Fault::SlowLink, "fault: slow link", 1),
+    (Fault::LossyLink, "fault: lossy link", 1),
     (Fault::Heal, "heal", 8),
     (Fault::Wipe, "fault: wipe", 2),
     (Fault::Rollback, "fault: rollback", 4),
@@ -161,6 +163,7 @@ impl FaultInjector {
                 let delay = Duration::from_millis(world.random.u64(20..300));
                 world.network.link_delays.insert(address, delay);
             }
+            Fault::LossyLink => _ = world.network.lossy_senders.insert(address),
             Fault::Heal => heal_faults(replicas, world),
             Fault::Wipe | Fault::Rollback | Fault::FileLoss => {
                 let backups: Vec<_> =
@@ -190,6 +193,7 @@ impl FaultInjector {
 pub fn heal_faults(replicas: &mut [ReplicaMachine], world: &mut World) {
     world.network.blocked_links.clear();
     world.network.link_delays.clear();
+    world.network.lossy_senders.clear();
     for machine in replicas {
         machine.max_write_micros = ReplicaMachine::NORMAL_WRITE_MICROS;
         machine.disk.lock_state().is_full = false;

@@ -22,6 +22,8 @@ pub const MAX_PACKET_DELAY: Duration = Duration::from_micros(MAX_PACKET_DELAY_MI
 const MAX_PACKET_DELAY_MICROS: u64 = 2_000_000;
 const MAX_RETRANSMISSION_MICROS: u64 = 30_000;
 
+pub const PACKETS_PER_LOSS: u32 = 5;
+
 /// An endpoint of the network, with its index in the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Address {
@@ -68,6 +70,8 @@ pub struct Network {
     pub blocked_links: BTreeSet<(Address, Address)>,
     /// The added delay of every packet from a sender.
     pub link_delays: BTreeMap<Address, Duration>,
+    /// The senders that lose one of [`PACKETS_PER_LOSS`] packets.
+    pub lossy_senders: BTreeSet<Address>,
     /// Whether page servers receive nothing of their subscriptions.
     pub are_log_streams_stalled: bool,
 }
@@ -242,6 +246,10 @@ impl World {
         let is_late = self.draw_bool(self.network.anomaly_probability);
         let max_micros =
             if is_late { MAX_PACKET_DELAY_MICROS } else { self.network.max_delay_micros };
+        if self.network.lossy_senders.contains(&sender) && self.random.u32(..PACKETS_PER_LOSS) == 0
+        {
+            return;
+        }
         let delay = Duration::from_micros(self.random.u64(99..max_micros));
         self.schedule_event(MAX_PACKET_DELAY.min(delay + self.get_link_delay(sender)), event);
     }

@@ -20,6 +20,7 @@ mod peers;
 mod preamble;
 mod reader;
 mod receive_buffer;
+mod segment_counts;
 mod send_queue;
 mod sender;
 mod stream;

@@ -12,27 +12,43 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 /// A failed report is repeated this soon, so that the leader does not take the worker for silent.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(20);
 
-pub(crate) enum ProgressReporter {
+/// The round trip is the mean over about this many reports.
+const SMOOTHING_COUNT: u32 = 64;
+
+/// A longer round trip counts as this, so that one pause does not look like a slow link.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(250);
+
+enum ReportState {
     WaitingUntil(Instant),
-    Reporting(PendingCall<ProgressReply>),
+    /// With the time at which the report was sent.
+    Reporting(Instant, PendingCall<ProgressReply>),
+}
+
+pub(crate) struct ProgressReporter {
+    state: ReportState,
+    pub mean_round_trip: Duration,
 }
 
 impl ProgressReporter {
+    pub fn new(now: Instant) -> Self {
+        Self { state: ReportState::WaitingUntil(now), mean_round_trip: Duration::ZERO }
+    }
+
     /// Returns when the next report is due, unless one is in flight.
     pub fn get_deadline(&self) -> Option<Instant> {
-        match self {
-            Self::WaitingUntil(time) => Some(*time),
-            Self::Reporting(_) => None,
+        match self.state {
+            ReportState::WaitingUntil(time) => Some(time),
+            ReportState::Reporting(..) => None,
         }
     }
 
-    pub fn send_report(&mut self, report: ReportProgress, outbox: &mut Outbox) {
-        *self = Self::Reporting(outbox.start_call(Call::ReportProgress(report)));
+    pub fn send_report(&mut self, report: ReportProgress, outbox: &mut Outbox, now: Instant) {
+        self.state = ReportState::Reporting(now, outbox.start_call(Call::ReportProgress(report)));
     }
 
     /// Applies the result of the report in flight, if it has arrived.
     pub fn apply_result(&mut self, state: &mut SharedState, now: Instant) {
-        let Self::Reporting(call) = self else { return };
+        let ReportState::Reporting(send_time, call) = &self.state else { return };
         let mut max_delay = Duration::MAX;
         match call.take_result() {
             None => return,
@@ -43,7 +59,11 @@ impl ProgressReporter {
                 max_delay = MAX_RETRY_DELAY;
             }
         }
+        let earlier_sum = self.mean_round_trip * (SMOOTHING_COUNT - 1);
+        self.mean_round_trip =
+            (earlier_sum + MAX_ROUND_TRIP.min(now - *send_time)) / SMOOTHING_COUNT;
         let interval = Duration::from_micros(state.log.progress.report_interval_micros);
-        *self = Self::WaitingUntil(now + interval.clamp(MIN_REPORT_INTERVAL, max_delay));
+        self.state =
+            ReportState::WaitingUntil(now + interval.clamp(MIN_REPORT_INTERVAL, max_delay));
     }
 }

@@ -32,11 +32,25 @@ impl Consensus {
     pub fn handle_disconnect(&mut self, peer: ReplicaId) {
         if matches!(&self.role, Role::Follower(follower) if follower.leader == peer) {
             self.role = Role::Leaderless;
-            // The followers start in id order, which avoids a split vote.
-            let earlier_peers = self.peer_ids.iter().filter(|id| **id != peer && **id < self.id);
-            let delay = DISCONNECT_DELAY + HEARTBEAT_INTERVAL * earlier_peers.count() as u32;
+            let delay = DISCONNECT_DELAY + HEARTBEAT_INTERVAL * self.count_earlier_followers(peer);
             self.schedule_election(delay, DISCONNECT_DELAY);
         }
+    }
+
+    /// Takes the news that `peer` does not lead in `term`. If it did, its messages that are still on
+    /// their way no longer delay an election.
+    pub fn handle_resignation(&mut self, peer: ReplicaId, term: u64) {
+        if term == self.vote.term
+            && matches!(&self.role, Role::Follower(follower) if follower.leader == peer)
+        {
+            self.resigned_term = Some(term);
+            self.handle_disconnect(peer);
+        }
+    }
+
+    /// The followers start an election in id order, which avoids a split vote.
+    pub(super) fn count_earlier_followers(&self, leader: ReplicaId) -> u32 {
+        self.peer_ids.iter().filter(|id| **id != leader && **id < self.id).count() as u32
     }
 
     pub(super) fn start_election(&mut self, is_pre_vote: bool) {
@@ -87,9 +101,7 @@ impl Consensus {
         if is_pre_vote {
             return match &self.role {
                 Role::Leader(_) => false,
-                Role::Follower(follower) => {
-                    self.now - follower.last_contact_time >= ELECTION_TIMEOUT - HEARTBEAT_INTERVAL
-                }
+                Role::Follower(follower) => follower.is_leader_silent(self.now),
                 Role::Leaderless | Role::Candidate(_) => true,
             };
         }
@@ -132,7 +144,8 @@ impl Consensus {
         if !is_granted {
             if !election.is_pre_vote {
                 // The vote is probably split, so a whole election timeout would be wasted.
-                self.schedule_election(HEARTBEAT_INTERVAL, ELECTION_JITTER);
+                let max_jitter = ELECTION_JITTER + 3 * self.ballot_sync_duration;
+                self.schedule_election(HEARTBEAT_INTERVAL, max_jitter);
             }
             return;
         }

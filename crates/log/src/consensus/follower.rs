@@ -7,13 +7,24 @@ use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::message::{Body, Replicate};
-use super::{Consensus, ELECTION_JITTER, ELECTION_TIMEOUT, Role};
+use super::{Consensus, ELECTION_JITTER, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
+
+/// A stream of entries is steady once it has had no gap of a heartbeat interval for this long.
+const MIN_STEADY_DURATION: Duration = Duration::from_secs(2);
+
+/// The election timeout after a steady stream, which an overloaded leader or link does not give.
+const STEADY_ELECTION_TIMEOUT: Duration = Duration::from_millis(170);
+
+/// The followers then start this far apart, in id order.
+const STEADY_ELECTION_SPACING: Duration = Duration::from_millis(15);
 
 /// What a follower knows about the leader of its term.
 #[derive(Default)]
 pub(super) struct Follower {
     pub leader: ReplicaId,
-    pub last_contact_time: Duration,
+    last_contact_time: Duration,
+    /// The end of the last gap of a heartbeat interval.
+    gap_end_time: Duration,
     /// The log equals the leader's up to here.
     matched_index: u64,
     acknowledged_index: u64,
@@ -23,15 +34,45 @@ pub(super) struct Follower {
     needs_reply: bool,
 }
 
+impl Follower {
+    /// Returns whether the leader has been silent for long enough to grant a pre-vote.
+    pub fn is_leader_silent(&self, now: Duration) -> bool {
+        let timeout =
+            if self.is_stream_steady() { STEADY_ELECTION_TIMEOUT } else { ELECTION_TIMEOUT };
+        now - self.last_contact_time >= timeout - HEARTBEAT_INTERVAL
+    }
+
+    fn is_stream_steady(&self) -> bool {
+        self.last_contact_time >= self.gap_end_time + MIN_STEADY_DURATION
+    }
+}
+
 impl Consensus {
+    /// Ends a steady stream, because this process did not run until `now`.
+    pub(super) fn restore_election_timeout(&mut self, now: Duration) {
+        if let Role::Follower(follower) = &mut self.role {
+            follower.gap_end_time = now;
+            self.election_deadline =
+                self.election_deadline.max(follower.last_contact_time + ELECTION_TIMEOUT);
+        }
+    }
+
     pub(super) fn handle_replicate(&mut self, leader: ReplicaId, mut replicate: Replicate) {
         let mut follower = match std::mem::replace(&mut self.role, Role::Leaderless) {
             Role::Follower(follower) => follower,
             _ => Follower { leader, ..Follower::default() },
         };
-        self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
         (self.trim_position, self.vote_count) = (replicate.trim_position, 0);
+        if self.now - follower.last_contact_time >= HEARTBEAT_INTERVAL {
+            follower.gap_end_time = self.now;
+        }
         follower.last_contact_time = self.now;
+        if follower.is_stream_steady() {
+            let delay = STEADY_ELECTION_SPACING * self.count_earlier_followers(leader);
+            self.election_deadline = self.now + STEADY_ELECTION_TIMEOUT + delay;
+        } else {
+            self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
+        }
         // A later message can overtake a notification, which the leader does not repeat.
         follower.leader_commit_index = follower.leader_commit_index.max(replicate.commit.index);
         follower.conditional_commit_index =

@@ -11,6 +11,9 @@ use super::{Consensus, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
 use crate::entry::Entry;
 use crate::storage::{ReadError, ReadStart};
 
+/// How long a leader that has resigned leaves the election to the others.
+const RESIGNATION_DURATION: Duration = Duration::from_millis(1500);
+
 pub(super) struct Leader {
     peers: Vec<Peer>,
     /// The first index of this term. Earlier entries commit only together with it.
@@ -22,6 +25,7 @@ struct Transfer {
     successor: ReplicaId,
     deadline: Duration,
     is_notified: bool,
+    resigns_on_timeout: bool,
 }
 
 impl Leader {
@@ -61,7 +65,12 @@ impl Consensus {
     /// Steps down without a live quorum, and abandons a transfer that has timed out.
     pub(super) fn check_leadership(&mut self) {
         let Role::Leader(leader) = &mut self.role else { return };
-        leader.transfer.take_if(|transfer| self.now >= transfer.deadline);
+        let failed_transfer = leader.transfer.take_if(|transfer| self.now >= transfer.deadline);
+        if failed_transfer.is_some_and(|transfer| transfer.resigns_on_timeout) {
+            self.become_leaderless();
+            self.election_deadline = self.now + RESIGNATION_DURATION;
+            return;
+        }
         let Role::Leader(leader) = &self.role else { return };
         let live_peers = leader.iterate_live_peers(self.now).map(|peer| peer.trust);
         if self.has_quorum(live_peers.chain([self.vote.trust])) {
@@ -101,8 +110,29 @@ impl Consensus {
         let successor = candidates.max_by_key(|peer| (peer.durable_index, peer.last_reply_time));
         if let Some(successor) = successor.map(|peer| peer.id) {
             let deadline = self.now + ELECTION_TIMEOUT;
-            leader.transfer.get_or_insert(Transfer { successor, deadline, is_notified: false });
+            leader.transfer.get_or_insert(Transfer {
+                successor,
+                deadline,
+                is_notified: false,
+                resigns_on_timeout: false,
+            });
         }
+    }
+
+    /// Makes the leader step down if the running transfer times out. A faulty link may never deliver
+    /// the rest of the log to the successor.
+    pub fn resign_on_transfer_timeout(&mut self) {
+        if let Role::Leader(Leader { transfer: Some(transfer), .. }) = &mut self.role {
+            transfer.resigns_on_timeout = true;
+        }
+    }
+
+    /// Returns the proven followers that answer this leader, but whose disks lack `index`.
+    pub fn list_trailing_followers(&self, index: u64) -> Vec<ReplicaId> {
+        let Role::Leader(leader) = &self.role else { return Vec::new() };
+        let peers = (leader.iterate_live_peers(self.now))
+            .filter(|peer| peer.trust == DiskTrust::Proven && peer.durable_index < index);
+        peers.map(|peer| peer.id).collect()
     }
 
     pub(super) fn handle_follower_reply(

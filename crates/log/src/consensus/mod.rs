@@ -9,6 +9,8 @@ mod leader;
 mod message;
 mod peer;
 pub mod quorum;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +37,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(450);
 
 const ELECTION_JITTER: Duration = Duration::from_millis(150);
+
+/// A longer sync is a stall, which does not predict the next one.
+const MAX_BALLOT_SYNC_DURATION: Duration = Duration::from_secs(1);
 
 /// A longer interval between ticks means that this process was not running.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(200);
@@ -74,6 +79,12 @@ pub(crate) struct Consensus {
     election_deadline: Duration,
     /// How many votes this replica has cast since it last knew a leader.
     vote_count: u32,
+    /// Since when a new term or vote has waited for the disk.
+    ballot_save_time: Option<Duration>,
+    /// How long the previous one waited.
+    ballot_sync_duration: Duration,
+    /// The latest term whose leader is known to have resigned.
+    resigned_term: Option<u64>,
     /// When this replica last knew itself to be near the end of the committed log.
     last_current_time: Option<Duration>,
     outbox: Vec<(ReplicaId, Message)>,
@@ -107,6 +118,9 @@ impl Consensus {
             now: Duration::ZERO,
             election_deadline: Duration::ZERO,
             vote_count: 0,
+            ballot_save_time: None,
+            ballot_sync_duration: Duration::ZERO,
+            resigned_term: None,
             last_current_time: None,
             outbox: Vec::new(),
         };
@@ -147,6 +161,9 @@ impl Consensus {
             // Messages that arrived during the pause have not been read yet.
             self.election_deadline = self.election_deadline.max(now + 2 * HEARTBEAT_INTERVAL);
         }
+        if now - self.now >= HEARTBEAT_INTERVAL {
+            self.restore_election_timeout(now);
+        }
         self.now = now;
     }
 
@@ -182,6 +199,7 @@ impl Consensus {
             Body::VoteReply { election_id, is_granted } => {
                 self.handle_vote_reply(sender, incarnation, trust, election_id, is_granted)
             }
+            Body::Replicate(_) if self.resigned_term == Some(term) => {}
             Body::Replicate(replicate) => self.handle_replicate(sender, replicate),
             Body::StartElection => self.start_election(false),
             Body::Acknowledge { .. } | Body::Reject { .. } => {
@@ -199,6 +217,13 @@ impl Consensus {
 
     /// Counts votes and advances the commit index, after messages or completed writes.
     pub fn check_quorums(&mut self) {
+        if self.is_ballot_durable()
+            && let Some(save_time) = self.ballot_save_time.take()
+        {
+            // The other voters' disks may be as slow, and they start only now.
+            self.ballot_sync_duration = MAX_BALLOT_SYNC_DURATION.min(self.now - save_time);
+            self.election_deadline += 2 * self.ballot_sync_duration;
+        }
         self.count_votes();
         self.update_leader_commit();
         self.update_follower_commit();
@@ -209,9 +234,16 @@ impl Consensus {
         self.replicate_to_peers(&mut output.reads);
         self.send_acknowledgement();
         self.log.take_writes(&mut output.writes);
-        if self.log.is_vote_durable() {
+        if self.is_ballot_durable() {
             output.messages.append(&mut self.outbox);
         }
+    }
+
+    /// Returns whether the term and the vote are on the disk. A proof of the disk need not be: a
+    /// leader that fell silent while saving one would lose its followers.
+    fn is_ballot_durable(&self) -> bool {
+        let durable = self.log.get_durable_vote();
+        (durable.term, durable.voted_for) == (self.vote.term, self.vote.voted_for)
     }
 
     fn become_leaderless(&mut self) {
@@ -225,6 +257,9 @@ impl Consensus {
         if vote != self.vote {
             self.vote = vote;
             self.log.save_vote(vote);
+        }
+        if !self.is_ballot_durable() {
+            self.ballot_save_time.get_or_insert(self.now);
         }
     }
 
@@ -247,7 +282,9 @@ impl Consensus {
         // The outbox fills only while the disk is stalled on a vote, and messages may be lost.
         const MAX_OUTBOX_MESSAGES: usize = 1024;
         if self.outbox.len() < MAX_OUTBOX_MESSAGES {
-            let VoteRecord { term, trust, .. } = self.vote;
+            // A message that leaves at once claims no proof that is not durable.
+            let VoteRecord { term, trust, .. } =
+                if self.is_ballot_durable() { self.log.get_durable_vote() } else { self.vote };
             let (sender, incarnation) = (self.id, self.incarnation);
             self.outbox.push((receiver, Message { sender, incarnation, term, trust, body }));
         }

@@ -3,6 +3,7 @@
 //! Every rule compares the leader with a follower, since slowness alone may be an overload that any
 //! leader would have. Only the leader acts, through the ordinary transfer, so safety is unaffected.
 
+mod links;
 mod observer;
 #[cfg(test)]
 mod tests;
@@ -12,15 +13,15 @@ use std::time::Duration;
 
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::leader_health::LeaderHealth;
+use surgepage_protocol::control::problem::{Impact, Problem};
 
+pub use self::links::LinkSample;
+use self::links::{LONG_WINDOW, OBSERVATION_WINDOW, PeerLinks};
 pub(crate) use self::observer::LeaderObserver;
 pub use self::observer::PartitionReporter;
 
 /// How long a replica waits between two probes of a peer.
 pub const HEALTH_PROBE_INTERVAL: Duration = Duration::from_millis(50);
-
-/// A link or a disk must be slow for this long.
-const OBSERVATION_WINDOW: Duration = Duration::from_millis(500);
 
 /// With fewer of a window's 50 ticks, the process is short of CPU, which explains slow answers.
 const MIN_TICK_COUNT: usize = 33;
@@ -44,7 +45,7 @@ pub enum HandoverCause {
     WriterPartition,
     /// Most page servers are silent, and one of them reaches a follower.
     PageServerPartition,
-    /// The followers reach each other much faster than they reach it.
+    /// The followers reach each other much faster than they reach it, or its links lose packets.
     SlowLink,
     /// The followers commit long before its own disk has synced.
     SlowDisk,
@@ -56,12 +57,16 @@ pub(crate) struct HandoverPolicy {
     ticks: VecDeque<(Duration, u64)>,
     /// When the disk last kept up with the commits of this replica as the leader.
     disk_current_time: Duration,
+    /// When the process was last short of CPU.
+    overload_time: Duration,
     last_writer_time: Duration,
     /// Each peer's latest observations, with their arrival time.
     observations: BTreeMap<ReplicaId, (Duration, LeaderHealth)>,
     /// The latest term whose leader was known.
     term: u64,
     change_times: VecDeque<Duration>,
+    /// Since when each follower of this leader has lacked the settled index.
+    trailing_followers: BTreeMap<ReplicaId, Duration>,
 }
 
 impl HandoverPolicy {
@@ -76,12 +81,16 @@ impl HandoverPolicy {
     ) {
         self.ticks.push_back((now, commit_index));
         while self.ticks.pop_front_if(|(time, _)| now - *time >= OBSERVATION_WINDOW).is_some() {}
+        if self.ticks.len() < MIN_TICK_COUNT {
+            self.overload_time = now;
+        }
         if durable_index.is_none_or(|index| index >= self.get_settled_index(now)) {
             self.disk_current_time = now;
         }
         if let Some(term) = leader_term.filter(|term| *term != self.term) {
             self.term = term;
             self.add_leader_change(now);
+            self.trailing_followers.clear();
         }
     }
 
@@ -99,6 +108,37 @@ impl HandoverPolicy {
         tick.map_or(0, |(_, commit_index)| *commit_index)
     }
 
+    /// Takes the followers that now lack [`Self::get_settled_index`].
+    pub fn set_trailing_followers(&mut self, now: Duration, followers: Vec<ReplicaId>) {
+        self.trailing_followers.retain(|id, _| followers.contains(id));
+        followers.into_iter().for_each(|id| _ = self.trailing_followers.entry(id).or_insert(now));
+    }
+
+    /// Returns what makes the follower `peer` slower than the others, as this leader sees it.
+    pub fn find_follower_problem(
+        &self,
+        now: Duration,
+        peer: ReplicaId,
+        links: &PeerLinks,
+    ) -> Option<Problem> {
+        let symptom = if links.is_faulty(now, peer, 1)
+            || self.find_observation(now, peer).is_some_and(|health| health.is_link_slow)
+        {
+            "has a slow or lossy link to the leader"
+        } else if now - *self.trailing_followers.get(&peer)? >= SLOW_DISK_TIMEOUT {
+            "syncs the log much later than the others; check its disk"
+        } else {
+            return None;
+        };
+        let cause = format!("log replica {peer} {symptom}");
+        Some(Problem::new("slow_follower", Impact::Degraded, cause))
+    }
+
+    fn find_observation(&self, now: Duration, peer: ReplicaId) -> Option<&LeaderHealth> {
+        let (time, health) = self.observations.get(&peer)?;
+        (now - *time < OBSERVATION_WINDOW && health.term == self.term).then_some(health)
+    }
+
     /// Counts a new leader or an attempt to hand over. One that directly follows another is the same.
     pub fn add_leader_change(&mut self, now: Duration) {
         self.change_times.retain(|time| now - *time >= 2 * MIN_BACKOFF);
@@ -111,6 +151,7 @@ impl HandoverPolicy {
         &self,
         now: Duration,
         peers: &[ReplicaId],
+        links: &PeerLinks,
         are_most_servers_silent: impl FnOnce() -> bool,
     ) -> Option<(HandoverCause, Vec<ReplicaId>)> {
         let recent_changes = self.change_times.iter().filter(|time| now - **time < BACKOFF_WINDOW);
@@ -119,10 +160,8 @@ impl HandoverPolicy {
             return None;
         }
         let list_witnesses = |has_observed: fn(&LeaderHealth) -> bool| {
-            let entries = self.observations.iter().filter(|(_, (time, health))| {
-                now - *time < OBSERVATION_WINDOW && health.term == self.term && has_observed(health)
-            });
-            Vec::from_iter(entries.map(|(peer, _)| *peer))
+            let is_witness = |peer: &_| self.find_observation(now, *peer).is_some_and(has_observed);
+            Vec::from_iter(peers.iter().copied().filter(is_witness))
         };
         let witnesses = list_witnesses(|health| health.has_partitioned_writers);
         if !witnesses.is_empty() && now - self.last_writer_time >= WRITER_SILENCE_TIMEOUT {
@@ -133,8 +172,11 @@ impl HandoverPolicy {
             return Some((HandoverCause::PageServerPartition, witnesses));
         }
         // With fewer witnesses, the other followers still give the leader a fast quorum.
-        let witnesses = list_witnesses(|health| health.is_link_slow);
-        if 2 * witnesses.len() > peers.len() {
+        // Only the sender of lost packets counts them.
+        let observers = list_witnesses(|health| health.is_link_slow);
+        let mut witnesses = peers.to_vec();
+        witnesses.retain(|peer| observers.contains(peer) || links.is_lossy(now, *peer));
+        if 2 * witnesses.len() > peers.len() && now - self.overload_time >= LONG_WINDOW {
             return Some((HandoverCause::SlowLink, witnesses));
         }
         (now - self.disk_current_time >= SLOW_DISK_TIMEOUT)

@@ -1,23 +1,32 @@
 //! A replica's inputs about the leader's health, and the handover that they can start.
 
-use std::time::Duration;
-
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::leader_health::LeaderHealth;
+use surgepage_protocol::control::problem::Problem;
 
 use super::Replica;
 use crate::consensus::Consensus;
-use crate::handover::{HandoverCause, PartitionReporter};
+use crate::handover::{HandoverCause, LinkSample, PartitionReporter};
 
 impl Replica {
     pub(super) fn start_handover_if_due(&mut self) -> Option<HandoverCause> {
-        let Self { consensus, handover, service, .. } = self;
+        let Self { consensus, handover, service, leader_observer, .. } = self;
         let is_leading = |consensus: &Consensus| consensus.get_leader() == Some(consensus.id);
         let (now, service) =
             (consensus.get_time(), service.as_ref().filter(|_| is_leading(consensus))?);
-        let (cause, successors) = handover
-            .find_successors(now, &consensus.peer_ids, || service.are_most_servers_silent(now))?;
-        consensus.start_transfer(handover.get_settled_index(now), |id| successors.contains(&id));
+        let settled_index = handover.get_settled_index(now);
+        handover.set_trailing_followers(now, consensus.list_trailing_followers(settled_index));
+        let (cause, successors) =
+            handover.find_successors(now, &consensus.peer_ids, &leader_observer.links, || {
+                service.are_most_servers_silent(now)
+            })?;
+        let is_link_faulty = cause == HandoverCause::SlowLink;
+        consensus.start_transfer(if is_link_faulty { 0 } else { settled_index }, |id| {
+            successors.contains(&id)
+        });
+        if is_link_faulty {
+            consensus.resign_on_transfer_timeout();
+        }
         if is_leading(consensus) {
             return None;
         }
@@ -25,21 +34,33 @@ impl Replica {
         Some(cause)
     }
 
+    /// Returns the followers that are much slower than the others, if this replica leads.
+    pub fn iterate_follower_problems(&self) -> impl Iterator<Item = Problem> {
+        let (now, links) = (self.consensus.get_time(), &self.leader_observer.links);
+        let peers = self.consensus.peer_ids.iter();
+        peers.filter_map(move |peer| self.handover.find_follower_problem(now, *peer, links))
+    }
+
     /// Returns what this replica has observed of the leader, for a peer's probe.
     pub fn assess_leader(&self) -> LeaderHealth {
-        let Some(leader) = self.consensus.get_leader() else { return LeaderHealth::default() };
         let (now, term) = (self.consensus.get_time(), self.consensus.get_vote().term);
+        let Some(leader) = self.consensus.get_leader() else {
+            return LeaderHealth { term, is_leaderless: true, ..LeaderHealth::default() };
+        };
         self.leader_observer.assess_leader(now, leader, term, self.consensus.peer_ids.len() / 2)
     }
 
-    /// Takes the result of [`Self::assess_leader`] on `peer`, which took `round_trip` to fetch.
+    /// Takes the result of [`Self::assess_leader`] on `peer`, and the `sample` that fetched it.
     pub fn handle_probe_reply(
         &mut self,
         peer: ReplicaId,
-        round_trip: Duration,
+        sample: LinkSample,
         health: LeaderHealth,
     ) {
-        self.leader_observer.add_round_trip(self.consensus.get_time(), peer, round_trip);
+        self.leader_observer.links.add_sample(self.consensus.get_time(), peer, sample);
+        if health.is_leaderless {
+            self.consensus.handle_resignation(peer, health.term);
+        }
         self.handover.add_observation(self.consensus.get_time(), peer, health);
     }
 

@@ -39,6 +39,7 @@ impl LeaderService {
         let workers = [&self.diverged_workers, &self.ignored_workers].into_iter();
         let mut problems: Vec<Problem> = workers
             .flat_map(|workers| workers.iterate_problems().take(MAX_NAMED_WORKERS).cloned())
+            .chain(self.reports.slow_servers.iter().map(|(_, problem)| problem.clone()))
             .chain(self.sessions.find_problem(&self.proposer.state))
             .collect();
         let excluded_workers = self.admission.limiter.list_excluded_workers();

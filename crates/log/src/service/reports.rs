@@ -1,14 +1,18 @@
 //! The workers' latest reports, and how much log they still need.
 
+mod slow_servers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use surgepage_format::Position;
+use surgepage_protocol::control::problem::Problem;
 use surgepage_protocol::control::progress::{ReportProgress, Resource};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ServingTopology;
 use surgepage_protocol::{ServerId, WorkerId};
 
+use self::slow_servers::list_slow_servers;
 use crate::shard_map::MapSummary;
 
 /// With an archive, the replicas stop keeping log for a worker that is silent for this long.
@@ -16,6 +20,11 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// An older report does not prove a shortage.
 const MAX_SHORTAGE_REPORT_AGE: Duration = Duration::from_secs(2);
+
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A server stays named for this long, because packet loss delays only some of its reports.
+const SLOW_SERVER_LIFETIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct WorkerReports {
@@ -29,6 +38,9 @@ pub(crate) struct WorkerReports {
     checkpoints: Vec<(WorkerId, (Duration, Position))>,
     /// The workers whose latest report has a scarce resource.
     short_workers: BTreeSet<WorkerId>,
+    /// The problems of slow servers, each with the time at which it was last found.
+    pub slow_servers: Vec<(Duration, Problem)>,
+    next_comparison_time: Duration,
 }
 
 impl WorkerReports {
@@ -53,6 +65,9 @@ impl WorkerReports {
 
     /// Returns whether the worker's scarce resource has changed.
     pub fn add_report(&mut self, now: Duration, report: ReportProgress) -> bool {
+        if now >= self.next_comparison_time {
+            self.compare_servers(now);
+        }
         let ReportProgress { worker, scarce_resource, .. } = report;
         match scarce_resource {
             Some(_) => self.short_workers.insert(worker),
@@ -66,6 +81,19 @@ impl WorkerReports {
         let entry = (now, ReportProgress { limits: Vec::new(), ..report });
         let previous_entry = self.latest.insert(worker, entry);
         previous_entry.and_then(|(_, report)| report.scarce_resource) != scarce_resource
+    }
+
+    fn compare_servers(&mut self, now: Duration) {
+        // Commits wait for the scan, so a large cluster has fewer.
+        let interval = COMPARISON_INTERVAL * self.latest.len().div_ceil(256) as u32;
+        self.next_comparison_time = now + interval;
+        let entries =
+            self.latest.values().filter(|(time, _)| now - *time < MAX_SHORTAGE_REPORT_AGE);
+        let problems = list_slow_servers(&Vec::from_iter(entries.map(|(_, report)| report)));
+        self.slow_servers.retain(|(time, problem)| {
+            now - *time < SLOW_SERVER_LIFETIME && !problems.contains(problem)
+        });
+        self.slow_servers.extend(problems.into_iter().map(|problem| (now, problem)));
     }
 
     pub fn get_worker_count(&self) -> usize {

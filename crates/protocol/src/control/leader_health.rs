@@ -32,12 +32,31 @@ define_method!(GetLeaderHealth, "get_leader_health", Node, LeaderHealth);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct LeaderHealth {
-    /// The leader's term.
+    /// Its term.
     pub term: u64,
-    /// Whether the leader answers it much more slowly than a majority of the replicas.
+    /// Whether it knows no leader of that term. From the leader itself, this is a resignation.
+    pub is_leaderless: bool,
+    /// Whether its link to the leader loses packets, or is much slower than those to a majority.
     pub is_link_slow: bool,
     /// Whether several writing clients reach it, but not the leader.
     pub has_partitioned_writers: bool,
     /// Whether a worker reaches it, but not the leader.
     pub has_partitioned_worker: bool,
+}
+
+/// The TCP segments with data that one connection has sent so far. Both counts wrap around.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SegmentCounts {
+    /// All of them.
+    pub sent: u32,
+    /// The retransmissions that the peer did not report as duplicates.
+    pub lost: u32,
+}
+
+impl SegmentCounts {
+    /// Returns the segments since `earlier`. A late report of a duplicate counts as no loss.
+    pub fn compute_difference(self, earlier: Self) -> Self {
+        let lost = self.lost.wrapping_sub(earlier.lost).cast_signed().max(0).cast_unsigned();
+        Self { sent: self.sent.wrapping_sub(earlier.sent), lost }
+    }
 }

@@ -54,6 +54,9 @@ pub struct ReportProgress {
     /// The condition of its disk. Release 0.1.0 states none.
     #[serde(default)]
     pub disk: Option<DiskCondition>,
+    /// The mean round trip of its recent reports. Release 0.1.0 states none.
+    #[serde(default)]
+    pub round_trip_micros: Option<u32>,
 }
 define_method!(ReportProgress, "report_progress", Node, ProgressReply);
 

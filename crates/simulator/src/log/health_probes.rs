@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use surgepage_log::{HEALTH_PROBE_INTERVAL, PartitionReporter};
+use surgepage_log::{HEALTH_PROBE_INTERVAL, LinkSample, PartitionReporter};
 use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::leader_health::SegmentCounts;
 
 use super::replica::ReplicaMachine;
-use crate::world::{Address, Event, World};
+use crate::world::{Address, Event, PACKETS_PER_LOSS, World};
 
 pub fn exchange_probes(replicas: &mut [ReplicaMachine], world: &mut World) {
     world.schedule_event(HEALTH_PROBE_INTERVAL, Event::HealthProbes);
@@ -28,7 +29,10 @@ pub fn exchange_probes(replicas: &mut [ReplicaMachine], world: &mut World) {
                 let round_trip = Duration::from_micros(world.network.max_delay_micros)
                     + world.get_link_delay(address)
                     + world.get_link_delay(Address::Replica(peer));
-                process.replica.handle_probe_reply(ReplicaId(peer as u32), round_trip, health);
+                let lost = u32::from(world.network.lossy_senders.contains(&address));
+                let segments = SegmentCounts { sent: PACKETS_PER_LOSS, lost };
+                let sample = LinkSample { round_trip, segments };
+                process.replica.handle_probe_reply(ReplicaId(peer as u32), sample, health);
             }
         }
         for &(caller, receiver) in &world.network.blocked_links {

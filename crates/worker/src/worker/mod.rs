@@ -119,7 +119,7 @@ impl<H: Host> Worker<H> {
             loader: ShardLoader::new(&mut state, random, now),
             repairer: PageRepairer::new(now),
             capacity: CapacityMonitor::new(now),
-            reporter: ProgressReporter::WaitingUntil(now),
+            reporter: ProgressReporter::new(now),
             schedule: Schedule::new(now),
             data_directory: settings.data_directory,
             final_commit: None,

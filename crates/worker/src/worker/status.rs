@@ -43,6 +43,7 @@ impl<H: Host> Worker<H> {
             epoch: state.log.lineage.get_epoch(),
             is_diverged: state.readiness == Readiness::Diverged,
             superseded_address: None,
+            round_trip_micros: Some(self.reporter.mean_round_trip.as_micros() as u32),
             disk: Some(self.io.measure_condition(self.replay.get_sample().disk_usage)),
         }
     }

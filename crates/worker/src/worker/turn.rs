@@ -84,7 +84,7 @@ impl<H: Host> Worker<H> {
         self.io.check_failure()?;
         if self.reporter.get_deadline().is_some_and(|time| time <= start) {
             let report = self.build_report();
-            self.reporter.send_report(report, &mut self.state.outbox);
+            self.reporter.send_report(report, &mut self.state.outbox, start);
         }
         Ok(self.prefault_memory(start) || has_worked)
     }

@@ -1,0 +1,165 @@
+//! How long three replicas stop commits after a failure, in simulated time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use surgepage_config::{LogReplicaConfig, PageServerConfig};
+use surgepage_format::native::NativeFormat;
+
+use super::*;
+use crate::{LinkSample, LogState, Replica, Request, RequestToken};
+
+struct Node {
+    replica: Replica,
+    is_paused: bool,
+    /// The delay of its replication messages. Its probes take a twentieth of that.
+    send_millis: u64,
+    /// When each running sync ends, and its write count.
+    syncs: VecDeque<(u64, usize)>,
+}
+
+struct Cluster {
+    nodes: Vec<Node>,
+    millis: u64,
+    sync_millis: u64,
+    request_interval_millis: u64,
+    messages: Vec<(u64, ReplicaId, Message)>,
+}
+
+impl Cluster {
+    fn new(seed: u64, sync_millis: u64, request_interval_millis: u64) -> Self {
+        let create_config = |id| LogReplicaConfig { id: ReplicaId(id), ..Default::default() };
+        let config = Arc::new(ClusterConfig {
+            log_replicas: (0..3).map(create_config).collect(),
+            page_servers: vec![PageServerConfig { worker_count: 1, ..Default::default() }],
+            shard_count: 1,
+            ..ClusterConfig::default()
+        });
+        let create_node = |id: u32| {
+            let (vote, commit, entries, damage, segment_start) = Default::default();
+            let state = LogState::new(Position(0));
+            let log = RecoveredLog { vote, state, commit, entries, damage, segment_start };
+            let (format, seed) =
+                (Arc::new(NativeFormat::default()), mix_bits(1 + 3 * seed + u64::from(id)));
+            let replica =
+                Replica::new(config.clone(), ReplicaId(id), format, Limits::default(), log, seed);
+            Node { replica, is_paused: false, send_millis: 1, syncs: VecDeque::new() }
+        };
+        let nodes = (0..3).map(create_node).collect();
+        Self { nodes, millis: 0, sync_millis, request_interval_millis, messages: Vec::new() }
+    }
+
+    /// Returns whether a request has committed.
+    fn run_millisecond(&mut self) -> bool {
+        self.millis += 1;
+        let (millis, mut has_committed) = (self.millis, false);
+        let probes = Vec::from_iter(
+            (0..)
+                .zip(&self.nodes)
+                .filter(|(_, node)| !node.is_paused)
+                .map(|(id, node)| (ReplicaId(id), node.send_millis, node.replica.assess_leader())),
+        );
+        for &(id, ..) in &probes {
+            let Node { replica, syncs, send_millis, .. } = &mut self.nodes[id.0 as usize];
+            replica.advance_time(Duration::from_millis(millis));
+            if millis % 10 == 0 {
+                replica.handle_tick();
+            }
+            for entry in self.messages.extract_if(.., |entry| entry.0 <= millis && entry.1 == id) {
+                replica.handle_message(entry.2);
+            }
+            for probe in probes.iter().filter(|probe| probe.0 != id && millis % 50 == 0) {
+                let round_trip = Duration::from_millis(probe.1 + *send_millis) / 20;
+                let sample = LinkSample { round_trip, ..LinkSample::default() };
+                replica.handle_probe_reply(probe.0, sample, probe.2);
+            }
+            while let Some((_, write_count)) = syncs.pop_front_if(|sync| sync.0 <= millis) {
+                replica.handle_writes_completed(write_count);
+            }
+            if millis % self.request_interval_millis == 0 {
+                replica.handle_request(RequestToken(0), Request::OpenWriter(Default::default()));
+            }
+            let mut output = Output::default();
+            replica.poll_output(&mut output);
+            if !output.writes.is_empty() {
+                // Writes that arrive during a sync share the next one.
+                let start = syncs.front().map_or(millis, |sync| sync.0);
+                syncs.push_back((start + self.sync_millis, output.writes.len()));
+            }
+            let messages = output.messages.into_iter();
+            self.messages.extend(messages.map(|entry| (millis + *send_millis, entry.0, entry.1)));
+            has_committed |= output.replies.iter().any(|(_, reply)| reply.is_ok());
+        }
+        has_committed
+    }
+
+    fn run_for(&mut self, millis: u64) {
+        (0..millis).for_each(|_| _ = self.run_millisecond());
+    }
+
+    fn measure_millis_to_commit(&mut self) -> u64 {
+        (1..60_000).find(|_| self.run_millisecond()).expect("a request commits")
+    }
+
+    fn find_leader(&self) -> usize {
+        self.nodes.iter().position(|node| node.replica.is_leader()).expect("a replica leads")
+    }
+
+    fn get_term(&self) -> Option<u64> {
+        self.nodes.iter().map(|node| node.replica.get_status().term).max()
+    }
+}
+
+#[test]
+fn paused_leader_of_a_steady_stream_is_replaced_within_220_ms() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, 2, 10);
+        cluster.run_for(3000 + seed);
+        let leader = cluster.find_leader();
+        cluster.nodes[leader].is_paused = true;
+        let millis = cluster.measure_millis_to_commit();
+        assert!(millis <= 220, "seed {seed}: {millis} ms");
+    }
+}
+
+#[test]
+fn pause_of_300_ms_causes_no_election_if_it_follows_other_gaps_or_includes_the_followers() {
+    for (request_interval_millis, includes_followers) in [(70, false), (10, true)] {
+        let mut cluster = Cluster::new(0, 2, request_interval_millis);
+        cluster.run_for(3000);
+        let (leader, term) = (cluster.find_leader(), cluster.get_term());
+        cluster.nodes.iter_mut().for_each(|node| node.is_paused = includes_followers);
+        cluster.nodes[leader].is_paused = true;
+        cluster.run_for(190);
+        (0..3).for_each(|index| cluster.nodes[index].is_paused = index == leader);
+        cluster.run_for(110);
+        cluster.nodes[leader].is_paused = false;
+        cluster.run_for(1000);
+        assert_eq!(cluster.get_term(), term);
+    }
+}
+
+#[test]
+fn leader_whose_link_cannot_carry_a_transfer_resigns() {
+    let mut cluster = Cluster::new(0, 2, 10);
+    cluster.run_for(3000);
+    let leader = cluster.find_leader();
+    // The link carries half of the log, so its queue grows without any gap in the stream.
+    for _ in 0..2500 {
+        cluster.nodes[leader].send_millis += 1;
+        cluster.run_millisecond();
+    }
+    assert_ne!(cluster.find_leader(), leader);
+}
+
+#[test]
+fn unproven_replicas_with_slow_disks_commit_after_a_few_syncs() {
+    for (sync_millis, seed) in [100, 300, 600, 1000].into_iter().cycle().zip(0..16) {
+        let mut cluster = Cluster::new(seed, sync_millis, 50);
+        let millis = cluster.measure_millis_to_commit();
+        assert!(millis <= 400 + 9 * sync_millis, "{millis} ms with syncs of {sync_millis} ms");
+        let term = cluster.get_term();
+        cluster.run_for(5 * sync_millis);
+        assert_eq!(cluster.get_term(), term, "the first leader has lost its followers");
+    }
+}
