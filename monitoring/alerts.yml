@@ -46,17 +46,69 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of the lag bound."
       - alert: SurgepageReadLatencyHigh
-        expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(surgepage_read_duration_seconds_bucket[1m]))) > 0.004
+        # The warning needs a majority of the readers, so a scan or one bad link does not raise it.
+        expr: max by (job) (surgepage_warning{kind="slow_reads"})
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Most clients see a read p99 above 4 ms. `surgepage status` names the server.
+      - alert: SurgepageServerReadLatencyHigh
+        # For clusters whose clients send no reports.
+        expr: >-
+          histogram_quantile(0.99, sum by (job, instance, le) (rate(surgepage_read_duration_seconds_bucket[1m]))) > 0.004
+          unless on (job) rate(surgepage_client_pages_read_total[1m]) > 0
         for: 2m
         labels: { severity: warning }
         annotations:
           summary: "Read p99 inside {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: SurgepageReadsFailing
+        expr: sum by (job) (rate(surgepage_client_failed_reads_total[1m])) > 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanize }} reads a second time out. `surgepage clients list` names the clients."
+      - alert: SurgepageReadOverload
+        expr: surgepage_warning{kind="read_overload"}
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} gets more reads than it can serve. See `surgepage clients list`."
       - alert: SurgepageReadsRefused
-        expr: sum by (job, instance) (rate(surgepage_reads_refused_total[1m])) > 1
+        expr: sum by (job, instance) (rate(surgepage_reads_refused_total[1m])) > 1 unless on (job, instance) rate(surgepage_overload_refusals_total[1m]) > 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} refuses reads: it is overloaded, or behind the requested positions."
+          summary: "{{ $labels.instance }} refuses reads: it is recovering, or behind the requested positions."
+      - alert: SurgepageCommitLatencyHigh
+        expr: max by (job) (surgepage_warning{kind="slow_commits"})
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Commit p99 is above 10 ms, because of the log's disks or network.
+      - alert: SurgepageLogSyncSlow
+        expr: histogram_quantile(0.9, rate(surgepage_log_sync_duration_seconds_bucket[1m])) > 0.01
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "One sync in ten on {{ $labels.instance }} takes over {{ $value | humanizeDuration }}."
+      - alert: SurgepageBulkWriter
+        expr: max by (job, client) (surgepage_client_bulk_writer) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.client }} is slowed to protect the other writers. `surgepage clients limit` caps it."
+      - alert: SurgepageServerBehind
+        expr: max by (job, server) (surgepage_server_behind_seconds) > 2
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "page-server:{{ $labels.server }} is {{ $value | humanizeDuration }} behind the log."
+      - alert: SurgepageProblem
+        expr: max by (job, kind) (max_over_time(surgepage_problem{impact=~"degraded|node unavailable"}[30s]))
+        for: 45s
+        labels: { severity: warning }
+        annotations:
+          summary: "A node reports {{ $labels.kind }}. `surgepage status` gives the node and the cause."
       - alert: SurgepageMemoryHigh
         expr: max by (job, instance) (surgepage_pinned_memory_ratio) > 0.7
         for: 1m

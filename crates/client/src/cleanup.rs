@@ -50,7 +50,7 @@ impl Client {
 
     /// Like [`Self::call_leader`], for a method that version 1 lacks. A version-1 follower calls
     /// such a request invalid instead of naming the leader.
-    pub(crate) async fn call_confirmed_leader<Request: ControlRequest>(
+    pub async fn call_confirmed_leader<Request: ControlRequest>(
         &self,
         request: &Request,
     ) -> Result<Request::Response, ClientError> {

@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
+use crate::activity::{ActivityCounters, ReadPacer, choose_client_name};
 use crate::channel::Channel;
 use crate::knowledge::LogKnowledge;
 use crate::log_service::{LogService, RETRY_DELAY};
@@ -41,6 +42,9 @@ pub struct Client {
 
 pub(crate) struct SharedState {
     pub config: ClusterConfig,
+    pub name: String,
+    pub counters: Arc<ActivityCounters>,
+    pub read_pacer: ReadPacer,
     pub log_service: Arc<LogService>,
     pub router: Arc<Router>,
     pub hedge_policy: HedgePolicy,
@@ -59,10 +63,18 @@ pub(crate) struct Poller {
 }
 
 impl SharedState {
-    fn new(config: &ClusterConfig, connector: Connector, knowledge: Arc<LogKnowledge>) -> Self {
+    fn new(
+        config: &ClusterConfig,
+        name: String,
+        connector: Connector,
+        knowledge: Arc<LogKnowledge>,
+    ) -> Self {
         let log_service = Arc::new(LogService::new(config, &connector, knowledge));
         Self {
             config: config.clone(),
+            name,
+            counters: Arc::default(),
+            read_pacer: ReadPacer::default(),
             router: Arc::new(Router::new(config, log_service.clone(), connector)),
             log_service,
             hedge_policy: HedgePolicy::default(),
@@ -99,22 +111,33 @@ impl Client {
     fn create(config: &ClusterConfig, address_path: Option<PathBuf>) -> io::Result<Self> {
         config.validate().map_err(|reason| io::Error::new(io::ErrorKind::InvalidInput, reason))?;
         let knowledge = Arc::new(LogKnowledge::new(config, address_path));
-        let shared = SharedState::new(config, Connector::new(config)?, knowledge);
+        let shared = SharedState::new(
+            config,
+            choose_client_name(config)?,
+            Connector::new(config)?,
+            knowledge,
+        );
         Ok(Self { shared: Arc::new(shared), timeout: Self::DEFAULT_TIMEOUT })
     }
 
     /// Returns a client with connections of its own, for another runtime. It shares this client's
     /// log epoch and replica addresses.
     pub fn create_sibling(&self) -> Self {
-        let SharedState { config, log_service, .. } = &*self.shared;
+        let SharedState { config, name, log_service, .. } = &*self.shared;
         let connector = log_service.replicas[0].target.connector.clone();
-        let shared = SharedState::new(config, connector, log_service.knowledge.clone());
+        let shared =
+            SharedState::new(config, name.clone(), connector, log_service.knowledge.clone());
         Self { shared: Arc::new(shared), timeout: self.timeout }
     }
 
     /// Returns a handle to the same connections whose calls fail after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { shared: self.shared.clone(), timeout: timeout.min(Self::MAX_TIMEOUT) }
+    }
+
+    /// Returns the client's name in `clients list`. `SURGEPAGE_CLIENT_NAME` sets it.
+    pub fn get_name(&self) -> &str {
+        &self.shared.name
     }
 
     /// Returns how long a call retries.

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::{SharedState, retry_until_timeout};
 use crate::knowledge::{EpochVote, READER_POLL_INTERVAL, decide_epoch, find_majority_epoch};
+use crate::reporting::send_reports;
 use crate::{Client, ClientError};
 
 /// The interval while calls to the log fail.
@@ -156,11 +157,12 @@ impl SharedState {
 }
 
 impl Client {
-    /// Starts the background task on the current runtime, unless it runs.
+    /// Starts the background tasks on the current runtime, unless they run.
     pub(crate) fn start_polling(&self) {
         self.shared.poller.task.get_or_init(|| {
             let mut task = JoinSet::new();
             task.spawn(run_polls(Arc::downgrade(&self.shared)));
+            task.spawn(send_reports(Arc::downgrade(&self.shared)));
             task
         });
     }

@@ -1,6 +1,5 @@
 //! Leases, and the description by which operators find the holder of a lease or a writer.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use surgepage_format::Position;
@@ -9,6 +8,7 @@ use surgepage_protocol::control::log::{AcquireLease, ReleaseLease};
 use surgepage_protocol::{LeaseId, ServiceError};
 use tokio::time::Instant;
 
+use crate::activity::{get_host_name, get_program_name};
 use crate::{Client, ClientError};
 
 /// A new lease lasts only this long until the client has its id, and so can release it.
@@ -55,13 +55,8 @@ impl Client {
 
     /// Returns the holder that names this process in `writers list` and `leases list`.
     pub fn describe_holder() -> Holder {
-        let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
-        let mut description = format!(
-            "pid {} on {} ({})",
-            std::process::id(),
-            rustix::system::uname().nodename().to_string_lossy(),
-            program.file_name().unwrap_or_default().display()
-        );
+        let mut description =
+            format!("pid {} on {} ({})", std::process::id(), get_host_name(), get_program_name());
         description.retain(|character| !character.is_control());
         description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
         Holder { description, ..Holder::default() }

@@ -7,6 +7,7 @@
 #![doc = include_str!("../examples/append_and_read.rs")]
 //! ```
 
+mod activity;
 mod channel;
 mod cleanup;
 mod client;
@@ -19,8 +20,10 @@ mod log_service;
 #[doc(hidden)]
 pub mod machines;
 mod multiplexer;
+mod overload;
 mod partition_report;
 mod read;
+mod reporting;
 mod retry_budget;
 mod routing;
 mod status;

@@ -23,6 +23,7 @@ use crate::ClientError;
 use crate::channel::{Channel, Target};
 use crate::log_service::LogService;
 use crate::machines::{CopyHealth, ShardCopy};
+use crate::overload::OverloadWindow;
 use crate::retry_budget::RetryBudget;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,6 +41,7 @@ pub(crate) struct Worker {
     pub health: CopyHealth,
     /// For the reads of the shards whose first copy it holds.
     pub retry_budget: Arc<RetryBudget>,
+    pub overload_window: OverloadWindow,
 }
 
 impl ShardCopy for &Arc<Worker> {
@@ -156,6 +158,7 @@ impl RouterState {
                     channel,
                     health: CopyHealth::default(),
                     retry_budget: RetryBudget::new().into(),
+                    overload_window: OverloadWindow::new(),
                 };
                 self.workers.insert(id, Arc::new(worker));
             }

@@ -11,7 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::page_server::{GetServerStatus, ServerStatus};
-use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::control::problem::{Impact, Problem, Warning};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{NodeId, ReplicaId, ServerId, WorkerId};
 use tokio::time::timeout;
@@ -80,6 +80,25 @@ impl ClusterStatus {
     pub fn find_leader(&self) -> Option<&ReplicaStatus> {
         let replicas = self.log_replicas.iter().filter_map(|replica| replica.status.as_ref());
         replicas.filter(|status| status.leader == Some(status.id)).max_by_key(|status| status.term)
+    }
+
+    /// Returns each node's warnings, as lines of text.
+    pub fn describe_warnings(&self) -> Vec<String> {
+        let replicas = self.log_replicas.iter().filter_map(|replica| {
+            Some((NodeId::LogReplica(replica.id), &replica.status.as_ref()?.warnings))
+        });
+        let servers = self.page_servers.iter().filter_map(|server| {
+            Some((NodeId::PageServer(server.id), &server.status.as_ref()?.warnings))
+        });
+        let lines = replicas.chain(servers).flat_map(|(node, warnings)| {
+            warnings.iter().map(move |Warning { kind, cause }| format!("{node}: {kind}: {cause}"))
+        });
+        lines.collect()
+    }
+
+    /// Returns the age of the oldest saved log that `server` lacks, if it is 1 s or more.
+    pub fn find_seconds_behind(&self, server: ServerId) -> Option<u64> {
+        self.find_leader()?.leader_statistics.as_ref()?.seconds_behind.get(&server).copied()
     }
 
     fn collect_problems(&self) -> Vec<ClusterProblem> {

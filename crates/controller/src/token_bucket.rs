@@ -7,7 +7,7 @@ const MAX_WAIT_SECONDS: f64 = 1.0;
 
 /// Limits a rate. Work may start whenever the balance is not negative.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct TokenBucket {
+pub struct TokenBucket {
     /// Infinity disables the limit.
     tokens_per_second: f64,
     /// Unused tokens accumulate for at most this long.
@@ -23,12 +23,14 @@ impl TokenBucket {
         Self { tokens_per_second: f64::INFINITY, burst_duration, balance: 0.0, refill_time }
     }
 
+    /// Changes the limit from `now` on.
     pub fn set_rate(&mut self, now: Duration, tokens_per_second: f64) {
         self.balance = self.get_balance(now);
         self.refill_time = now;
         self.tokens_per_second = tokens_per_second;
     }
 
+    /// Subtracts `token_count` from the balance.
     pub fn charge_tokens(&mut self, now: Duration, token_count: f64) {
         self.balance = self.get_balance(now) - token_count;
         self.refill_time = now;

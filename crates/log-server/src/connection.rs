@@ -5,6 +5,7 @@ use std::sync::Arc;
 use surgepage_log::storage::ReadError;
 use surgepage_log::{Message, PartitionReporter, Replica, Request};
 use surgepage_protocol::control::archive::ChangeServers;
+use surgepage_protocol::control::clients::{LimitClient, ListClients, ReportClient};
 use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::holders::{
     CancelOpenWriter, ListLeases, ListWriters, RenewWriter, RevokeLease, RevokeWriter,
@@ -308,6 +309,9 @@ fn parse_leader_request(call: &ControlCall) -> Result<Option<Request>, ServiceEr
         RevokeWriter::METHOD => Request::RevokeWriter(call.parse_params()?),
         RevokeLease::METHOD => Request::RevokeLease(call.parse_params()?),
         ListWriters::METHOD => Request::ListWriters,
+        ReportClient::METHOD => Request::ReportClient(Box::new(call.parse_params()?)),
+        LimitClient::METHOD => Request::LimitClient(call.parse_params()?),
+        ListClients::METHOD => Request::ListClients,
         ListLeases::METHOD => Request::ListLeases,
         AcquireLease::METHOD => Request::AcquireLease(call.parse_params()?),
         ChangeOverrides::METHOD => Request::ChangeOverrides(call.parse_params()?),

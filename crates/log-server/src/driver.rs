@@ -8,6 +8,7 @@ use surgepage_log::storage::StorageWrite;
 use surgepage_log::{EntryRead, Output, Replica, Reply, Request, RequestToken, Response};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::encode_control_reply;
+use surgepage_protocol::control::statistics::LatencyHistogram;
 use surgepage_protocol::frame::{FrameKind, encode_header};
 use surgepage_transport::FrameSender;
 use tokio::sync::oneshot;
@@ -47,6 +48,7 @@ pub(crate) struct Driver {
     pub replica: Replica,
     pub peer_senders: BTreeMap<ReplicaId, FrameSender>,
     pub epoch_gate: EpochGate,
+    pub sync_latency: LatencyHistogram,
     start_time: Instant,
     /// When the timer task wakes next.
     pub timer_deadline: Instant,
@@ -63,6 +65,7 @@ impl Driver {
             epoch_gate: EpochGate::new(&replica),
             replica,
             peer_senders: BTreeMap::new(),
+            sync_latency: LatencyHistogram::default(),
             start_time: Instant::now(),
             timer_deadline: Instant::now(),
             output: Output::default(),

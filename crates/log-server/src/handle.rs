@@ -15,7 +15,7 @@ use surgepage_log::{EntryRead, Replica, Reply, Request};
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::PlacementStatus;
 use surgepage_protocol::control::log::{FetchEntry, ReplicaStatus};
-use surgepage_protocol::control::problem::{Impact, Problem, ProblemSet};
+use surgepage_protocol::control::problem::{Impact, Problem, ProblemSet, Warning};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
 use surgepage_transport::{Connection, Connector, Endpoint, TransportError, parse_reply};
@@ -65,6 +65,7 @@ pub(crate) struct LogNode {
     read_permits: Semaphore,
     pub gauges: Gauges,
     pub disk_problems: ProblemSet,
+    pub warnings: watch::Sender<Vec<Warning>>,
     pub archive: ArchiveLink,
     pub shard_maps: ShardMapCache,
     pub placement_status: watch::Sender<Option<PlacementStatus>>,
@@ -113,6 +114,7 @@ impl LogHandle {
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             gauges: Gauges::default(),
             disk_problems: ProblemSet::default(),
+            warnings: watch::Sender::default(),
             archive: ArchiveLink::new(),
             shard_maps: ShardMapCache::default(),
             placement_status: watch::Sender::default(),
@@ -138,9 +140,9 @@ impl LogHandle {
     pub fn get_status(&self) -> ReplicaStatus {
         let LogNode { storage, gauges, .. } = &*self.0;
         let disk_used_bytes = storage.get_used_bytes();
-        let mut status = self.inspect_replica(Replica::get_status);
-        status.problems.extend(self.0.disk_problems.list_problems());
-        status.problems.extend(self.find_address_problem());
+        let status = self.get_replica_status();
+        let leader_statistics = self.inspect_replica(Replica::get_leader_statistics).map(Box::new);
+        let sync_latency = self.lock_driver().sync_latency;
         ReplicaStatus {
             trimmed: storage.get_log_start().position,
             disk_used_bytes,
@@ -151,8 +153,19 @@ impl LogHandle {
             archive: self.0.config.archive.as_ref().map(|_| self.0.archive.status.borrow().clone()),
             placement: self.0.placement_status.borrow().clone(),
             process: surgepage_disk::get_process_usage(),
+            warnings: self.0.warnings.borrow().clone(),
+            sync_latency,
+            leader_statistics,
             ..status
         }
+    }
+
+    /// Returns the core's status, with every problem of the process.
+    pub(crate) fn get_replica_status(&self) -> ReplicaStatus {
+        let mut status = self.inspect_replica(Replica::get_status);
+        status.problems.extend(self.0.disk_problems.list_problems());
+        status.problems.extend(self.find_address_problem());
+        status
     }
 
     /// Returns a receiver of the end of the saved log, as far as this replica holds it.

@@ -22,6 +22,7 @@ mod shard_maps;
 mod startup;
 mod subscription;
 mod timers;
+mod warnings;
 mod writer;
 
 use std::io;
@@ -137,6 +138,7 @@ async fn serve_replica(
     peer::spawn_peer_links(&handle);
     tokio::spawn(timers::run_timers(handle.clone()));
     tokio::spawn(epoch::run_epoch_gate(handle.clone()));
+    tokio::spawn(warnings::sample_warnings(handle.clone()));
     tokio::spawn(repair::run_scrub(handle.clone()));
     spawn_background_thread(handle.clone())?;
     let subscriptions = subscription::Subscriptions::spawn(handle.clone())?;

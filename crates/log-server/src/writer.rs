@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use surgepage_log::storage::{SegmentWriter, StorageWrite};
 use tokio::sync::oneshot;
@@ -34,12 +34,17 @@ fn perform_writes(
         writes.push(first_write);
         while !writes.is_empty() {
             writes.extend(receiver.try_iter());
+            let start_time = Instant::now();
             let write_count = writer.perform_writes(&writes)?;
             if write_count == 0 {
                 std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
                 continue;
             }
-            handle.step_replica(|driver| driver.replica.handle_writes_completed(write_count));
+            let latency = start_time.elapsed();
+            handle.step_replica(|driver| {
+                driver.sync_latency.record_latency(latency, 1);
+                driver.replica.handle_writes_completed(write_count)
+            });
             if matches!(writes[0], StorageWrite::StartSegment(_)) {
                 handle.0.maintenance_wakeup.notify_one();
             }

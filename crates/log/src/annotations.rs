@@ -6,10 +6,12 @@
 //! them or pass on older ones, so every use must be safe with missing or outdated values.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+use surgepage_protocol::control::clients::{ClientLimit, list_limit_names};
 use surgepage_protocol::control::holders::Holder;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{DecodeError, LeaseId, WriterId};
@@ -23,6 +25,7 @@ pub(crate) enum Annotation {
     Applied(Position),
     Writer(WriterId, Holder),
     Lease(LeaseId, String),
+    ClientLimit(String, ClientLimit),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +37,9 @@ pub(crate) struct Annotations {
     pub writers: BTreeMap<WriterId, Holder>,
     /// The descriptions of the holders of leases.
     pub leases: BTreeMap<LeaseId, String>,
+    /// The caps that an operator has set, by name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub client_limits: BTreeMap<String, ClientLimit>,
 }
 
 impl Annotations {
@@ -42,7 +48,29 @@ impl Annotations {
             Annotation::Applied(position) => self.applied = position,
             Annotation::Writer(writer, holder) => _ = self.writers.insert(writer, holder),
             Annotation::Lease(lease, description) => _ = self.leases.insert(lease, description),
+            Annotation::ClientLimit(name, limit) if limit == ClientLimit::default() => {
+                self.client_limits.remove(&name);
+            }
+            Annotation::ClientLimit(name, limit) => _ = self.client_limits.insert(name, limit),
         }
+    }
+
+    /// Returns the name of the client of `writer`. A version-1 client states none.
+    pub fn get_client_name(&self, writer: WriterId) -> String {
+        let name = self.writers.get(&writer).and_then(|holder| holder.client_name.clone());
+        name.unwrap_or_else(|| format!("writer:{writer}"))
+    }
+
+    /// Returns the most specific of the caps on `client_name` that `select` picks, with its name.
+    pub fn find_cap(
+        &self,
+        client_name: &str,
+        select: fn(&ClientLimit) -> Option<NonZeroU64>,
+    ) -> Option<(&str, NonZeroU64)> {
+        list_limit_names(client_name).find_map(|name| {
+            let (name, limit) = self.client_limits.get_key_value(name)?;
+            Some((name.as_str(), select(limit)?))
+        })
     }
 }
 

@@ -1,6 +1,7 @@
 //! The requests that only the leader answers, and their replies.
 
 use serde::Serialize;
+use surgepage_protocol::control::clients::{ClientEntry, LimitClient, ReadAllowance, ReportClient};
 use surgepage_protocol::control::holders::{
     CancelOpenWriter, LeaseEntry, RenewWriter, RevokeLease, RevokeWriter, WithHolder, WriterEntry,
 };
@@ -36,6 +37,9 @@ pub enum Request {
     ReleaseLease(ReleaseLease),
     ChangeOverrides(ChangeOverrides),
     GetMinimumLeaseTag,
+    ReportClient(Box<ReportClient>),
+    LimitClient(LimitClient),
+    ListClients,
     ReportProgress(ReportProgress),
     /// Replaces the shard map, if the new version is exactly one more than the current one.
     ReplaceShardMap(EncodedShardMap),
@@ -54,6 +58,8 @@ pub enum Response {
     Leases(Vec<LeaseEntry>),
     LeaseTag(Option<u64>),
     Progress(ProgressReply),
+    ReadAllowance(ReadAllowance),
+    Clients(Vec<ClientEntry>),
     Done,
 }
 

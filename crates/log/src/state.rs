@@ -102,6 +102,11 @@ impl LogState {
         self.lineage.get_first_epoch() / 2 + (term << 20) + self.lineage.get_epoch() % (1 << 39)
     }
 
+    /// Returns whether the session `writer` is open and not fenced.
+    pub(crate) fn may_append(&self, writer: WriterId) -> bool {
+        writer >= self.exclusive_writer && self.sessions.contains_key(&writer)
+    }
+
     pub(crate) fn find_open_exclusive_writer(&self) -> Option<WriterId> {
         self.sessions.contains_key(&self.exclusive_writer).then_some(self.exclusive_writer)
     }

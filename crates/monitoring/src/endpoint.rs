@@ -14,6 +14,7 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use surgepage_client::{Client, ClientError, ClusterConfig, ClusterProblem};
+use surgepage_protocol::control::clients::ListClients;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::control::problem::Problem;
@@ -46,7 +47,10 @@ fn find_metrics_address(config: &ClusterConfig, node: NodeId) -> Option<&str> {
 async fn fetch_snapshot(client: &Client, node: NodeId) -> Result<NodeSnapshot, ClientError> {
     Ok(match node {
         NodeId::LogReplica(id) => {
-            NodeSnapshot::LogReplica(Box::new(client.call_replica(id, &GetReplicaStatus {}).await?))
+            let status = client.call_replica(id, &GetReplicaStatus {}).await?;
+            // A follower refuses.
+            let clients = client.call_replica(id, &ListClients {}).await.unwrap_or_default();
+            NodeSnapshot::LogReplica(Box::new(status), clients)
         }
         NodeId::PageServer(server) => {
             let worker = WorkerId { server, index: 0 };

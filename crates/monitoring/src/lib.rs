@@ -4,5 +4,6 @@
 mod endpoint;
 pub mod metrics;
 pub mod top;
+pub mod warning_log;
 
 pub use endpoint::spawn_endpoint;

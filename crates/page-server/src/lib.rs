@@ -15,6 +15,7 @@ mod process;
 mod server;
 mod store_files;
 mod transfer;
+mod warnings;
 mod worker;
 
 pub use error::ServerError;

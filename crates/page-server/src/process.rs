@@ -63,6 +63,7 @@ pub fn run(
         client: Client::with_state_directory(&config, directory.get_path())?,
         cluster: ClusterView::default(),
         problems: ProblemSet::default(),
+        warnings: Default::default(),
         config: Arc::new(config),
         own_config,
         format,
@@ -108,6 +109,7 @@ async fn serve_until_signal(
     spawn_local(accept_connections(server.clone(), listener));
     spawn_local(cluster::watch_log_replicas(server.clone(), client.clone()));
     spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));
+    spawn_local(crate::warnings::sample_warnings(server.clone()));
     spawn_local(transfer::write_due_chunks(server.clone()));
     for worker in &server.workers {
         spawn_local(transfer::write_due_snapshots(server.clone(), worker.clone()));

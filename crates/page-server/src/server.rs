@@ -6,7 +6,7 @@ use surgepage_client::{Client, Multiplexer};
 use surgepage_config::{ClusterConfig, PageServerConfig};
 use surgepage_disk::{DataDirectory, Engine};
 use surgepage_format::RecordFormat;
-use surgepage_protocol::control::problem::ProblemSet;
+use surgepage_protocol::control::problem::{ProblemSet, Warning};
 use surgepage_transport::Connector;
 use tokio::sync::OnceCell;
 
@@ -31,5 +31,6 @@ pub(crate) struct Server {
     pub cluster: ClusterView,
     /// The problems that background tasks have found.
     pub problems: ProblemSet,
+    pub warnings: tokio::sync::watch::Sender<Vec<Warning>>,
     pub workers: Vec<WorkerHandle>,
 }

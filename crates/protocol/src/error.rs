@@ -5,6 +5,9 @@ use surgepage_format::Position;
 
 use crate::{LeaseId, ReplicaId};
 
+/// Starts the reason of a worker that refuses a read for overload. Version 1 has no code for that.
+const OVERLOAD_PREFIX: &str = "the worker is overloaded";
+
 /// A node's refusal of a request. It is the JSON body of an error frame, tagged by `code`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(tag = "code", rename_all = "snake_case")]
@@ -60,6 +63,16 @@ impl ServiceError {
     /// Creates a [`Self::Unavailable`].
     pub fn unavailable(reason: impl ToString) -> Self {
         Self::Unavailable { reason: reason.to_string() }
+    }
+
+    /// Creates the [`Self::Unavailable`] of a worker that has more reads than it can serve.
+    pub fn overloaded(reason: impl std::fmt::Display) -> Self {
+        Self::Unavailable { reason: format!("{OVERLOAD_PREFIX}: {reason}") }
+    }
+
+    /// Returns whether [`Self::overloaded`] created the error.
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::Unavailable { reason } if reason.starts_with(OVERLOAD_PREFIX))
     }
 
     /// Returns whether the same request can succeed later.

@@ -1,6 +1,6 @@
 //! What a client knows about each worker, and the order in which it asks a shard's copies.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use surgepage_format::PageId;
 use surgepage_protocol::shard::hash_stripe;
@@ -26,6 +26,8 @@ pub struct CopyHealth {
     /// Whether a probe of the worker is in flight or has just failed.
     is_probed: AtomicBool,
     pub(super) latency: LatencyEstimate,
+    /// The single reads that asked the worker first, and missed the latency target.
+    pub(super) slow_read_count: AtomicU64,
 }
 
 impl CopyHealth {
@@ -40,6 +42,10 @@ impl CopyHealth {
             self.set_suspect(false);
         }
         self.is_probed.store(false, Relaxed);
+    }
+
+    pub(crate) fn take_slow_read_count(&self) -> u64 {
+        self.slow_read_count.swap(0, Relaxed)
     }
 
     pub(super) fn set_suspect(&self, is_suspect: bool) {

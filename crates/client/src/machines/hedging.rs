@@ -17,6 +17,9 @@ const DECREASE_DIVISOR: u32 = 768;
 const TOKENS_PER_HEDGE: u32 = 20;
 const MAX_TOKENS: u32 = 16 * TOKENS_PER_HEDGE;
 
+/// Only the hedge of a read whose copy is silent may use the last tokens.
+const RESERVED_TOKENS: u32 = 8 * TOKENS_PER_HEDGE;
+
 /// The hedge delay and the hedge budget of one client.
 pub struct HedgePolicy {
     delay_nanos: AtomicU32,
@@ -48,8 +51,10 @@ impl HedgePolicy {
     }
 
     /// Takes the budget for one hedge, if there is enough.
-    pub fn try_spend_budget(&self) -> bool {
-        let spend = |count: u32| count.checked_sub(TOKENS_PER_HEDGE);
+    pub fn try_spend_budget(&self, is_copy_silent: bool) -> bool {
+        let min_count = if is_copy_silent { 0 } else { RESERVED_TOKENS };
+        let spend =
+            |count: u32| count.checked_sub(TOKENS_PER_HEDGE).filter(|count| *count >= min_count);
         self.token_count.fetch_update(Relaxed, Relaxed, spend).is_ok()
     }
 }
@@ -74,9 +79,16 @@ mod tests {
         let hedge_count = (0..2000)
             .filter(|_| {
                 policy.record_latency(Duration::ZERO);
-                policy.try_spend_budget()
+                policy.try_spend_budget(true)
             })
             .count();
         assert_eq!(hedge_count, 115);
+    }
+
+    #[test]
+    fn slow_replies_leave_budget_for_a_silent_copy() {
+        let policy = HedgePolicy::default();
+        while policy.try_spend_budget(false) {}
+        assert!(policy.try_spend_budget(true));
     }
 }

@@ -4,11 +4,13 @@
 //! once. A slow reply adds a request to the next copy (a hedge), within the client's budget. A copy
 //! that loses to a hedge is suspect until it answers, so later reads do not wait for it.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 use surgepage_format::{PAGE_SIZE, PageId};
+use surgepage_protocol::control::statistics::READ_LATENCY_TARGET;
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::{DecodeError, ServiceError};
@@ -17,8 +19,12 @@ use super::copies::{ShardCopy, rank_copies};
 use super::hedging::HedgePolicy;
 use crate::ClientError;
 
-/// A worker that answers nothing for this many hedge delays is bypassed even without budget.
+/// A worker that answers nothing for this many hedge delays is silent.
 const SILENCE_FACTOR: u32 = 2;
+
+/// A silent worker that is not suspect is bypassed without budget only after this long. On a
+/// connection with few reads every slow reply is a silence, and those hedges would double the load.
+const MIN_FAILURE_SILENCE: Duration = Duration::from_millis(400);
 
 /// How long a round lasts beyond the server's wait for the position. The next round may use a
 /// newer shard map.
@@ -138,6 +144,10 @@ pub struct Round<C, R> {
     /// The requests in flight, oldest first.
     attempts: SmallVec<[Attempt<C, R>; 1]>,
     failure: RoundFailure,
+    /// Whether a slow reply may cause a hedge. A failed worker is always bypassed.
+    pub allows_hedging: bool,
+    /// Whether a copy has refused the read because it is overloaded.
+    pub has_met_overload: bool,
 }
 
 impl<C: ShardCopy, R> Round<C, R> {
@@ -170,6 +180,8 @@ impl<C: ShardCopy, R> Round<C, R> {
             first_copy: None,
             attempts: SmallVec::new(),
             failure: RoundFailure::default(),
+            allows_hedging: true,
+            has_met_overload: false,
         }
     }
 
@@ -252,6 +264,9 @@ impl<C: ShardCopy, R> Round<C, R> {
             copy.get_health()
                 .latency
                 .record_latency(latency.min(SILENCE_FACTOR * self.hedge_delay));
+            if latency > READ_LATENCY_TARGET {
+                copy.get_health().slow_read_count.fetch_add(1, Relaxed);
+            }
         }
         Ok(())
     }
@@ -271,9 +286,14 @@ impl<C: ShardCopy, R> Round<C, R> {
         }
         let has_healthy_copy =
             self.untried_copies.iter().any(|copy| !copy.get_health().is_suspect());
-        let is_unresponsive = elapsed >= last_activity.1 + SILENCE_FACTOR * self.hedge_delay
-            || (reply_count == 0 && copy.get_health().is_suspect() && has_healthy_copy);
-        !self.untried_copies.is_empty() && (is_unresponsive || hedge_policy.try_spend_budget())
+        let silence = elapsed - last_activity.1;
+        let is_silent = silence >= SILENCE_FACTOR * self.hedge_delay;
+        let has_failed = (is_silent && silence >= MIN_FAILURE_SILENCE)
+            || ((is_silent || reply_count == 0)
+                && copy.get_health().is_suspect()
+                && has_healthy_copy);
+        !self.untried_copies.is_empty()
+            && (has_failed || (self.allows_hedging && hedge_policy.try_spend_budget(is_silent)))
     }
 
     /// Asks the best untried copy for the missing pages, and probes the suspect copies before it.
@@ -361,6 +381,8 @@ impl<C: ShardCopy, R> Round<C, R> {
             {
                 io.refresh_map(STALE_REFRESH_INTERVAL);
             }
+            // A suspect copy would get probes, and leave all its reads to the other copy.
+            ClientError::Service(ref error) if error.is_overload() => self.has_met_overload = true,
             ClientError::Service(ServiceError::Unavailable { .. })
             | ClientError::Connection { .. } => copy.get_health().set_suspect(true),
             // Another node may have taken the address of a server that moved.

@@ -5,6 +5,7 @@ mod probe;
 mod round_driver;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,8 +17,10 @@ use surgepage_protocol::message::MAX_PAGES_PER_REQUEST;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::round_driver::RoundDriver;
+use crate::client::SharedState;
 use crate::machines::{PageSlot, RoundFailure, RoundSettings};
 use crate::retry_budget::RetryBudget;
+use crate::routing::Routes;
 use crate::{Client, ClientError};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -25,6 +28,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// How often the shard map is fetched while every copy of a shard fails.
 const OUTAGE_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The part of its timeout that a read keeps when it waits for the client's cap.
+const PACED_READ_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The limits of one read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,6 +50,7 @@ struct Read<'a> {
     position_wait_timeout: Option<Duration>,
     start_time: Instant,
     timeout: Duration,
+    page_count: usize,
 }
 
 impl Client {
@@ -67,7 +74,7 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Option<Bytes>, ClientError> {
         let mut slot = PageSlot { page_id, caller_index: 0, body: None };
-        Read::new(self, position, options).fill_slots(std::slice::from_mut(&mut slot)).await?;
+        Read::new(self, position, 1, options).fill_slots(std::slice::from_mut(&mut slot)).await?;
         Ok(slot.into_page())
     }
 
@@ -88,7 +95,7 @@ impl Client {
         position: Position,
         options: ReadOptions,
     ) -> Result<Vec<Option<Bytes>>, ClientError> {
-        let read = Read::new(self, position, options);
+        let read = Read::new(self, position, page_ids.len(), options);
         let mut slots: Vec<PageSlot> = (0..)
             .zip(page_ids)
             .map(|(caller_index, &page_id)| PageSlot { page_id, caller_index, body: None })
@@ -109,13 +116,19 @@ impl Client {
 }
 
 impl<'a> Read<'a> {
-    fn new(client: &'a Client, position: Position, options: ReadOptions) -> Self {
+    fn new(
+        client: &'a Client,
+        position: Position,
+        page_count: usize,
+        options: ReadOptions,
+    ) -> Self {
         Self {
             client,
             position,
             position_wait_timeout: options.position_wait_timeout,
             start_time: Instant::now(),
             timeout: options.timeout.unwrap_or(client.timeout).min(Client::MAX_TIMEOUT),
+            page_count,
         }
     }
 
@@ -132,23 +145,50 @@ impl<'a> Read<'a> {
         }
     }
 
-    /// Runs rounds until each of at most [`MAX_PAGES_PER_REQUEST`] slots has a body.
+    /// Fills at most [`MAX_PAGES_PER_REQUEST`] slots within the client's cap, and counts the result.
     async fn fill_slots(&self, slots: &mut [PageSlot]) -> Result<(), ClientError> {
-        let mut round_start = self.start_time;
+        let (SharedState { counters, read_pacer, .. }, mut start_time) =
+            (&*self.client.shared, self.start_time);
+        if read_pacer.is_capped() {
+            let deadline = self.get_deadline() - PACED_READ_TIMEOUT.min(self.timeout / 2);
+            let pacing = timeout_at(deadline, read_pacer.acquire_pages(slots.len()));
+            Box::pin(pacing).await.map_err(|_| {
+                let name = self.client.get_name();
+                ServiceError::unavailable(format!("client {name} is at its read cap"))
+            })?;
+            start_time = Instant::now();
+        }
+        let result = self.run_rounds(slots, start_time).await;
+        match &result {
+            Ok(()) => counters.pages_read.fetch_add(slots.len() as u64, Relaxed),
+            // The caller may ask for a position that is not saved.
+            Err(ClientError::Service(ServiceError::NotYetReceived { .. }))
+                if self.position_wait_timeout.is_some() =>
+            {
+                return result;
+            }
+            Err(error) if error.is_retryable() => counters.failed_reads.fetch_add(1, Relaxed),
+            Err(_) => return result,
+        };
+        if self.page_count == 1 {
+            counters.read_latency.record_latency(start_time.elapsed());
+        }
+        result
+    }
+
+    /// Runs rounds until each slot has a body.
+    async fn run_rounds(
+        &self,
+        slots: &mut [PageSlot],
+        mut round_start: Instant,
+    ) -> Result<(), ClientError> {
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         let mut retry_budget: Option<Arc<RetryBudget>> = None;
         let mut last_error = None;
         loop {
             let routes = self.client.wait_for_routes(self.timeout).await?;
             self.client.wait_for_epoch(self.start_time, self.timeout).await?;
-            let mut driver = RoundDriver {
-                client: self.client,
-                routes: &routes,
-                position: self.position,
-                // Half of the timeout leaves time for the refusal to arrive.
-                wait_timeout: self.position_wait_timeout.unwrap_or(self.timeout / 2),
-            };
-            let result = driver.run_round(slots, self.build_round_settings(round_start)).await;
+            let result = self.run_round(&routes, slots, round_start).await;
             if let Some(budget) = retry_budget.take()
                 && !matches!(result, Err(RoundFailure { is_retryable: true, .. }))
             {
@@ -185,6 +225,45 @@ impl<'a> Read<'a> {
                 return Err(last_error.unwrap_or(ClientError::Timeout { timeout: self.timeout }));
             }
         }
+    }
+
+    /// Runs one round, within the window of copies that are overloaded.
+    async fn run_round(
+        &self,
+        routes: &Routes,
+        slots: &mut [PageSlot],
+        mut start_time: Instant,
+    ) -> Result<(), RoundFailure> {
+        let copies = &routes.copy_sets[routes.get_copy_set_index(slots[0].page_id)];
+        // A scan would fill the window's queue, and its refusals cost little for each page.
+        let is_scan = self.page_count > MAX_PAGES_PER_REQUEST;
+        let window = copies.first().filter(|_| !is_scan).map(|copy| &copy.overload_window);
+        let mut permit = None;
+        if let Some(window) = window.filter(|window| window.is_active()) {
+            let deadline = self.get_deadline();
+            let result = Box::pin(timeout_at(deadline, window.acquire_permit(deadline))).await;
+            let create_failure = |_| RoundFailure {
+                error: Some(ServiceError::overloaded("the read waited in the client").into()),
+                is_retryable: true,
+            };
+            start_time = permit.insert(result.map_err(create_failure)?).start_time;
+        }
+        let mut driver = RoundDriver {
+            client: self.client,
+            routes,
+            position: self.position,
+            // Half of the timeout leaves time for the refusal to arrive.
+            wait_timeout: self.position_wait_timeout.unwrap_or(self.timeout / 2),
+            allows_hedging: permit.is_none(),
+            has_met_overload: false,
+        };
+        let result = driver.run_round(slots, self.build_round_settings(start_time)).await;
+        if let Some(permit) = permit {
+            permit.finish_round(driver.has_met_overload);
+        } else if let Some(window) = window.filter(|_| driver.has_met_overload && result.is_err()) {
+            window.record_overload();
+        }
+        result
     }
 
     async fn wait_for_retry(&self, delay: Duration, budget: Option<&RetryBudget>) {

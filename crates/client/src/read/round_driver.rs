@@ -24,6 +24,10 @@ pub(super) struct RoundDriver<'a> {
     pub position: Position,
     /// How long each worker may wait for `position`.
     pub wait_timeout: Duration,
+    /// See [`Round::allows_hedging`].
+    pub allows_hedging: bool,
+    /// The round's [`Round::has_met_overload`], once it is over.
+    pub has_met_overload: bool,
 }
 
 impl RoundDriver<'_> {
@@ -34,6 +38,7 @@ impl RoundDriver<'_> {
     ) -> Result<(), RoundFailure> {
         let hedge_policy = &self.client.shared.hedge_policy;
         let mut round = Round::new(self, slots, settings, hedge_policy);
+        round.allows_hedging = self.allows_hedging;
         let mut timer = pin!(sleep_until(round.get_timer().into()));
         poll_fn(|context| {
             while !round.handle_replies(self, slots, |request| take_reply(request, context)) {
@@ -46,6 +51,7 @@ impl RoundDriver<'_> {
             Poll::Ready(())
         })
         .await;
+        self.has_met_overload = round.has_met_overload;
         round.take_result(hedge_policy, Instant::now().into())
     }
 }

@@ -15,8 +15,10 @@ use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT, check_batch_s
 use surgepage_protocol::{ServiceError, WriterId};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use self::session::{OutcomeSender, Session};
+use crate::activity::ActivityCounters;
 use crate::machines::{Outcome, Submission};
 use crate::{Client, ClientError};
 
@@ -43,6 +45,7 @@ pub struct Writer {
 
 #[derive(Default)]
 struct SharedState {
+    counters: Arc<ActivityCounters>,
     pushback_count: AtomicU64,
     /// The highest [`Outcome::refusal_count`] that the caller has received.
     observed_refusal_count: AtomicU64,
@@ -71,7 +74,8 @@ impl SharedState {
 impl Writer {
     fn start(client: &Client, opened: OpenedWriter, is_exclusive: bool) -> Self {
         let (submissions, receiver) = mpsc::unbounded_channel();
-        let state = Arc::new(SharedState::default());
+        let counters = client.shared.counters.clone();
+        let state = Arc::new(SharedState { counters, ..SharedState::default() });
         let session = Session::new(client.clone(), opened.writer, receiver, state.clone());
         let window_slots = Arc::new(Semaphore::new(MAX_APPENDS_IN_FLIGHT));
         let (close_guard, closed) = oneshot::channel();
@@ -110,7 +114,7 @@ impl Writer {
         batch: impl Into<Bytes>,
         expected_start: Option<Position>,
     ) -> Result<PendingAppend, ClientError> {
-        let batch = batch.into();
+        let (batch, start_time) = (batch.into(), Instant::now());
         check_batch_size(batch.len()).map_err(ServiceError::from)?;
         if expected_start == Some(Position::MAX) {
             return Err(ServiceError::invalid("expected_start must be below 2^64 - 1").into());
@@ -125,6 +129,7 @@ impl Writer {
             observed_refusal_count: self.state.observed_refusal_count.load(Relaxed),
             sink: OutcomeSender {
                 sender,
+                start_time,
                 state: self.state.clone(),
                 _window_slots: window_slots.expect("the semaphore is never closed"),
             },

@@ -43,6 +43,7 @@ impl Client {
         // The generator of `fastrand` would repeat after a fork. 53 bits survive every JSON parser.
         let request_key = uuid::Uuid::new_v4().as_u64_pair().1 % (1 << 53);
         let holder = Holder {
+            client_name: Some(self.shared.name.clone()),
             request_key: Some(request_key),
             idle_timeout_micros: idle_timeout.map(|timeout| timeout.as_micros() as u64),
             ..Self::describe_holder()

@@ -25,12 +25,16 @@ use crate::{Client, ClientError};
 /// The other end of a [`PendingAppend`].
 pub(super) struct OutcomeSender {
     pub sender: oneshot::Sender<Outcome>,
+    pub start_time: Instant,
     pub state: Arc<SharedState>,
     pub _window_slots: OwnedSemaphorePermit,
 }
 
 impl OutcomeSink for OutcomeSender {
     fn send_outcome(self, outcome: Outcome) {
+        if outcome.result.is_ok() {
+            self.state.counters.commit_latency.record_latency(self.start_time.elapsed());
+        }
         if let Err(outcome) = self.sender.send(outcome) {
             self.state.record_dropped_outcome(outcome);
         }

@@ -6,6 +6,7 @@
 //! Appends that cannot be admitted wait in a bounded fair queue. A delay costs a pipelining writer
 //! nothing, whereas a refusal makes it send every later append again.
 
+mod bulk;
 mod fair_queue;
 mod in_sync;
 pub(crate) mod lag_bound;
@@ -34,7 +35,7 @@ use self::stall::Stall;
 pub use self::truncation::TRUNCATION_RESERVE_BYTES;
 use self::truncation::TruncationReserve;
 use crate::filter::SmoothedRatio;
-use crate::token_bucket::TokenBucket;
+pub use crate::token_bucket::TokenBucket;
 
 /// How much unused write rate accumulates. It lets Poisson arrivals below the limit pass undelayed.
 const BURST_DURATION: Duration = Duration::from_millis(20);
@@ -65,6 +66,9 @@ pub struct WriteLimiter<T> {
     log_space_limit: Option<ResourceLimit>,
     queue: FairQueue<T>,
     bucket: TokenBucket,
+    bulk_bucket: TokenBucket,
+    /// The limit on bulk writers, if it has delayed one since the last tick.
+    bulk_status: Option<PushbackStatus>,
     reserve: TruncationReserve,
     stall: Stall,
     /// Admitted bytes per second. It sets the gain of the rate law, never the throughput.
@@ -93,6 +97,8 @@ impl<T> WriteLimiter<T> {
             log_space_limit: None,
             queue: FairQueue::default(),
             bucket: TokenBucket::new(BURST_DURATION),
+            bulk_bucket: TokenBucket::new(BURST_DURATION),
+            bulk_status: None,
             reserve: TruncationReserve::new(now),
             stall: Stall::default(),
             write_rate: SmoothedRatio::default(),
@@ -173,6 +179,9 @@ impl<T> WriteLimiter<T> {
         self.refill_truncation_reserve(log_end);
         self.update_stall(now, log_end);
         self.status = self.compute_status(log_end).filter(|_| self.has_delayed_append);
+        if let Some(status) = self.bulk_status.take().filter(|_| self.queue.is_empty()) {
+            self.status = Some(status);
+        }
         if self.has_delayed_append {
             self.pushback_time += elapsed;
         }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
-use surgepage_protocol::control::log::{DiskTrust, ReplicaStatus};
-use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::control::log::{DiskTrust, LeaderStatistics, ReplicaStatus};
+use surgepage_protocol::control::problem::{Impact, Problem, Warning};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardMap;
@@ -364,6 +364,16 @@ impl Replica {
             problems: self.list_problems(),
             ..ReplicaStatus::default()
         }
+    }
+
+    /// Returns the measurements of this term, if this replica is the leader.
+    pub fn get_leader_statistics(&self) -> Option<LeaderStatistics> {
+        self.service.as_ref().map(LeaderService::get_statistics)
+    }
+
+    /// Returns the cluster's current warnings, if this replica is the leader.
+    pub fn list_warnings(&self) -> Vec<Warning> {
+        self.service.iter().flat_map(|service| service.list_warnings(&self.consensus)).collect()
     }
 
     fn list_problems(&self) -> Vec<Problem> {

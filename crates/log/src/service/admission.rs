@@ -1,6 +1,6 @@
-//! The path of an append: deduplication, then pushback, then validation, then the log.
+//! The path of an append: deduplication, its writer's share, pushback, validation, and the log.
 //!
-//! A writer's appends stay in order through both queues, and each is checked again when it is
+//! A writer's appends stay in order through the queues, and each is checked again when it is
 //! admitted, so only a writer's next sequence number ever enters the log.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -16,6 +16,7 @@ use surgepage_protocol::message::{Append, Appended};
 use surgepage_protocol::{ServiceError, WriterId};
 
 use super::proposer::Proposer;
+use super::writer_shares::{APPEND_OVERHEAD_BYTES, WriterShares};
 use crate::consensus::Consensus;
 use crate::entry::Batch;
 use crate::{Reply, RequestToken, Response};
@@ -23,15 +24,13 @@ use crate::{Reply, RequestToken, Response};
 /// The bound on appends that wait for replication to catch up.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 
-/// The memory that a waiting append can hold besides its batch, in its connection's read buffer.
-const APPEND_OVERHEAD_BYTES: usize = 4096;
-
 const BACKLOG_RETRY_MICROS: u64 = 20_000;
 
 pub(super) struct AppendAdmission {
     format: Arc<dyn RecordFormat>,
     window_bytes: usize,
     pub limiter: WriteLimiter<(RequestToken, Append)>,
+    pub shares: WriterShares,
     /// The appends that are queued in `limiter`.
     delayed_appends: BTreeSet<(WriterId, RequestToken)>,
     /// The appends that wait for room in the replication window.
@@ -46,11 +45,13 @@ impl AppendAdmission {
         format: Arc<dyn RecordFormat>,
         window_bytes: usize,
         limiter: WriteLimiter<(RequestToken, Append)>,
+        shares: WriterShares,
     ) -> Self {
         Self {
             format,
             window_bytes,
             limiter,
+            shares,
             delayed_appends: BTreeSet::new(),
             backlog: VecDeque::new(),
             backlog_bytes: 0,
@@ -62,8 +63,10 @@ impl AppendAdmission {
         if self.backlog_bytes < MAX_BACKLOG_BYTES {
             self.backlog_bytes += append.batch.len() + APPEND_OVERHEAD_BYTES;
             self.backlog.push_back((token, append));
-        } else if let Ok(Some(_)) = proposer.state.check_sequence(append.writer, append.sequence) {
-            self.decide_append(token, &append, proposer);
+        } else if let Ok(Some(appended)) =
+            proposer.state.check_sequence(append.writer, append.sequence)
+        {
+            proposer.reply_after_commit(token, Ok(Response::Appended(appended)));
         } else {
             let reason = format!("{} bytes of appends await replication", self.backlog_bytes);
             let error = ServiceError::Pushback { retry_after_micros: BACKLOG_RETRY_MICROS, reason };
@@ -73,32 +76,89 @@ impl AppendAdmission {
 
     /// Proposes waiting appends while replication has room and pushback allows them.
     pub fn admit_appends(&mut self, proposer: &mut Proposer, consensus: &mut Consensus) {
-        while !(self.backlog.is_empty() && self.delayed_appends.is_empty())
+        let now = consensus.get_time();
+        while !(self.backlog.is_empty()
+            && self.delayed_appends.is_empty()
+            && self.shares.get_holding_count() == 0)
             && self.has_room(proposer, consensus)
         {
-            match self.limiter.poll_admission(consensus.get_time(), proposer.get_log_end()) {
+            match self.limiter.poll_admission(now, proposer.get_log_end()) {
                 Some(Admission::Admitted((token, append))) => {
                     self.delayed_appends.remove(&(append.writer, token));
-                    self.decide_append(token, &append, proposer);
+                    self.decide_append(now, token, &append, proposer);
                 }
                 Some(Admission::Refused((token, append), error)) => {
                     self.delayed_appends.remove(&(append.writer, token));
                     self.refusals.push((token, Err(error)));
                 }
                 None => {
-                    let Some((token, append)) = self.backlog.pop_front() else { return };
-                    self.backlog_bytes -= append.batch.len() + APPEND_OVERHEAD_BYTES;
-                    self.limit_append(token, append, proposer, consensus);
+                    if let Some((token, append)) = self.backlog.pop_front() {
+                        self.backlog_bytes -= append.batch.len() + APPEND_OVERHEAD_BYTES;
+                        self.route_append(token, append, proposer, consensus);
+                    } else if !self.release_held_append(proposer, consensus) {
+                        break;
+                    }
                 }
             }
             proposer.seal_full_entry(consensus);
         }
+        while let Some((tokens, error)) = self.shares.evict_appends(now) {
+            self.refusals.extend(tokens.into_iter().map(|token| (token, Err(error.clone()))));
+        }
+    }
+
+    fn route_append(
+        &mut self,
+        token: RequestToken,
+        append: Append,
+        proposer: &mut Proposer,
+        consensus: &Consensus,
+    ) {
+        if self.shares.should_hold(consensus.get_time(), append.writer)
+            && let Ok(None) | Err(ServiceError::OutOfSequence { .. }) =
+                proposer.state.check_sequence(append.writer, append.sequence)
+        {
+            self.shares.hold_append(consensus.get_time(), token, append);
+        } else {
+            self.limit_append(token, append, proposer, consensus);
+        }
+    }
+
+    /// Returns whether a held append could go on.
+    fn release_held_append(&mut self, proposer: &mut Proposer, consensus: &Consensus) -> bool {
+        let (now, log_end) = (consensus.get_time(), proposer.get_log_end());
+        let is_ready = |writer| !self.has_delayed_append(writer);
+        let Some(held) = self.shares.find_next_append(now, is_ready) else { return false };
+        if held.is_bulk {
+            let window_bytes =
+                proposer.commit_latency.get_bulk_window_bytes(self.shares.get_holding_count());
+            if log_end.bytes_since(consensus.log.get_commit().position) >= window_bytes
+                || !self.limiter.try_admit_bulk(now, log_end, held.byte_count)
+            {
+                return false;
+            }
+        }
+        let (token, append) = self.shares.release_append(&held);
+        if held.is_bulk {
+            proposer.group_commit.record_append(now, held.writer);
+            self.decide_append(now, token, &append, proposer);
+        } else {
+            self.limit_append(token, append, proposer, consensus);
+        }
+        true
+    }
+
+    fn has_delayed_append(&self, writer: WriterId) -> bool {
+        let writer_range = (writer, RequestToken(0))..=(writer, RequestToken(u64::MAX));
+        self.delayed_appends.range(writer_range).next().is_some()
     }
 
     /// Removes the token of every waiting append.
     pub fn take_waiting_tokens(self) -> impl Iterator<Item = RequestToken> {
         let delayed_tokens = self.delayed_appends.into_iter().map(|(_, token)| token);
-        delayed_tokens.chain(self.backlog.into_iter().map(|(token, _)| token))
+        delayed_tokens
+            .chain(self.shares.take_held_tokens())
+            .chain(self.backlog.into_iter().map(|(token, _)| token))
     }
 
     fn has_room(&self, proposer: &Proposer, consensus: &Consensus) -> bool {
@@ -119,17 +179,14 @@ impl AppendAdmission {
         let byte_count = append.batch.len() as u64;
         let is_delayed = match proposer.state.check_sequence(writer, append.sequence) {
             Ok(None) => !self.limiter.try_admit(now, proposer.get_log_end(), byte_count),
-            Err(ServiceError::OutOfSequence { .. }) => {
-                let writer_range = (writer, RequestToken(0))..=(writer, RequestToken(u64::MAX));
-                self.delayed_appends.range(writer_range).next().is_some()
-            }
+            Err(ServiceError::OutOfSequence { .. }) => self.has_delayed_append(writer),
             Ok(Some(_)) | Err(_) => false,
         };
         if is_delayed && !self.admit_truncation(now, &append, proposer) {
             self.delayed_appends.insert((writer, token));
             self.limiter.enqueue_append(now, writer, byte_count, (token, append));
         } else {
-            self.decide_append(token, &append, proposer);
+            self.decide_append(now, token, &append, proposer);
         }
     }
 
@@ -164,13 +221,19 @@ impl AppendAdmission {
         };
         for (token, earlier_append) in earlier_appends {
             self.delayed_appends.remove(&(append.writer, token));
-            self.decide_append(token, &earlier_append, proposer);
+            self.decide_append(now, token, &earlier_append, proposer);
         }
         true
     }
 
-    fn decide_append(&mut self, token: RequestToken, append: &Append, proposer: &mut Proposer) {
-        match self.propose_append(append, proposer) {
+    fn decide_append(
+        &mut self,
+        now: Duration,
+        token: RequestToken,
+        append: &Append,
+        proposer: &mut Proposer,
+    ) {
+        match self.propose_append(now, append, proposer) {
             Err(error @ ServiceError::OutOfSequence { .. }) => {
                 self.refusals.push((token, Err(error)))
             }
@@ -179,7 +242,8 @@ impl AppendAdmission {
     }
 
     fn propose_append(
-        &self,
+        &mut self,
+        now: Duration,
         append: &Append,
         proposer: &mut Proposer,
     ) -> Result<Appended, ServiceError> {
@@ -203,6 +267,7 @@ impl AppendAdmission {
         )
         .map_err(ServiceError::invalid)?;
         proposer.propose_batch(&batch);
+        self.shares.record_batch(now, writer, append.batch.len() as u64, &proposer.state);
         Ok(Appended { start, end: batch.get_end() })
     }
 }

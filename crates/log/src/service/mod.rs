@@ -1,6 +1,8 @@
 //! What a leader does for clients and page servers during one term.
 
 mod admission;
+mod clients;
+mod commit_latency;
 mod group_commit;
 mod overrides;
 mod problems;
@@ -9,8 +11,11 @@ mod rejected_reports;
 mod reports;
 mod retention;
 mod sessions;
+mod slow_requests;
 #[cfg(test)]
 mod tests;
+mod warnings;
+mod writer_shares;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +35,7 @@ use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
 use surgepage_protocol::shard::ShardMap;
 
 use self::admission::AppendAdmission;
+use self::clients::ClientReports;
 use self::overrides::OverrideTimer;
 use self::proposer::Proposer;
 use self::rejected_reports::RejectedReports;
@@ -37,6 +43,8 @@ use self::reports::WorkerReports;
 use self::retention::LeaseDeadlines;
 pub(crate) use self::retention::SavedHistory;
 use self::sessions::SessionTracker;
+use self::warnings::SampledWarnings;
+use self::writer_shares::WriterShares;
 use crate::annotations::Annotation;
 use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::ControlCommand;
@@ -58,6 +66,8 @@ pub(crate) struct LeaderService {
     proposer: Proposer,
     admission: AppendAdmission,
     sessions: SessionTracker,
+    clients: ClientReports,
+    sampled: SampledWarnings,
     lease_deadlines: LeaseDeadlines,
     /// The commit index, and when it last advanced or no entry awaited it.
     commit_progress: (u64, Duration),
@@ -116,12 +126,15 @@ impl LeaderService {
         let applied = proposer.state.get_annotations().applied.max(config.start_position);
         let (log_end, bound) = (proposer.get_log_end(), config.max_apply_lag.as_u64());
         let limiter = WriteLimiter::new(now, applied..log_end, bound, map.topology.clone());
+        let shares = WriterShares::new(now, &proposer.state);
         Self {
             term: consensus.get_vote().term,
             epoch,
             config,
             proposer,
-            admission: AppendAdmission::new(format, limits.window_bytes, limiter),
+            admission: AppendAdmission::new(format, limits.window_bytes, limiter, shares),
+            clients: ClientReports::default(),
+            sampled: SampledWarnings::default(),
             sessions: SessionTracker::default(),
             lease_deadlines: LeaseDeadlines::default(),
             commit_progress: (0, now),
@@ -174,7 +187,7 @@ impl LeaderService {
                 position: self.proposer.get_log_end(),
                 epoch: self.epoch,
             })),
-            Request::OpenWriter(request) => self.open_writer(request),
+            Request::OpenWriter(request) => self.open_writer(consensus.get_time(), request),
             Request::CancelOpenWriter(request) => {
                 self.sessions.cancel_open_writer(request.request_key, &mut self.proposer);
                 Ok(Response::Done)
@@ -215,6 +228,19 @@ impl LeaderService {
             Request::ChangeOverrides(change) => (self.override_timer)
                 .change_overrides(consensus.get_time(), change, &mut self.proposer)
                 .map(|()| Response::Done),
+            Request::ReportClient(report) => {
+                let annotations = self.proposer.state.get_annotations();
+                let result = self.clients.add_report(consensus.get_time(), *report, annotations);
+                return Some(result.map(Response::ReadAllowance));
+            }
+            Request::LimitClient(request) => clients::propose_limit(request, &mut self.proposer)
+                .map(|()| {
+                    let (now, state) = (consensus.get_time(), &self.proposer.state);
+                    self.admission.shares.update_caps(now, state);
+                    self.clients.update_shares(now, state.get_annotations());
+                    Response::Done
+                }),
+            Request::ListClients => return Some(Ok(Response::Clients(self.list_clients()))),
             Request::ReplaceShardMap(map) => self.replace_shard_map(map),
         };
         self.proposer.reply_after_commit(token, reply);
@@ -232,7 +258,9 @@ impl LeaderService {
         let limiter = &mut self.admission.limiter;
         limiter.set_log_space_limit((!consensus.has_quorum_with_space()).then_some(space_limit));
         limiter.handle_tick(now, log_end);
+        self.admission.shares.handle_tick(now, &self.proposer.state);
         self.track_commit_progress(consensus);
+        self.sample_warnings(now, consensus.log.get_commit().position);
         if now >= self.next_retention_time && self.is_active(consensus) {
             self.next_retention_time = now + RETENTION_INTERVAL;
             self.replicate_applied_position();
@@ -272,6 +300,8 @@ impl LeaderService {
             self.proposer.group_commit.set_worker_count(self.reports.get_worker_count());
             self.admission.limiter.set_shard_map(consensus.get_time(), map.topology.clone());
         }
+        let commit_index = consensus.log.get_commit().index;
+        self.proposer.commit_latency.record_commit(consensus.get_time(), commit_index);
         if self.is_active(consensus) {
             self.admission.admit_appends(&mut self.proposer, consensus);
         }
@@ -305,8 +335,9 @@ impl LeaderService {
         Ok(Response::Done)
     }
 
-    fn open_writer(&mut self, request: WithHolder<OpenWriter>) -> Reply {
+    fn open_writer(&mut self, now: Duration, request: WithHolder<OpenWriter>) -> Reply {
         let writer = self.sessions.open_writer(request, self.term, &mut self.proposer)?;
+        self.admission.shares.add_session(now, writer, &self.proposer.state);
         let log_end = self.proposer.get_log_end();
         Ok(Response::OpenedWriter(OpenedWriter { writer, log_end, epoch: self.epoch }))
     }

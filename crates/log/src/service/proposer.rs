@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 
+use super::commit_latency::CommitLatency;
 use super::group_commit::GroupCommit;
 use crate::consensus::Consensus;
 use crate::entry::{Batch, ControlCommand, EntryBuilder};
@@ -22,6 +23,7 @@ pub(super) struct Proposer {
     pub state: LogState,
     builder: EntryBuilder,
     pub group_commit: GroupCommit,
+    pub commit_latency: CommitLatency,
     /// Each reply with the index that must commit first, in index order.
     waiting_replies: VecDeque<(u64, RequestToken, Reply)>,
 }
@@ -36,6 +38,7 @@ impl Proposer {
             state,
             builder,
             group_commit: GroupCommit::default(),
+            commit_latency: CommitLatency::default(),
             waiting_replies: VecDeque::new(),
         }
     }
@@ -94,6 +97,8 @@ impl Proposer {
 
     fn seal_entry(&mut self, consensus: &mut Consensus) {
         self.group_commit.record_seal(consensus.get_time());
+        let (index, byte_count) = (self.builder.end.index, self.builder.get_byte_count() as u64);
+        self.commit_latency.record_seal(consensus.get_time(), index, byte_count);
         consensus.log.append_entry(self.builder.seal_entry());
     }
 

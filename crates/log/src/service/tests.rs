@@ -1,5 +1,7 @@
 //! Tests of a single replica's leader, whose writes complete at once.
 
+mod clients;
+
 use std::ops::Range;
 
 use bytes::Bytes;

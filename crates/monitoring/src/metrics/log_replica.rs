@@ -3,7 +3,8 @@
 use std::fmt;
 
 use surgepage_protocol::control::archive::PlacementStatus;
-use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::control::clients::{ClientCounters, ClientEntry};
+use surgepage_protocol::control::log::{LeaderStatistics, ReplicaStatus};
 
 use super::{MetricDefinition, MetricWriter};
 
@@ -43,8 +44,61 @@ const PLACEMENT_METRICS: &[MetricDefinition<PlacementStatus>] = &[
         |placement| placement.moving_shard_count.into()),
 ];
 
-pub(super) fn write_metrics(writer: &mut MetricWriter, status: &ReplicaStatus) -> fmt::Result {
+#[rustfmt::skip]
+const CLIENT_TOTAL_METRICS: &[MetricDefinition<ClientCounters>] = &[
+    ("surgepage_client_pages_read_total", "Pages that clients have received.",
+        |counters| counters.pages_read as f64),
+    ("surgepage_client_failed_reads_total", "Reads that timed out in a client.",
+        |counters| counters.failed_reads as f64),
+];
+
+#[rustfmt::skip]
+const CLIENT_METRICS: &[MetricDefinition<ClientEntry>] = &[
+    ("surgepage_client_write_bytes_per_second", "The log rate of one of the heaviest clients.",
+        |client| client.write_bytes_per_second),
+    ("surgepage_client_read_pages_per_second", "The read rate of one of the heaviest clients.",
+        |client| client.read_pages_per_second),
+    ("surgepage_client_bulk_writer", "Whether the client gets only the capacity that others leave.",
+        |client| client.is_bulk_writer.into()),
+];
+
+/// How many clients have series of their own.
+const MAX_LABELLED_CLIENTS: usize = 10;
+
+fn write_leader_metrics(writer: &mut MetricWriter, statistics: &LeaderStatistics) -> fmt::Result {
+    let LeaderStatistics { commit_latency, clients, seconds_behind } = statistics;
+    writer.write_table(CLIENT_TOTAL_METRICS, clients)?;
+    let mut write_histogram =
+        |name, help, histogram| writer.write_histograms(name, help, [(Vec::new(), histogram)]);
+    let help = "Time from sealing a log entry until a majority has synced it.";
+    write_histogram("surgepage_commit_duration_seconds", help, *commit_latency)?;
+    let help = "Latency of appends, as clients measure it.";
+    write_histogram("surgepage_client_commit_duration_seconds", help, clients.commit_latency)?;
+    let help = "Latency of reads of one page, as clients measure it.";
+    write_histogram("surgepage_client_read_duration_seconds", help, clients.read_latency)?;
+    let samples = (seconds_behind.iter())
+        .map(|(server, seconds)| (vec![("server", server.to_string())], *seconds as f64));
+    let help = "The age of the oldest saved log that a page server lacks. It is absent below 1 s.";
+    writer.write_family("surgepage_server_behind_seconds", help, samples)
+}
+
+pub(super) fn write_metrics(
+    writer: &mut MetricWriter,
+    status: &ReplicaStatus,
+    clients: &[ClientEntry],
+) -> fmt::Result {
     writer.write_table(REPLICA_METRICS, status)?;
+    let (help, sample) =
+        ("Time to write and sync a group of entries.", (Vec::new(), status.sync_latency));
+    writer.write_histograms("surgepage_log_sync_duration_seconds", help, [sample])?;
+    if let Some(statistics) = &status.leader_statistics {
+        write_leader_metrics(writer, statistics)?;
+    }
+    for (name, help, select) in CLIENT_METRICS {
+        let samples = (clients.iter().take(MAX_LABELLED_CLIENTS))
+            .map(|client| (vec![("client", client.name.clone())], select(client)));
+        writer.write_family(name, help, samples)?;
+    }
     if let Some(placement) = &status.placement {
         writer.write_table(PLACEMENT_METRICS, placement)?;
     }

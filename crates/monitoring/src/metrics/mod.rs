@@ -7,21 +7,23 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use surgepage_protocol::control::clients::ClientEntry;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::node::ProcessUsage;
 use surgepage_protocol::control::page_server::ServerStatus;
-use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::control::problem::{Impact, Problem, Warning};
+use surgepage_protocol::control::statistics::{LATENCY_BOUNDS_MICROS, LatencyHistogram};
 
 /// The status of one node.
 #[derive(Debug)]
 pub enum NodeSnapshot {
-    /// A log replica's.
-    LogReplica(Box<ReplicaStatus>),
+    /// A log replica's, with the clients that it knows as the leader.
+    LogReplica(Box<ReplicaStatus>, Vec<ClientEntry>),
     /// A page server's.
     PageServer(ServerStatus),
 }
@@ -40,7 +42,7 @@ impl NodeSnapshot {
     /// Returns the problems that the node reports.
     pub fn list_problems(&self) -> Vec<Problem> {
         match self {
-            Self::LogReplica(status) => status.problems.clone(),
+            Self::LogReplica(status, _) => status.problems.clone(),
             Self::PageServer(status) => status.list_problems(),
         }
     }
@@ -55,13 +57,13 @@ impl NodeSnapshot {
             return Err(failures.join("\n"));
         }
         match self {
-            Self::LogReplica(status) if status.is_recovering => {
+            Self::LogReplica(status, _) if status.is_recovering => {
                 Err("the replica has no proof yet that its disk is current".to_owned())
             }
-            Self::LogReplica(status) if !status.is_current => {
+            Self::LogReplica(status, _) if !status.is_current => {
                 Err("the replica has no leader or is catching up".to_owned())
             }
-            Self::LogReplica(_) => Ok(()),
+            Self::LogReplica(..) => Ok(()),
             Self::PageServer(status) => {
                 let index = status.workers.iter().position(|worker| !worker.is_serving);
                 index.map_or(Ok(()), |index| Err(format!("worker {index} is catching up")))
@@ -86,12 +88,14 @@ impl Collector for NodeSnapshot {
         writer.write_value("surgepage_cluster_failure", help, has_failure.into())?;
         writer.write_family("surgepage_problem", "A problem that the node reports.", samples)?;
         match self {
-            Self::LogReplica(status) => {
+            Self::LogReplica(status, clients) => {
+                writer.write_warnings(&status.warnings)?;
                 writer.write_table(PROCESS_METRICS, &status.process)?;
-                log_replica::write_metrics(&mut writer, status)
+                log_replica::write_metrics(&mut writer, status, clients)
             }
             Self::PageServer(status) => {
                 writer.write_table(PROCESS_METRICS, &status.process)?;
+                writer.write_warnings(&status.warnings)?;
                 page_server::write_metrics(&mut writer, status)
             }
         }
@@ -101,7 +105,7 @@ impl Collector for NodeSnapshot {
 /// A metric's name, help text and value. A name that ends in `_total` is a counter.
 type MetricDefinition<Status> = (&'static str, &'static str, fn(&Status) -> f64);
 
-/// Label values are numbers and fixed names, which need no escaping.
+/// Label values are numbers, fixed names and client names, which need no escaping.
 type Labels = Vec<(&'static str, String)>;
 
 const PROCESS_METRICS: &[MetricDefinition<ProcessUsage>] = &[
@@ -125,6 +129,33 @@ impl MetricWriter<'_> {
     fn write_value(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
         let (name, metric_type) = split_metric_name(name);
         encode_value(self.0.encode_descriptor(name, help, None, metric_type)?, metric_type, value)
+    }
+
+    fn write_warnings(&mut self, warnings: &[Warning]) -> fmt::Result {
+        let samples = warnings.iter().map(|warning| (vec![("kind", warning.kind.clone())], 1.0));
+        self.write_family("surgepage_warning", "A warning that the node reports.", samples)
+    }
+
+    fn write_histograms(
+        &mut self,
+        name: &str,
+        help: &str,
+        samples: impl IntoIterator<Item = (Labels, LatencyHistogram)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        samples.into_iter().try_for_each(|(labels, LatencyHistogram { counts, sum_micros })| {
+            // Clients report counts of any size, and the encoder sums them.
+            let counts = counts.map(|count| count.min(u64::MAX / counts.len() as u64));
+            let bounds = LATENCY_BOUNDS_MICROS.iter().map(|&micros| micros as f64 / 1e6);
+            let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(counts).collect();
+            let (sum, count) = (sum_micros as f64 / 1e6, counts.iter().sum());
+            if labels.is_empty() {
+                return family.encode_histogram::<NoLabelSet>(sum, count, &buckets, None);
+            }
+            family
+                .encode_family(&labels)?
+                .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+        })
     }
 
     fn write_family(

@@ -2,10 +2,8 @@
 
 use std::fmt;
 
-use prometheus_client::encoding::NoLabelSet;
-use prometheus_client::metrics::MetricType;
 use surgepage_protocol::control::page_server::{ServerStatus, WorkerStatus};
-use surgepage_protocol::control::statistics::{LATENCY_BOUNDS_MICROS, ReadWaitCounts};
+use surgepage_protocol::control::statistics::ReadWaitCounts;
 
 use super::{Labels, MetricDefinition, MetricWriter};
 
@@ -43,6 +41,8 @@ const WORKER_METRICS: &[MetricDefinition<WorkerStatus>] = &[
         |worker| worker.pages_served as f64),
     ("surgepage_reads_refused_total", "Read requests refused, for any reason.",
         |worker| worker.requests_refused as f64),
+    ("surgepage_overload_refusals_total", "Read requests refused because too many were queued.",
+        |worker| worker.reads.overload_refusals as f64),
     ("surgepage_records_indexed_total", "Records indexed.",
         |worker| worker.records_indexed as f64),
     ("surgepage_standby_log_bytes_total", "Log that the standby replica delivered first.",
@@ -92,23 +92,10 @@ pub(super) fn write_metrics(writer: &mut MetricWriter, status: &ServerStatus) ->
     });
     let help = "Time spent on replay, by queue.";
     writer.write_family("surgepage_replay_seconds_total", help, replay_samples)?;
-    write_read_histograms(writer, &status.workers)
-}
-
-fn write_read_histograms(writer: &mut MetricWriter, workers: &[WorkerStatus]) -> fmt::Result {
-    let name = "surgepage_read_duration_seconds";
+    let histograms =
+        workers().map(|(index, worker)| (build_labels(index, None), worker.reads.latency));
     let help = "Time from receiving a read to queueing its page.";
-    let mut family = writer.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
-    for (index, worker) in workers.iter().enumerate() {
-        let histogram = &worker.reads.latency;
-        let bounds = LATENCY_BOUNDS_MICROS.iter().map(|&micros| micros as f64 / 1e6);
-        let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(histogram.counts).collect();
-        let (sum, count) = (histogram.sum_micros as f64 / 1e6, histogram.counts.iter().sum());
-        family
-            .encode_family(&build_labels(index, None))?
-            .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
-    }
-    Ok(())
+    writer.write_histograms("surgepage_read_duration_seconds", help, histograms)
 }
 
 fn build_labels(worker_index: usize, extra_label: Option<(&'static str, &str)>) -> Labels {

@@ -7,6 +7,8 @@ use std::time::Duration;
 use serde::Serialize;
 use surgepage_client::ClusterStatus;
 use surgepage_controller::pushback::LAG_THROTTLE_FRACTION;
+use surgepage_protocol::control::clients::ClientEntry;
+use surgepage_protocol::control::log::LeaderStatistics;
 use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::control::page_server::{ServerStatus, WorkerStatus};
 use surgepage_protocol::control::progress::PushbackStatus;
@@ -14,6 +16,7 @@ use surgepage_protocol::control::statistics::{HotPage, LatencyHistogram};
 use surgepage_protocol::{NodeId, ReplicaId, ServerId};
 
 const MAX_HOT_PAGES: usize = 5;
+const MAX_CLIENTS: usize = 3;
 
 /// The activity of a cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -24,6 +27,14 @@ pub struct ClusterActivity {
     pub log_bytes_per_second: f64,
     /// The 99th percentile of read latency inside the page servers.
     pub read_p99_ms: Option<f64>,
+    /// The same as clients measure it, for reads of one page.
+    pub client_read_p99_ms: Option<f64>,
+    /// The 99th percentile of the time that a log entry needs to commit.
+    pub commit_p99_ms: Option<f64>,
+    /// The heaviest clients.
+    pub clients: Vec<ClientEntry>,
+    /// The nodes' problems, and then their warnings.
+    pub conditions: Vec<String>,
     /// Why writers are being slowed, if they are.
     pub pushback: Option<PushbackStatus>,
     /// The live controls in force.
@@ -60,7 +71,12 @@ pub struct ServerActivity {
 
 impl ClusterActivity {
     /// Computes the activity between two statuses that were taken `elapsed` apart.
-    pub fn compute(earlier: &ClusterStatus, later: &ClusterStatus, elapsed: Duration) -> Self {
+    pub fn compute(
+        earlier: &ClusterStatus,
+        later: &ClusterStatus,
+        elapsed: Duration,
+        mut clients: Vec<ClientEntry>,
+    ) -> Self {
         let seconds = elapsed.as_secs_f64();
         let mut latency = LatencyHistogram::default();
         let mut servers: Vec<_> = list_servers(later)
@@ -71,6 +87,9 @@ impl ClusterActivity {
                 ServerActivity::compute(previous.unwrap_or(server), server, seconds, &mut latency)
             })
             .collect();
+        for server in &mut servers {
+            server.is_in_sync &= later.find_seconds_behind(server.id).is_none();
+        }
         servers.sort_by_key(|server| (server.is_serving, server.is_in_sync));
         let find_saved = |status: &ClusterStatus| {
             status.log_replicas.iter().filter_map(|node| Some(node.status.as_ref()?.saved)).max()
@@ -78,10 +97,25 @@ impl ClusterActivity {
         let saved_range = find_saved(earlier).zip(find_saved(later));
         let saved_bytes = saved_range.map_or(0, |(start, end)| end.bytes_since(start));
         let leader = later.find_leader();
+        let estimate_p99_millis = |select: fn(&LeaderStatistics) -> LatencyHistogram| {
+            let (leader, mut difference) = (leader?, LatencyHistogram::default());
+            let previous = earlier.find_leader().filter(|previous| previous.term == leader.term);
+            let previous = previous.and_then(|previous| previous.leader_statistics.as_deref());
+            let total = select(leader.leader_statistics.as_ref()?);
+            difference.add_difference(&total, &previous.map(select).unwrap_or_default());
+            difference.estimate_p99_millis()
+        };
+        let problems = later.problems.iter().map(ToString::to_string);
+        clients.retain(|client| client.write_bytes_per_second + client.read_pages_per_second > 0.0);
+        clients.truncate(MAX_CLIENTS);
         Self {
+            client_read_p99_ms: estimate_p99_millis(|statistics| statistics.clients.read_latency),
+            commit_p99_ms: estimate_p99_millis(|statistics| statistics.commit_latency),
+            clients,
+            conditions: problems.chain(later.describe_warnings()).collect(),
             leader: leader.map(|leader| leader.id),
             log_bytes_per_second: saved_bytes as f64 / seconds,
-            read_p99_ms: estimate_p99_millis(&latency),
+            read_p99_ms: latency.estimate_p99_millis(),
             pushback: leader.and_then(|leader| leader.pushback.clone()),
             overrides: leader.map(|leader| leader.overrides.clone()).unwrap_or_default(),
             servers,
@@ -110,19 +144,14 @@ impl ServerActivity {
             cluster_latency.add_difference(&new.reads.latency, &old.reads.latency);
         }
         let growth_rates = later.workers.iter().zip(list_rates(get_lag_bytes));
-        let times_until_pushback = growth_rates
-            .filter(|(worker, growth_rate)| worker.is_in_sync && *growth_rate > 0.0)
-            .map(|(worker, growth_rate)| {
-                let bound = worker.replay.max_apply_lag_bytes as f64;
-                let throttled_lag = bound * (1.0 - LAG_THROTTLE_FRACTION / 2.0);
-                (throttled_lag - get_lag_bytes(worker)).max(0.0) / growth_rate
-            });
+        let times_until_pushback =
+            growth_rates.filter_map(|(worker, growth_rate)| predict_pushback(worker, growth_rate));
         Self {
             id: later.id,
             is_serving: later.workers.iter().all(|worker| worker.is_serving),
             is_in_sync: later.workers.iter().all(|worker| worker.is_in_sync),
             reads_per_second: list_rates(|worker| worker.pages_served as f64).sum(),
-            read_p99_ms: estimate_p99_millis(&latency),
+            read_p99_ms: latency.estimate_p99_millis(),
             images_per_second: list_rates(|worker| worker.images_written as f64).sum(),
             apply_lag_bytes: find_max(get_lag_bytes) as u64,
             apply_lag_fraction: find_max(|worker| {
@@ -146,8 +175,13 @@ fn get_lag_bytes(worker: &WorkerStatus) -> f64 {
     worker.received.bytes_since(worker.applied) as f64
 }
 
-fn estimate_p99_millis(latency: &LatencyHistogram) -> Option<f64> {
-    latency.estimate_quantile(0.99).map(|latency| latency.as_secs_f64() * 1e3)
+/// Replay lets the lag grow on purpose, so only growth in the throttled range predicts anything.
+fn predict_pushback(worker: &WorkerStatus, growth_rate: f64) -> Option<f64> {
+    let bound = worker.replay.max_apply_lag_bytes as f64;
+    let (throttled_bytes, free_bytes) =
+        (bound * LAG_THROTTLE_FRACTION, bound - get_lag_bytes(worker));
+    (worker.is_in_sync && growth_rate > 0.0 && free_bytes < throttled_bytes)
+        .then(|| (free_bytes - throttled_bytes / 2.0).max(0.0) / growth_rate)
 }
 
 fn list_servers(status: &ClusterStatus) -> impl Iterator<Item = &ServerStatus> {
@@ -171,4 +205,19 @@ fn list_unreachable_nodes(status: &ClusterStatus) -> Vec<String> {
     let servers = status.page_servers.iter().filter(|node| node.status.is_none());
     let replica_names = replicas.map(|node| NodeId::LogReplica(node.id).to_string());
     replica_names.chain(servers.map(|node| NodeId::PageServer(node.id).to_string())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lag_that_replay_allows_predicts_no_pushback() {
+        let mut worker = WorkerStatus { is_in_sync: true, ..WorkerStatus::default() };
+        worker.replay.max_apply_lag_bytes = 1000;
+        for (lag_bytes, expected) in [(100, None), (880, None), (920, Some(3.0))] {
+            worker.received = worker.applied + lag_bytes;
+            assert_eq!(predict_pushback(&worker, 10.0), expected);
+        }
+    }
 }

@@ -11,21 +11,37 @@ use super::{ClusterActivity, ServerActivity};
 /// A longer extrapolation of the lag is noise.
 const MAX_FORECAST_SECONDS: f64 = 3600.0;
 
+/// `status` lists the others.
+const MAX_CONDITIONS: usize = 5;
+
 impl fmt::Display for ClusterActivity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let leader =
             self.leader.map_or("NO LEADER".to_owned(), |id| format!("leader log-replica:{id}"));
         let log_rate = format_bytes(self.log_bytes_per_second as u64);
-        writeln!(formatter, "Log        {log_rate}/s, {leader}")?;
+        let commit_p99 = format_millis(self.commit_p99_ms);
+        writeln!(formatter, "Log        {log_rate}/s, commit p99 {commit_p99}, {leader}")?;
         let read_rate = self.servers.iter().fold(0.0, |sum, server| sum + server.reads_per_second);
-        let read_p99 = format_millis(self.read_p99_ms);
-        writeln!(formatter, "Reads      {read_rate:.0}/s, p99 in the server {read_p99}")?;
+        let [client_p99, server_p99] =
+            [self.client_read_p99_ms, self.read_p99_ms].map(format_millis);
+        writeln!(
+            formatter,
+            "Reads      {read_rate:.0}/s, p99 {client_p99} at clients, {server_p99} in servers"
+        )?;
         writeln!(formatter, "Pushback   {}", self.describe_pushback())?;
         for entry in &self.overrides {
             writeln!(formatter, "Override   {entry}")?;
         }
         if !self.unreachable_nodes.is_empty() {
             writeln!(formatter, "DOWN       {}", self.unreachable_nodes.join(", "))?;
+        }
+        for condition in self.conditions.iter().take(MAX_CONDITIONS) {
+            writeln!(formatter, "WARNING    {condition}")?;
+        }
+        for client in &self.clients {
+            let (name, read_rate) = (&client.name, client.read_pages_per_second);
+            let write_rate = format_bytes(client.write_bytes_per_second as u64);
+            writeln!(formatter, "Client     {name}, {write_rate}/s, {read_rate:.0} reads/s")?;
         }
         for page in &self.hot_pages {
             let (page_id, rate) = (page.page_id, page.records_per_second);

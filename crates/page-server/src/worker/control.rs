@@ -80,6 +80,7 @@ impl Server {
             process: get_process_usage(),
             workers: join_all(self.workers.iter().map(WorkerHandle::get_status)).await,
             problems: self.problems.list_problems(),
+            warnings: self.warnings.borrow().clone(),
         }
     }
 }

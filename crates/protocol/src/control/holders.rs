@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
+use super::clients::validate_client_name;
 use super::{ControlRequest, define_method};
 use crate::{LeaseId, ServiceError, WriterId};
 
@@ -15,6 +16,9 @@ pub const MAX_DESCRIPTION_BYTES: usize = 128;
 pub struct Holder {
     /// Text by which an operator finds the process.
     pub description: String,
+    /// The name under which its appends are listed and capped.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub client_name: Option<String>,
     /// A random number that makes opening a writer idempotent, and that [`CancelOpenWriter`] names.
     pub request_key: Option<u64>,
     /// After this long without an append or a [`RenewWriter`], a shared writer that opens closes
@@ -23,8 +27,9 @@ pub struct Holder {
 }
 
 impl Holder {
-    /// Fails if `description` is too long or is not one line of text.
+    /// Fails if `description` is too long or is not one line of text, or `client_name` is invalid.
     pub fn validate(&self) -> Result<(), ServiceError> {
+        self.client_name.as_deref().map_or(Ok(()), validate_client_name)?;
         let description = &self.description;
         if description.len() <= MAX_DESCRIPTION_BYTES && !description.contains(char::is_control) {
             return Ok(());

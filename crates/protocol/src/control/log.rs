@@ -1,19 +1,22 @@
 //! Control requests to the log service. Only the leader answers, except where stated.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 use super::archive::{ArchiveStatus, PlacementStatus};
+use super::clients::ClientCounters;
 use super::node::ProcessUsage;
 use super::overrides::TimedOverride;
-use super::problem::Problem;
+use super::problem::{Problem, Warning};
 use super::progress::PushbackStatus;
+use super::statistics::LatencyHistogram;
 use super::{ControlRequest, define_method};
 use crate::lineage::{Lineage, Origin};
 use crate::shard::{ShardMap, ShardMapDelta, ShardMapId, ShardSet};
-use crate::{LeaseId, ReplicaId, WriterId};
+use crate::{LeaseId, ReplicaId, ServerId, WriterId};
 
 /// Opens a writer session.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -270,4 +273,22 @@ pub struct ReplicaStatus {
     pub process: ProcessUsage,
     /// Its current problems. The leader adds those of the cluster.
     pub problems: Vec<Problem>,
+    /// Its warnings of the last seconds. The leader adds those of the cluster.
+    pub warnings: Vec<Warning>,
+    /// The time that its disk takes to write and sync a group of entries.
+    pub sync_latency: LatencyHistogram,
+    /// Its measurements of this term, if it is the leader.
+    pub leader_statistics: Option<Box<LeaderStatistics>>,
+}
+
+/// What a leader has measured during its term.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LeaderStatistics {
+    /// The time from sealing an entry until a majority has synced it.
+    pub commit_latency: LatencyHistogram,
+    /// The sum of the clients' reports.
+    pub clients: ClientCounters,
+    /// The age of the oldest saved log that a serving page server lacks, if it is 1 s or more.
+    pub seconds_behind: BTreeMap<ServerId, u64>,
 }

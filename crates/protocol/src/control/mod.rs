@@ -3,6 +3,7 @@
 //! Receivers ignore unknown fields, so a release can add fields without a new protocol version.
 
 pub mod archive;
+pub mod clients;
 pub mod discovery;
 pub mod holders;
 pub mod leader_health;

@@ -5,7 +5,7 @@ use surgepage_format::{FileId, PageId, Position};
 
 use super::define_method;
 use super::node::ProcessUsage;
-use super::problem::Problem;
+use super::problem::{Problem, Warning};
 use super::statistics::{ReadStatistics, ReplayStatistics};
 use crate::ServerId;
 use crate::lineage::Origin;
@@ -111,6 +111,8 @@ pub struct ServerStatus {
     pub workers: Vec<WorkerStatus>,
     /// The current problems that belong to no single worker.
     pub problems: Vec<Problem>,
+    /// Its warnings of the last seconds.
+    pub warnings: Vec<Warning>,
 }
 
 impl ServerStatus {

@@ -60,6 +60,22 @@ impl fmt::Display for Problem {
     }
 }
 
+/// A way in which service is slow or reduced. It fails no check, and a busy machine can cause it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Warning {
+    /// A fixed `snake_case` name for scripts and alerts, such as `slow_reads`.
+    pub kind: String,
+    /// What is slow, with the node, client or value.
+    pub cause: String,
+}
+
+impl Warning {
+    /// Creates a warning.
+    pub fn new(kind: &str, cause: impl ToString) -> Self {
+        Self { kind: kind.to_owned(), cause: cause.to_string() }
+    }
+}
+
 /// The problems that a node's background tasks have found, one for each kind. Clones share them.
 #[derive(Clone, Debug, Default)]
 pub struct ProblemSet(Arc<Mutex<BTreeMap<String, Problem>>>);

@@ -9,6 +9,12 @@ use surgepage_format::{PageId, Position};
 pub const LATENCY_BOUNDS_MICROS: [u64; 14] =
     [25, 50, 100, 250, 500, 1000, 2000, 4000, 10_000, 25_000, 50_000, 100_000, 250_000, 1_000_000];
 
+/// The limit on the 99th percentile of a read. It is the bound of a bucket.
+pub const READ_LATENCY_TARGET: Duration = Duration::from_millis(4);
+
+/// The same for a commit.
+pub const COMMIT_LATENCY_TARGET: Duration = Duration::from_millis(10);
+
 /// Counts of latencies since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatencyHistogram {
@@ -19,26 +25,44 @@ pub struct LatencyHistogram {
 }
 
 impl LatencyHistogram {
+    /// Returns the index in `counts` of a latency of `micros`.
+    #[inline]
+    pub fn find_bucket(micros: u64) -> usize {
+        LATENCY_BOUNDS_MICROS.iter().take_while(|&&bound| micros > bound).count()
+    }
+
+    /// Returns the sum of the buckets that end above `bound`.
+    pub fn count_above(&self, bound: Duration) -> f64 {
+        let first_index = Self::find_bucket(bound.as_micros() as u64 + 1);
+        self.counts[first_index..].iter().map(|count| *count as f64).sum()
+    }
+
+    /// Estimates the 99th percentile.
+    pub fn estimate_p99_millis(&self) -> Option<f64> {
+        self.estimate_quantile(0.99).map(|latency| latency.as_secs_f64() * 1e3)
+    }
+
     /// Counts `count` requests that took `latency`.
     #[inline]
     pub fn record_latency(&mut self, latency: Duration, count: u64) {
         let micros = latency.as_micros() as u64;
-        let index = LATENCY_BOUNDS_MICROS.iter().take_while(|&&bound| micros > bound).count();
-        self.counts[index] += count;
+        self.counts[Self::find_bucket(micros)] += count;
         self.sum_micros += micros * count;
     }
 
     /// Adds what `later` has counted since it was `earlier`.
     pub fn add_difference(&mut self, later: &Self, earlier: &Self) {
         for (index, count) in self.counts.iter_mut().enumerate() {
-            *count += later.counts[index].saturating_sub(earlier.counts[index]);
+            *count =
+                count.saturating_add(later.counts[index].saturating_sub(earlier.counts[index]));
         }
-        self.sum_micros += later.sum_micros.saturating_sub(earlier.sum_micros);
+        self.sum_micros =
+            self.sum_micros.saturating_add(later.sum_micros.saturating_sub(earlier.sum_micros));
     }
 
     /// Estimates a quantile by linear interpolation in its bucket, as Prometheus does.
     pub fn estimate_quantile(&self, quantile: f64) -> Option<Duration> {
-        let mut rank = quantile * self.counts.iter().sum::<u64>() as f64;
+        let mut rank = quantile * self.count_above(Duration::ZERO);
         let mut lower_bound = 0;
         for (count, upper_bound) in self.counts.into_iter().zip(LATENCY_BOUNDS_MICROS) {
             if count > 0 && rank <= count as f64 {
@@ -73,6 +97,8 @@ pub struct ReadStatistics {
     pub latency: LatencyHistogram,
     /// The slow reads.
     pub waits: ReadWaitCounts,
+    /// The requests that were refused because too many were queued.
+    pub overload_refusals: u64,
 }
 
 /// A worker's replay. Times are totals since its process started.

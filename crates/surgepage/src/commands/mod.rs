@@ -7,6 +7,7 @@ mod bench;
 mod certificates;
 mod check;
 mod check_config;
+mod clients;
 mod demo;
 mod dev;
 mod export;
@@ -40,6 +41,7 @@ pub enum Command {
     GetPage(get_page::Arguments),
     Status(status::Arguments),
     Top(top::Arguments),
+    Clients(clients::Arguments),
     Leases(leases::Arguments),
     Writers(writers::Arguments),
     Init(init::Arguments),
@@ -78,6 +80,7 @@ impl Command {
             Self::GetPage(arguments) => get_page::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Top(arguments) => top::run(arguments),
+            Self::Clients(arguments) => clients::run(arguments),
             Self::Leases(arguments) => leases::run(arguments),
             Self::Writers(arguments) => writers::run(arguments),
             Self::Init(arguments) => init::run(arguments),

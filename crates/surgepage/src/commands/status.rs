@@ -39,10 +39,14 @@ fn format_status(cluster: &ClusterStatus) -> String {
     );
     let servers = format_table(
         &["PAGE SERVER", "ADDRESS", "SHARDS", "PAGES", "RECEIVED", "APPLY LAG", "MEMORY", "STATE"],
-        cluster.page_servers.iter().map(format_server),
+        cluster
+            .page_servers
+            .iter()
+            .map(|server| format_server(server, cluster.find_seconds_behind(server.id))),
     );
     let mut summary = summarize_cluster(cluster);
     summary.extend(cluster.problems.iter().map(|problem| format!("problem: {problem}")));
+    summary.extend(cluster.describe_warnings().iter().map(|line| format!("warning: {line}")));
     [summary.join("\n"), replicas, servers].join("\n\n")
 }
 
@@ -79,7 +83,10 @@ fn format_replica(replica: &NodeStatus<ReplicaId, ReplicaStatus>) -> Vec<String>
     })
 }
 
-fn format_server(server: &NodeStatus<ServerId, ServerStatus>) -> Vec<String> {
+fn format_server(
+    server: &NodeStatus<ServerId, ServerStatus>,
+    seconds_behind: Option<u64>,
+) -> Vec<String> {
     format_row(NodeId::PageServer(server.id), server, |status| {
         let workers = || status.workers.iter();
         let loading_count: u32 = workers().map(|worker| worker.loading_shard_count).sum();
@@ -97,7 +104,8 @@ fn format_server(server: &NodeStatus<ServerId, ServerStatus>) -> Vec<String> {
             workers().map(|worker| worker.received).min().unwrap_or_default().to_string(),
             format_bytes(apply_lag.unwrap_or(0)),
             memory.join(" of "),
-            state,
+            state
+                + &seconds_behind.map_or(String::new(), |seconds| format!(", {seconds} s behind")),
         ]
     })
 }

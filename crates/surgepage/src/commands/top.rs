@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, Instant};
 
 use surgepage_monitoring::top::ClusterActivity;
+use surgepage_protocol::control::clients::ListClients;
 
 use crate::arguments::{ClientArguments, OutputArguments};
 
@@ -37,8 +38,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     for _ in 0..arguments.count.unwrap_or(if is_terminal { u64::MAX } else { 1 }) {
         tokio::time::sleep(arguments.interval).await;
         let (time, status) = (Instant::now(), client.get_cluster_status().await);
+        let clients = match status.find_leader() {
+            Some(leader) => {
+                client.call_replica(leader.id, &ListClients {}).await.unwrap_or_default()
+            }
+            None => Vec::new(),
+        };
         let (earlier_time, earlier_status) = &statuses[0];
-        let activity = ClusterActivity::compute(earlier_status, &status, time - *earlier_time);
+        let activity =
+            ClusterActivity::compute(earlier_status, &status, time - *earlier_time, clients);
         if is_terminal && !arguments.output.json {
             draw_screen(&activity)?;
         } else {

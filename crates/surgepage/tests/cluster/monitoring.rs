@@ -9,6 +9,14 @@ use tokio::net::TcpStream;
 
 use crate::harness::{TestCluster, encode_write, wait_until};
 
+/// The metrics that an idle, healthy cluster declares without a sample.
+const CONDITIONAL_METRICS: [&str; 4] = [
+    "surgepage_problem",
+    "surgepage_warning",
+    "surgepage_server_behind_seconds",
+    "surgepage_client_bulk_writer",
+];
+
 /// Waits until the cluster's status has a problem of `kind`.
 pub async fn wait_for_problem(client: &Client, kind: &str) -> Problem {
     wait_until(&format!("status has the problem {kind}"), async || {
@@ -48,7 +56,11 @@ async fn nodes_export_every_metric_that_the_dashboard_and_the_alerts_use() {
     for name in words.filter(|word| word.starts_with("surgepage_")).chain([read_sample]) {
         wait_until(&format!("a node exports {name}"), async || {
             for address in addresses.clone() {
-                if [' ', '{', '\n'].iter().any(|end| metrics.contains(&format!("\n{name}{end}"))) {
+                let prefix = if CONDITIONAL_METRICS.contains(&name) { "# TYPE " } else { "" };
+                if [' ', '{', '\n']
+                    .iter()
+                    .any(|end| metrics.contains(&format!("\n{prefix}{name}{end}")))
+                {
                     return Some(());
                 }
                 metrics += &fetch_path(address, "/metrics").await;

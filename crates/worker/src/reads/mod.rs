@@ -186,8 +186,8 @@ impl ReadQueue {
         if matches!(request.target, Target::Pages { kind: ReadKind::Client, .. })
             && self.get_queue_delay(client, request.ready_time) > Some(max_delay)
         {
-            return Err(ServiceError::unavailable(format_args!(
-                "the worker is overloaded: queued reads have waited over {max_delay:?}"
+            return Err(ServiceError::overloaded(format_args!(
+                "queued reads have waited over {max_delay:?}"
             )));
         }
         self.clients.push_request(client, request);
@@ -208,9 +208,7 @@ impl ReadQueue {
                 // The position came from an epoch that began during the wait.
                 error
             } else if connection.requests.len() >= MAX_RELEASED_REQUESTS {
-                ServiceError::unavailable(
-                    "the worker is overloaded: the connection's queue is full",
-                )
+                ServiceError::overloaded("the connection's queue is full")
             } else {
                 request.ready_time = now;
                 self.clients.push_request(client, request);
@@ -223,6 +221,7 @@ impl ReadQueue {
     #[cold]
     pub fn refuse_request(&mut self, client: ClientId, request_id: u64, error: &ServiceError) {
         self.encoder.counters.requests_refused += 1;
+        self.encoder.counters.statistics.overload_refusals += u64::from(error.is_overload());
         if let Some(connection) = self.clients.get_client(client) {
             connection
                 .sink

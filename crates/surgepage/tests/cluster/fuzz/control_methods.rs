@@ -6,6 +6,7 @@ use fastrand::Rng;
 use serde_json::{Value, json};
 use surgepage_client::PageId;
 use surgepage_local_cluster::ClusterLayout;
+use surgepage_protocol::control::clients::ClientCounters;
 use surgepage_protocol::control::role::{Role, list_methods};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::shard::ShardMap;
@@ -37,7 +38,14 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         }
         "release_lease" | "revoke_lease" => json!({"lease": 1}),
         "acknowledge_frames" => json!({"subscription_id": 1, "byte_count": 1}),
-        "enable_multiplexing" => json!({}),
+        "enable_multiplexing" | "list_clients" => json!({}),
+        "report_client" => {
+            let counters = ClientCounters { pages_read: 1, ..ClientCounters::default() };
+            json!({"name": "test", "reporter_id": 1, "interval_micros": 1, "counters": counters, "slow_server": 0})
+        }
+        "limit_client" => {
+            json!({"name": "writer", "limit": {"write_bytes_per_second": 1, "read_pages_per_second": 1}})
+        }
         "fetch_entry" => json!({"index": 1}),
         "set_replica_address" => json!({"replica": 1, "address": server.address}),
         "offer_shard_map" => json!({"map": map}),

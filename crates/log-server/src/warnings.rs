@@ -1,0 +1,43 @@
+//! The task that samples the replica's warnings and problems for its log and its status.
+
+use std::time::{Duration, Instant};
+
+use surgepage_log::Replica;
+use surgepage_monitoring::warning_log::{WarningLog, sleep_and_detect_stall};
+use surgepage_protocol::NodeId;
+use surgepage_protocol::control::archive::PlacementStatus;
+use surgepage_protocol::control::problem::Warning;
+
+use crate::LogHandle;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+
+fn find_missing_copies(placement: &PlacementStatus) -> Option<Warning> {
+    (placement.single_copy_shard_count > 0 || placement.unavailable_shard_count > 0).then(|| {
+        let server = placement.silent_servers.first().map(|id| NodeId::PageServer(*id));
+        let prefix = server.map(|server| format!("{server} is silent; ")).unwrap_or_default();
+        Warning::new("copies_missing", format!("{prefix}shards: {placement}"))
+    })
+}
+
+pub(crate) async fn sample_warnings(handle: LogHandle) {
+    let (mut log, mut has_joined) = (WarningLog::default(), false);
+    loop {
+        let stall = sleep_and_detect_stall(SAMPLE_INTERVAL).await;
+        let mut warnings = handle.inspect_replica(Replica::list_warnings);
+        let status = handle.get_replica_status();
+        warnings.extend(stall);
+        warnings.extend(handle.0.placement_status.borrow().as_ref().and_then(find_missing_copies));
+        has_joined |= status.leader.is_some() && status.is_current;
+        if has_joined && status.leader.is_none() {
+            warnings.push(Warning::new("election", "the replica has lost its leader"));
+        } else if has_joined && !status.is_current {
+            warnings.push(Warning::new("replica_behind", "the replica lacks the newest saved log"));
+        }
+        handle.0.warnings.send_replace(log.record_sample(
+            Instant::now(),
+            status.problems,
+            warnings,
+        ));
+    }
+}

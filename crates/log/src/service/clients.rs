@@ -1,0 +1,189 @@
+//! Sets caps, collects the clients' reports, and divides each read cap among the clients under it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surgepage_protocol::control::clients::{
+    ClientCounters, ClientEntry, ClientLimit, LimitClient, ReadAllowance, ReportClient,
+    validate_client_name,
+};
+use surgepage_protocol::control::statistics::{LatencyHistogram, READ_LATENCY_TARGET};
+use surgepage_protocol::{ServerId, ServiceError};
+
+use super::proposer::Proposer;
+use super::slow_requests::SlowRequests;
+use super::writer_shares::WriterShares;
+use crate::annotations::{Annotation, Annotations};
+use crate::entry::ControlCommand;
+
+/// A sender is forgotten after this long without a report.
+const REPORTER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The reports of further senders count only towards the totals.
+const MAX_REPORTERS: usize = 8192;
+
+/// How many names may have caps.
+const MAX_LIMITS: usize = 1024;
+
+#[derive(Default)]
+struct Reporter {
+    report: ReportClient,
+    report_time: Duration,
+    slow_reads: SlowRequests,
+    slow_server: Option<ServerId>,
+}
+
+impl Reporter {
+    fn compute_rate(&self, count: u64) -> f64 {
+        count as f64 * 1e6 / self.report.interval_micros.max(1) as f64
+    }
+}
+
+/// The senders whose reads miss the target at the 99th percentile.
+pub(super) struct SlowReaders {
+    pub slow_count: usize,
+    pub reader_count: usize,
+    /// The server that most of them name.
+    pub server: Option<ServerId>,
+}
+
+#[derive(Default)]
+pub(super) struct ClientReports {
+    pub totals: ClientCounters,
+    reporters: BTreeMap<u64, Reporter>,
+    /// For each read cap, the fraction that one sender may use.
+    read_shares: BTreeMap<String, f64>,
+}
+
+/// Returns the highest limit with which `demands` sum to 1, if the largest of them grows to it.
+fn compute_fair_share(mut demands: Vec<f64>) -> f64 {
+    demands.sort_by(f64::total_cmp);
+    let (mut free, mut count) = (1.0, demands.len());
+    for demand in demands {
+        if count > 1 && demand < free / count as f64 {
+            (free, count) = (free - demand, count - 1);
+        }
+    }
+    free / count as f64
+}
+
+fn find_read_cap<'a>(annotations: &'a Annotations, name: &str) -> Option<(&'a str, f64)> {
+    let cap = annotations.find_cap(name, |limit| limit.read_pages_per_second);
+    cap.map(|(cap_name, rate)| (cap_name, rate.get() as f64))
+}
+
+pub(super) fn propose_limit(
+    LimitClient { name, mut limit }: LimitClient,
+    proposer: &mut Proposer,
+) -> Result<(), ServiceError> {
+    validate_client_name(&name)?;
+    let limits = &proposer.state.get_annotations().client_limits;
+    match (limits.get(&name), limit == ClientLimit::default()) {
+        (None, false) if limits.len() >= MAX_LIMITS => {
+            return Err(ServiceError::invalid(format!("{MAX_LIMITS} names already have caps")));
+        }
+        (Some(old), false) => {
+            limit.write_bytes_per_second =
+                limit.write_bytes_per_second.or(old.write_bytes_per_second);
+            limit.read_pages_per_second = limit.read_pages_per_second.or(old.read_pages_per_second);
+        }
+        _ => {}
+    }
+    proposer.propose_control(ControlCommand::Annotate(Annotation::ClientLimit(name, limit)));
+    Ok(())
+}
+
+impl ClientReports {
+    pub fn add_report(
+        &mut self,
+        now: Duration,
+        report: ReportClient,
+        annotations: &Annotations,
+    ) -> Result<ReadAllowance, ServiceError> {
+        validate_client_name(&report.name)?;
+        self.totals.add_counters(&report.counters);
+        let pages_per_second = find_read_cap(annotations, &report.name)
+            .map(|(name, rate)| rate * self.read_shares.get(name).unwrap_or(&1.0));
+        if self.reporters.len() < MAX_REPORTERS || self.reporters.contains_key(&report.reporter_id)
+        {
+            let reporter = self.reporters.entry(report.reporter_id).or_default();
+            reporter.slow_reads.add_second(&report.counters.read_latency, READ_LATENCY_TARGET);
+            reporter.slow_server = report.slow_server.or(reporter.slow_server);
+            (reporter.report, reporter.report_time) = (report, now);
+        }
+        Ok(ReadAllowance { pages_per_second })
+    }
+
+    /// Forgets silent senders, and divides the read caps by the latest reports.
+    pub fn update_shares(&mut self, now: Duration, annotations: &Annotations) {
+        self.reporters.retain(|_, reporter| now < reporter.report_time + REPORTER_TIMEOUT);
+        let mut demands: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
+        for reporter in self.reporters.values() {
+            let ReportClient { name, counters, is_read_limited, .. } = &reporter.report;
+            if let Some((cap_name, rate)) = find_read_cap(annotations, name) {
+                let usage = reporter.compute_rate(counters.pages_read) / rate;
+                demands.entry(cap_name).or_default().push(usage.max((*is_read_limited).into()));
+            }
+        }
+        let shares =
+            demands.into_iter().map(|(name, list)| (name.into(), compute_fair_share(list)));
+        self.read_shares = shares.collect();
+    }
+
+    pub fn count_slow_readers(&self) -> SlowReaders {
+        let readers = self.reporters.values().filter(|reporter| !reporter.slow_reads.is_empty());
+        let slow_readers = readers.clone().filter(|reporter| reporter.slow_reads.misses_target());
+        let mut votes = BTreeMap::new();
+        for server in slow_readers.clone().filter_map(|reporter| reporter.slow_server) {
+            *votes.entry(server).or_insert(0) += 1;
+        }
+        SlowReaders {
+            slow_count: slow_readers.count(),
+            reader_count: readers.count(),
+            server: votes.into_iter().max_by_key(|(_, count)| *count).map(|(server, _)| server),
+        }
+    }
+
+    /// Lists the clients by their largest share of the log or of the reads.
+    pub fn list_clients(
+        &self,
+        shares: &WriterShares,
+        annotations: &Annotations,
+    ) -> Vec<ClientEntry> {
+        let mut clients: BTreeMap<&str, (ClientEntry, ClientCounters)> = BTreeMap::new();
+        let (mut write_rate, mut read_rate) = (1.0, 1.0);
+        for session in shares.iterate_sessions() {
+            let (entry, _) = clients.entry(&session.client_name).or_default();
+            entry.write_bytes_per_second += session.bytes_per_second;
+            entry.is_bulk_writer |= session.is_bulk_writer;
+            write_rate += session.bytes_per_second;
+        }
+        for reporter in self.reporters.values() {
+            let ReportClient { name, counters, .. } = &reporter.report;
+            let (entry, sum) = clients.entry(name).or_default();
+            entry.read_pages_per_second += reporter.compute_rate(counters.pages_read);
+            entry.failed_reads_per_second += reporter.compute_rate(counters.failed_reads);
+            read_rate += reporter.compute_rate(counters.pages_read);
+            sum.add_counters(counters);
+        }
+        for name in annotations.client_limits.keys() {
+            clients.entry(name).or_default();
+        }
+        let finish_entry = |(name, (entry, counters)): (&str, (ClientEntry, ClientCounters))| {
+            let find_rate = |select| annotations.find_cap(name, select).map(|(_, rate)| rate);
+            let [read_p99_ms, commit_p99_ms] = [&counters.read_latency, &counters.commit_latency]
+                .map(LatencyHistogram::estimate_p99_millis);
+            let limit = ClientLimit {
+                write_bytes_per_second: find_rate(|limit| limit.write_bytes_per_second),
+                read_pages_per_second: find_rate(|limit| limit.read_pages_per_second),
+            };
+            ClientEntry { name: name.to_owned(), read_p99_ms, commit_p99_ms, limit, ..entry }
+        };
+        let mut entries: Vec<_> = clients.into_iter().map(finish_entry).collect();
+        let compute_share = |entry: &ClientEntry| {
+            (entry.write_bytes_per_second / write_rate).max(entry.read_pages_per_second / read_rate)
+        };
+        entries.sort_by(|left, right| compute_share(right).total_cmp(&compute_share(left)));
+        entries
+    }
+}
