@@ -34,8 +34,8 @@ impl Replica {
         Some(cause)
     }
 
-    /// Returns the followers that are much slower than the others, if this replica leads.
-    pub fn iterate_follower_problems(&self) -> impl Iterator<Item = Problem> {
+    /// Returns the followers that are much slower than the others.
+    pub(super) fn iterate_follower_problems(&self) -> impl Iterator<Item = Problem> {
         let (now, links) = (self.consensus.get_time(), &self.leader_observer.links);
         let peers = self.consensus.peer_ids.iter();
         peers.filter_map(move |peer| self.handover.find_follower_problem(now, *peer, links))
