@@ -6,6 +6,7 @@
 
 mod archive_check;
 mod capture;
+mod changed_pages;
 mod cpus;
 pub mod demand;
 mod demo;

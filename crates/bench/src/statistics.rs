@@ -6,6 +6,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use crate::changed_pages::ChangedPages;
 use crate::workload::Workload;
 
 /// The resolution of [`LoadStatistics::intervals`].
@@ -115,6 +116,8 @@ pub(crate) struct PhaseStatistics {
     pub offered_bytes: u64,
     pub saved_record_count: u64,
     pub saved_bytes_by_writer: Vec<u64>,
+    /// Empty unless the phase has a lease and generated records.
+    pub changed_pages: ChangedPages,
 }
 
 /// The log bytes that were scheduled and that were acknowledged in one interval.
@@ -182,6 +185,7 @@ impl LoadStatistics {
             phase.leased_reads.merge(&other.leased_reads);
             phase.future_reads.merge(&other.future_reads);
             phase.send_delays.merge(&other.send_delays);
+            phase.changed_pages.add_pages(&other.changed_pages);
             phase.client_cpu_time += other.client_cpu_time;
             phase.offered_bytes += other.offered_bytes;
             phase.saved_record_count += other.saved_record_count;

@@ -283,6 +283,10 @@ impl Session {
             let phase = &mut statistics.phases[offer.arrival.phase_index];
             phase.saved_bytes_by_writer[self.index as usize] += byte_count;
             phase.saved_record_count += u64::from(offer.record_count);
+            let run = &measurement.thread.run;
+            if run.workload.phases[offer.arrival.phase_index].lease && run.capture.is_none() {
+                run.generator.visit_records(batch, |block, _| phase.changed_pages.add_block(block));
+            }
             offer.arrival.get_window(phase).commits.record(Some(now - offer.arrival.scheduled_at));
         }
         Ok(())

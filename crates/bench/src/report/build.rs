@@ -75,7 +75,7 @@ impl Measurements {
             elections: terms.clone().max().unwrap_or(0) - terms.min().unwrap_or(0),
             phases: phase_indexes
                 .clone()
-                .map(|index| self.summarize_phase(workload, index))
+                .map(|index| self.summarize_phase(workload, config.copies, index))
                 .collect(),
             time_series: phase_indexes
                 .flat_map(|index| self.list_windows(workload, index))
@@ -108,7 +108,7 @@ impl Measurements {
         report
     }
 
-    fn summarize_phase(&self, workload: &Workload, phase_index: usize) -> PhaseReport {
+    fn summarize_phase(&self, workload: &Workload, copies: u32, phase_index: usize) -> PhaseReport {
         let (phase, span) = (&self.load.phases[phase_index], get_phase_span(workload, phase_index));
         let mut total = Window::default();
         phase.windows.iter().for_each(|window| total.merge(window));
@@ -124,6 +124,10 @@ impl Measurements {
         let causes: Vec<&String> =
             samples.iter().flat_map(|sample| &sample.pushback_cause).collect();
         let final_sample = self.find_sample(span.end);
+        let initial_disk_bytes = samples.first().map_or(0, |sample| sample.disk_bytes);
+        let growth_bytes = self.find_peak(&span, |sample| sample.disk_bytes) - initial_disk_bytes;
+        let history_bytes =
+            phase.changed_pages.compute_history_bytes(growth_bytes / u64::from(copies));
         PhaseReport {
             name: workload.phases[phase_index].name.clone(),
             start_seconds: span.start,
@@ -151,6 +155,9 @@ impl Measurements {
             hot_page_reads: phase.hot_page_reads.get_count(),
             reads_after_write: phase.reads_after_write.get_count(),
             read_after_write_p99_ms: phase.reads_after_write.get_quantile_ms(0.99),
+            changed_pages: phase.changed_pages.count_pages(),
+            history_bytes_per_log_byte: history_bytes
+                .map(|bytes| bytes as f64 / saved_log_bytes as f64),
             leased_reads: phase.leased_reads.get_count(),
             leased_read_p99_ms: phase.leased_reads.get_quantile_ms(0.99),
             worst_window_p99_ms: window_p99s.into_iter().flatten().reduce(f64::max),

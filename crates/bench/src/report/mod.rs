@@ -81,6 +81,8 @@ pub struct PhaseReport {
     pub read_after_write_p99_ms: Option<f64>,
     pub leased_reads: u64,
     pub leased_read_p99_ms: Option<f64>,
+    pub changed_pages: Option<u64>,
+    pub history_bytes_per_log_byte: Option<f64>,
     pub worst_window_p99_ms: Option<f64>,
     pub future_reads: u64,
     pub future_read_failures: u64,

@@ -68,6 +68,7 @@ const PHASE_ROWS: &[PhaseRow] = &[
     ("Images written", |phase| format_count_rate(phase, phase.images_written)),
     ("Disk reads / log", |phase| format_number(phase.disk_read_bytes_per_log_byte, "x")),
     ("Disk writes / log", |phase| format_number(phase.disk_written_bytes_per_log_byte, "x")),
+    ("History / log, under a lease", |phase| format_number(phase.history_bytes_per_log_byte, "x")),
     ("Page server CPU", |phase| format_rate(phase, phase.page_server_cpu_seconds, " cores")),
     ("Page server CPU, busy", |phase| {
         format_rate(phase, phase.page_server_busy_cpu_seconds, " cores")
