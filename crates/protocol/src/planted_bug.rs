@@ -35,6 +35,8 @@ pub enum PlantedBug {
     IgnoreLagBound,
     /// A read that has waited for its position gets it from a later epoch.
     SkipEpochCheckAfterWait,
+    /// A read ahead of the index ignores the records that are not indexed yet.
+    IgnoreUnindexedRecords,
     /// A worker reports shards as loaded before they are durable.
     ReportUncommittedShards,
     /// A copied shard becomes readable without its history.

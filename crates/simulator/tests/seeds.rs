@@ -78,6 +78,7 @@ fn planted_bugs_are_detected() {
         PlantedBug::KeepStaleSavedPosition,
         PlantedBug::IgnoreLagBound,
         PlantedBug::SkipEpochCheckAfterWait,
+        PlantedBug::IgnoreUnindexedRecords,
         PlantedBug::ReportUncommittedShards,
         PlantedBug::SkipHistoryCopy,
         PlantedBug::ForgetRefusedWrites,

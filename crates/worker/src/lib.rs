@@ -16,6 +16,7 @@ mod follower;
 mod host;
 mod hot_pages;
 mod log_state;
+mod lookahead;
 mod output;
 mod progress;
 mod readiness;

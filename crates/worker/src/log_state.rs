@@ -11,6 +11,8 @@ use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_store::{ShardState, Store};
 
+use crate::lookahead::Lookahead;
+
 pub(crate) struct LogState {
     /// The highest saved position that any replica has named.
     pub saved: Position,
@@ -28,6 +30,8 @@ pub(crate) struct LogState {
     pub max_horizon: Position,
     /// Whether the received position must stay where it is.
     pub is_paused: bool,
+    /// It may be obsolete, so reads use [`Self::get_lookahead`].
+    pub lookahead: Option<Lookahead>,
 }
 
 impl LogState {
@@ -42,7 +46,17 @@ impl LogState {
             subscription_generation: 0,
             max_horizon: Position::MAX,
             is_paused: false,
+            lookahead: None,
         }
+    }
+
+    pub fn get_lookahead_scope(&self) -> (u64, u64) {
+        (self.subscription_generation, self.lineage.get_epoch())
+    }
+
+    #[inline]
+    pub fn get_lookahead(&self) -> Option<&Lookahead> {
+        self.lookahead.as_ref().filter(|lookahead| lookahead.scope == self.get_lookahead_scope())
     }
 
     /// Makes the current subscriptions and their buffered frames obsolete.

@@ -33,9 +33,9 @@ pub(crate) struct IndexingLimits<'a> {
 }
 
 pub(super) struct Indexer {
-    step_bytes: usize,
+    pub step_bytes: usize,
     /// The time spent indexing since reads last had a turn.
-    indexing_time: Duration,
+    pub indexing_time: Duration,
     /// The same for all earlier quanta.
     pub total_time: Duration,
     /// The bytes indexed since the worker was last near the end of the log or had no long chain.

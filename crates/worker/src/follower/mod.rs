@@ -12,6 +12,7 @@ mod event;
 mod health;
 mod hedging;
 mod indexing;
+mod scan;
 mod selection;
 mod source;
 
@@ -30,6 +31,7 @@ use self::hedging::HedgePolicy;
 pub use self::indexing::INDEX_STEP_BYTES;
 use self::indexing::Indexer;
 pub(crate) use self::indexing::IndexingLimits;
+use self::scan::QueueScan;
 use self::selection::{SourceRole, Sources};
 use self::source::{Source, SourceError};
 use crate::output::{Call, PendingCall, SourceId, SubscriptionId};
@@ -46,6 +48,8 @@ pub(crate) struct LogFollower {
     indexer: Indexer,
     /// The unfinished messages, in the order of their arrival.
     messages: VecDeque<(SubscriptionId, SubscriptionMessage)>,
+    /// While there is one, messages are received although earlier ones are unfinished.
+    scan: Option<QueueScan>,
     /// A lineage that the worker adopts once it is durable. Every message waits for that.
     unsaved_lineage: Option<(Lineage, PendingCall<()>)>,
     /// Whether messages may have waited for this worker before the turn. A source then seems slower
@@ -63,6 +67,7 @@ impl LogFollower {
             hedge_policy: HedgePolicy::new(now),
             indexer: Indexer::new(index_step_bytes),
             messages: VecDeque::new(),
+            scan: None,
             unsaved_lineage: None,
             is_backlogged: false,
             next_check_time: now,
@@ -80,7 +85,7 @@ impl LogFollower {
 
     #[inline]
     pub fn can_accept_message(&self) -> bool {
-        self.messages.is_empty() && !self.indexer.is_quantum_exhausted()
+        (self.messages.is_empty() || self.scan.is_some()) && !self.indexer.is_quantum_exhausted()
     }
 
     pub fn handle_event(
@@ -104,7 +109,14 @@ impl LogFollower {
             ),
             LogEvent::Message(subscription, message) => {
                 source.record_message();
-                self.messages.push_back((subscription, message));
+                let message = (subscription, message);
+                if let Some(scan) = self.scan.take() {
+                    let start_time = limits.host.read_clock();
+                    self.scan = scan.add_message(&message, state);
+                    self.indexer.indexing_time += limits.host.read_clock() - start_time;
+                    return self.messages.push_back(message);
+                }
+                self.messages.push_back(message);
                 self.process_messages(state, limits);
             }
         }
@@ -119,7 +131,7 @@ impl LogFollower {
         limits: IndexingLimits,
         now: Instant,
     ) -> bool {
-        self.is_backlogged = !self.can_accept_message();
+        self.is_backlogged = !self.messages.is_empty() || self.indexer.is_quantum_exhausted();
         let previous_received = state.get_received_position();
         let has_worked = self.is_backlogged && {
             self.process_messages(state, limits);
@@ -128,6 +140,7 @@ impl LogFollower {
                 || state.get_received_position() > previous_received
         };
         self.indexer.start_quantum();
+        self.update_lookahead(state, reads);
         if now >= self.next_check_time {
             self.next_check_time = now + CHECK_INTERVAL;
             self.check_sources(state, now);
@@ -147,6 +160,23 @@ impl LogFollower {
     /// Returns, once, that the store can never catch up because the log is trimmed past it.
     pub fn take_trimmed_majority(&mut self, replica_count: usize) -> bool {
         self.sources.take_trimmed_majority(replica_count)
+    }
+
+    fn update_lookahead(&mut self, state: &mut SharedState, reads: &ReadQueue) {
+        let Some(first_message) = self.messages.front() else {
+            return (self.scan, state.log.lookahead) = (None, None);
+        };
+        if state.log.lookahead.is_none()
+            && reads.find_wait_start(state.get_received_position()).is_some()
+            && let Some(Source { subscription: Some(primary), .. }) = &self.sources.primary
+            && let Some(scan) =
+                QueueScan::start(first_message, primary, self.indexer.step_bytes, state)
+        {
+            self.scan = self
+                .messages
+                .iter()
+                .try_fold(scan, |scan, message| scan.add_message(message, state));
+        }
     }
 
     fn update_subscriptions(&mut self, state: &mut SharedState) {

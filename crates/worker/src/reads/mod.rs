@@ -35,6 +35,7 @@ pub(crate) use self::metadata::list_pages;
 use self::replies::{PageRead, ReadCounters, ReadTimes, ReplyContext, ReplyEncoder};
 use self::request::{Request, Target};
 use self::waiting::WaitingRequests;
+use crate::lookahead::Lookahead;
 use crate::state::SharedState;
 
 /// A client whose oldest ready request has waited this long gets its new requests refused.
@@ -161,6 +162,11 @@ impl ReadQueue {
         if request.position <= received || PlantedBug::ServeUnreceivedPosition.is_active() {
             return self.push_ready_request(client, request);
         }
+        if find_usable_lookahead(state).is_some_and(|lookahead| request.is_unaffected_by(lookahead))
+        {
+            return self
+                .push_ready_request(client, Request { store_position: received, ..request });
+        }
         let wait_timeout = wait_timeout.min(state.config.position_wait_timeout);
         let connection = self.clients.get_client_mut(client).expect("the connection is open");
         if wait_timeout.is_zero() || !self.waiting.has_room(connection.waiting_page_count) {
@@ -197,10 +203,13 @@ impl ReadQueue {
     /// Queues the waiting requests whose positions are received, and refuses those that have timed out.
     pub fn release_waiting_requests(&mut self, state: &SharedState, now: Instant) {
         let received = state.get_received_position();
-        while let Some((client, mut request)) = self.waiting.pop_due_request(received, now) {
+        let lookahead = find_usable_lookahead(state);
+        while let Some((client, mut request)) =
+            self.waiting.pop_due_request(received, lookahead, now)
+        {
             let Some(connection) = self.clients.get_client_mut(client) else { continue };
             connection.waiting_page_count -= request.get_page_count();
-            let error = if request.position > received {
+            let error = if request.store_position > received {
                 ServiceError::NotYetReceived { requested: request.position, received }
             } else if let Err(error) = state.check_epoch(request.epoch)
                 && !PlantedBug::SkipEpochCheckAfterWait.is_active()
@@ -291,7 +300,7 @@ impl ReadQueue {
                     break;
                 }
             };
-            let Request { id: request_id, position, .. } = *request;
+            let Request { id: request_id, position, store_position, .. } = *request;
             let times =
                 ReadTimes { arrival: request.arrival_time, ready: request.ready_time, start: now };
             if request.get_unstarted_pages().is_empty() {
@@ -299,14 +308,21 @@ impl ReadQueue {
             }
             self.prefetched_count = self.prefetched_count.saturating_sub(1);
             connection.started_page_count += 1;
-            let read = PageRead { client, request_id, item_index, times };
+            let read = PageRead { client, request_id, item_index, position, times };
             let token = self.encoder.started_reads.insert(read) as u64;
-            state.store.start_read(ReadRequest { token, page_id, position, kind }, |reply| {
-                self.encoder.send_reply(&mut self.clients, reply, &context)
-            });
+            state.store.start_read(
+                ReadRequest { token, page_id, position: store_position, kind },
+                |reply| self.encoder.send_reply(&mut self.clients, reply, &context),
+            );
         }
         self.clients.flush_replies();
         self.clients.finish_turn(client, max_page_count > 0);
         true
     }
+}
+
+/// Returns `None` also if the received position is about to expire.
+#[inline]
+fn find_usable_lookahead(state: &SharedState) -> Option<&Lookahead> {
+    state.log.get_lookahead().filter(|_| state.log.horizon <= state.get_received_position())
 }

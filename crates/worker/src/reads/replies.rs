@@ -22,6 +22,8 @@ pub(super) struct PageRead {
     pub client: ClientId,
     pub request_id: u64,
     pub item_index: u16,
+    /// The requested position.
+    pub position: Position,
     pub times: ReadTimes,
 }
 
@@ -91,7 +93,7 @@ impl ReplyEncoder {
     ) {
         let ReadRequest { token, page_id, kind, .. } = reply.request;
         let ReplyContext { shards, horizon, now } = *context;
-        let PageRead { client, request_id, item_index, times } =
+        let PageRead { client, request_id, item_index, position, times } =
             self.started_reads.remove(token as usize);
         if kind == ReadKind::Client && reply.result.is_ok() {
             self.counters.pages_served += 1;
@@ -124,7 +126,12 @@ impl ReplyEncoder {
                 })
             }
             Err(error) => {
-                let error = convert_page_error(error, &reply.request, shards, horizon);
+                let error = convert_page_error(
+                    error,
+                    &ReadRequest { position, ..reply.request },
+                    shards,
+                    horizon,
+                );
                 encode_error(output, request_id, item_index, &error)
             }
         };

@@ -11,10 +11,14 @@ use surgepage_protocol::message::GetPages;
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::ReadKind;
 
+use crate::lookahead::Lookahead;
+
 /// A request that has not been started completely.
 pub(crate) struct Request {
     pub id: u64,
     pub position: Position,
+    /// Where the store reads: `position`, or an earlier one at which the pages are the same.
+    pub store_position: Position,
     /// The epoch of the log that `position` belongs to.
     pub epoch: u64,
     pub target: Target,
@@ -40,7 +44,15 @@ impl Request {
         let GetPages { position, epoch, page_ids, .. } = *message;
         let page_ids = page_ids.iter().map(PageId::from_bytes).collect();
         let target = Target::Pages { page_ids, started_count: 0, kind };
-        Self { id, position, epoch, target, arrival_time: now, ready_time: now }
+        Self {
+            id,
+            position,
+            store_position: position,
+            epoch,
+            target,
+            arrival_time: now,
+            ready_time: now,
+        }
     }
 
     /// Returns the request of `call`, if its method is a metadata query.
@@ -62,7 +74,15 @@ impl Request {
             _ => return Ok(None),
         };
         let target = Target::Metadata(query);
-        Ok(Some(Self { id, position, epoch, target, arrival_time: now, ready_time: now }))
+        Ok(Some(Self {
+            id,
+            position,
+            store_position: position,
+            epoch,
+            target,
+            arrival_time: now,
+            ready_time: now,
+        }))
     }
 
     /// Returns the request's weight in the queues' limits. A metadata query counts as one page.
@@ -71,6 +91,13 @@ impl Request {
             Target::Pages { page_ids, .. } => page_ids.len(),
             Target::Metadata(_) => 1,
         }
+    }
+
+    /// Returns whether the answer is the same at the received position.
+    pub fn is_unaffected_by(&self, lookahead: &Lookahead) -> bool {
+        matches!(self.target, Target::Pages { kind: ReadKind::Client, .. })
+            && self.position <= lookahead.end
+            && !self.get_unstarted_pages().iter().any(|page_id| lookahead.may_change_page(*page_id))
     }
 
     pub fn get_unstarted_pages(&self) -> &[PageId] {

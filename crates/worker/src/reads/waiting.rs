@@ -1,12 +1,14 @@
 //! The requests that wait for their positions, each until its deadline (P3).
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
 use std::time::Instant;
 
 use surgepage_format::Position;
 
 use super::clients::ClientId;
 use super::request::Request;
+use crate::lookahead::Lookahead;
 
 /// Past these limits, a request is refused as if its wait had timed out.
 const MAX_WAITING_PAGES: usize = 32768;
@@ -22,6 +24,8 @@ pub(super) struct WaitingRequests {
     by_deadline: BTreeMap<(Instant, u64), Position>,
     next_sequence: u64,
     page_count: usize,
+    /// The lookahead may change the pages of every request up to this key.
+    checked_key: (Position, u64),
 }
 
 impl WaitingRequests {
@@ -47,17 +51,41 @@ impl WaitingRequests {
         self.by_deadline.first_key_value().map(|((deadline, _), _)| *deadline)
     }
 
-    /// Removes a request whose position is at most `received`, or whose deadline has passed.
+    /// Removes a request whose position is at most `received`, whose deadline has passed, or whose
+    /// pages are unchanged since `received`. The last kind gets that as its store position.
     pub fn pop_due_request(
         &mut self,
         received: Position,
+        lookahead: Option<&Lookahead>,
         now: Instant,
     ) -> Option<(ClientId, Request)> {
         let mut key = *self.by_position.first_key_value()?.0;
         if key.0 > received {
+            if let Some(key) = self.find_unaffected_request(lookahead) {
+                let (client, request) = self.remove_request(key)?;
+                return Some((client, Request { store_position: received, ..request }));
+            }
             let (&(deadline, sequence), &position) = self.by_deadline.first_key_value()?;
             key = (deadline <= now).then_some((position, sequence))?;
         }
+        self.remove_request(key)
+    }
+
+    /// Examines each request once, when the lookahead has reached its position.
+    fn find_unaffected_request(
+        &mut self,
+        lookahead: Option<&Lookahead>,
+    ) -> Option<(Position, u64)> {
+        let last_key = (lookahead.map_or(Position(0), |lookahead| lookahead.end), u64::MAX);
+        self.checked_key = self.checked_key.min(last_key);
+        let mut requests = self.by_position.range((Excluded(self.checked_key), Included(last_key)));
+        let lookahead = lookahead?;
+        let entry = requests.find(|(_, (_, request, _))| request.is_unaffected_by(lookahead));
+        self.checked_key = entry.map_or(last_key, |(key, _)| *key);
+        entry.map(|(key, _)| *key)
+    }
+
+    fn remove_request(&mut self, key: (Position, u64)) -> Option<(ClientId, Request)> {
         let (client, request, deadline) = self.by_position.remove(&key)?;
         self.by_deadline.remove(&(deadline, key.1));
         self.page_count -= request.get_page_count();
