@@ -20,7 +20,7 @@ const REPLIES_PER_INCREASE: usize = 16;
 const RECOVERY_TIME: Duration = Duration::from_secs(1);
 
 /// A read is deferred after waiting this long for the window.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 
 /// Deferred reads are sent one at a time. Latency above this is followed by a pause.
 const DEFERRED_TARGET_LATENCY: Duration = Duration::from_micros(500);

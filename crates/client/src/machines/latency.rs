@@ -17,9 +17,13 @@ const MIN_DIFFERENCE_MICROS: u32 = 1000;
 /// Means of equally loaded workers differ by about this fraction.
 const NOISE_DIVISOR: u32 = 8;
 
+const MAX_PEAK: Duration = Duration::from_millis(600);
+
 #[derive(Default)]
 pub(crate) struct LatencyEstimate {
     mean_micros: AtomicU32,
+    /// The highest recent latency. Each read halves it.
+    peak_micros: AtomicU32,
 }
 
 impl LatencyEstimate {
@@ -27,6 +31,15 @@ impl LatencyEstimate {
         let mean = self.mean_micros.load(Relaxed);
         let increase = latency.as_micros() as u32 / SMOOTHING_COUNT;
         self.mean_micros.store(mean - mean / SMOOTHING_COUNT + increase, Relaxed);
+    }
+
+    pub fn record_peak(&self, latency: Duration) {
+        let micros = latency.min(MAX_PEAK).as_micros() as u32;
+        self.peak_micros.store(micros.max(self.peak_micros.load(Relaxed) / 2), Relaxed);
+    }
+
+    pub fn get_peak(&self) -> Duration {
+        Duration::from_micros(self.peak_micros.load(Relaxed).into())
     }
 
     /// Returns whether the next read should go to the copy with the estimate `other` instead.

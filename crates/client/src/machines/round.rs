@@ -264,6 +264,7 @@ impl<C: ShardCopy, R> Round<C, R> {
             copy.get_health()
                 .latency
                 .record_latency(latency.min(SILENCE_FACTOR * self.hedge_delay));
+            copy.get_health().latency.record_peak(latency);
             if latency > READ_LATENCY_TARGET {
                 copy.get_health().slow_read_count.fetch_add(1, Relaxed);
             }
@@ -288,12 +289,14 @@ impl<C: ShardCopy, R> Round<C, R> {
             self.untried_copies.iter().any(|copy| !copy.get_health().is_suspect());
         let silence = elapsed - last_activity.1;
         let is_silent = silence >= SILENCE_FACTOR * self.hedge_delay;
-        let has_failed = (is_silent && silence >= MIN_FAILURE_SILENCE)
-            || ((is_silent || reply_count == 0)
-                && copy.get_health().is_suspect()
-                && has_healthy_copy);
-        !self.untried_copies.is_empty()
-            && (has_failed || (self.allows_hedging && hedge_policy.try_spend_budget(is_silent)))
+        if (is_silent || reply_count == 0) && copy.get_health().is_suspect() && has_healthy_copy {
+            return true;
+        }
+        // A copy that has recently been as slow would only get more load.
+        let is_faster = |copy: &C| 2 * copy.get_health().latency.get_peak() <= elapsed;
+        self.untried_copies.iter().any(is_faster)
+            && (silence >= MIN_FAILURE_SILENCE
+                || (self.allows_hedging && hedge_policy.try_spend_budget(is_silent)))
     }
 
     /// Asks the best untried copy for the missing pages, and probes the suspect copies before it.
