@@ -12,6 +12,9 @@ use crate::LogHandle;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Until then, a new leader may count the copies of healthy workers as missing.
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+
 fn find_missing_copies(placement: &PlacementStatus) -> Option<Warning> {
     (placement.single_copy_shard_count > 0 || placement.unavailable_shard_count > 0).then(|| {
         let server = placement.silent_servers.first().map(|id| NodeId::PageServer(*id));
@@ -22,12 +25,18 @@ fn find_missing_copies(placement: &PlacementStatus) -> Option<Warning> {
 
 pub(crate) async fn sample_warnings(handle: LogHandle) {
     let (mut log, mut has_joined) = (WarningLog::default(), false);
+    let mut election_time = Instant::now();
     loop {
         let stall = sleep_and_detect_stall(SAMPLE_INTERVAL).await;
         let mut warnings = handle.inspect_replica(Replica::list_warnings);
         let status = handle.get_replica_status();
         warnings.extend(stall);
-        warnings.extend(handle.0.placement_status.borrow().as_ref().and_then(find_missing_copies));
+        if status.leader != Some(status.id) {
+            election_time = Instant::now();
+        } else if election_time.elapsed() >= FIRST_REPORT_TIMEOUT {
+            warnings
+                .extend(handle.0.placement_status.borrow().as_ref().and_then(find_missing_copies));
+        }
         has_joined |= status.leader.is_some() && status.is_current;
         if has_joined && status.leader.is_none() {
             warnings.push(Warning::new("election", "the replica has lost its leader"));

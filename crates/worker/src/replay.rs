@@ -57,7 +57,7 @@ impl ReplayDriver {
             oldest_seconds: self.sample.oldest_replay_time.as_secs_f64(),
             memory_usage: self.sample.memory_usage,
             disk_usage: self.sample.disk_usage,
-            hot_pages: self.hot_page_tracker.hot_pages.clone(),
+            hot_pages: self.hot_page_tracker.list_replayed_pages(),
         }
     }
 
@@ -161,7 +161,7 @@ impl ReplayDriver {
         state.store.allow_spilling(plan.allows_spilling || is_replay_stopped);
         host.set_target_queue_delay(plan.disk_queue_delay);
         reads.set_load(self.controller.compute_load(&sample));
-        self.hot_page_tracker.add_replays(now, state.store.take_urgent_replays());
+        self.hot_page_tracker.add_counts(now, state.store.take_urgent_replays());
     }
 
     pub fn compute_limits(&self) -> Vec<ResourceLimit> {

@@ -2,6 +2,7 @@
 
 mod text;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -12,7 +13,7 @@ use surgepage_protocol::control::log::LeaderStatistics;
 use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::control::page_server::{ServerStatus, WorkerStatus};
 use surgepage_protocol::control::progress::PushbackStatus;
-use surgepage_protocol::control::statistics::{HotPage, LatencyHistogram};
+use surgepage_protocol::control::statistics::{HotPage, HotReadPage, LatencyHistogram};
 use surgepage_protocol::{NodeId, ReplicaId, ServerId};
 
 const MAX_HOT_PAGES: usize = 5;
@@ -43,6 +44,8 @@ pub struct ClusterActivity {
     pub servers: Vec<ServerActivity>,
     /// The pages that take the most urgent replay.
     pub hot_pages: Vec<HotPage>,
+    /// The pages that are read most.
+    pub hot_read_pages: Vec<HotReadPage>,
     /// The nodes that did not answer.
     pub unreachable_nodes: Vec<String>,
 }
@@ -120,6 +123,7 @@ impl ClusterActivity {
             overrides: leader.map(|leader| leader.overrides.clone()).unwrap_or_default(),
             servers,
             hot_pages: list_hot_pages(later),
+            hot_read_pages: list_hot_read_pages(later),
             unreachable_nodes: list_unreachable_nodes(later),
         }
     }
@@ -196,6 +200,19 @@ fn list_hot_pages(status: &ClusterStatus) -> Vec<HotPage> {
     pages.sort_by_key(|page| page.page_id);
     pages.dedup_by_key(|page| page.page_id);
     pages.sort_by(|left, right| right.records_per_second.total_cmp(&left.records_per_second));
+    pages.truncate(MAX_HOT_PAGES);
+    pages
+}
+
+fn list_hot_read_pages(status: &ClusterStatus) -> Vec<HotReadPage> {
+    let (workers, mut rates) =
+        (list_servers(status).flat_map(|server| &server.workers), BTreeMap::new());
+    for page in workers.flat_map(|worker| &worker.hot_read_pages) {
+        *rates.entry(page.page_id).or_default() += page.reads_per_second;
+    }
+    let create_page = |(page_id, reads_per_second)| HotReadPage { page_id, reads_per_second };
+    let mut pages: Vec<_> = rates.into_iter().map(create_page).collect();
+    pages.sort_by(|left, right| right.reads_per_second.total_cmp(&left.reads_per_second));
     pages.truncate(MAX_HOT_PAGES);
     pages
 }

@@ -11,6 +11,9 @@ use super::{ClusterActivity, ServerActivity};
 /// A longer extrapolation of the lag is noise.
 const MAX_FORECAST_SECONDS: f64 = 3600.0;
 
+/// For writes, and again for reads.
+const MAX_HOT_PAGE_LINES: usize = 3;
+
 /// `status` lists the others.
 const MAX_CONDITIONS: usize = 5;
 
@@ -43,9 +46,13 @@ impl fmt::Display for ClusterActivity {
             let write_rate = format_bytes(client.write_bytes_per_second as u64);
             writeln!(formatter, "Client     {name}, {write_rate}/s, {read_rate:.0} reads/s")?;
         }
-        for page in &self.hot_pages {
+        for page in self.hot_pages.iter().take(MAX_HOT_PAGE_LINES) {
             let (page_id, rate) = (page.page_id, page.records_per_second);
             writeln!(formatter, "Hot page   {page_id}, {rate:.0} records/s")?;
+        }
+        for page in self.hot_read_pages.iter().take(MAX_HOT_PAGE_LINES) {
+            let (page_id, rate) = (page.page_id, page.reads_per_second);
+            writeln!(formatter, "Hot page   {page_id}, {rate:.0} reads/s")?;
         }
         writeln!(formatter)?;
         let titles = [

@@ -6,7 +6,7 @@ use surgepage_format::{FileId, PageId, Position};
 use super::define_method;
 use super::node::ProcessUsage;
 use super::problem::{Problem, Warning};
-use super::statistics::{ReadStatistics, ReplayStatistics};
+use super::statistics::{HotReadPage, ReadStatistics, ReplayStatistics};
 use crate::ServerId;
 use crate::lineage::Origin;
 use crate::shard::{STRIPE_PAGES, ShardId, ShardMap};
@@ -200,6 +200,8 @@ pub struct WorkerStatus {
     pub pages_repaired: u64,
     /// Its page reads.
     pub reads: ReadStatistics,
+    /// The pages that clients have recently asked for most often.
+    pub hot_read_pages: Vec<HotReadPage>,
     /// Its replay.
     pub replay: ReplayStatistics,
     /// Its current problems.

@@ -130,6 +130,15 @@ pub struct HotPage {
     pub records_per_second: f64,
 }
 
+/// A page that is read often.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotReadPage {
+    /// The page.
+    pub page_id: PageId,
+    /// An estimate from a sample of the requests.
+    pub reads_per_second: f64,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

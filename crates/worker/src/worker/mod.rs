@@ -26,6 +26,7 @@ use crate::commits::{CommitPacer, CommitTicket};
 use crate::disk_space::DiskSpaceMonitor;
 use crate::follower::{IndexingLimits, LogEvent, LogFollower, SourceClass};
 use crate::host::{Host, ReplySink};
+use crate::hot_pages::ReadSampler;
 use crate::log_state::LogState;
 use crate::output::{CallError, CallId, CallReply, Outbox, Output, SourceId};
 use crate::progress::ProgressReporter;
@@ -73,6 +74,7 @@ pub struct Worker<H> {
     io: StoreIo<H>,
     follower: LogFollower,
     reads: ReadQueue,
+    read_sampler: ReadSampler,
     replay: ReplayDriver,
     loader: ShardLoader,
     repairer: PageRepairer,
@@ -114,6 +116,7 @@ impl<H: Host> Worker<H> {
             io: StoreIo::new(host, settings.id.index, now),
             follower: LogFollower::new(settings.index_step_bytes, now),
             reads: ReadQueue::new(settings.format, settings.reply_bytes, now),
+            read_sampler: ReadSampler::new(now),
             replay: ReplayDriver::new(&config, now)?,
             scrubber: Scrubber::new(config.shard_count, &mut random, now),
             loader: ShardLoader::new(&mut state, random, now),
@@ -219,6 +222,7 @@ impl<H: Host> Worker<H> {
         client: ClientId,
         frame: &Frame,
     ) -> Option<Box<ControlCall>> {
+        self.read_sampler.add_request(now, frame);
         self.reads.accept_frame(&self.state, client, frame, now).unwrap_or_else(|error| {
             self.refuse_request(client, frame.request_id, &error);
             None

@@ -98,6 +98,7 @@ impl<H: Host> Worker<H> {
             redo_failures: counters.redo_failures,
             pages_scrubbed: self.scrubber.scrubbed_count,
             reads: self.reads.get_counters().statistics,
+            hot_read_pages: self.read_sampler.list_hot_pages(self.io.host.read_clock()),
             replay: self.replay.get_statistics(),
             pages_repaired: self.repairer.repaired_count,
             problems: self.list_problems(),
