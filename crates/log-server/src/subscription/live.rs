@@ -67,7 +67,8 @@ impl LiveFanout {
     }
 
     fn run_round(&mut self, is_heartbeat: bool) {
-        let is_cached = push_cached_entries(&self.handle, &mut self.fanout, ROUND_BYTES);
+        let is_cached =
+            push_cached_entries(&self.handle, &mut self.fanout, ROUND_BYTES, Position::MAX);
         self.fanout.send_frames(is_heartbeat);
         let queue_limit = get_queue_limit(&self.handle);
         let lagging = self.fanout.remove_subscribers(|target| {
@@ -92,7 +93,8 @@ impl LiveFanout {
         self.start_catch_up(distant.collect());
         subscribers.iter_mut().for_each(|subscriber| subscriber.target.is_live = true);
         let mut joining = create_fanout(&self.handle, position, subscribers);
-        push_cached_entries(&self.handle, &mut joining, 2 * MAX_JOIN_GAP_BYTES as usize);
+        // Any later entry would be split twice, while the partition's subscribers wait.
+        push_cached_entries(&self.handle, &mut joining, 2 * MAX_JOIN_GAP_BYTES as usize, position);
         joining.send_frames(true);
         let subscribers = joining.remove_subscribers(|_| true);
         if joining.get_position() < position {
@@ -109,14 +111,21 @@ impl LiveFanout {
     }
 }
 
-/// Pushes the next entries from memory. Returns `false` if they are no longer there.
-fn push_cached_entries(handle: &LogHandle, fanout: &mut Fanout<Target>, max_bytes: usize) -> bool {
+/// Pushes the next entries up to `end` from memory. Returns `false` if they are no longer there.
+fn push_cached_entries(
+    handle: &LogHandle,
+    fanout: &mut Fanout<Target>,
+    max_bytes: usize,
+    end: Position,
+) -> bool {
     let start = ReadStart::AfterPosition(fanout.get_position());
     let entries =
         handle.inspect_replica(|replica| replica.get_log().read_committed(start, max_bytes));
     update_progress(handle, fanout);
-    if let Err(error) = fanout.push_entries(entries.as_deref().unwrap_or_default()) {
+    let Some(entries) = entries else { return false };
+    let entry_count = entries.partition_point(|entry| entry.end.position <= end);
+    if let Err(error) = fanout.push_entries(&entries[..entry_count]) {
         end_subscriptions(fanout, &convert_split_error(error));
     }
-    entries.is_some()
+    true
 }

@@ -28,6 +28,11 @@ const BUDGET_FACTOR: u32 = 5;
 /// the rest of the budget for the longest stalls.
 const MAX_DEBT: Duration = Duration::from_secs(2);
 
+/// A hedge delays the standby replica's own subscribers, which then hedge in turn. So each hedge
+/// doubles the minimum delay, which halves again in this time.
+const BACKOFF_HALF_LIFE: Duration = Duration::from_millis(500);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+
 pub(super) struct HedgePolicy {
     /// How long a read waits for its position before a hedge starts.
     delay: Duration,
@@ -37,11 +42,19 @@ pub(super) struct HedgePolicy {
     has_delivered: bool,
     /// When the finished hedges are paid off. The time until then is the debt.
     debt_end_time: Instant,
+    /// When the minimum delay is [`MIN_DELAY`] again.
+    backoff_end_time: Instant,
 }
 
 impl HedgePolicy {
     pub fn new(now: Instant) -> Self {
-        Self { delay: MIN_DELAY, last_change_time: now, has_delivered: false, debt_end_time: now }
+        Self {
+            delay: MIN_DELAY,
+            last_change_time: now,
+            has_delivered: false,
+            debt_end_time: now,
+            backoff_end_time: now,
+        }
     }
 
     /// Returns when a read that has waited since `wait_start` starts a hedge.
@@ -49,7 +62,10 @@ impl HedgePolicy {
         let wait_start = wait_start.max(self.last_change_time);
         let debt = self.debt_end_time - wait_start;
         let scarcity = (2.0 * debt.div_duration_f64(MAX_DEBT) - 1.0).clamp(0.0, 1.0);
-        wait_start + self.delay.max(MAX_DELAY.mul_f64(scarcity)).max(debt.saturating_sub(MAX_DEBT))
+        let doubling_count =
+            (self.backoff_end_time - wait_start).div_duration_f64(BACKOFF_HALF_LIFE);
+        let delay = self.delay.max(MIN_DELAY.mul_f64(doubling_count.exp2()));
+        wait_start + delay.max(MAX_DELAY.mul_f64(scarcity)).max(debt.saturating_sub(MAX_DEBT))
     }
 
     pub fn can_start_hedge(&self, now: Instant) -> bool {
@@ -90,6 +106,8 @@ impl HedgePolicy {
 
     pub fn record_hedge_end(&mut self, now: Instant) {
         self.debt_end_time = self.compute_debt_end_time(now);
+        let backoff = self.backoff_end_time - now + BACKOFF_HALF_LIFE;
+        self.backoff_end_time = now + backoff.min(MAX_BACKOFF);
         let excess_duration = (now - self.last_change_time).saturating_sub(MAX_DELAY);
         self.last_change_time = now;
         if self.has_delivered {
@@ -104,6 +122,22 @@ impl HedgePolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_of_several_close_hedges_needs_a_longer_wait() {
+        #[allow(clippy::disallowed_methods, reason = "only differences of times are used")]
+        let mut now = Instant::now();
+        let mut policy = HedgePolicy::new(now);
+        let delay_millis = [(); 4].map(|()| {
+            let delay = policy.get_start_time(now) - now;
+            policy.record_hedge_start(now + delay);
+            policy.record_delivery();
+            now += delay + Duration::from_millis(20);
+            policy.record_hedge_end(now);
+            delay.as_millis()
+        });
+        assert_eq!(delay_millis, [1, 2, 3, 7]);
+    }
 
     #[test]
     fn hedges_take_a_fifth_of_an_overload_and_are_prompt_after_it() {
