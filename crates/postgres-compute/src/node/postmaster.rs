@@ -6,7 +6,7 @@
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
@@ -19,7 +19,7 @@ use surgepage_postgres_preload::message::{
 };
 use surgepage_postgres_preload::settings::{DRY_RUN_VARIABLE, RESTRICTED_SETTINGS, Restriction};
 use surgepage_postgres_process::{Installation, run_command};
-use tokio::process::Child;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::directory::NodeDirectory;
 use super::{NodeOptions, Role};
@@ -141,9 +141,9 @@ impl Launcher {
         let mut command = self.create_command(catch_up_end);
         // Signals from the terminal go to the agent alone, and its output is for scripts.
         command.process_group(0).stdout(std::io::stderr());
-        let child = tokio::process::Command::from(command).spawn()?;
-        let id = Pid::from_raw(child.id().expect("the child has not been awaited").cast_signed());
-        Ok(Postmaster { child, id })
+        let child = command.spawn()?;
+        let id = Pid::from_raw(child.id().cast_signed());
+        Ok(Postmaster { child, id, exit_status: None })
     }
 
     /// Returns the values with which the server would start now.
@@ -233,19 +233,20 @@ pub fn is_postmaster_ready(data_directory: &Path) -> bool {
 pub struct Postmaster {
     child: Child,
     pub id: Pid,
+    exit_status: Option<ExitStatus>,
 }
 
 impl Postmaster {
     pub fn send_signal(&self, signal: Signal) {
         // The id stays ours until the child has been awaited.
-        if self.child.id().is_some() {
+        if self.exit_status.is_none() {
             let _ = kill(self.id, signal);
         }
     }
 
     pub async fn wait_until_ready(&mut self, data_directory: &Path) -> Result<()> {
         loop {
-            if let Some(status) = self.child.try_wait()? {
+            if let Some(status) = self.poll_exit_status()? {
                 return Err(ComputeError::PostgresExited(status));
             }
             if is_postmaster_ready(data_directory) {
@@ -256,8 +257,19 @@ impl Postmaster {
     }
 
     pub async fn wait_for_exit(&mut self) -> Result<()> {
-        let status = self.child.wait().await?;
-        if status.success() { Ok(()) } else { Err(ComputeError::PostgresExited(status)) }
+        let mut child_signals = signal(SignalKind::child())?;
+        loop {
+            match self.poll_exit_status()? {
+                Some(status) if status.success() => return Ok(()),
+                Some(status) => return Err(ComputeError::PostgresExited(status)),
+                None => child_signals.recv().await,
+            };
+        }
+    }
+
+    fn poll_exit_status(&mut self) -> Result<Option<ExitStatus>> {
+        self.exit_status = self.child.try_wait()?;
+        Ok(self.exit_status)
     }
 }
 
