@@ -2,13 +2,13 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use surgepage_disk::{AlignedBuffer, DiskFile, Operation};
-use surgepage_format::PAGE_SIZE;
+use surgepage_disk::Operation;
 use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::disk_probe::DiskProbe;
 
 /// A run with more steal time is void for latency and pushback.
 pub(super) const MAX_STEAL_FRACTION: f64 = 0.005;
@@ -37,13 +37,12 @@ impl HostMeasurements {
     }
 }
 
-/// Probes `cpus`, and the disk of `data_directory` if there is one, during `span`.
+/// Probes `cpus`, and the disk of `disk_probe` if there is one, during `span`.
 pub(crate) async fn measure_host(
     cpus: &[usize],
-    data_directory: Option<&Path>,
+    disk_probe: Option<DiskProbe>,
     span: Range<Instant>,
 ) -> io::Result<HostMeasurements> {
-    let disk_file = data_directory.map(|path| DiskFile::open(&path.join("disk-probe")));
     tokio::time::sleep_until(span.start.into()).await;
     let first_ticks = read_cpu_ticks(cpus)?;
     let (mut previous_ticks, probed_cpus) = (first_ticks.clone(), cpus.to_vec());
@@ -63,14 +62,13 @@ pub(crate) async fn measure_host(
     };
     let mut probes =
         vec![start_probe(span.end, measure_steal), start_probe(span.end, measure_wakeup)];
-    if let Some(file) = disk_file.transpose()? {
-        let (mut buffer, mut is_write) = (AlignedBuffer::new(PAGE_SIZE), false);
+    if let Some(mut disk_probe) = disk_probe {
+        let mut is_write = false;
         probes.push(start_probe(span.end, move || {
             std::thread::sleep(DISK_INTERVAL);
             is_write = !is_write;
             let operation = if is_write { Operation::Write } else { Operation::Read };
-            let start = Instant::now();
-            file.run_operation(operation, 0, &mut buffer).map(|()| start.elapsed())
+            disk_probe.time_operation(operation)
         }));
     }
     let stalls = try_join_all(probes).await?.into_iter().collect::<io::Result<_>>()?;

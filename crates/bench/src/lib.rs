@@ -10,6 +10,7 @@ mod changed_pages;
 mod cpus;
 pub mod demand;
 mod demo;
+mod disk_probe;
 mod error;
 mod faults;
 mod file_layout;

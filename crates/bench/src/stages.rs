@@ -11,9 +11,11 @@ use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_protocol::NodeId;
 use surgepage_protocol::control::overrides::{ChangeOverrides, Override, TimedOverride};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::archive_check::{ARCHIVE_TIMEOUT, check_restored_sample, wait_until_archived};
+use crate::disk_probe::DiskProbe;
 use crate::error::{IoContext, Result};
 use crate::faults::FaultInjector;
 use crate::host::{HostMeasurements, measure_host};
@@ -77,11 +79,12 @@ impl Stages<'_> {
         } else {
             self.preload(peers).await?;
         }
+        let disk_probe = self.wait_for_disk().await.name_operation("probe the disk")?;
         self.pool.run_step(connect_clients).await?;
         peers.exchange(()).await?;
         let start = Instant::now() + START_DELAY;
         let (mut results, fill_offset) =
-            self.monitor.sample_during(start, self.offer_load(start)).await?;
+            self.monitor.sample_during(start, self.offer_load(start, disk_probe)).await?;
         let describe = || "waiting for shards to move".to_owned();
         self.progress.show_during(self.injector.wait_for_shard_moves(), describe).await;
         let fill_offset = peers.exchange(fill_offset).await?.into_iter().fold(0, u64::max);
@@ -173,8 +176,25 @@ impl Stages<'_> {
         }
     }
 
+    /// Waits until the page servers' disk has settled and returns its probe, if this machine has it.
+    async fn wait_for_disk(&self) -> std::io::Result<Option<DiskProbe>> {
+        let directory = self.data_directory.unwrap_or(&self.options.output);
+        let disk_probe = DiskProbe::open(directory, &self.run.config)?;
+        if let Some(disk_probe) = disk_probe.clone() {
+            let page_count = self.run.workload.pages;
+            let wait = spawn_blocking(move || disk_probe.wait_until_settled(page_count));
+            let describe = || "waiting for the disk to settle".to_owned();
+            self.progress.show_during(wait, describe).await??;
+        }
+        Ok(disk_probe)
+    }
+
     /// Runs the phases and the faults. Also returns the largest fill offset.
-    async fn offer_load(&self, start: Instant) -> Result<(StageResults, u64)> {
+    async fn offer_load(
+        &self,
+        start: Instant,
+        disk_probe: Option<DiskProbe>,
+    ) -> Result<(StageResults, u64)> {
         let workload = &self.run.workload;
         let duration = workload.get_duration();
         self.progress
@@ -194,7 +214,7 @@ impl Stages<'_> {
                 tokio::join!(self.time_archive(saved, end), self.time_drain(saved));
             Ok((threads, archive, drain))
         };
-        let host = measure_host(self.allowed_cpus, self.data_directory, start..end);
+        let host = measure_host(self.allowed_cpus, disk_probe, start..end);
         let all = async {
             tokio::try_join!(
                 phases,
