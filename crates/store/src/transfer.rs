@@ -96,15 +96,20 @@ pub(crate) fn install_page(
     let ordinal = pages.find_or_add_page(page_id);
     pages.apply_truncations(ordinal);
     pages.absent_ranges.remove_page(page_id);
-    let is_damaged =
-        |version: &Version| version.position > position && version.content == Content::DAMAGED;
-    if let Some(version) = find_newest_version(pages, ordinal, is_damaged) {
-        return Err(InstallError::TooOld { oldest_accepted: version.position });
+    let is_damaged = |version: &Version| version.content == Content::DAMAGED;
+    let damaged_position = find_newest_version(pages, ordinal, is_damaged)
+        .map_or(Position(0), |version| version.position);
+    // An unfinished repair has removed the records before the page's oldest version.
+    let page = pages.catalog.table.get_active(ordinal);
+    let history_start = page.map_or(Position(0), |page| page.get_oldest_version().position);
+    let oldest_accepted = history_start.max(damaged_position);
+    if position < oldest_accepted {
+        return Err(InstallError::TooOld { oldest_accepted });
     }
     let later_truncations = ingest.truncations.iter().rev().take_while(|entry| entry.0 > position);
     let removals = later_truncations.filter(|entry| entry.1.removes_page(page_id));
     let removal_position = removals.fold(Position::MAX, |_, entry| entry.0);
-    if interval.get_record_bytes() == 0 {
+    if interval.get_record_bytes() == 0 && interval.start >= damaged_position {
         install_last_state(pages, ordinal, removal_position, interval);
     } else {
         let mut last = PageInterval::new(interval.start, false, interval.content.clone());
@@ -112,6 +117,8 @@ pub(crate) fn install_page(
             last.content.apply_record(&*pages.format, page_id, position, payload);
             last.start = position;
         }
+        // A marker that was copied from a peer can be later than the page's last change.
+        last.start = last.start.max(damaged_position);
         install_last_state(pages, ordinal, removal_position, &last);
         prepend_version(pages, ordinal, last.start, interval);
     }

@@ -51,8 +51,11 @@ impl ReplayTask {
     /// Starts on the page's next version. Returns `false` if the task has nothing left to do.
     pub fn start_version(&mut self, pages: &mut Pages, ordinal: Ordinal, attempt: u32) -> bool {
         pages.apply_truncations(ordinal);
-        let page = pages.catalog.table.get_pending_mut(ordinal);
-        let Some(page) = page.filter(|page| page.oldest_pending <= self.end) else { return false };
+        let Some(page) = pages.catalog.table.get_pending_mut(ordinal) else { return false };
+        if page.oldest_pending > self.end {
+            raise_oldest_pending(pages, ordinal);
+            return false;
+        }
         page.is_replaying = false;
         let (newest, target) = (page.newest, select_target(pages, ordinal));
         if target == newest && target > pages.get_oldest_needed() {
@@ -132,6 +135,23 @@ impl ReplayTask {
         );
         pages.catalog.table.activate_page(ordinal).is_latest_derived = content.get_slot().is_some();
         pages.schedule_expiry(ordinal, position);
+    }
+}
+
+/// Journals the position of the queue entry of a page whose task has ended. A repair that replaced
+/// the task's records leaves an older bound, which the applied position would otherwise pass.
+fn raise_oldest_pending(pages: &mut Pages, ordinal: Ordinal) {
+    let page = pages.catalog.table.activate_page(ordinal);
+    if page.queue_state == QueueState::Queued
+        && let oldest_pending = pages.backlog.queued_pages.get_position(page.queue_handle)
+        && oldest_pending > page.oldest_pending
+    {
+        let (latest, newest, cost_nanos) =
+            (page.latest.position, page.newest, page.pending_cost_nanos);
+        pages.change_page(
+            ordinal,
+            PageChange::Restore { latest, oldest_pending, newest, cost_nanos },
+        );
     }
 }
 

@@ -1,6 +1,8 @@
 //! Random interleavings of every store operation with crashes, checked against the model.
 
-use std::collections::BTreeMap;
+mod partial_transfers;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,9 +38,23 @@ struct RandomRun {
     missing_pages: BTreeMap<ShardId, Vec<PageId>>,
     /// The end of the next interval of each page whose history is incomplete.
     missing_intervals: BTreeMap<PageId, Position>,
+    /// The pages whose repair has left their history incomplete for a while.
+    partly_repaired_pages: BTreeSet<PageId>,
 }
 
 impl RandomRun {
+    fn new(seed: u64, block_counts: [u32; 4]) -> Self {
+        Self {
+            harness: Harness::new(seed, [1 << 20, 3 << 20, 64 << 20][(seed % 3) as usize]),
+            phase: Phase::default(),
+            has_read_errors: seed % 5 == 4,
+            block_count: block_counts[(seed % 4) as usize],
+            missing_pages: BTreeMap::new(),
+            missing_intervals: BTreeMap::new(),
+            partly_repaired_pages: BTreeSet::new(),
+        }
+    }
+
     fn choose_page(&mut self) -> PageId {
         let random = &mut self.harness.random;
         let block_count = if random.u8(..4) == 0 { 2 } else { self.block_count };
@@ -266,7 +282,10 @@ impl RandomRun {
                 ReadError::TooOld { .. } => {
                     request.position < self.harness.store.get_positions().horizon
                 }
-                ReadError::Damaged => self.has_read_errors,
+                ReadError::ShardAbsent => state == ShardState::Absent,
+                ReadError::Damaged => {
+                    self.has_read_errors || self.partly_repaired_pages.contains(&request.page_id)
+                }
                 _ => false,
             };
             assert!(is_expected, "{request:?} failed: {error}");
@@ -275,16 +294,7 @@ impl RandomRun {
 }
 
 fn run_seed(seed: u64) {
-    let harness = Harness::new(seed, [1 << 20, 3 << 20, 64 << 20][(seed % 3) as usize]);
-    let block_count = [20, 100, 300, 1000][(seed % 4) as usize];
-    let mut run = RandomRun {
-        harness,
-        phase: Phase::default(),
-        has_read_errors: seed % 5 == 4,
-        block_count,
-        missing_pages: BTreeMap::new(),
-        missing_intervals: BTreeMap::new(),
-    };
+    let mut run = RandomRun::new(seed, [20, 100, 300, 1000]);
     for _ in 0..10 {
         run.start_phase();
         (0..3000).for_each(|_| run.run_action());
@@ -347,6 +357,10 @@ fn check_for_leaks(harness: &mut Harness) {
 
 #[test]
 fn random_histories_match_the_model() {
+    run_seeds(run_seed);
+}
+
+fn run_seeds(run_seed: fn(u64)) {
     let seed_count =
         std::env::var("SURGEPAGE_STORE_SEEDS").map_or(24, |text| text.parse().unwrap());
     let seeds: Vec<u64> = (0..seed_count).collect();

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use surgepage_format::native::Operation;
 use surgepage_format::{PAGE_SIZE, PageId, Position};
-use surgepage_protocol::page_interval::PageContent;
+use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
 use surgepage_store::{
-    IngestError, OpenError, ReadError, ReadKind, Store, StoreConfig, StoreCounters, StoreFile,
+    IngestError, InstallError, OpenError, ReadError, ReadKind, Store, StoreConfig, StoreCounters,
+    StoreFile,
 };
 
 use crate::harness::Harness;
@@ -261,6 +262,39 @@ fn only_an_unfinished_repair_is_reported_again() {
     assert_eq!(harness.store.prepend_interval(PAGE, previous_end, &interval), Ok(None));
     assert_eq!(harness.read_page(PAGE, old_position), Ok(()));
     assert_eq!(harness.store.poll_damaged_page(), None);
+}
+
+#[test]
+fn an_older_state_is_refused_until_an_unfinished_repair_reaches_it() {
+    let mut harness = Harness::new(1, 64 << 20);
+    let [first, second, third] = [(); 3].map(|()| {
+        harness.append_insert(PAGE);
+        harness.log.end
+    });
+    harness.apply_everything();
+    let [newest, oldest] = [third, first].map(|end| harness.log.get_interval(PAGE, end, 0));
+    harness.store.install_page(PAGE, third, &newest).unwrap();
+    let result = harness.store.install_page(PAGE, first, &oldest);
+    assert_eq!(harness.read_page(PAGE, second), Err(ReadError::Damaged));
+    assert_eq!(result, Err(InstallError::TooOld { oldest_accepted: third }));
+}
+
+#[test]
+fn a_repair_replaces_a_damage_marker_that_is_later_than_the_last_change() {
+    for record_count in [0, 1] {
+        let mut harness = Harness::new(1, 64 << 20);
+        harness.append_insert(PAGE);
+        let changed_position = harness.log.end;
+        harness.append_insert(PageId::new(2, 0));
+        harness.apply_everything();
+        let end = harness.log.end;
+        let marker = PageInterval::new(end, false, PageContent::Damaged);
+        for interval in [marker, harness.log.get_interval(PAGE, end, record_count)] {
+            harness.store.install_page(PAGE, end, &interval).unwrap();
+        }
+        assert_eq!(harness.read_page(PAGE, end), Ok(()));
+        assert_eq!(harness.read_page(PAGE, changed_position), Ok(()));
+    }
 }
 
 #[test]
