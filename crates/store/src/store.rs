@@ -304,6 +304,18 @@ impl Store {
         self.maintenance.compactor.request_cycle(&self.pages);
     }
 
+    /// Returns a bound on the records that journal compaction writes before it frees their space.
+    pub fn estimate_compaction_bytes(&self) -> u64 {
+        let journal = &self.pages.storage.journal;
+        let journal_bytes = journal.get_end_address() - journal.start.address;
+        journal_bytes.min(self.pages.catalog.buffers.get_used_bytes() as u64)
+    }
+
+    /// Sets whether journal compaction runs, which is the default.
+    pub fn allow_compaction(&mut self, allows_compaction: bool) {
+        self.maintenance.allows_compaction = allows_compaction;
+    }
+
     /// Sets whether pending records may leave memory without being replayed, which is the default.
     /// Each spill costs the reads of its page one more disk read, beside that of the image.
     pub fn allow_spilling(&mut self, allows_spilling: bool) {

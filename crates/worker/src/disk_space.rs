@@ -5,6 +5,8 @@
 
 use std::time::{Duration, Instant};
 
+use surgepage_store::Store;
+
 use crate::host::{DiskSpace, Host};
 
 /// Free space is measured after this time, or after this many written bytes.
@@ -25,6 +27,8 @@ pub(crate) struct DiskBudget {
     /// Replay stops last, because it frees the journal.
     pub is_replay_stopped: bool,
     reserve_bytes: u64,
+    /// Half of this worker's share of the free space.
+    max_compaction_bytes: u64,
 }
 
 impl DiskBudget {
@@ -43,6 +47,17 @@ impl DiskBudget {
             usage: 1.0 - free_fraction,
             is_replay_stopped: free_bytes < margin_bytes / 4 + missing_reserve_bytes / 2,
             reserve_bytes: margin_bytes.div_ceil(worker_count),
+            max_compaction_bytes: free_bytes / worker_count / 2,
+        }
+    }
+
+    /// Journal compaction first writes the buffered records a second time. If that filled the disk,
+    /// no commit could free space again, so it then waits until replay and expiry have removed them.
+    pub fn control_compaction(&self, store: &mut Store) {
+        let has_room = store.estimate_compaction_bytes() <= self.max_compaction_bytes;
+        store.allow_compaction(has_room || !self.is_exhausted());
+        if has_room && self.is_scarce() && !self.is_replay_stopped {
+            store.shorten_journal();
         }
     }
 

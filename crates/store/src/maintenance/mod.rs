@@ -29,6 +29,8 @@ pub(crate) struct Maintenance {
     pub memory_limit: MemoryLimit,
     pub evictor: Evictor,
     pub compactor: JournalCompactor,
+    /// See [`crate::Store::allow_compaction`].
+    pub allows_compaction: bool,
     size_expiry: SizeExpiry,
     /// A truncation, and the block from which it has removed every page.
     truncation_progress: Option<((Position, PageId), u32)>,
@@ -42,6 +44,7 @@ impl Maintenance {
             memory_limit,
             evictor: Evictor::new(),
             compactor,
+            allows_compaction: true,
             size_expiry: SizeExpiry::default(),
             truncation_progress: None,
             range_drop_progress: None,
@@ -54,12 +57,14 @@ impl Maintenance {
         if !pages.storage.io.has_room_for_writes() {
             return has_worked;
         }
+        // A staged history must not fall behind its page.
+        let may_compact = self.allows_compaction || !pages.catalog.staged_positions.is_empty();
         has_worked
             | self.evictor.run_step(pages, replay)
             | (self.continue_truncation(pages) || self.continue_range_drop(pages))
             | shard_sweep::run_step(pages)
             | self.size_expiry.run_step(pages)
-            | self.compactor.run_step(pages)
+            | (may_compact && self.compactor.run_step(pages))
     }
 
     /// Starts the truncations of some files of the oldest range drop.

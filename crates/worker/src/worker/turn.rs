@@ -159,10 +159,8 @@ impl<H: Host> Worker<H> {
         self.io.retry_refused_writes(now);
         if state.disk_space.budget.is_scarce() {
             self.io.punch_free_ranges(&state.store, now);
-            if !state.disk_space.budget.is_replay_stopped {
-                state.store.shorten_journal();
-            }
         }
+        state.disk_space.budget.control_compaction(&mut state.store);
         if !state.log.progress.overrides.is_scrub_paused {
             self.scrubber.start_due_reads(&mut state.store, &mut self.reads.internal, now);
         }

@@ -149,6 +149,20 @@ async fn history_that_fills_the_disk_stops_writes_only_until_it_expires() {
 }
 
 #[tokio::test]
+async fn journal_that_has_no_room_for_compaction_stops_writes_only_until_it_expires() {
+    let Some(disk) = mount_small_disk() else { return };
+    // This policy keeps the records in memory, from which compaction writes them a second time.
+    let mut scenario = start_only_copy(|config| {
+        config.page_servers[0].data_directory = disk.join("data");
+        (config.history, config.policy) = (LONG_HISTORY, "lazy".to_owned());
+    })
+    .await;
+    let records = (0..1000).flat_map(|block| encode_write(PageId::new(2, block), 0, &[1; 1000]));
+    scenario.exhaust_and_free(Resource::DiskSpace, &Vec::from_iter(records)).await;
+    scenario.assert_full_service(DISK_BYTES).await;
+}
+
+#[tokio::test]
 async fn disk_that_another_process_filled_is_freed_by_releasing_a_lease() {
     let Some(disk) = mount_small_disk() else { return };
     let mut scenario = start_on_disk(&disk, MIN_HISTORY).await;
