@@ -22,3 +22,9 @@ records, so a backlog ended a lease while pinned memory was at 32%.
 
 **Measured** once each, on a busy machine, with 20 MB/s offered, `history = "5s"` and a lease: on a 256 MiB tmpfs, and on a
 400 MiB ext4 image with two workers, the disk filled again and again for 44 s, and writes resumed each time.
+
+**A fourth cycle: compaction.** A loop of the tests with full disks stopped writes for good in 17 of 52 runs. Compaction
+writes the buffered records to runs before it frees the journal, and a shortage starts a whole cycle. That used up the margin
+and the reserve. Now a shortage starts a cycle only if those records fit in half of the free space, and otherwise compaction
+stops with the writers until replay and expiry have removed them. Then 110 of 110 runs passed. Counting the buffered records as
+used space was rejected: it would take up to 1 GiB of capacity from each worker.
