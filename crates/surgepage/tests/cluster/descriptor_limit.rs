@@ -59,7 +59,10 @@ async fn check_idle_connections(tls: Option<TlsConfig>) {
         })
         .await;
     }
-    let leader = NodeId::LogReplica(client.get_cluster_status().await.find_leader().unwrap().id);
+    let leader = wait_until("the log has a leader", async || {
+        Some(NodeId::LogReplica(client.get_cluster_status().await.find_leader()?.id))
+    })
+    .await;
     cluster.kill(leader);
     cluster.start(leader).unwrap();
     for replica in ["log-replica:0", "log-replica:1"] {

@@ -6,8 +6,10 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use surgepage_client::native::{Operation, encode_record};
-use surgepage_client::{Client, ClusterConfig, PageId};
+use surgepage_client::{Client, ClusterConfig, ClusterStatus, PageId};
 use surgepage_local_cluster::{ClusterLayout, LocalCluster, NodeId};
+use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::control::progress::Resource;
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_surgepage");
@@ -123,6 +125,36 @@ pub async fn wait_until<T>(condition: &str, mut poll: impl AsyncFnMut() -> Optio
         assert!(start_time.elapsed() < TIMEOUT, "timed out waiting until {condition}");
         tokio::time::sleep(Duration::from_millis(25)).await;
     }
+}
+
+/// Like [`wait_until`], for a condition that a finite load causes. [`TIMEOUT`] counts from the
+/// last saved append, so the test assumes no write rate.
+pub async fn wait_during_appends<T>(
+    client: &Client,
+    condition: &str,
+    check: impl Fn(&ClusterStatus) -> Option<T>,
+) -> T {
+    let mut previous_saved = None;
+    loop {
+        let value = wait_until(condition, async || {
+            let status = client.get_cluster_status().await;
+            let saved = status.find_leader().map(|leader| leader.saved).max(previous_saved);
+            let has_advanced = std::mem::replace(&mut previous_saved, saved) < saved;
+            Some(check(&status)).filter(|value| has_advanced || value.is_some())
+        });
+        if let Some(value) = value.await {
+            return value;
+        }
+    }
+}
+
+/// Waits until the leader pushes writers back for lack of log space, and returns its status.
+pub async fn wait_for_log_space_pushback(client: &Client) -> ReplicaStatus {
+    wait_during_appends(client, "the log's disk limits writers", |status| {
+        let leader = status.find_leader()?;
+        (leader.pushback.as_ref()?.resource == Resource::LogSpace).then(|| leader.clone())
+    })
+    .await
 }
 
 /// Encodes a batch of one byte-range write.

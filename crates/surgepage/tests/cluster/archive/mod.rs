@@ -13,9 +13,8 @@ use surgepage_client::{Client, ClusterConfig, Position};
 use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_protocol::ServerId;
 use surgepage_protocol::control::log::ReplicaStatus;
-use surgepage_protocol::control::progress::Resource;
 
-use crate::harness::{TIMEOUT, TestCluster, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, wait_for_log_space_pushback, wait_until};
 use crate::page_history::PageHistory;
 
 const PAGE_SERVERS: [NodeId; 2] =
@@ -140,14 +139,7 @@ async fn outage_costs_log_space_and_then_pushback() {
             archive.error.is_some() && archive.seconds_until_log_full.is_some()
         })
         .await;
-        wait_for_replicas(&client, "writers are pushed back", |replica| {
-            replica
-                .pushback
-                .as_ref()
-                .is_some_and(|pushback| pushback.resource == Resource::LogSpace)
-        })
-        .await;
-        let replica = &list_replicas(&client).await[0];
+        let replica = wait_for_log_space_pushback(&client).await;
         assert!(replica.trimmed <= leased_position && replica.saved > Position(64 << 20));
         fs::rename(&moved_path, &archive_path).unwrap();
     };

@@ -11,15 +11,14 @@ use surgepage_protocol::ServerId;
 use surgepage_protocol::control::progress::Resource;
 
 use super::{LogCluster, append_batch, generate_batch};
-use crate::harness::{TestCluster, create_directory, wait_until};
+use crate::harness::{TestCluster, create_directory, wait_during_appends};
 use crate::page_history::PageHistory;
 
 /// Names the small file system, in the process that runs in a mount namespace of its own.
 const MOUNT_VARIABLE: &str = "SURGEPAGE_TEST_MOUNT";
 
 async fn wait_until_log_is_full(client: &Client) {
-    wait_until("the status blames the log's disk", async || {
-        let status = client.get_cluster_status().await;
+    wait_during_appends(client, "the status blames the log's disk", |status| {
         let mut problems = status.problems.iter().map(|entry| &entry.problem);
         let resource = Resource::LogSpace.to_string();
         problems

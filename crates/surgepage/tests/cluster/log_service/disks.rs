@@ -11,13 +11,12 @@ use surgepage_format::Position;
 use surgepage_local_cluster::{NodeId, PortReservation};
 use surgepage_protocol::control::log::{DiskTrust, Subscribe};
 use surgepage_protocol::control::page_server::GetServerStatus;
-use surgepage_protocol::control::progress::Resource;
 use surgepage_protocol::message::{Append, Appended};
 use surgepage_protocol::{ReplicaId, ServerId, ServiceError, WorkerId};
 
 use super::requests::send_append;
 use super::{LogCluster, append_batch, append_megabytes, generate_batch};
-use crate::harness::{encode_write, wait_until};
+use crate::harness::{encode_write, wait_for_log_space_pushback, wait_until};
 
 #[derive(PartialEq)]
 enum Disk {
@@ -129,11 +128,7 @@ async fn full_disk_pushes_back_until_two_copies_allow_trimming() {
     let oldest_batch = append_batch(&idle_writer, generate_batch(1)).await;
     let writer = cluster.client.open_writer().await.unwrap();
     let free_space = async {
-        let leader = wait_until("the log's disk limits writers", async || {
-            let leader = cluster.client.get_cluster_status().await.find_leader()?.clone();
-            (leader.pushback.as_ref()?.resource == Resource::LogSpace).then_some(leader)
-        })
-        .await;
+        let leader = wait_for_log_space_pushback(&cluster.client).await;
         cluster.report_checkpoint(1, leader.saved).await;
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert_eq!(
