@@ -3,67 +3,67 @@
 //! Each update sets or removes entries by key, so applying the journal gives the right result from
 //! any point that precedes compaction's copy of every entry.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use surgepage_format::{FileId, Position};
 
+use super::size_map::{SizeKey, SizeMap};
 use super::{SizeChange, Update};
 
-/// The memory of an entry in a B-tree that ascending insertions leave half full.
-const ENTRY_MEMORY_BYTES: usize = 96;
-
-pub(crate) type SizeKey = (FileId, Position);
+/// The memory of a key in a B-tree that ascending insertions leave half full.
+const KEY_MEMORY_BYTES: usize = 96;
 
 /// A file has the size 0 before its first change.
 #[derive(Default)]
 pub(crate) struct FileSizes {
-    block_counts: BTreeMap<SizeKey, u64>,
+    block_counts: SizeMap,
     shrinking_changes: BTreeSet<SizeKey>,
 }
 
 impl FileSizes {
     pub fn get_change_count(&self) -> usize {
-        self.block_counts.len()
+        self.block_counts.change_count
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        (self.block_counts.len() + self.shrinking_changes.len()) * ENTRY_MEMORY_BYTES
+        self.block_counts.memory_bytes + self.shrinking_changes.len() * KEY_MEMORY_BYTES
     }
 
     pub fn get_size(&self, file: FileId, position: Position) -> u64 {
-        let change = self.block_counts.range(..=(file, position)).next_back();
-        change.filter(|(key, _)| key.0 == file).map_or(0, |(_, size)| *size)
+        self.block_counts.find_change(file, position).map_or(0, |(_, size)| size)
     }
 
     /// Returns the position of the file's newest change, if its size is then above 0.
     pub fn find_nonempty_since(&self, file: FileId) -> Option<Position> {
-        let (key, size) = self.block_counts.range(..=(file, Position::MAX)).next_back()?;
-        (key.0 == file && *size > 0).then_some(key.1)
+        let (position, size) = self.block_counts.find_change(file, Position::MAX)?;
+        (size > 0).then_some(position)
     }
 
     /// Returns the first of `files` that may have a size. Its pages may have left with their shards.
     pub fn find_file(&self, files: RangeInclusive<FileId>) -> Option<FileId> {
-        let ((file, _), _) = self.block_counts.range((*files.start(), Position(0))..).next()?;
-        files.contains(file).then_some(*file)
+        let ((file, _), _) =
+            self.block_counts.iter_changes((*files.start(), Position(0))).next()?;
+        files.contains(&file).then_some(file)
     }
 
     /// Returns the changes from `first_key` on.
     pub fn iter_changes(&self, first_key: SizeKey) -> impl Iterator<Item = (SizeKey, SizeChange)> {
-        self.block_counts.range(first_key..).map(|(key, &block_count)| {
-            (*key, SizeChange { block_count, is_shrinking: self.shrinking_changes.contains(key) })
+        self.block_counts.iter_changes(first_key).map(|(key, block_count)| {
+            (key, SizeChange { block_count, is_shrinking: self.shrinking_changes.contains(&key) })
         })
     }
 
     pub fn insert_change(&mut self, key: SizeKey, change: SizeChange) {
-        self.block_counts.insert(key, change.block_count);
+        self.block_counts.insert_change(key, change.block_count);
         if change.is_shrinking {
             self.shrinking_changes.insert(key);
         }
     }
 
-    pub fn remove_changes(&mut self, keys: RangeInclusive<SizeKey>) {
-        self.block_counts.extract_if(keys.clone(), |_, _| true).for_each(drop);
+    pub fn remove_changes(&mut self, file: FileId, positions: RangeInclusive<Position>) {
+        let keys = (file, *positions.start())..=(file, *positions.end());
+        self.block_counts.remove_changes(file, positions);
         self.shrinking_changes.extract_if(keys, |_| true).for_each(drop);
     }
 
@@ -89,8 +89,9 @@ impl FileSizes {
         block_count: u64,
     ) -> Option<impl Iterator<Item = Update> + use<>> {
         let (end, start) = (positions.end, self.find_smaller(file, positions, block_count)?);
-        let mut changes = self.block_counts.range((file, start)..(file, end));
-        let larger_change = changes.find(|(_, size)| **size >= block_count);
+        let mut changes =
+            self.block_counts.iter_changes((file, start)).take_while(|(key, _)| *key < (file, end));
+        let larger_change = changes.find(|(_, size)| *size >= block_count);
         let last = Position(larger_change.map_or(end, |(key, _)| key.1).0 - 1);
         let set_size = |position, size| {
             let change = SizeChange {
@@ -112,9 +113,10 @@ impl FileSizes {
     /// Returns the update that removes up to `max_count` of the file's changes that no query at or
     /// after `horizon` needs, if there are any.
     pub fn plan_expiry(&self, file: FileId, horizon: Position, max_count: usize) -> Option<Update> {
-        let mut old_changes = self.block_counts.range((file, Position(0))..=(file, horizon));
-        let (newest_key, newest_size) = old_changes.next_back()?;
-        let keys = old_changes.map(|(key, _)| key).chain((*newest_size == 0).then_some(newest_key));
+        let (newest, size) = self.block_counts.find_change(file, horizon)?;
+        let keys = self.block_counts.iter_changes((file, Position(0))).map(|(key, _)| key);
+        let keys =
+            keys.take_while(|key| *key < (file, newest) || (*key == (file, newest) && size == 0));
         let last = keys.take(max_count).last()?.1;
         Some(Update::RemoveFileSizes { file: file.0, first: Position(0), last })
     }

@@ -7,6 +7,7 @@ mod file_sizes;
 mod packed;
 mod packed_run;
 mod page;
+mod size_map;
 mod table;
 mod truncations;
 mod update;
@@ -301,7 +302,7 @@ impl Catalog {
                 self.file_sizes.insert_change((FileId(file), position), change)
             }
             Update::RemoveFileSizes { file, first, last } => {
-                self.file_sizes.remove_changes((FileId(file), first)..=(FileId(file), last))
+                self.file_sizes.remove_changes(FileId(file), first..=last)
             }
             Update::StartTruncation { file, position, block_count } => {
                 self.truncations.insert_truncation(FileId(file), position, block_count)
