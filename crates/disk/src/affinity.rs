@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::process::getpid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Confines the calling thread, and the threads that it starts, to `cpus` if there are any.
 pub fn pin_thread(cpus: &[usize]) -> io::Result<()> {
@@ -16,6 +17,11 @@ pub fn pin_thread(cpus: &[usize]) -> io::Result<()> {
     let mut mask = CpuSet::new();
     cpus.iter().for_each(|cpu| mask.set(*cpu));
     Ok(sched_setaffinity(None, &mask)?)
+}
+
+/// Gives the calling thread the CPUs of the main thread, in place of those that it has inherited.
+pub fn unpin_thread() -> io::Result<()> {
+    Ok(sched_setaffinity(None, &sched_getaffinity(Some(getpid()))?)?)
 }
 
 /// Returns the index in `cpus` of the one that has handled the most device interrupts.

@@ -1,11 +1,12 @@
 //! Opens a worker's store and its files. Everything here blocks.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use surgepage_disk::{BLOCK_BYTES, DiskFile, Operation, ReadAhead, sync_directory};
+use surgepage_disk::{BLOCK_BYTES, DiskFile, Operation, Prefaulter, ReadAhead, sync_directory};
 use surgepage_format::RecordFormat;
 use surgepage_store::{BlockingIo, IoKind, OpenError, Store, StoreConfig, StoreFile};
 
@@ -24,6 +25,7 @@ struct StoreDirectory {
     /// Takes the writes of a migration if the directory must not change.
     written_blocks: Option<BTreeMap<(StoreFile, u64), Vec<u8>>>,
     journal_reader: Option<ReadAhead>,
+    prefaulter: Prefaulter,
 }
 
 impl StoreDirectory {
@@ -38,7 +40,12 @@ impl StoreDirectory {
         }
         let journal_reader =
             files.get(&StoreFile::Journal).cloned().map(ReadAhead::new).transpose()?;
-        Ok(Self { files, written_blocks: is_read_only.then(BTreeMap::new), journal_reader })
+        Ok(Self {
+            files,
+            written_blocks: is_read_only.then(BTreeMap::new),
+            journal_reader,
+            prefaulter: Prefaulter::default(),
+        })
     }
 }
 
@@ -72,6 +79,10 @@ impl BlockingIo for StoreDirectory {
 
     fn announce_journal_read(&mut self, offset: u64, byte_count: usize) {
         self.journal_reader.iter_mut().for_each(|reader| reader.start_read(offset, byte_count));
+    }
+
+    fn announce_memory_use(&mut self, addresses: Range<usize>) {
+        self.prefaulter.prefault_range(addresses);
     }
 
     fn get_length(&mut self, file: StoreFile) -> io::Result<u64> {

@@ -11,10 +11,13 @@
 //! ```
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use surgepage_disk::{DiskFile, Operation as DiskOperation, ReadAhead, get_process_usage};
+use surgepage_disk::{
+    DiskFile, Operation as DiskOperation, Prefaulter, ReadAhead, get_process_usage,
+};
 use surgepage_format::native::{NativeFormat, Operation, RECORD_HEADER_BYTES, encode_record};
 use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, Truncation};
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
@@ -39,8 +42,12 @@ const MEMORY_RETURN_TIME: Duration = Duration::from_secs(30);
 /// The duration of each step, by stage and kind.
 type StepTimes = BTreeMap<[&'static str; 2], Vec<Duration>>;
 
-/// Uses direct I/O and reads ahead, as a page server does.
-struct Files(BTreeMap<StoreFile, DiskFile>, ReadAhead);
+/// Uses direct I/O, reads ahead and prefaults memory, as a page server does.
+struct Files {
+    files: BTreeMap<StoreFile, DiskFile>,
+    journal_reader: ReadAhead,
+    prefaulter: Prefaulter,
+}
 
 impl BlockingIo for Files {
     fn run_operation(
@@ -51,19 +58,25 @@ impl BlockingIo for Files {
         buffer: &mut [u8],
     ) -> std::io::Result<()> {
         match kind {
-            IoKind::Read if file == StoreFile::Journal => self.1.read_range(offset, buffer),
-            IoKind::Read => self.0[&file].run_operation(DiskOperation::Read, offset, buffer),
-            IoKind::Write => self.0[&file].run_operation(DiskOperation::Write, offset, buffer),
+            IoKind::Read if file == StoreFile::Journal => {
+                self.journal_reader.read_range(offset, buffer)
+            }
+            IoKind::Read => self.files[&file].run_operation(DiskOperation::Read, offset, buffer),
+            IoKind::Write => self.files[&file].run_operation(DiskOperation::Write, offset, buffer),
             IoKind::Sync => Ok(()),
         }
     }
 
     fn announce_journal_read(&mut self, offset: u64, byte_count: usize) {
-        self.1.start_read(offset, byte_count);
+        self.journal_reader.start_read(offset, byte_count);
+    }
+
+    fn announce_memory_use(&mut self, addresses: Range<usize>) {
+        self.prefaulter.prefault_range(addresses);
     }
 
     fn get_length(&mut self, file: StoreFile) -> std::io::Result<u64> {
-        self.0.get(&file).map_or(Ok(0), DiskFile::get_length)
+        self.files.get(&file).map_or(Ok(0), DiskFile::get_length)
     }
 }
 
@@ -163,8 +176,11 @@ fn measure_run(page_count: u32) -> StepTimes {
     let open_file =
         |file: StoreFile| DiskFile::open(&directory.path().join(file.get_name())).unwrap();
     let journal_reader = ReadAhead::new(open_file(StoreFile::Journal)).unwrap();
-    let mut files =
-        Files(StoreFile::ALL.map(|file| (file, open_file(file))).into(), journal_reader);
+    let mut files = Files {
+        files: StoreFile::ALL.map(|file| (file, open_file(file))).into(),
+        journal_reader,
+        prefaulter: Prefaulter::default(),
+    };
     let format = Arc::new(NativeFormat::default());
     let store = Store::open(config, format.clone(), &mut files).unwrap();
     let mut driver = Driver { store, files, stage: "backlog", step_times: BTreeMap::new() };

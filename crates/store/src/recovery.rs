@@ -70,9 +70,10 @@ pub(crate) fn recover_pages(
     check_last_writes(manifest, disk)?;
     let journal_bytes = manifest.journal_end.address - manifest.journal_start.address;
     let mut catalog = Catalog::new(manifest.shard_count, config.memory_limit_bytes, journal_bytes)?;
-    catalog.use_huge_pages(journal_bytes >= MIN_JOURNAL_BYTES_FOR_HUGE_PAGES);
+    let uses_huge_pages = journal_bytes >= MIN_JOURNAL_BYTES_FOR_HUGE_PAGES;
+    catalog.use_huge_pages(uses_huge_pages);
     let mut storage = Storage::new(manifest, config.spare_slot_fraction);
-    let marks = apply_journal(&mut catalog, &mut storage, manifest, disk)?;
+    let marks = apply_journal(&mut catalog, &mut storage, manifest, uses_huge_pages, disk)?;
     catalog.use_huge_pages(false);
     let mut pages = Pages {
         format,
@@ -150,13 +151,17 @@ fn apply_journal(
     catalog: &mut Catalog,
     storage: &mut Storage,
     manifest: &Manifest,
+    uses_huge_pages: bool,
     disk: &mut dyn BlockingIo,
 ) -> Result<SweepMarks, OpenError> {
     let (mut marks, mut ordinals) = (SweepMarks::new(), Vec::new());
     let mut histories = StagedHistories::default();
     // Changes to a stripe before its first snapshot are part of that snapshot.
     let mut known_stripes = Vec::new();
-    read_journal(&mut storage.journal, manifest.journal_end, disk, |chunk, entries| {
+    read_journal(&mut storage.journal, manifest.journal_end, disk, |chunk, entries, disk| {
+        while uses_huge_pages && let Some(addresses) = catalog.table.pop_expected_page() {
+            disk.announce_memory_use(addresses);
+        }
         let is_known = |known_stripes: &[bool], ordinal| {
             known_stripes.get((ordinal / STRIPE_PAGES) as usize) == Some(&true)
         };

@@ -3,7 +3,7 @@
 //! A stripe gets a dense array of entries only with its second page. That halves the memory of a
 //! one-page file. See `journal/small-files.md`.
 
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 
 use surgepage_protocol::shard::STRIPE_PAGES;
 
@@ -87,6 +87,11 @@ impl EntryTable {
         self.stripe_handles.use_huge_pages(uses_huge_pages);
         self.dense_entries.elements.use_huge_pages(uses_huge_pages);
         self.single_entries.elements.use_huge_pages(uses_huge_pages);
+    }
+
+    /// See [`MappedList::pop_expected_page`].
+    pub fn pop_expected_page(&mut self) -> Option<Range<usize>> {
+        self.dense_entries.elements.pop_expected_page()
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -9,6 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
+use std::ops::Range;
 
 use surgepage_format::Position;
 use surgepage_protocol::shard::STRIPE_PAGES;
@@ -81,6 +82,13 @@ impl PackedPages {
         self.stripes.use_huge_pages(uses_huge_pages);
         self.runs.use_huge_pages(uses_huge_pages);
         self.records.use_huge_pages(uses_huge_pages);
+    }
+
+    /// See [`MappedList::pop_expected_page`].
+    pub fn pop_expected_page(&mut self) -> Option<Range<usize>> {
+        (self.stripes.pop_expected_page())
+            .or_else(|| self.runs.pop_expected_page())
+            .or_else(|| self.records.pop_expected_page())
     }
 
     /// Packs pages of a stripe that has just been cleared.

@@ -3,6 +3,7 @@
 //! A packed page is not active, and must be unpacked before any change.
 
 use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
@@ -70,6 +71,14 @@ impl PageTable {
         self.entries.use_huge_pages(uses_huge_pages);
         self.active_pages.use_huge_pages(uses_huge_pages);
         self.packed_pages.use_huge_pages(uses_huge_pages);
+    }
+
+    /// See [`MappedList::pop_expected_page`].
+    pub fn pop_expected_page(&mut self) -> Option<Range<usize>> {
+        (self.stripes.pop_expected_page())
+            .or_else(|| self.entries.pop_expected_page())
+            .or_else(|| self.active_pages.pop_expected_page())
+            .or_else(|| self.packed_pages.pop_expected_page())
     }
 
     pub fn get_stripe_count(&self) -> u32 {

@@ -3,12 +3,10 @@
 //! Slabs move between the two without a system call, so a store at its memory limit takes no page
 //! faults.
 
-use super::Reservation;
+use super::reservation::{HUGE_PAGE_BYTES, Reservation};
 use crate::BLOCK_BYTES;
 
 pub(crate) const SLAB_BYTES: usize = 128 << 10;
-
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Slab(u32);

@@ -1,9 +1,13 @@
 //! A list in reserved address space. Unlike a `Vec` of gigabytes, it never moves as it grows.
 
 use std::marker::PhantomData;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
-use super::Reservation;
+use super::reservation::{HUGE_PAGE_BYTES, Reservation};
+
+/// Expected growth is this fraction of a list, up to this size.
+const BYTES_PER_EXPECTED_BYTE: usize = 4;
+const MAX_EXPECTED_BYTES: usize = 16 << 20;
 
 pub(crate) struct MappedList<T> {
     /// Invariant: it begins with `length` initialized items.
@@ -11,13 +15,15 @@ pub(crate) struct MappedList<T> {
     length: usize,
     /// The largest `length` since the memory after the items was last released.
     peak_length: usize,
+    /// The end of the memory that [`Self::pop_expected_page`] has returned.
+    expected_bytes: usize,
     items: PhantomData<T>,
 }
 
 impl<T> MappedList<T> {
     pub fn new(memory: Reservation) -> Self {
         assert!(memory.as_ptr().cast::<T>().is_aligned(), "a mapping is aligned to a page");
-        Self { memory, length: 0, peak_length: 0, items: PhantomData }
+        Self { memory, length: 0, peak_length: 0, expected_bytes: 0, items: PhantomData }
     }
 
     #[inline]
@@ -40,7 +46,19 @@ impl<T> MappedList<T> {
         const MAX_PAGE_BYTES: usize = 64 << 10;
         let get_offset = |length: usize| (length * size_of::<T>()).next_multiple_of(MAX_PAGE_BYTES);
         let peak_length = std::mem::take(&mut self.peak_length).max(self.length);
-        self.memory.release_range(get_offset(self.length)..get_offset(peak_length));
+        let end = get_offset(peak_length).max(std::mem::take(&mut self.expected_bytes));
+        self.memory.release_range(get_offset(self.length)..end);
+    }
+
+    /// Returns, once each, the addresses of the huge pages that the list will soon fill if it grows.
+    #[inline]
+    pub fn pop_expected_page(&mut self) -> Option<Range<usize>> {
+        let byte_count = self.length * size_of::<T>();
+        let start = self.expected_bytes.max(byte_count.next_multiple_of(HUGE_PAGE_BYTES));
+        let growth_bytes = (byte_count / BYTES_PER_EXPECTED_BYTE).min(MAX_EXPECTED_BYTES);
+        let page = self.memory.get(start..byte_count + growth_bytes)?.get(..HUGE_PAGE_BYTES)?;
+        self.expected_bytes = start + HUGE_PAGE_BYTES;
+        Some(page.as_ptr().addr()..page.as_ptr_range().end.addr())
     }
 
     pub fn use_huge_pages(&self, uses_huge_pages: bool) {

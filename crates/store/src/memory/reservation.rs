@@ -4,6 +4,8 @@ use std::ops::{Deref, DerefMut, Range};
 
 use memmap2::{Advice, MmapMut, MmapOptions, UncheckedAdvice};
 
+pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
+
 pub(crate) struct Reservation(MmapMut);
 
 impl Reservation {

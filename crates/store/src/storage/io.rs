@@ -74,6 +74,9 @@ pub trait BlockingIo {
     /// Names the range of the next operation, which reads the journal. It may be started now.
     fn announce_journal_read(&mut self, _offset: u64, _byte_count: usize) {}
 
+    /// Names the addresses of memory that is about to be filled. It may be faulted in now.
+    fn announce_memory_use(&mut self, _addresses: std::ops::Range<usize>) {}
+
     /// Returns the length of `file`.
     fn get_length(&mut self, file: StoreFile) -> std::io::Result<u64>;
 }

@@ -244,7 +244,7 @@ pub(crate) fn read_journal(
     journal: &mut Journal,
     end: JournalCursor,
     disk: &mut dyn BlockingIo,
-    mut apply: impl FnMut(JournalCursor, &[Entry<'_>]),
+    mut apply: impl FnMut(JournalCursor, &[Entry<'_>], &mut dyn BlockingIo),
 ) -> Result<(), OpenError> {
     let segment_bytes = journal.space.segment_bytes;
     let (mut segment, mut loaded_offset) = (AlignedBuffer::new(segment_bytes as usize), None);
@@ -262,7 +262,7 @@ pub(crate) fn read_journal(
         let chunk = bytes.get(..CHUNK_HEADER_BYTES.max(length as usize)).filter(|chunk| {
             cursor.address < end.address
                 && chunk[..4] == compute_salted_checksum(chunk, cursor.previous_checksum.into())
-                && visit_entries(&chunk[CHUNK_HEADER_BYTES..], |batch| apply(cursor, batch))
+                && visit_entries(&chunk[CHUNK_HEADER_BYTES..], |batch| apply(cursor, batch, disk))
                     .is_some()
         });
         journal.pass_chunk(chunk.ok_or_else(|| OpenError::from_mismatch(StoreFile::Journal))?);
