@@ -3,6 +3,7 @@
 
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -91,7 +92,12 @@ impl LogHandle {
             }
         };
         let header = encode_header(FrameKind::ControlReply, request_id, std::slice::from_ref(body));
-        sender.send_parts([header, body.0.clone()]);
+        let mut transfers = self.0.shard_maps.transfers.lock().await;
+        let parts = transfers.start_transfer(&body.0, Instant::now()).ok_or_else(|| {
+            let id = self.get_id();
+            ServiceError::unavailable(format!("log replica {id} is sending many other shard maps"))
+        })?;
+        sender.send_parts([header].into_iter().chain(parts));
         Ok(())
     }
 }

@@ -1,13 +1,17 @@
 //! How replicas store and hand out the shard map.
 
-use surgepage_local_cluster::NodeId;
+use futures_util::future::try_join_all;
+use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::{GetShardMap, GetShardMapUpdate, ShardMapUpdate, Subscribe};
+use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::shard::{ServerEntry, ShardMap, ShardMapId};
+use tokio::time::timeout;
 
 use super::LogCluster;
-use crate::harness::wait_until;
+use crate::harness::{TIMEOUT, TestCluster, wait_until};
 
 async fn wait_for_map(cluster: &LogCluster, expected: &ShardMap) {
     for id in cluster.list_replicas() {
@@ -68,6 +72,37 @@ async fn replacement_replica_with_another_shard_count_feeds_no_subscriber() {
     wait_until("the replica names the cause", async || {
         let error = cluster.client.call_replica(id, &request).await.unwrap_err();
         error.to_string().contains("4096 shards, but shard_count is 8192").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn simultaneous_requests_for_a_large_map_close_no_connection() {
+    let layout = ClusterLayout {
+        log_replica_count: 1,
+        page_server_count: 50,
+        workers_per_server: 80,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(layout, |config| {
+        (config.no_archive, config.shard_count) = (true, 65_536);
+    });
+    let cluster = LogCluster { client: cluster.connect(), cluster };
+    cluster.start_all_replicas().await;
+    let map = cluster.client.get_shard_map().await.unwrap();
+    assert!(serde_json::to_vec(&map).unwrap().len() > 4_000_000);
+    // A stall of this process for seconds may close connections.
+    wait_until("each request gets the map or a refusal", async || {
+        let mut connections = Vec::new();
+        for _ in 0..100 {
+            connections.push(cluster.connect_to_replica(ReplicaId(0)).await);
+        }
+        let replies = try_join_all(connections.iter_mut().map(|connection| {
+            connection.sender.encode_and_send_now(|output| GetShardMap {}.encode(output, 1));
+            async { connection.reader.read_frame().await.map(|frame| frame.kind) }
+        }));
+        let kinds = timeout(TIMEOUT, replies).await.unwrap().ok()?;
+        kinds.contains(&FrameKind::ControlReply).then_some(())
     })
     .await;
 }

@@ -1,5 +1,7 @@
 //! The recently committed shard maps, and the decoded form of the newest.
 
+mod transfers;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -7,6 +9,8 @@ use bytes::Bytes;
 use surgepage_log::EncodedShardMap;
 use surgepage_protocol::shard::{ShardMap, ShardMapId};
 use tokio::sync::{Mutex, OnceCell};
+
+use self::transfers::MapTransfers;
 
 /// The bounds on the earlier maps from which a client can get a delta.
 const MAX_HISTORY_BYTES: usize = 32 << 20;
@@ -17,6 +21,7 @@ pub(crate) struct ShardMapCache {
     /// The recently committed maps, newest first.
     history: std::sync::Mutex<VecDeque<(ShardMapId, Bytes)>>,
     pub decoded: Mutex<DecodedMap>,
+    pub transfers: Mutex<MapTransfers>,
     pub shard_count_check: OnceCell<Result<(), String>>,
 }
 
