@@ -259,6 +259,7 @@ impl Client {
                 .find_replica_index(endpoint)
                 .map(|index| log_service.replicas[index].clone()),
             Endpoint::Worker(id) => router.find_channel(id).await?,
+            Endpoint::Relay(_) => None,
         };
         Ok(channel
             .ok_or_else(|| ServiceError::invalid(format!("the cluster has no {endpoint}")))?)

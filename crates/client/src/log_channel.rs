@@ -1,14 +1,14 @@
 //! The link over which one worker of a page server subscribes to one log replica.
 
-use std::io;
 use std::sync::Arc;
 
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::{Subscribe, Unsubscribe};
 use surgepage_protocol::control::multiplexing::{
-    MAX_DIRECT_WORKER_COUNT, MAX_SUBSCRIPTIONS_PER_CONNECTION,
+    MAX_DIRECT_SERVER_COUNT, MAX_DIRECT_WORKER_COUNT, MAX_SUBSCRIPTIONS_PER_CONNECTION,
 };
 use surgepage_protocol::frame::Frame;
+use surgepage_protocol::shard::ServerEntry;
 use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
 
@@ -16,11 +16,14 @@ use crate::multiplexer::{
     IGNORED_REQUEST_ID, MultiplexedConnection, MultiplexedSubscription, Multiplexer,
 };
 
-/// Returns whether the workers of a page server share their connections. That saves the replicas a
-/// send for each worker and commit, and costs the server a thread switch (journal/fan-out.md).
-pub fn should_multiplex(server_worker_count: u16, cluster_worker_count: usize) -> bool {
-    (2..=MAX_SUBSCRIPTIONS_PER_CONNECTION).contains(&server_worker_count.into())
-        && cluster_worker_count > MAX_DIRECT_WORKER_COUNT
+/// Returns whether the workers of one of `servers` share their connections. That saves the replicas
+/// a send for each worker and commit, and costs the server a thread switch (journal/fan-out.md).
+/// Only a shared connection can pass through a relay.
+pub fn should_multiplex(server_worker_count: u16, servers: &[ServerEntry]) -> bool {
+    let worker_count: usize = servers.iter().map(|server| usize::from(server.worker_count)).sum();
+    usize::from(server_worker_count) <= MAX_SUBSCRIPTIONS_PER_CONNECTION
+        && (servers.len() > MAX_DIRECT_SERVER_COUNT
+            || (server_worker_count > 1 && worker_count > MAX_DIRECT_WORKER_COUNT))
 }
 
 /// A link to a log replica, with at most one subscription.
@@ -97,7 +100,7 @@ impl LogChannel {
                 {
                     return Ok(Frame { request_id: *subscription_id, ..frame });
                 }
-                Err(io::Error::other(connection.wait_for_failure().await).into())
+                Err(connection.wait_for_failure().await)
             }
         }
     }

@@ -132,8 +132,11 @@ async fn serve_until_signal(
 async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
     loop {
         let incoming = listener.accept().await;
-        if let Endpoint::Worker(id) = incoming.endpoint {
-            server.workers[usize::from(id.index)].send_connection(incoming).await;
+        match incoming.endpoint {
+            Endpoint::Worker(id) => {
+                server.workers[usize::from(id.index)].send_connection(incoming).await
+            }
+            _ => cluster::serve_relay(&server, incoming).await,
         }
     }
 }

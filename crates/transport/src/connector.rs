@@ -47,7 +47,7 @@ impl Connector {
         let handshake = Box::pin(async {
             let peer_kind = match endpoint {
                 Endpoint::LogReplica(_) => PeerKind::LogReplicas,
-                Endpoint::Worker(_) => PeerKind::PageServers,
+                Endpoint::Worker(_) | Endpoint::Relay(_) => PeerKind::PageServers,
             };
             let stream = self.open_stream(address, endpoint).await?;
             let mut connection = Connection::new(stream, None, peer_kind);

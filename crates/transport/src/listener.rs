@@ -39,6 +39,7 @@ impl Listener {
             NodeId::LogReplica(id) => vec![Endpoint::LogReplica(id)],
             NodeId::PageServer(server) => (0..node_config.worker_count)
                 .map(|index| Endpoint::Worker(WorkerId { server, index }))
+                .chain([Endpoint::Relay(server)])
                 .collect(),
         };
         let address = node_config.listen_address;

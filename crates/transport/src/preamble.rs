@@ -33,6 +33,8 @@ pub enum Endpoint {
     LogReplica(ReplicaId),
     /// One worker of a page server.
     Worker(WorkerId),
+    /// The part of a page server that passes the log on to other servers.
+    Relay(ServerId),
 }
 
 impl fmt::Display for Endpoint {
@@ -40,6 +42,7 @@ impl fmt::Display for Endpoint {
         match self {
             Self::LogReplica(_) => self.get_node().fmt(formatter),
             Self::Worker(id) => id.fmt(formatter),
+            Self::Relay(_) => write!(formatter, "relay of {}", self.get_node()),
         }
     }
 }
@@ -50,6 +53,7 @@ impl Endpoint {
         match self {
             Self::LogReplica(id) => NodeId::LogReplica(id),
             Self::Worker(id) => NodeId::PageServer(id.server),
+            Self::Relay(id) => NodeId::PageServer(id),
         }
     }
 }
@@ -58,6 +62,7 @@ pub(crate) fn encode_preamble(output: &mut impl BufMut, cluster_id: Uuid, endpoi
     let (kind, worker_index, node_id) = match endpoint {
         Endpoint::LogReplica(replica) => (1, 0, replica.0),
         Endpoint::Worker(worker) => (2, worker.index, worker.server.0),
+        Endpoint::Relay(server) => (3, 0, server.0),
     };
     output.put_slice(MAGIC);
     let reserve_flag = if is_reserve_requested() { RESERVE_FLAG } else { 0 };
@@ -91,6 +96,7 @@ pub(crate) fn decode_preamble(preamble: &[u8; PREAMBLE_BYTES]) -> Result<Preambl
     let endpoint = match (fields.get_u16_le(), fields.get_u16_le(), fields.get_u32_le()) {
         (1, _, id) => Endpoint::LogReplica(ReplicaId(id)),
         (2, index, id) => Endpoint::Worker(WorkerId { server: ServerId(id), index }),
+        (3, _, id) => Endpoint::Relay(ServerId(id)),
         (kind, ..) => return Err(format!("endpoint kind {kind} is unknown")),
     };
     let peer_kind = match (flagged_version & !RESERVE_FLAG) >> PEER_KIND_SHIFT {

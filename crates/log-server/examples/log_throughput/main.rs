@@ -3,6 +3,7 @@
 
 mod cluster;
 mod load;
+mod relays;
 mod runtimes;
 mod subscriber;
 
@@ -12,17 +13,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use clap::Parser;
-use surgepage_client::{Client, Multiplexer, should_multiplex};
+use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_format::native::NativeFormat;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
-use surgepage_protocol::{NodeId, ReplicaId, WorkerId};
+use surgepage_protocol::{NodeId, ReplicaId, ServerId, WorkerId};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
 
 /// The time from the end of the warm-up to the kill of a follower, and from there to the measurement.
 const RECOVERY_TIME: Duration = Duration::from_secs(1);
+
+const FOLLOWER_COUNT: usize = 2;
 
 #[derive(Clone, Parser)]
 struct Options {
@@ -46,6 +49,9 @@ struct Options {
     /// Kills a follower one second before the measurement starts, at the offered rate
     #[arg(long)]
     kill_follower: bool,
+    /// Connects every page server to the replicas, as when all relays have failed
+    #[arg(long)]
+    no_relays: bool,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
     /// How long the writers run flat out first, so that buffers and segment files exist
@@ -120,20 +126,22 @@ async fn run_load(
     // Each client copies its configuration.
     let mut report_config = config.clone();
     report_config.page_servers.truncate(config.copies as usize);
+    let find_runtime = |id: ServerId| &runtimes[id.0 as usize / FOLLOWER_COUNT % runtimes.len()];
+    let mut multiplexers = Vec::new();
     for server in &map.servers {
+        let (runtime, has_relays) = (find_runtime(server.id), !options.no_relays);
+        multiplexers
+            .push(relays::start_multiplexer(&client, &map, server, runtime, has_relays).await?);
+    }
+    for (server, multiplexer) in map.servers.iter().zip(multiplexers) {
         // Servers share report connections only to stay within the file descriptor limit.
         if server.id.0.is_multiple_of(map.servers.len().div_ceil(1000) as u32) {
             report_client = Client::new(&report_config)?;
         }
-        let server_runtime = &runtimes[server.id.0 as usize / followers.len() % runtimes.len()];
-        let multiplexer = should_multiplex(server.worker_count, options.subscribers as usize)
-            .then(|| Arc::new(Multiplexer::new(server_runtime.clone())));
-        let mut sources = vec![followers[0]];
-        // As in a cluster of over 100 page servers, the leader replaces a failed follower.
-        sources.extend(statuses[0].leader.filter(|_| options.kill_follower));
+        let sources = followers[..=usize::from(options.kill_follower)].to_vec();
         for worker in (0..server.worker_count).map(|index| WorkerId { server: server.id, index }) {
             let runtime = match multiplexer {
-                Some(_) => server_runtime,
+                Some(_) => find_runtime(server.id),
                 None => &runtimes[subscribers.len() % runtimes.len()],
             };
             let connect = subscriber::Subscriber::connect(

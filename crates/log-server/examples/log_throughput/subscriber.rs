@@ -42,7 +42,7 @@ impl Subscriber {
     /// Connects to `replicas`, and starts to report to the leader.
     pub async fn connect(
         client: Client,
-        multiplexer: Option<Arc<Multiplexer>>,
+        multiplexer: Option<Multiplexer>,
         worker: WorkerId,
         shards: ShardSet,
         replicas: Vec<ReplicaId>,
@@ -51,9 +51,8 @@ impl Subscriber {
         let connector = Connector::new(config)?;
         for replica in replicas {
             let address = &config.log_replicas[replica.0 as usize].address;
-            channels.push(
-                LogChannel::open(&connector, multiplexer.as_deref(), replica, address).await?,
-            );
+            channels
+                .push(LogChannel::open(&connector, multiplexer.as_ref(), replica, address).await?);
         }
         let received = Arc::<AtomicU64>::default();
         tokio::spawn(report_progress(client.clone(), worker, received.clone()));

@@ -2,6 +2,7 @@
 
 mod identity;
 mod log_replicas;
+mod multiplexer;
 mod shard_map;
 
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 pub(crate) use identity::INCARNATION;
 pub(crate) use log_replicas::watch_log_replicas;
+pub(crate) use multiplexer::{prepare_multiplexer, serve_relay};
 pub(crate) use shard_map::follow_shard_map;
 use surgepage_protocol::shard::ShardMap;
 use tokio::sync::{Notify, watch};

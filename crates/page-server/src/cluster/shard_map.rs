@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::ClusterView;
 use super::identity::watch_own_address;
+use super::multiplexer::update_relays;
 use crate::layout::{SHARD_MAP_FILE, ServerMetadata, load_shard_map, save_shard_map};
 use crate::server::Server;
 
@@ -85,6 +86,7 @@ async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetada
     {
         tracing::warn!(%error, "cannot repair {SHARD_MAP_FILE}");
     }
+    update_relays(server, &map.servers);
     let map = Arc::new(map);
     for worker in &server.workers {
         worker.set_shards(AssignedShards::new(map.clone(), worker.id)).await;

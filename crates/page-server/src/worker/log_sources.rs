@@ -6,9 +6,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use rustix::process::getpid;
-use rustix::thread::{sched_getaffinity, sched_setaffinity};
-use surgepage_client::{LogChannel, Multiplexer, should_multiplex};
+use surgepage_client::LogChannel;
 use surgepage_protocol::ReplicaId;
 use surgepage_transport::TransportError;
 use surgepage_worker::{LogCommand, LogEvent, SourceId, SubscriptionId, SubscriptionMessage};
@@ -17,7 +15,7 @@ use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::timeout;
 
 use super::cell::WorkerCell;
-use crate::server::Server;
+use crate::cluster::prepare_multiplexer;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -37,33 +35,6 @@ impl LogSources {
             command => drop(self.0[&source].0.send(command)),
         }
     }
-}
-
-/// Returns the server's multiplexer if the cluster is large enough for one.
-async fn find_multiplexer(server: &Server) -> io::Result<Option<&Multiplexer>> {
-    let map = server.cluster.shard_map.borrow().clone();
-    let worker_count = if map.servers.is_empty() {
-        server.config.page_servers.iter().map(|entry| usize::from(entry.worker_count)).sum()
-    } else {
-        map.servers.iter().map(|entry| usize::from(entry.worker_count)).sum()
-    };
-    if !should_multiplex(server.own_config.worker_count, worker_count) {
-        return Ok(None);
-    }
-    // On a worker's thread, a stall of that worker would delay the log of all others.
-    let start_thread = async || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let multiplexer = Multiplexer::new(runtime.handle().clone());
-        let builder = std::thread::Builder::new().name("log-receiver".into());
-        builder.spawn(move || {
-            // The thread has inherited the one CPU of a pinned worker.
-            let _ =
-                sched_getaffinity(Some(getpid())).and_then(|cpus| sched_setaffinity(None, &cpus));
-            runtime.block_on(std::future::pending::<()>())
-        })?;
-        Ok(multiplexer)
-    };
-    server.multiplexer.get_or_try_init(start_thread).await.map(Some)
 }
 
 async fn run_source(
@@ -86,7 +57,7 @@ async fn receive_frames(
     let address = server.client.watch_replica_address(replica).expect("the replica is configured");
     let address = address.borrow().clone();
     let channel =
-        LogChannel::open(&server.connector, find_multiplexer(server).await?, replica, &address);
+        LogChannel::open(&server.connector, prepare_multiplexer(server).await?, replica, &address);
     let mut channel = timeout(CONNECT_TIMEOUT, channel).await.map_err(io::Error::from)??;
     cell.borrow_for_input().handle_log_event(source, LogEvent::Connected);
     loop {

@@ -30,40 +30,21 @@ impl SourceClass {
     }
 }
 
-/// With more servers, a follower that took over those of another would deliver each commit late.
-const MAX_SERVERS_WITHOUT_LEADER_SOURCE: usize = 100;
-
 #[derive(Default)]
 pub(super) struct ReplicaHealth(pub BTreeMap<ReplicaId, SourceClass>);
 
 impl ReplicaHealth {
     /// Returns the best of `candidates`, and the second best if that is healthy. Consecutive
     /// servers get different ones of equal quality.
-    ///
-    /// In a large cluster, the leader takes the servers of a failed follower. That is about the
-    /// traffic which it no longer sends to that follower.
     pub fn choose_sources(
         &self,
         server: ServerId,
-        server_count: usize,
         mut candidates: Vec<ReplicaId>,
     ) -> [Option<ReplicaId>; 2] {
         let get_class = |id: &ReplicaId| *self.0.get(id).unwrap_or(&SourceClass::Unreachable);
         candidates.sort_by_key(get_class);
         for group in candidates.chunk_by_mut(|left, right| get_class(left) == get_class(right)) {
             group.rotate_left(server.0 as usize % group.len());
-        }
-        if server_count > MAX_SERVERS_WITHOUT_LEADER_SOURCE {
-            let followers: Vec<_> =
-                self.0.keys().filter(|id| get_class(id) != SourceClass::Leader).collect();
-            let own_follower = followers.get(server.0 as usize % followers.len().max(1));
-            let first_choice = candidates.iter().position(|id| match get_class(id) {
-                SourceClass::Follower => Some(&id) == own_follower,
-                class => class == SourceClass::Leader,
-            });
-            if let Some(index) = first_choice {
-                candidates[..=index].rotate_right(1);
-            }
         }
         let second_best = candidates.get(1).filter(|id| get_class(id) <= SourceClass::Leader);
         [candidates.first().copied(), second_best.copied()]
@@ -79,23 +60,9 @@ mod tests {
     fn servers_spread_over_followers_and_fall_back_on_the_leader() {
         let ids = [0, 1, 2].map(ReplicaId);
         let health = ReplicaHealth(ids.into_iter().zip([Follower, Leader, Follower]).collect());
-        assert_eq!(health.choose_sources(ServerId(0), 2, ids.into()), [Some(ids[0]), Some(ids[2])]);
-        assert_eq!(health.choose_sources(ServerId(1), 2, ids.into()), [Some(ids[2]), Some(ids[0])]);
+        assert_eq!(health.choose_sources(ServerId(0), ids.into()), [Some(ids[0]), Some(ids[2])]);
+        assert_eq!(health.choose_sources(ServerId(1), ids.into()), [Some(ids[2]), Some(ids[0])]);
         let health = ReplicaHealth(ids.into_iter().zip([Recovering, Leader]).collect());
-        assert_eq!(health.choose_sources(ServerId(0), 2, ids.into()), [Some(ids[1]), None]);
-    }
-
-    #[test]
-    fn leader_replaces_a_failed_follower_in_a_large_cluster() {
-        let ids = [0, 1, 2].map(ReplicaId);
-        let [first, leader, second] = ids.map(Some);
-        let mut health = ReplicaHealth(ids.into_iter().zip([Follower, Leader, Follower]).collect());
-        let choose = |health: &ReplicaHealth, candidates: &[ReplicaId]| {
-            [0, 1].map(|server| health.choose_sources(ServerId(server), 1000, candidates.into()))
-        };
-        assert_eq!(choose(&health, &ids), [[first, second], [second, first]]);
-        assert_eq!(choose(&health, &ids[1..]), [[leader, second], [second, leader]]);
-        health.0.insert(ids[0], Unreachable);
-        assert_eq!(choose(&health, &ids), [[leader, second], [second, leader]]);
+        assert_eq!(health.choose_sources(ServerId(0), ids.into()), [Some(ids[1]), None]);
     }
 }

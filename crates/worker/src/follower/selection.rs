@@ -83,11 +83,7 @@ impl Sources {
         let get_replica = |source: &Option<Source>| source.as_ref().map(|source| source.replica);
         let ids = state.config.log_replicas.iter().map(|replica| replica.id);
         let candidates = ids.filter(|id| !self.failures.contains_key(id)).collect();
-        let [best, second_best] = self.health.choose_sources(
-            state.id.server,
-            state.config.page_servers.len(),
-            candidates,
-        );
+        let [best, second_best] = self.health.choose_sources(state.id.server, candidates);
         if self.standby.is_some() && (self.primary.is_none() || get_replica(&self.standby) == best)
         {
             std::mem::swap(&mut self.primary, &mut self.standby);

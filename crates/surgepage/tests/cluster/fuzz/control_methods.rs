@@ -46,6 +46,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "limit_client" => {
             json!({"name": "writer", "limit": {"write_bytes_per_second": 1, "read_pages_per_second": 1}})
         }
+        "open_relay" => json!({"replica": 1}),
         "fetch_entry" => json!({"index": 1}),
         "set_replica_address" => json!({"replica": 1, "address": server.address}),
         "offer_shard_map" => json!({"map": map}),

@@ -11,6 +11,7 @@ mod holders;
 mod lag_bound;
 mod multiplexing;
 mod problems;
+mod relays;
 mod requests;
 mod shard_maps;
 mod version_1;

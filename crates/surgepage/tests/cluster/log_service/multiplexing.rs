@@ -17,7 +17,7 @@ use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use surgepage_protocol::{ReplicaId, ServerId, ServiceError};
-use surgepage_transport::{Connector, Listener};
+use surgepage_transport::{Connector, Listener, TransportError};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
@@ -26,8 +26,8 @@ use super::{LogCluster, append_megabytes, generate_batch};
 use crate::harness::{TIMEOUT, TestCluster, wait_until};
 use crate::page_history::PageHistory;
 
-const REPLICA: ReplicaId = ReplicaId(0);
-const SHARD_COUNT: u32 = 2;
+pub const REPLICA: ReplicaId = ReplicaId(0);
+pub const SHARD_COUNT: u32 = 2;
 
 async fn open_channel(cluster: &LogCluster, multiplexer: &Multiplexer) -> Option<LogChannel> {
     let config = cluster.get_config();
@@ -35,12 +35,12 @@ async fn open_channel(cluster: &LogCluster, multiplexer: &Multiplexer) -> Option
     LogChannel::open(&connector, Some(multiplexer), REPLICA, address).await.ok()
 }
 
-fn build_request(shard: u32) -> Subscribe {
+pub fn build_request(shard: u32) -> Subscribe {
     Subscribe { start: Position(0), shards: Some(ShardSet([ShardId(shard)].into())), origin: None }
 }
 
 /// Returns channels that subscribe to the shards 0 and 1.
-async fn open_channels(cluster: &LogCluster, multiplexer: &Multiplexer) -> [LogChannel; 2] {
+pub async fn open_channels(cluster: &LogCluster, multiplexer: &Multiplexer) -> [LogChannel; 2] {
     let open_both = async || {
         Some([open_channel(cluster, multiplexer).await?, open_channel(cluster, multiplexer).await?])
     };
@@ -51,8 +51,16 @@ async fn open_channels(cluster: &LogCluster, multiplexer: &Multiplexer) -> [LogC
     channels
 }
 
-/// Asserts that the next frames hold exactly the records of `shard` in `batches`.
 async fn assert_records_arrive(channel: &mut LogChannel, shard: u32, batches: &[SavedBatch]) {
+    receive_records(channel, shard, batches).await.unwrap()
+}
+
+/// Asserts that the next frames hold exactly the records of `shard` in `batches`.
+pub async fn receive_records(
+    channel: &mut LogChannel,
+    shard: u32,
+    batches: &[SavedBatch],
+) -> Result<(), TransportError> {
     let (start, record_bytes) = (batches[0].start, generate_batch(1).len());
     let records = batches.iter().flat_map(|batch| batch.records.chunks(record_bytes));
     let mut expected_entries = (1..).zip(records).filter_map(|(count, record)| {
@@ -63,7 +71,7 @@ async fn assert_records_arrive(channel: &mut LogChannel, shard: u32, batches: &[
     });
     let mut position = start;
     while position < batches.last().unwrap().end {
-        let frame = timeout(TIMEOUT, channel.read_frame()).await.unwrap().unwrap();
+        let frame = timeout(TIMEOUT, channel.read_frame()).await.unwrap()?;
         if frame.kind != FrameKind::ControlReply {
             assert_eq!(frame.kind, FrameKind::Records, "{frame:?}");
             let RecordsFrame { header, mut entries } = RecordsFrame::decode(&frame.body).unwrap();
@@ -74,6 +82,7 @@ async fn assert_records_arrive(channel: &mut LogChannel, shard: u32, batches: &[
         }
     }
     assert!(expected_entries.next().is_none(), "shard {shard} lacks records");
+    Ok(())
 }
 
 #[tokio::test]
@@ -171,6 +180,30 @@ async fn channels_to_a_version_1_replica_have_their_own_connections() {
     for mut channel in open_channels(&cluster, &Multiplexer::new(Handle::current())).await {
         assert_eq!(channel.read_frame().await.unwrap().kind, FrameKind::ControlReply);
     }
+}
+
+#[tokio::test]
+async fn connection_survives_a_handshake_that_queues_behind_frames() {
+    let cluster = LogCluster::create(1, |_| {});
+    let node = NodeId::LogReplica(REPLICA);
+    let mut listener = Listener::bind(cluster.get_config(), node).await.unwrap();
+    // As over a slow link, each later request is followed only by an earlier subscription's frame.
+    tokio::spawn(async move {
+        loop {
+            let incoming = listener.accept().await;
+            tokio::spawn(async move {
+                let mut connection = incoming.finish_handshake().await.unwrap();
+                for frame_count in 0.. {
+                    let Ok(frame) = connection.reader.read_frame().await else { return };
+                    connection.sender.send(|output| match frame_count {
+                        0 => EnableMultiplexing::encode_reply(output, frame.request_id, &Ok(())),
+                        _ => Subscribe::encode_reply(output, u64::MAX, &Ok(Lineage::default())),
+                    });
+                }
+            });
+        }
+    });
+    open_channels(&cluster, &Multiplexer::new(Handle::current())).await;
 }
 
 fn has_thread(cluster: &TestCluster, node: NodeId, name: &str) -> bool {
