@@ -8,6 +8,9 @@ pub use surgepage_protocol::control::statistics::ReadWaitCounts;
 /// A read counts in [`ReadWaitCounts`] if it waited longer than this.
 pub const SLOW_READ_THRESHOLD: Duration = Duration::from_millis(1);
 
+/// The target for the 99th percentile of reads.
+pub const LATE_READ_THRESHOLD: Duration = Duration::from_millis(4);
+
 /// A position, and the number of pages that oldest-first replay must start on to pass it.
 pub type BacklogPoint = (Position, u64);
 
@@ -49,6 +52,8 @@ pub struct WorkerSample {
     pub read_count: u64,
     /// The sum of their latencies.
     pub read_time: Duration,
+    /// Those of them that took longer than [`LATE_READ_THRESHOLD`].
+    pub late_read_count: u64,
     /// Those of them that needed the disk.
     pub cache_miss_count: u64,
     /// The runs of records that they read from the disk.
@@ -82,9 +87,11 @@ impl WorkerSample {
 /// What changed between two samples.
 pub(super) struct SampleDelta {
     pub seconds: f64,
+    pub saved_bytes: f64,
     pub received_bytes: f64,
     pub oldest_replay_count: f64,
     pub image_count: f64,
+    pub busy_seconds: f64,
     pub disk_busy_seconds: f64,
     pub indexed_redo_seconds: f64,
     pub urgent_redo_seconds: f64,
@@ -92,6 +99,7 @@ pub(super) struct SampleDelta {
     pub oldest_replay_seconds: f64,
     pub read_count: f64,
     pub read_seconds: f64,
+    pub late_read_count: f64,
     pub cache_miss_count: f64,
     pub run_read_count: f64,
     pub read_waits: ReadWaitCounts,
@@ -112,9 +120,11 @@ impl SampleHistory {
             |select: fn(&WorkerSample) -> u64| select(sample).saturating_sub(select(&previous));
         SampleDelta {
             seconds: now.saturating_sub(time).as_secs_f64(),
+            saved_bytes: subtract_counts(|sample| sample.saved.max(sample.received).0) as f64,
             received_bytes: subtract_counts(|sample| sample.received.0) as f64,
             oldest_replay_count: subtract_counts(|sample| sample.oldest_replay_count) as f64,
             image_count: subtract_counts(|sample| sample.image_count) as f64,
+            busy_seconds: subtract_times(|sample| sample.busy_time),
             disk_busy_seconds: subtract_times(|sample| sample.disk_busy_time),
             indexed_redo_seconds: subtract_times(|sample| sample.indexed_redo_time),
             urgent_redo_seconds: subtract_times(|sample| sample.urgent_redo_time),
@@ -122,6 +132,7 @@ impl SampleHistory {
             oldest_replay_seconds: subtract_times(|sample| sample.oldest_replay_time),
             read_count: subtract_counts(|sample| sample.read_count) as f64,
             read_seconds: subtract_times(|sample| sample.read_time),
+            late_read_count: subtract_counts(|sample| sample.late_read_count) as f64,
             cache_miss_count: subtract_counts(|sample| sample.cache_miss_count) as f64,
             run_read_count: subtract_counts(|sample| sample.run_read_count) as f64,
             read_waits: ReadWaitCounts {

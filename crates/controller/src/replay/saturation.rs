@@ -5,7 +5,6 @@
 //! does not help, and the limit on receive lag acts only after reads have waited for 250 ms.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use surgepage_protocol::control::progress::ResourceLimit;
 
@@ -35,7 +34,6 @@ const RATE_FACTORS: Range<f64> = 0.7..1.03;
 
 #[derive(Default)]
 pub(super) struct SaturationGuard {
-    busy_time: Duration,
     busy_fraction: SmoothedRatio,
     ingest_rate: SmoothedRatio,
     redo_share: SmoothedRatio,
@@ -46,17 +44,15 @@ pub(super) struct SaturationGuard {
 
 impl SaturationGuard {
     pub fn add_sample(&mut self, delta: &SampleDelta, sample: &WorkerSample) {
-        let busy_seconds = sample.busy_time.saturating_sub(self.busy_time).as_secs_f64();
-        self.busy_time = sample.busy_time;
         let age = delta.seconds / RATE_FILTER_SECONDS;
-        self.busy_fraction.add_sample(busy_seconds, delta.seconds, age);
+        self.busy_fraction.add_sample(delta.busy_seconds, delta.seconds, age);
         self.ingest_rate.add_sample(delta.received_bytes, delta.seconds, age);
         self.redo_share.add_sample(delta.indexed_redo_seconds, delta.seconds, age);
 
         let wait_count = delta.read_waits.cpu + delta.read_waits.position;
         let is_congested = delta.read_seconds > CONGESTED_READ_SECONDS * delta.read_count
             && wait_count as f64 > delta.read_count / 4.0
-            && busy_seconds > SATURATED_BUSY_FRACTIONS.start * delta.seconds
+            && delta.busy_seconds > SATURATED_BUSY_FRACTIONS.start * delta.seconds
             && self.redo_share.get_ratio() > Some(MIN_REDO_SHARE);
         let age = delta.seconds.min(UPDATE_INTERVAL.as_secs_f64()) / CONGESTION_FILTER_SECONDS;
         self.congested_fraction.add_sample(is_congested.into(), 1.0, age);
@@ -95,6 +91,8 @@ impl SaturationGuard {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::pushback::lag_bound::get_headroom;
     use crate::replay::sample::SampleHistory;

@@ -235,6 +235,42 @@ fn backlog_beyond_memory_slows_writers_early_and_evenly() {
 }
 
 #[test]
+fn overload_stays_below_the_quota_of_a_disk_that_stalls_reads() {
+    let [feedback, idle] = ["feedback", "idle"].map(|policy| {
+        let trace = run_simulation(policy, SETTINGS, 70, |_| Conditions {
+            image_quota: Some(1500.0),
+            ..Conditions::with_rate(OVERLOAD_RATE)
+        });
+        let late_fraction = trace.summarize(20..70, |window| window.late_read_fraction).mean;
+        (late_fraction, assert_smooth_writers(&trace, 40..70))
+    });
+    assert!(feedback.0 < 0.005 && idle.0 > 0.02, "{feedback:?} {idle:?}");
+    assert!(feedback.1 > 0.85 * idle.1, "{feedback:?} {idle:?}");
+}
+
+#[test]
+fn disk_stalls_that_replay_does_not_cause_cost_writers_little() {
+    let [without_stalls, with_stalls] = [false, true].map(|has_disk_stalls| {
+        run_simulation("feedback", SETTINGS, 80, |_| Conditions {
+            has_disk_stalls,
+            ..Conditions::with_rate(OVERLOAD_RATE)
+        })
+        .summarize(0..80, |window| window.saved_bytes_per_second)
+    });
+    assert!(with_stalls.mean > 0.93 * without_stalls.mean, "{with_stalls:?} {without_stalls:?}");
+}
+
+#[test]
+fn pushback_ends_soon_after_a_disk_stall() {
+    let trace = run_simulation("feedback", SETTINGS, 60, |seconds| Conditions {
+        image_quota: (40.0..46.0).contains(&seconds).then_some(1.0),
+        ..Conditions::with_rate(BURST_RATE / 2.0)
+    });
+    assert!(trace.summarize(45..46, |window| window.pushback_seconds).min > 0.0);
+    assert_no_pushback(&trace, 49..60);
+}
+
+#[test]
 fn late_and_lost_reports_cost_little_throughput() {
     let rates = [(1, 0.0), (400, 0.0), (100, 0.5)].map(|(delay_millis, report_loss_fraction)| {
         let trace = run_simulation("feedback", SETTINGS, 40, |_| Conditions {

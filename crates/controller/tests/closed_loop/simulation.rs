@@ -10,7 +10,7 @@ use surgepage_format::{Position, mix_bits};
 use surgepage_protocol::shard::{ShardCopies, ShardMap};
 use surgepage_protocol::{WorkerId, WriterId};
 
-use crate::worker::{RECORD_BYTES, Worker};
+use crate::worker::{READS_PER_TICK, RECORD_BYTES, Worker};
 
 pub const TICK: Duration = Duration::from_millis(1);
 const WINDOW: Duration = Duration::from_millis(100);
@@ -42,6 +42,10 @@ pub struct Conditions {
     pub cost_factor: f64,
     /// The pending records that fit in the worker's memory.
     pub record_memory_bytes: f64,
+    /// The disk's quota in images a second. Beyond it, the disk stalls replay and some reads.
+    pub image_quota: Option<f64>,
+    /// Whether the disk stalls those reads whatever replay does.
+    pub has_disk_stalls: bool,
     pub report_delay: Duration,
     pub report_loss_fraction: f64,
 }
@@ -56,6 +60,8 @@ impl Conditions {
             page_cost: Duration::from_micros(100),
             cost_factor: 1.0,
             record_memory_bytes: f64::INFINITY,
+            image_quota: None,
+            has_disk_stalls: false,
             report_delay: TICK,
             report_loss_fraction: 0.0,
         }
@@ -71,6 +77,7 @@ pub struct Window {
     pub cpu_share: f64,
     pub pushback_seconds: f64,
     pub read_delay_millis: f64,
+    pub late_read_fraction: f64,
     pub images_written: f64,
     /// The total since the start.
     pub oldest_replay_count: f64,
@@ -178,6 +185,9 @@ pub fn run_simulation(
             (leader.limiter.get_pushback_time() - pushback_time).as_secs_f64();
         window.read_delay_millis =
             window.read_delay_millis.max(worker.read_backlog.as_secs_f64() * 1e3);
+        window.late_read_fraction += (worker.sample.late_read_count - earlier.late_read_count)
+            as f64
+            / (READS_PER_TICK as f64 * WINDOW.div_duration_f64(TICK));
         window.images_written += (worker.sample.image_count - earlier.image_count) as f64;
         window.oldest_replay_count = worker.sample.oldest_replay_count as f64;
         window.pending_page_count = worker.get_pending_page_count() as f64;

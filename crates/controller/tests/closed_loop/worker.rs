@@ -18,7 +18,11 @@ const RECORD_COST: Duration = Duration::from_micros(50);
 const URGENT_CHAIN_LENGTH: u32 = 8;
 /// Spilling, which is free in this model, keeps the usage of memory at this.
 const EVICTION_USAGE: f64 = 0.65;
-const READS_PER_TICK: u64 = 5;
+pub const READS_PER_TICK: u64 = 5;
+/// How much of an unused quota the disk keeps.
+const QUOTA_BURST_SECONDS: f64 = 0.1;
+/// A disk that stalls makes one read in this many late.
+const READS_PER_LATE_READ: u64 = 35;
 
 pub struct Worker {
     pub controller: ReplayController,
@@ -32,6 +36,8 @@ pub struct Worker {
     urgent_chains: VecDeque<Position>,
     /// When the core finishes the work that it has started.
     busy_until: Duration,
+    /// The images that the disk's quota allows now.
+    image_credit: f64,
 }
 
 impl Worker {
@@ -45,6 +51,7 @@ impl Worker {
             chain_lengths: BTreeMap::new(),
             urgent_chains: VecDeque::new(),
             busy_until: Duration::ZERO,
+            image_credit: 0.0,
         }
     }
 
@@ -74,6 +81,9 @@ impl Worker {
         let plan = *self.controller.get_plan();
         self.busy_until = self.busy_until.max(now);
         self.read_backlog += TICK.mul_f64(conditions.read_share);
+        self.image_credit = conditions.image_quota.map_or(f64::INFINITY, |rate| {
+            (self.image_credit + rate * TICK.as_secs_f64()).min(rate * QUOTA_BURST_SECONDS)
+        });
         if plan.is_ahead_of_reads {
             self.replay_pages(now + TICK, conditions);
         }
@@ -86,6 +96,12 @@ impl Worker {
             self.sample.read_waits.cpu += READS_PER_TICK;
         }
         self.replay_pages(now + TICK, conditions);
+        if self.image_credit <= 0.0 || conditions.has_disk_stalls {
+            let late_count = u64::from(self.sample.read_count.is_multiple_of(READS_PER_LATE_READ));
+            self.sample.disk_busy_time += TICK;
+            self.sample.late_read_count += late_count;
+            self.sample.read_waits.disk += late_count;
+        }
         self.sample.replayed = match self.chain_lengths.first_key_value() {
             Some((position, _)) => Position(position.0 - 1),
             None => self.sample.received,
@@ -108,6 +124,7 @@ impl Worker {
         while let Some((&start, _)) = self.chain_lengths.first_key_value()
             && start <= self.controller.get_plan().get_max_position(self.sample.oldest_replay_count)
             && self.busy_until < deadline
+            && self.image_credit > 0.0
             && self.controller.get_wait_time(self.busy_until).is_zero()
         {
             let cost = self.replay_chain(start, conditions);
@@ -124,6 +141,7 @@ impl Worker {
         self.sample.busy_time += cost;
         self.pending_record_count -= u64::from(length);
         self.sample.image_count += 1;
+        self.image_credit -= 1.0;
         cost
     }
 

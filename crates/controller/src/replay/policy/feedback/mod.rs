@@ -7,6 +7,7 @@ mod age_limit;
 mod backlog;
 mod disk_budget;
 mod load;
+mod memory_forecast;
 mod read_guard;
 mod spill_guard;
 mod write_limit;
@@ -18,6 +19,7 @@ use self::age_limit::AgeLimit;
 use self::backlog::Backlog;
 use self::disk_budget::compute_disk_queue_delay;
 use self::load::WriteLoad;
+use self::memory_forecast::MemoryForecast;
 use self::read_guard::ReadGuard;
 use self::spill_guard::SpillGuard;
 use self::write_limit::WriteRateLimiter;
@@ -25,16 +27,21 @@ use super::interface::ReplayPolicy;
 use crate::filter::{SmoothedRatio, normalize_to_range};
 use crate::replay::sample::{SampleDelta, SampleHistory};
 use crate::replay::settings::ReplaySettings;
-use crate::replay::{BacklogPoint, ReplayPlan, STEADY_LAG_FRACTION, WorkerSample};
+use crate::replay::{BacklogPoint, ReplayPlan, WorkerSample};
 
 /// The lag, as a fraction of the bound, at which a page is due. A due page needs no budget.
 const DUE_LAG_FRACTION: f64 = 0.9;
 
+/// The same while replay is limited for the sake of reads.
+const OVERDUE_LAG_FRACTION: f64 = 0.95;
+
 /// The same outside the in-sync set. A leader of release 0.1.0 requires 19% of headroom to rejoin.
 const REJOINING_LAG_FRACTION: f64 = 0.78;
 
-/// The pace exceeds the need by this factor, which sets the steady lag.
-const PACE_MARGIN: f64 = DUE_LAG_FRACTION / STEADY_LAG_FRACTION;
+/// The pace exceeds the need by a factor that falls over these lags. The first pass needs the larger
+/// one, and the smaller one gives [`crate::replay::STEADY_LAG_FRACTION`].
+const PACE_MARGINS: [f64; 2] = [1.06, 1.02];
+const SETTLING_LAG_FRACTIONS: Range<f64> = 0.75..0.85;
 
 /// The predicted peak lags over which the pace for young pages rises from zero to its full value.
 const STARTING_LAG_FRACTIONS: Range<f64> = 0.84..0.88;
@@ -43,10 +50,6 @@ const STARTING_LAG_FRACTIONS: Range<f64> = 0.84..0.88;
 /// Replay then starts earlier by up to this lag, because the first pages to fall due are the densest.
 const UNABSORBED_BOUND_COUNTS: Range<f64> = 2.0..4.0;
 const EARLY_START_LAG_FRACTION: f64 = 0.4;
-
-/// The usages of the memory for pending records over which that pace starts too. Eviction starts
-/// at 0.65.
-const STARTING_RECORD_MEMORY_USAGES: Range<f64> = 0.55..0.63;
 
 /// The predicted peak lag from which a backlog that fits in memory may limit writers.
 const LIMITING_LAG_FRACTION: f64 = 0.95;
@@ -81,6 +84,7 @@ pub(super) struct FeedbackPolicy {
     undurable_bytes: SmoothedRatio,
     cpu_seconds_per_page: SmoothedRatio,
     age_limit: AgeLimit,
+    memory_forecast: MemoryForecast,
     read_guard: ReadGuard,
     spill_guard: SpillGuard,
     write_limiter: WriteRateLimiter,
@@ -107,12 +111,12 @@ impl ReplayPolicy for FeedbackPolicy {
         let backlog = Backlog { points, replayed: sample.replayed, log_end, bound_bytes };
 
         let peak_lag = backlog.predict_peak_lag();
+        let lag = backlog.get_lag(sample.replayed);
+        let received_fraction = delta.received_bytes / bound_bytes;
+        self.memory_forecast.add_sample(sample.record_memory_usage, received_fraction, lag);
         // At 1, the burst cannot be absorbed.
-        let overrun = if self.load.exceeds_core() {
-            1.0
-        } else {
-            normalize_to_range(sample.record_memory_usage, STARTING_RECORD_MEMORY_USAGES)
-        };
+        let overrun =
+            if self.load.exceeds_core() { 1.0 } else { self.memory_forecast.get_overrun() };
         let bound_count = ingest_rate * self.age_limit.get_young_seconds() / bound_bytes;
         let lead =
             EARLY_START_LAG_FRACTION * normalize_to_range(bound_count, UNABSORBED_BOUND_COUNTS);
@@ -122,23 +126,34 @@ impl ReplayPolicy for FeedbackPolicy {
         let memory_page_rate =
             ingest_rate * backlog.get_mean_density() * shortage / (1.0 - shortage).max(1e-3);
         let page_rate = page_rate.max(memory_page_rate);
+        self.read_guard.add_sample(&delta, page_rate, sample.next_append_bytes > 0);
 
         let due_lag = if sample.is_in_sync { DUE_LAG_FRACTION } else { REJOINING_LAG_FRACTION };
         let replay_up_to = backlog.get_position(due_lag).max(self.age_limit.get_due_position());
         let is_saturated = self.add_page_credit(&delta, page_rate)
             || sample.replayed < replay_up_to.min(sample.received);
         let may_limit = is_saturated && (overrun >= 1.0 || peak_lag > LIMITING_LAG_FRACTION);
-        let write_limit = self.write_limiter.compute_limit(&delta, sample, &backlog, may_limit);
+        let write_limit =
+            self.write_limiter.compute_limit(&delta, sample, &backlog, ingest_rate, may_limit);
         let plan = ReplayPlan {
-            disk_queue_delay: compute_disk_queue_delay(
-                backlog.get_lag(sample.replayed),
-                sample.write_buffer_usage,
-            ),
+            disk_queue_delay: compute_disk_queue_delay(lag, sample.write_buffer_usage),
             allows_spilling: self.spill_guard.allows_spilling(),
             write_limit,
             ..ReplayPlan::UNLIMITED
         };
-        if write_limit.is_some() || shortage >= 1.0 || self.spill_guard.needs_replay() {
+        if shortage >= 1.0 || self.spill_guard.needs_replay() {
+            return plan;
+        }
+        if let Some(page_credit) = self.read_guard.get_page_credit()
+            && (write_limit.is_some() || is_saturated || page_credit < self.page_credit as u64)
+        {
+            return ReplayPlan {
+                replay_up_to: backlog.get_position(OVERDUE_LAG_FRACTION),
+                max_oldest_replay_count: sample.oldest_replay_count + page_credit,
+                ..plan
+            };
+        }
+        if write_limit.is_some() {
             return plan;
         }
         let cost = self.cpu_seconds_per_page.get_ratio().unwrap_or(0.0);
@@ -170,7 +185,6 @@ impl FeedbackPolicy {
             self.cpu_seconds_per_page.add_sample(oldest_replay_seconds, oldest_replay_count, age);
         }
         self.age_limit.add_sample(delta.seconds, sample, settings.max_record_age);
-        self.read_guard.add_sample(delta);
         self.spill_guard.add_sample(delta);
     }
 
@@ -187,7 +201,10 @@ impl FeedbackPolicy {
                 None => density * (ingest_rate * urgency).max(recovery_rate),
             }
         });
-        page_rates.fold(0.0, f64::max) * PACE_MARGIN * self.read_guard.get_pace_factor()
+        let progress =
+            normalize_to_range(backlog.get_lag(backlog.replayed), SETTLING_LAG_FRACTIONS);
+        let [first_margin, steady_margin] = PACE_MARGINS;
+        page_rates.fold(0.0, f64::max) * (first_margin + (steady_margin - first_margin) * progress)
     }
 
     /// Returns whether replay cannot keep up with `page_rate`.
