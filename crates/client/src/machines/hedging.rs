@@ -13,7 +13,7 @@ const MAX_DELAY_NANOS: u32 = 200_000_000;
 const INCREASE_DIVISOR: u32 = 16;
 const DECREASE_DIVISOR: u32 = 768;
 
-/// Each read earns one token, so at most 5% of reads are hedged.
+/// Each read earns one token, so at most 5% of reads have a hedge that loses.
 const TOKENS_PER_HEDGE: u32 = 20;
 const MAX_TOKENS: u32 = 16 * TOKENS_PER_HEDGE;
 
@@ -47,7 +47,16 @@ impl HedgePolicy {
             nanos - nanos / DECREASE_DIVISOR
         };
         self.delay_nanos.store(nanos.clamp(MIN_DELAY_NANOS, MAX_DELAY_NANOS), Relaxed);
-        self.token_count.store(MAX_TOKENS.min(self.token_count.load(Relaxed) + 1), Relaxed);
+        self.add_tokens(1);
+    }
+
+    /// Returns the budget of a hedge that was answered first.
+    pub fn refund_budget(&self) {
+        self.add_tokens(TOKENS_PER_HEDGE);
+    }
+
+    fn add_tokens(&self, count: u32) {
+        self.token_count.store(MAX_TOKENS.min(self.token_count.load(Relaxed) + count), Relaxed);
     }
 
     /// Takes the budget for one hedge, if there is enough.

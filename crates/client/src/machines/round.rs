@@ -144,6 +144,8 @@ pub struct Round<C, R> {
     /// The requests in flight, oldest first.
     attempts: SmallVec<[Attempt<C, R>; 1]>,
     failure: RoundFailure,
+    has_spent_budget: bool,
+    has_hedge_won: bool,
     /// Whether a slow reply may cause a hedge. A failed worker is always bypassed.
     pub allows_hedging: bool,
     /// Whether a copy has refused the read because it is overloaded.
@@ -180,6 +182,8 @@ impl<C: ShardCopy, R> Round<C, R> {
             first_copy: None,
             attempts: SmallVec::new(),
             failure: RoundFailure::default(),
+            has_spent_budget: false,
+            has_hedge_won: false,
             allows_hedging: true,
             has_met_overload: false,
         }
@@ -214,6 +218,7 @@ impl<C: ShardCopy, R> Round<C, R> {
             }
         }
         // The older attempts lost to a hedge. Their requests become probes.
+        self.has_hedge_won = attempt_index > 0;
         for Attempt { copy, request, .. } in self.attempts.drain(..attempt_index) {
             copy.get_health().set_suspect(true);
             if copy.get_health().try_start_probe() {
@@ -259,6 +264,9 @@ impl<C: ShardCopy, R> Round<C, R> {
         }
         let latency = now - self.settings.start_time;
         hedge_policy.record_latency(latency);
+        if self.has_spent_budget && self.has_hedge_won {
+            hedge_policy.refund_budget();
+        }
         // The latency of a batch, or of a long wait for a position, says little about the worker.
         if let Some(copy) = self.first_copy.take_if(|_| self.slot_indexes.len() == 1) {
             copy.get_health()
@@ -294,9 +302,13 @@ impl<C: ShardCopy, R> Round<C, R> {
         }
         // A copy that has recently been as slow would only get more load.
         let is_faster = |copy: &C| 2 * copy.get_health().latency.get_peak() <= elapsed;
-        self.untried_copies.iter().any(is_faster)
-            && (silence >= MIN_FAILURE_SILENCE
-                || (self.allows_hedging && hedge_policy.try_spend_budget(is_silent)))
+        if !self.untried_copies.iter().any(is_faster) {
+            return false;
+        } else if silence >= MIN_FAILURE_SILENCE {
+            return true;
+        }
+        self.has_spent_budget = self.allows_hedging && hedge_policy.try_spend_budget(is_silent);
+        self.has_spent_budget
     }
 
     /// Asks the best untried copy for the missing pages, and probes the suspect copies before it.
@@ -411,3 +423,6 @@ fn parse_error(frame: &Frame) -> Result<ServiceError, DecodeError> {
         ))),
     }
 }
+
+#[cfg(test)]
+mod tests;
