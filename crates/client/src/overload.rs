@@ -1,9 +1,12 @@
 //! Keeps reads that overloaded workers would refuse in the client, where they cost no server time.
 //!
 //! After every copy has refused a read, a window limits the reads in flight. A refusal shrinks it,
-//! and replies grow it. A read that waits too long for it is deferred: it goes on only on spare
-//! capacity, so that an overload's backlog does not slow the reads that follow it.
+//! and replies grow it. Other reads wait in order, which serves a burst or a closed loop in full.
+//!
+//! If that queue keeps growing, its older reads are deferred: they go on only on spare capacity, so
+//! that an overload's backlog does not slow the reads that follow it.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -16,11 +19,22 @@ const INITIAL_WINDOW_SIZE: usize = 8;
 /// The window grows by one after this many replies, so about one read in as many is refused.
 const REPLIES_PER_INCREASE: usize = 16;
 
+/// A worker refuses every read until its queue is short again, which can empty the window. So after
+/// the refusals of this much time, the window returns quickly to three quarters of its size.
+const REFUSAL_EPISODE: Duration = Duration::from_millis(200);
+
 /// The window stops applying once it has room, and no read was refused or has waited for this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(1);
 
-/// A read is deferred after waiting this long for the window.
+/// The queue grows in an interval with a tenth more new reads than replies.
+const TREND_INTERVAL: Duration = Duration::from_millis(400);
+
+/// A burst makes it grow for at most two intervals in a row.
+const MIN_GROWTH_INTERVALS: u32 = 3;
+
+/// While the queue keeps growing, a read is deferred after waiting this long.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
 
 /// Deferred reads are sent one at a time. Latency above this is followed by a pause.
 const DEFERRED_TARGET_LATENCY: Duration = Duration::from_micros(500);
@@ -41,8 +55,40 @@ pub(crate) struct OverloadWindow {
 struct WindowState {
     size: usize,
     reply_count: usize,
+    /// Below this size, every reply grows the window.
+    slow_start_size: usize,
+    episode_end: Instant,
     /// When a read was last refused, or found the window full.
     congestion_time: Instant,
+    trend: QueueTrend,
+}
+
+#[derive(Default)]
+struct QueueTrend {
+    interval_end: Option<Instant>,
+    arrival_count: u64,
+    reply_count: u64,
+    /// In how many intervals the queue grew. Any other interval halves it.
+    growth_count: u32,
+}
+
+impl QueueTrend {
+    fn record_arrival(&mut self, now: Instant, is_retry: bool) {
+        if self.interval_end.is_some_and(|end| now >= end + TREND_INTERVAL) {
+            *self = Self::default();
+        }
+        if self.interval_end.is_none_or(|end| now >= end) {
+            let has_grown = self.arrival_count > self.reply_count + self.reply_count / 10;
+            let growth_count = if has_grown {
+                (self.growth_count + 1).min(2 * MIN_GROWTH_INTERVALS)
+            } else {
+                self.growth_count / 2
+            };
+            *self =
+                Self { interval_end: Some(now + TREND_INTERVAL), growth_count, ..Self::default() };
+        }
+        self.arrival_count += u64::from(!is_retry);
+    }
 }
 
 /// Allows one round of a read.
@@ -56,7 +102,14 @@ pub(crate) struct WindowPermit<'a> {
 impl OverloadWindow {
     pub fn new() -> Self {
         let now = Instant::now();
-        let state = WindowState { size: INITIAL_WINDOW_SIZE, reply_count: 0, congestion_time: now };
+        let state = WindowState {
+            size: INITIAL_WINDOW_SIZE,
+            reply_count: 0,
+            slow_start_size: usize::MAX,
+            episode_end: now,
+            congestion_time: now,
+            trend: QueueTrend::default(),
+        };
         Self {
             is_active: false.into(),
             slots: Semaphore::new(state.size),
@@ -79,21 +132,36 @@ impl OverloadWindow {
 
     /// Waits until a read may be sent, or forever if no reply could then arrive before `deadline`.
     /// It is cancel-safe.
-    pub async fn acquire_permit(&self, deadline: Instant) -> WindowPermit<'_> {
+    pub async fn acquire_permit(&self, deadline: Instant, is_retry: bool) -> WindowPermit<'_> {
         let now = Instant::now();
+        self.lock_state().trend.record_arrival(now, is_retry);
         if self.slots.available_permits() == 0 {
             self.lock_state().congestion_time = now;
         } else if now >= self.lock_state().congestion_time + RECOVERY_TIME {
             self.is_active.store(false, Relaxed);
         }
         // As much time is kept for the reply.
-        let max_delay = MAX_QUEUE_DELAY.min((deadline - now) / 3);
-        if let Ok(permit) = timeout(max_delay, self.acquire_slot()).await {
-            return permit;
-        }
-        match timeout_at(deadline - max_delay, self.acquire_deferred_slot()).await {
+        let max_delay = ((deadline - now) / 3).clamp(MIN_QUEUE_DELAY, MAX_QUEUE_DELAY);
+        let acquire = async {
+            match self.acquire_queued_slot(max_delay).await {
+                Some(permit) => permit,
+                None => self.acquire_deferred_slot().await,
+            }
+        };
+        match timeout_at(deadline - max_delay, acquire).await {
             Ok(permit) => permit,
             Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Returns `None` if the read must be deferred.
+    async fn acquire_queued_slot(&self, max_delay: Duration) -> Option<WindowPermit<'_>> {
+        let mut acquire = pin!(self.acquire_slot());
+        loop {
+            let permit = timeout(max_delay, &mut acquire).await.ok();
+            if permit.is_some() || self.lock_state().trend.growth_count >= MIN_GROWTH_INTERVALS {
+                return permit;
+            }
         }
     }
 
@@ -126,15 +194,22 @@ impl WindowPermit<'_> {
             let excess_latency = (now - self.start_time).saturating_sub(DEFERRED_TARGET_LATENCY);
             *next_time = now + (excess_latency * DEFERRED_PAUSE_FACTOR).min(MAX_DEFERRED_PAUSE);
         }
+        state.trend.reply_count += u64::from(!was_refused);
         if was_refused {
             state.congestion_time = now;
+            if now >= state.episode_end {
+                (state.slow_start_size, state.episode_end) =
+                    (state.size * 3 / 4, now + REFUSAL_EPISODE);
+            }
             if state.size > 1 {
                 state.size -= 1;
                 self.slot.forget();
             }
         } else if self.window.slots.available_permits() == 0 {
             state.reply_count += 1;
-            if state.reply_count.is_multiple_of(REPLIES_PER_INCREASE) {
+            if state.size < state.slow_start_size
+                || state.reply_count.is_multiple_of(REPLIES_PER_INCREASE)
+            {
                 state.size += 1;
                 self.window.slots.add_permits(1);
             }
@@ -143,62 +218,4 @@ impl WindowPermit<'_> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use futures_util::future::join_all;
-
-    use super::*;
-
-    const SERVICE_TIME: Duration = Duration::from_millis(2);
-    const REFUSAL_DELAY: Duration = Duration::from_millis(100);
-    const OVERLOAD_DURATION: Duration = Duration::from_secs(4);
-    const READ_TIMEOUT: Duration = Duration::from_secs(10);
-
-    /// Offers ten times a worker's capacity, and then a quarter of it.
-    #[tokio::test(start_paused = true)]
-    async fn overload_fills_the_worker_with_few_refusals_and_ends_with_its_cause() {
-        let (window, start_time) = (OverloadWindow::new(), Instant::now());
-        let (idle_time, refusal_count) = (Cell::new(start_time), Cell::new(0));
-        let send_read = async || {
-            let reply_time = idle_time.get().max(Instant::now()) + SERVICE_TIME;
-            let is_refused = reply_time > Instant::now() + REFUSAL_DELAY;
-            refusal_count.update(|count| count + usize::from(is_refused));
-            if !is_refused {
-                idle_time.set(reply_time);
-            }
-            sleep_until(if is_refused { Instant::now() + SERVICE_TIME } else { reply_time }).await;
-            is_refused
-        };
-        let read_page = async |arrival_time| {
-            sleep_until(arrival_time).await;
-            let attempts = async {
-                let mut is_refused = true;
-                while is_refused {
-                    let permit = window.acquire_permit(arrival_time + READ_TIMEOUT).await;
-                    is_refused = send_read().await;
-                    permit.finish_round(is_refused);
-                }
-            };
-            timeout(READ_TIMEOUT, attempts).await.ok().map(|()| arrival_time..Instant::now())
-        };
-        window.record_overload();
-        let end_time = start_time + OVERLOAD_DURATION;
-        let overload = (0..20_000).map(|index| start_time + SERVICE_TIME * index / 10);
-        let recovery = (0..500).map(|index| end_time + SERVICE_TIME * index * 4);
-        let results = join_all(overload.chain(recovery).map(read_page)).await;
-
-        let answered_count = results.iter().flatten().filter(|read| read.end <= end_time).count();
-        assert!(
-            answered_count > 1950 && refusal_count.get() < 250,
-            "{answered_count}, {refusal_count:?}"
-        );
-        for read in &results[20_125..] {
-            assert!(
-                read.as_ref().is_some_and(|read| read.end - read.start <= 2 * SERVICE_TIME),
-                "{read:?}"
-            );
-        }
-        assert!(!window.is_active());
-    }
-}
+mod tests;

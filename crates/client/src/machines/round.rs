@@ -263,7 +263,8 @@ impl<C: ShardCopy, R> Round<C, R> {
             return Err(std::mem::take(&mut self.failure));
         }
         let latency = now - self.settings.start_time;
-        hedge_policy.record_latency(latency);
+        // A read that a hedge won always exceeds the delay, and would raise it without end.
+        hedge_policy.record_latency(if self.has_hedge_won { Duration::ZERO } else { latency });
         if self.has_spent_budget && self.has_hedge_won {
             hedge_policy.refund_budget();
         }

@@ -188,7 +188,7 @@ impl<'a> Read<'a> {
         loop {
             let routes = self.client.wait_for_routes(self.timeout).await?;
             self.client.wait_for_epoch(self.start_time, self.timeout).await?;
-            let result = self.run_round(&routes, slots, round_start).await;
+            let result = self.run_round(&routes, slots, round_start, last_error.is_some()).await;
             if let Some(budget) = retry_budget.take()
                 && !matches!(result, Err(RoundFailure { is_retryable: true, .. }))
             {
@@ -233,6 +233,7 @@ impl<'a> Read<'a> {
         routes: &Routes,
         slots: &mut [PageSlot],
         mut start_time: Instant,
+        is_retry: bool,
     ) -> Result<(), RoundFailure> {
         let copies = &routes.copy_sets[routes.get_copy_set_index(slots[0].page_id)];
         // A scan would fill the window's queue, and its refusals cost little for each page.
@@ -241,7 +242,8 @@ impl<'a> Read<'a> {
         let mut permit = None;
         if let Some(window) = window.filter(|window| window.is_active()) {
             let deadline = self.get_deadline();
-            let result = Box::pin(timeout_at(deadline, window.acquire_permit(deadline))).await;
+            let result =
+                Box::pin(timeout_at(deadline, window.acquire_permit(deadline, is_retry))).await;
             let create_failure = |_| RoundFailure {
                 error: Some(ServiceError::overloaded("the read waited in the client").into()),
                 is_retryable: true,

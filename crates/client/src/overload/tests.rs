@@ -1,0 +1,88 @@
+//! The window in front of a worker that serves 500 reads a second, on a paused clock.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use futures_util::future::join_all;
+
+use super::*;
+
+const SERVICE_TIME: Duration = Duration::from_millis(2);
+const REFUSAL_DELAY: Duration = Duration::from_millis(100);
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+struct MockWorker {
+    window: OverloadWindow,
+    idle_time: Cell<Instant>,
+    refusal_count: Cell<usize>,
+}
+
+impl MockWorker {
+    fn new() -> Self {
+        let window = OverloadWindow::new();
+        window.record_overload();
+        Self { window, idle_time: Instant::now().into(), refusal_count: 0.into() }
+    }
+
+    /// Returns whether the read was refused.
+    async fn send_read(&self) -> bool {
+        let reply_time = self.idle_time.get().max(Instant::now()) + SERVICE_TIME;
+        let is_refused = reply_time > Instant::now() + REFUSAL_DELAY;
+        self.refusal_count.update(|count| count + usize::from(is_refused));
+        if !is_refused {
+            self.idle_time.set(reply_time);
+        }
+        sleep_until(if is_refused { Instant::now() + SERVICE_TIME } else { reply_time }).await;
+        is_refused
+    }
+
+    /// Returns the read's start and end, unless it timed out.
+    async fn read_page(&self, arrival_time: Instant) -> Option<Range<Instant>> {
+        sleep_until(arrival_time).await;
+        let (deadline, mut is_refused) = (arrival_time + READ_TIMEOUT, false);
+        loop {
+            let acquire = self.window.acquire_permit(deadline, is_refused);
+            let permit = timeout_at(deadline, acquire).await.ok()?;
+            is_refused = timeout_at(deadline, self.send_read()).await.ok()?;
+            permit.finish_round(is_refused);
+            if !is_refused {
+                return Some(arrival_time..Instant::now());
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_fills_the_worker_with_few_refusals_and_ends_with_its_cause() {
+    for read_count in [3000, 6000, 20_000] {
+        let (worker, start_time, duration) =
+            (MockWorker::new(), Instant::now(), 2000 * SERVICE_TIME);
+        let end_time = start_time + duration;
+        let overload = (0..read_count).map(|index| start_time + duration * index / read_count);
+        let recovery = (0..500).map(|index| end_time + SERVICE_TIME * index * 4);
+        let results = join_all(overload.chain(recovery).map(|time| worker.read_page(time))).await;
+
+        let answered_count = results.iter().flatten().filter(|read| read.end <= end_time).count();
+        let refusal_count = worker.refusal_count.get();
+        assert!(answered_count > 1950 && refusal_count < 250, "{answered_count}, {refusal_count}");
+        for read in &results[read_count as usize + 125..] {
+            assert!(
+                read.as_ref().is_some_and(|read| read.end - read.start <= 2 * SERVICE_TIME),
+                "{read:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_and_closed_loop_that_fit_the_timeout_fail_no_read() {
+    for read_count in [1, 4] {
+        let worker = MockWorker::new();
+        let run_loop = async |_| {
+            for _ in 0..read_count {
+                worker.read_page(Instant::now()).await.expect("the read timed out");
+            }
+        };
+        join_all((0..2000).map(run_loop)).await;
+    }
+}
