@@ -18,8 +18,10 @@ use bytes::BytesMut;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use slab::Slab;
+use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::discovery::GetLogView;
+use surgepage_protocol::control::leader_health::ForwardToLeader;
 use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::frame::Frame;
 use surgepage_transport::{
@@ -49,6 +51,8 @@ pub(crate) struct Target {
     pub connector: Connector,
     pub endpoint: Endpoint,
     pub address: watch::Receiver<String>,
+    /// The leader to which the endpoint, a follower, forwards the connection.
+    pub forwards_to: Option<ReplicaId>,
 }
 
 impl Target {
@@ -59,12 +63,19 @@ impl Target {
     /// Resolves the address again, and connects.
     pub async fn connect(&self) -> Result<Connection, ClientError> {
         let address = self.get_address();
-        self.connector.connect(&address, self.endpoint).await.map_err(|error| match error {
+        let result = self.connector.connect(&address, self.endpoint).await;
+        let mut connection = result.map_err(|error| match error {
             TransportError::Service(cause) if !cause.is_retryable() => {
                 ClientError::Handshake { endpoint: self.endpoint, address, cause }
             }
             error => self.convert_error(error),
-        })
+        })?;
+        if let Some(leader) = self.forwards_to {
+            // A refusal, as from release 0.1.0, fails only this route.
+            let reply = connection.call(&ForwardToLeader { leader }).await;
+            reply.map_err(|error| self.convert_error(std::io::Error::other(error)))?;
+        }
+        Ok(connection)
     }
 
     pub fn convert_error(&self, error: impl Into<TransportError>) -> ClientError {

@@ -14,6 +14,7 @@ mod client;
 mod discovery;
 mod error;
 mod knowledge;
+mod leader_routes;
 mod lease;
 mod log_channel;
 mod log_service;

@@ -10,6 +10,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::control::role::{Role, list_methods};
 use surgepage_transport::{Connector, Endpoint};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::ClientError;
 use crate::channel::{Channel, Target};
 use crate::knowledge::LogKnowledge;
+use crate::leader_routes::LeaderRoutes;
 use crate::partition_report::{Caller, PartitionDetector};
 
 /// How long a replica may be silent before the others are asked whether one of them leads.
@@ -49,6 +51,7 @@ impl LogService {
                 connector: connector.clone(),
                 endpoint: Endpoint::LogReplica(replica.id),
                 address: knowledge.addresses.watch_address(replica.id)?,
+                forwards_to: None,
             }))
         });
         let replicas = Vec::from_iter(replicas);
@@ -69,6 +72,30 @@ impl LogService {
 
     pub fn get_leader_index(&self) -> usize {
         self.leader_index.load(Relaxed)
+    }
+
+    pub fn get_routes(&self, replica_index: usize) -> &LeaderRoutes {
+        &self.partition_detector.routes[replica_index]
+    }
+
+    /// Calls the presumed leader once. Returns `None` if the route to it changes meanwhile.
+    async fn call_on_route<Request: ControlRequest>(
+        &self,
+        index: usize,
+        request: &Request,
+    ) -> Option<Result<Request::Response, ClientError>> {
+        // A forwarded connection has only a writer's rights.
+        let access = list_methods().find(|access| access.0 == Request::METHOD);
+        if access.is_some_and(|access| matches!(access.1, Role::Node | Role::Admin)) {
+            return Some(self.replicas[index].call(request).await);
+        }
+        let routes = self.get_routes(index);
+        let channel = routes.get_channel();
+        tokio::select! {
+            biased;
+            result = channel.call(request) => Some(result),
+            () = routes.wait_for_change(channel) => None,
+        }
     }
 
     pub fn find_replica_index(&self, endpoint: Endpoint) -> Option<usize> {
@@ -138,9 +165,10 @@ impl LogService {
                 let index = self.get_leader_index();
                 let result = tokio::select! {
                     biased;
-                    result = self.replicas[index].call(request) => result,
-                    () = self.wait_for_other_leader(index, caller) => continue,
+                    result = self.call_on_route(index, request) => result,
+                    () = self.wait_for_other_leader(index, caller) => None,
                 };
+                let Some(result) = result else { continue };
                 match result {
                     Err(error) if error.is_retryable() => last_error = error,
                     // A minority of misconfigured replicas does not end the call.

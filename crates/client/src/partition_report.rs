@@ -1,4 +1,5 @@
-//! Tells the followers when the leader is unreachable, so that it can hand over to one of them.
+//! Tells the followers when the leader is unreachable, so that it can hand over to one of them. If
+//! it does not, as for a single client, a writer changes its route.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -13,10 +14,12 @@ use surgepage_transport::Endpoint;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::channel::Channel;
+use crate::leader_routes::{LeaderRoutes, PROBE_TIMEOUT};
 
-/// The leader counts as unreachable once probes have had no answer for this long.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A writer changes its route after this many consecutive reports. A handover comes sooner.
+const REPORTS_PER_ROUTE: u32 = 4;
 
 /// Who waits for the leader. Only the waits that stop or throttle writes are reported.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +41,10 @@ impl Caller {
 
 pub(crate) struct PartitionDetector {
     replicas: Vec<Arc<Channel>>,
+    /// In the order of `replicas`.
+    pub routes: Vec<Arc<LeaderRoutes>>,
+    /// For each replica, the time and the count of its latest consecutive reports from writers.
+    report_runs: Mutex<Vec<(Instant, u32)>>,
     client_id: u64,
     /// For each replica, the span of its latest unreported run of failed connections.
     failure_runs: Mutex<Vec<Range<Instant>>>,
@@ -46,8 +53,10 @@ pub(crate) struct PartitionDetector {
 impl PartitionDetector {
     pub fn new(replicas: Vec<Arc<Channel>>) -> Self {
         let failure_runs = Mutex::new(vec![Instant::now()..Instant::now(); replicas.len()]);
+        let report_runs = Mutex::new(vec![(Instant::now(), 0); replicas.len()]);
+        let routes = replicas.iter().map(|direct| LeaderRoutes::new(direct, &replicas)).collect();
         // 53 bits survive every JSON parser.
-        Self { replicas, client_id: fastrand::u64(..1 << 53), failure_runs }
+        Self { replicas, routes, report_runs, client_id: fastrand::u64(..1 << 53), failure_runs }
     }
 
     /// Reports the leader for as long as it answers no probe. Pushback and slow commits delay
@@ -65,9 +74,13 @@ impl PartitionDetector {
                     sleep(REPORT_INTERVAL).await;
                 }
             };
+            let channel = match caller {
+                Caller::Writer => self.routes[leader_index].get_channel(),
+                _ => &self.replicas[leader_index],
+            };
             tokio::select! {
                 biased;
-                _ = self.replicas[leader_index].call(&GetShardMapVersion {}) => {}
+                _ = channel.call(&GetShardMapVersion {}) => {}
                 never = send_reports => return never,
             }
         }
@@ -84,7 +97,25 @@ impl PartitionDetector {
         }
     }
 
+    /// Reports of concurrent calls count once.
+    fn count_writer_report(&self, leader_index: usize) {
+        let (time, count) = &mut self.report_runs.lock().expect("no holder panics")[leader_index];
+        let elapsed = time.elapsed();
+        if elapsed < REPORT_INTERVAL * 3 / 4 {
+            return;
+        }
+        (*time, *count) =
+            (Instant::now(), if elapsed < 3 * REPORT_INTERVAL { *count + 1 } else { 1 });
+        if *count == REPORTS_PER_ROUTE {
+            *count = 0;
+            self.routes[leader_index].switch_route();
+        }
+    }
+
     fn send_report(&self, leader_index: usize, caller: Caller) {
+        if caller == Caller::Writer {
+            self.count_writer_report(leader_index);
+        }
         let endpoint = self.replicas[leader_index].target.endpoint;
         let (Endpoint::LogReplica(leader), client_id) = (endpoint, self.client_id) else { return };
         for replica in self.replicas.iter().filter(|replica| replica.target.endpoint != endpoint) {

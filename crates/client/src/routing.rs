@@ -152,6 +152,7 @@ impl RouterState {
                     connector: self.connector.clone(),
                     endpoint: Endpoint::Worker(id),
                     address: watch::channel(address.to_owned()).1,
+                    forwards_to: None,
                 });
                 let worker = Worker {
                     id,

@@ -11,7 +11,8 @@ use surgepage_protocol::control::holders::{
     CancelOpenWriter, ListLeases, ListWriters, RenewWriter, RevokeLease, RevokeWriter,
 };
 use surgepage_protocol::control::leader_health::{
-    GetLeaderHealth, ReportWorkerPartition, ReportWriterPartition,
+    AcceptForwarding, ForwardToLeader, GetLeaderHealth, ReportWorkerPartition,
+    ReportWriterPartition,
 };
 use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetLineage, GetMinimumLeaseTag,
@@ -29,6 +30,7 @@ use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::{BacklogLimit, Connection, FrameSender, Listener, TransportError, fault};
 
 use crate::driver::{Driver, Responder};
+use crate::forwarding::{connect_to_leader, forward_connection};
 use crate::subscription::{SubscriptionSession, Subscriptions};
 use crate::{epoch, peer, placement, repair};
 
@@ -71,6 +73,7 @@ async fn serve_connection(
         subscriber: SubscriptionSession::default(),
         peer: None,
         has_logged_epoch: false,
+        forwarding: None,
     };
     let mut unyielded_bytes = 0;
     let error = loop {
@@ -82,6 +85,16 @@ async fn serve_connection(
         unyielded_bytes += if frame.kind == FrameKind::Append { frame.body.len() } else { 0 };
         if let Err(error) = session.handle_frame(frame).await {
             session.send_error(request_id, &error);
+        }
+        match session.forwarding.take() {
+            Some(Forwarding::ToLeader(leader)) => {
+                break match backlog_limit.map_or(Ok(()), |limit| connection.limit_backlog(limit)) {
+                    Ok(()) => forward_connection(&mut connection, *leader).await,
+                    Err(error) => error.into(),
+                };
+            }
+            Some(Forwarding::FromFollower) => connection.reader.assume_writer_role(),
+            None => {}
         }
         if unyielded_bytes >= YIELD_BYTES {
             unyielded_bytes = 0;
@@ -110,6 +123,11 @@ async fn serve_connection(
     error
 }
 
+enum Forwarding {
+    ToLeader(Box<Connection>),
+    FromFollower,
+}
+
 struct Session {
     sender: FrameSender,
     subscriptions: Subscriptions,
@@ -117,6 +135,8 @@ struct Session {
     /// The replica whose messages arrive on this connection, with its incarnation.
     peer: Option<(ReplicaId, u64)>,
     has_logged_epoch: bool,
+    /// The forwarding that the last request has started.
+    forwarding: Option<Forwarding>,
 }
 
 impl Session {
@@ -218,6 +238,16 @@ impl Session {
                 self.answer_call(request_id, call, |ReportWorkerPartition { leader }| {
                     report_partition(leader, PartitionReporter::Worker)
                 })
+            }
+            ForwardToLeader::METHOD => {
+                let leader = connect_to_leader(handle, call.parse_params()?).await?;
+                self.forwarding = Some(Forwarding::ToLeader(Box::new(leader)));
+                self.answer_call(request_id, call, |_: ForwardToLeader| Ok(()))
+            }
+            AcceptForwarding::METHOD => {
+                let AcceptForwarding {} = call.parse_params()?;
+                self.forwarding = Some(Forwarding::FromFollower);
+                self.answer_call(request_id, call, |AcceptForwarding {}| Ok(()))
             }
             ChangeServers::METHOD => {
                 placement::change_servers(handle, call.parse_params()?).await?;

@@ -10,6 +10,7 @@ mod driver;
 mod epoch;
 mod epoch_gate;
 mod fixed_settings;
+mod forwarding;
 mod handle;
 mod maintenance;
 mod offline;

@@ -63,6 +63,11 @@ impl FrameReader {
         self.buffer.set_max_body_bytes(self.max_body_bytes);
     }
 
+    /// With TLS, authorizes all later frames as a writer's.
+    pub fn assume_writer_role(&mut self) {
+        self.role = self.role.and(Some(Role::Writer));
+    }
+
     /// Waits for the next frame. It is cancel-safe. A closed connection is an `UnexpectedEof`.
     pub async fn read_frame(&mut self) -> Result<Frame, TransportError> {
         loop {

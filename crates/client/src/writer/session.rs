@@ -118,17 +118,20 @@ impl Session {
         }
     }
 
-    /// Sends batches to one replica until the writer is finished, another replica leads, or the
-    /// connection is silent.
+    /// Sends batches to one replica until the writer is finished, another replica leads, the route
+    /// changes, or the connection is silent.
     async fn exchange_with_replica(
         &mut self,
         log_service: &LogService,
         replica_index: usize,
     ) -> Result<(), ClientError> {
-        let target = &log_service.replicas[replica_index].target;
+        let routes = log_service.get_routes(replica_index);
+        let channel = routes.get_channel();
+        let (target, mut route_change) = (&channel.target, pin!(routes.wait_for_change(channel)));
         let Connection { mut reader, sender, .. } = tokio::select! {
             connection = target.connect() => connection?,
             () = log_service.wait_for_other_leader(replica_index, Caller::Writer) => return Ok(()),
+            () = &mut route_change => return Ok(()),
         };
         // One timer runs for each interval, not for each batch.
         let mut silence_timer = pin!(sleep(LEADER_CHECK_INTERVAL));
@@ -166,6 +169,7 @@ impl Session {
                     }
                     break;
                 }
+                () = &mut route_change => break,
                 () = &mut silence_timer, if is_timed => {
                     silence_timer.as_mut().reset(Instant::now() + LEADER_CHECK_INTERVAL);
                     let leader_change = log_service.wait_for_other_leader(replica_index, Caller::Writer);

@@ -23,6 +23,19 @@ pub struct ReportWorkerPartition {
 }
 define_method!(ReportWorkerPartition, "report_worker_partition", Node, ());
 
+/// Makes a follower pass all later frames of this connection to its leader, and the replies back.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ForwardToLeader {
+    /// The replica that the client takes for the leader.
+    pub leader: ReplicaId,
+}
+define_method!(ForwardToLeader, "forward_to_leader", Writer, ());
+
+/// Limits a follower's connection to the rights of the writer whose frames it forwards.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AcceptForwarding {}
+define_method!(AcceptForwarding, "accept_forwarding", Node, ());
+
 /// Sent by each replica to every other, which also measures the round trip.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetLeaderHealth {}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use surgepage_client::Client;
-use surgepage_local_cluster::NodeId;
+use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::node::{InjectFault, InjectedFault, PeerKind};
@@ -58,4 +58,41 @@ async fn leader_with_a_slow_link_hands_over() {
 #[tokio::test]
 async fn leader_with_a_slow_disk_hands_over() {
     assert_leader_is_replaced(InjectedFault::SlowDisk { delay_micros: 500_000 }).await;
+}
+
+#[tokio::test]
+async fn lone_writer_that_cannot_reach_the_leader_appends_through_a_follower() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        config.tls.get_or_insert_default();
+    })
+    .await;
+    let NodeId::LogReplica(leader) = cluster.find_leader().await else { unreachable!() };
+    let client = cluster.connect();
+    let writer = client.open_writer().await.unwrap();
+    let mut log_end = writer.append(generate_batch(1)).await.unwrap().end;
+    let fault = InjectedFault::PartitionFrom(PeerKind::Clients);
+    let request = InjectFault { fault, duration: 10 * TIMEOUT };
+    let probe_client = client.with_timeout(Duration::from_millis(500));
+    let load = async {
+        wait_until("the leader is unreachable", async || {
+            probe_client.call_replica(leader, &GetReplicaStatus {}).await.err()
+        })
+        .await;
+        let first_append = writer.append(generate_batch(1)).await;
+        let new_writer = client.open_writer().await.unwrap();
+        for appended in [first_append, new_writer.append(generate_batch(1)).await] {
+            let appended = appended.unwrap();
+            assert_eq!(appended.start, std::mem::replace(&mut log_end, appended.end));
+        }
+        assert_eq!(client.get_saved_position().await.unwrap(), log_end);
+    };
+    // The partition also holds back the reply.
+    let injection = async {
+        let _ = client.call_replica(leader, &request).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = injection => {}
+        () = load => {}
+    }
 }

@@ -1,0 +1,74 @@
+//! The routes by which a writer reaches one replica as the leader: directly, or through a follower.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use surgepage_protocol::control::log::GetShardMapVersion;
+use surgepage_transport::Endpoint;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::channel::{Channel, Target};
+
+/// A route counts as broken once a probe has had no answer for this long.
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// The direct route is used again after this many consecutive answers, at this interval.
+const RECOVERY_PROBE_COUNT: u32 = 5;
+const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+
+pub(crate) struct LeaderRoutes {
+    /// The direct route comes first.
+    channels: Vec<Arc<Channel>>,
+    current_index: watch::Sender<usize>,
+}
+
+impl LeaderRoutes {
+    pub fn new(direct: &Arc<Channel>, replicas: &[Arc<Channel>]) -> Arc<Self> {
+        let Endpoint::LogReplica(leader) = direct.target.endpoint else {
+            unreachable!("{} is no log replica", direct.target.endpoint)
+        };
+        let followers = replicas.iter().filter(|replica| !Arc::ptr_eq(replica, direct));
+        let forwarded = followers.map(|follower| {
+            Channel::new(Target { forwards_to: Some(leader), ..follower.target.clone() })
+        });
+        let channels = [direct.clone()].into_iter().chain(forwarded).collect();
+        Arc::new(Self { channels, current_index: watch::Sender::new(0) })
+    }
+
+    pub fn get_channel(&self) -> &Arc<Channel> {
+        &self.channels[*self.current_index.borrow()]
+    }
+
+    /// Returns once `channel` is not the current route.
+    pub async fn wait_for_change(&self, channel: &Arc<Channel>) {
+        let is_other = |index: &usize| !Arc::ptr_eq(&self.channels[*index], channel);
+        let _ = self.current_index.subscribe().wait_for(is_other).await;
+    }
+
+    pub fn switch_route(self: &Arc<Self>) {
+        self.current_index.send_modify(|index| {
+            *index = (*index + 1) % self.channels.len();
+            if *index == 1 {
+                tokio::spawn(restore_direct_route(Arc::downgrade(self)));
+            }
+        });
+    }
+}
+
+async fn restore_direct_route(routes: Weak<LeaderRoutes>) {
+    let mut answer_count = 0;
+    loop {
+        sleep(RECOVERY_PROBE_INTERVAL).await;
+        let Some(routes) = routes.upgrade().filter(|routes| *routes.current_index.borrow() > 0)
+        else {
+            return;
+        };
+        let reply = timeout(PROBE_TIMEOUT, routes.channels[0].call(&GetShardMapVersion {})).await;
+        answer_count = if matches!(reply, Ok(Ok(_))) { answer_count + 1 } else { 0 };
+        if answer_count == RECOVERY_PROBE_COUNT {
+            routes.current_index.send_replace(0);
+            return;
+        }
+    }
+}
