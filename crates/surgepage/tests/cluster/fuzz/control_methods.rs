@@ -28,7 +28,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
                 .into();
         }
         "report_writer_partition" => json!({"leader": 0, "client_id": 1}),
-        "report_worker_partition" => json!({"leader": 0}),
+        "forward_to_leader" | "report_worker_partition" => json!({"leader": 0}),
         "cancel_open_writer" => json!({"request_key": 1}),
         "close_writer" | "renew_writer" | "revoke_writer" => json!({"writer": 1}),
         "subscribe" => json!({"start": 0, "shards": [0, 1], "origin": {"epoch": epoch, "term": 1}}),
@@ -70,7 +70,8 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "change_servers" => {
             return vec![json!({"add": server}), json!({"drain": 0}), json!({"remove": 0})];
         }
-        "force_trust" | "list_leases" | "list_writers" | "unsubscribe" | "watch_load" => json!({}),
+        "accept_forwarding" | "force_trust" | "list_leases" | "list_writers" | "unsubscribe"
+        | "watch_load" => json!({}),
         _ if method.starts_with("get_") => json!({}),
         _ => panic!("the method {method} has no template"),
     };
