@@ -7,6 +7,7 @@
 //! nothing, whereas a refusal makes it send every later append again.
 
 mod bulk;
+mod catch_up;
 mod fair_queue;
 mod in_sync;
 pub(crate) mod lag_bound;
@@ -26,6 +27,7 @@ use surgepage_protocol::control::progress::{
 use surgepage_protocol::shard::ServingTopology;
 use surgepage_protocol::{ServiceError, WorkerId, WriterId};
 
+use self::catch_up::CatchUpPacer;
 use self::fair_queue::FairQueue;
 pub use self::in_sync::DiskFault;
 use self::in_sync::InSyncSet;
@@ -64,6 +66,7 @@ pub enum Admission<T> {
 pub struct WriteLimiter<T> {
     workers: InSyncSet,
     log_space_limit: Option<ResourceLimit>,
+    catch_up: CatchUpPacer,
     queue: FairQueue<T>,
     bucket: TokenBucket,
     bulk_bucket: TokenBucket,
@@ -95,6 +98,11 @@ impl<T> WriteLimiter<T> {
         Self {
             workers,
             log_space_limit: None,
+            catch_up: CatchUpPacer {
+                start_time: now,
+                start_position: unapplied_log.end,
+                bytes_per_second: 0.0,
+            },
             queue: FairQueue::default(),
             bucket: TokenBucket::new(BURST_DURATION),
             bulk_bucket: TokenBucket::new(BURST_DURATION),
@@ -108,6 +116,11 @@ impl<T> WriteLimiter<T> {
             status: None,
             pushback_time: Duration::ZERO,
         }
+    }
+
+    /// Takes the log's bytes per second before the election, which paces the start of the term.
+    pub fn set_earlier_log_rate(&mut self, bytes_per_second: f64) {
+        self.catch_up.bytes_per_second = bytes_per_second;
     }
 
     /// Takes a new shard map.
@@ -252,7 +265,8 @@ impl<T> WriteLimiter<T> {
 
     fn list_limits(&self) -> impl Iterator<Item = (Option<WorkerId>, ResourceLimit)> {
         let worker_limits = self.workers.list_lowest_limits().map(|(id, limit)| (Some(id), limit));
-        worker_limits.chain(self.log_space_limit.map(|limit| (None, limit)))
+        let own_limits = [self.log_space_limit, self.catch_up.compute_limit(self.tick_time)];
+        worker_limits.chain(own_limits.into_iter().flatten().map(|limit| (None, limit)))
     }
 
     fn find_tightest_limit(&self, log_end: Position) -> Option<(Option<WorkerId>, ResourceLimit)> {

@@ -395,7 +395,7 @@ impl Replica {
         if leader_term.is_some() && self.service.is_none() {
             let (config, format) = (self.config.clone(), self.format.clone());
             let allows_compact_map = self.allows_compact_map();
-            self.service = Some(LeaderService::new(
+            let service = self.service.insert(LeaderService::new(
                 config,
                 format,
                 self.limits,
@@ -403,6 +403,8 @@ impl Replica {
                 allows_compact_map,
                 &mut self.consensus,
             ));
+            let now = self.consensus.get_time();
+            service.set_earlier_log_rate(self.saved_history.compute_earlier_rate(now));
         }
     }
 }

@@ -147,6 +147,10 @@ impl LeaderService {
         }
     }
 
+    pub fn set_earlier_log_rate(&mut self, bytes_per_second: f64) {
+        self.admission.limiter.set_earlier_log_rate(bytes_per_second);
+    }
+
     pub fn get_pushback(&self) -> (Option<PushbackStatus>, Duration) {
         (self.admission.limiter.get_status(), self.admission.limiter.get_pushback_time())
     }

@@ -37,6 +37,19 @@ pub(crate) struct SavedHistory {
 }
 
 impl SavedHistory {
+    /// Returns the log's bytes per second before an election that ends at `now`.
+    pub fn compute_earlier_rate(&self, now: Duration) -> f64 {
+        let samples = [1600, 600].map(|millis| {
+            self.samples.iter().rfind(|(time, _)| now - *time >= Duration::from_millis(millis))
+        });
+        match samples {
+            [Some(first), Some(last)] if first.0 < last.0 => {
+                last.1.bytes_since(first.1) as f64 / (last.0 - first.0).as_secs_f64()
+            }
+            _ => 0.0,
+        }
+    }
+
     pub fn add_sample(&mut self, now: Duration, saved: Position, history: Duration) {
         if self.samples.back().is_none_or(|(time, _)| now - *time >= history / SAMPLES_PER_HISTORY)
         {
