@@ -43,7 +43,7 @@ const MAX_SNAPSHOT_LAG_FRACTION: f64 = 0.9;
 const SNAPSHOT_CPU_SHARE: f64 = 0.1;
 
 /// The lags with a pressure of 0 and 100. They lie between the steady lag and pushback.
-const PRESSURE_LAG_FRACTIONS: Range<f64> = 0.86..0.93;
+const PRESSURE_LAG_FRACTIONS: Range<f64> = 0.88..0.94;
 
 /// The additional pressure of a full core. It moves reads before the lag has grown.
 const SATURATED_PRESSURE: f64 = 40.0;

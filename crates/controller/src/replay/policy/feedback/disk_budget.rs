@@ -13,7 +13,7 @@ use crate::replay::policy::interface::DISK_QUEUE_DELAY;
 const MAX_DELAY: Duration = Duration::from_micros(1500);
 
 /// The lag, as a fraction of the bound, over which the delay rises to its maximum.
-const URGENT_LAG_FRACTIONS: Range<f64> = 0.88..0.93;
+const URGENT_LAG_FRACTIONS: Range<f64> = 0.9..0.94;
 
 /// The same for the write buffers. Oldest-first replay alone fills only an eighth of them.
 const URGENT_WRITE_BUFFER_USAGE: Range<f64> = 0.2..0.6;

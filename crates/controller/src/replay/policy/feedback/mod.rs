@@ -40,8 +40,8 @@ const REJOINING_LAG_FRACTION: f64 = 0.78;
 
 /// The pace exceeds the need by a factor that falls over these lags. The first pass needs the larger
 /// one, and the smaller one gives [`crate::replay::STEADY_LAG_FRACTION`].
-const PACE_MARGINS: [f64; 2] = [1.06, 1.02];
-const SETTLING_LAG_FRACTIONS: Range<f64> = 0.75..0.85;
+const PACE_MARGINS: [f64; 2] = [1.06, 1.0];
+const SETTLING_LAG_FRACTIONS: Range<f64> = 0.7..0.85;
 
 /// The predicted peak lags over which the pace for young pages rises from zero to its full value.
 const STARTING_LAG_FRACTIONS: Range<f64> = 0.84..0.88;
