@@ -25,6 +25,19 @@ fn encode_body(reply: &impl Serialize) -> (Bytes, u32) {
     (json.into(), checksum)
 }
 
+/// Encodes the delta from `base`, or the whole `map` if that is shorter.
+fn encode_update(map: &ShardMap, base: Option<&ShardMap>) -> (Bytes, u32) {
+    let Some(delta) = base.and_then(|base| map.compute_delta(base)) else {
+        return encode_body(map);
+    };
+    let body = encode_body(&ShardMapUpdate::Delta { delta });
+    // A whole map has at least two bytes for each shard.
+    if body.0.len() <= 2 * map.shards.len() {
+        return body;
+    }
+    std::cmp::min_by_key(body, encode_body(map), |(bytes, _)| bytes.len())
+}
+
 impl LogHandle {
     /// Returns the committed shard map.
     pub(crate) async fn load_shard_map(&self) -> Result<Arc<ShardMap>, ServiceError> {
@@ -83,10 +96,7 @@ impl LogHandle {
             Entry::Vacant(entry) => {
                 let body = self.run_blocking(move |_| {
                     let base = base.map(|bytes| EncodedShardMap::try_from(bytes)?.decode_map());
-                    match base.and_then(|base| map.compute_delta(&base.ok()?)) {
-                        Some(delta) => encode_body(&ShardMapUpdate::Delta { delta }),
-                        None => encode_body(&*map),
-                    }
+                    encode_update(&map, base.and_then(Result::ok).as_ref())
                 });
                 entry.insert(body.await)
             }
@@ -99,5 +109,25 @@ impl LogHandle {
         })?;
         sender.send_parts([header].into_iter().chain(parts));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_protocol::WorkerId;
+
+    use super::*;
+
+    #[test]
+    fn change_of_most_shards_is_sent_as_a_whole_map() {
+        let base = ShardMap { shards: vec![Default::default(); 4096], ..ShardMap::default() };
+        for (changed_count, is_whole) in [(1, false), (4000, true)] {
+            let mut map = base.clone();
+            for copies in &mut map.shards[..changed_count] {
+                copies.loading.push(WorkerId::default());
+            }
+            let update = serde_json::from_slice(&encode_update(&map, Some(&base)).0).unwrap();
+            assert_eq!(ShardMapUpdate::Whole(map) == update, is_whole);
+        }
     }
 }
