@@ -163,3 +163,19 @@ fn unproven_replicas_with_slow_disks_commit_after_a_few_syncs() {
         assert_eq!(cluster.get_term(), term, "the first leader has lost its followers");
     }
 }
+
+#[test]
+fn late_probe_reply_of_a_candidate_is_no_resignation() {
+    let (mut cluster, mut replies) = (Cluster::new(0, 2, 10), Vec::new());
+    while !cluster.run_millisecond() {
+        replies.push([0, 1, 2].map(|index| cluster.nodes[index].replica.assess_leader()));
+    }
+    let leader = cluster.find_leader();
+    let (leader_id, follower) = (ReplicaId(leader as u32), (leader + 1) % 3);
+    for reply in replies {
+        let replica = &mut cluster.nodes[follower].replica;
+        replica.handle_probe_reply(leader_id, LinkSample::default(), reply[leader]);
+    }
+    cluster.run_for(1000);
+    assert_eq!(cluster.nodes[follower].replica.get_status().leader, Some(leader_id));
+}

@@ -45,7 +45,9 @@ impl Replica {
     pub fn assess_leader(&self) -> LeaderHealth {
         let (now, term) = (self.consensus.get_time(), self.consensus.get_vote().term);
         let Some(leader) = self.consensus.get_leader() else {
-            return LeaderHealth { term, is_leaderless: true, ..LeaderHealth::default() };
+            // A candidate has no entry of its term. Its reply can arrive after it has won.
+            let is_leaderless = self.get_log().get_end().term == term;
+            return LeaderHealth { term, is_leaderless, ..LeaderHealth::default() };
         };
         self.leader_observer.assess_leader(now, leader, term, self.consensus.peer_ids.len() / 2)
     }

@@ -47,7 +47,7 @@ define_method!(GetLeaderHealth, "get_leader_health", Node, LeaderHealth);
 pub struct LeaderHealth {
     /// Its term.
     pub term: u64,
-    /// Whether it knows no leader of that term. From the leader itself, this is a resignation.
+    /// Whether it has lost the leader of that term. From the leader itself, this is a resignation.
     pub is_leaderless: bool,
     /// Whether its link to the leader loses packets, or is much slower than those to a majority.
     pub is_link_slow: bool,
