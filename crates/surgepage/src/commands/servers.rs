@@ -6,6 +6,7 @@ use futures_util::future::try_join_all;
 use serde::Serialize;
 use surgepage_client::Client;
 use surgepage_protocol::control::archive::ChangeServers;
+use surgepage_protocol::control::log::GetShardMapVersion;
 use surgepage_protocol::shard::{ServerEntry, ShardMap};
 use surgepage_protocol::{ServerId, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
@@ -97,7 +98,9 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         client.call_leader(change).await?;
     }
     let drained_ids = if matches!(action, Action::Drain(_)) { ids } else { &[] };
-    let map = wait_for_map(&client, map.version, drained_ids).await?;
+    // The planner may have added versions between the changes, and a follower may lack the last.
+    let min_version = map.version.max(client.call_leader(&GetShardMapVersion {}).await?);
+    let map = wait_for_map(&client, min_version, drained_ids).await?;
     let rows: Vec<_> = (map.servers.iter())
         .map(|entry| ServerRow { entry, shard_count: map.count_shards(entry.id) })
         .collect();
