@@ -99,6 +99,7 @@ pub(crate) async fn create_socket_pair() -> (TcpStream, TcpStream) {
     for socket in [&client, &server] {
         configure_socket(socket).unwrap();
         SockRef::from(socket).set_send_buffer_size(64 << 10).unwrap();
+        SockRef::from(socket).set_recv_buffer_size(64 << 10).unwrap();
     }
     (client, server)
 }
