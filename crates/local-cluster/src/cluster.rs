@@ -159,9 +159,14 @@ impl LocalCluster {
         find_process(&self.get_node_file(node, "pid")).map(|pid| pid.as_raw_pid() as u32)
     }
 
+    /// Returns everything that `node` has logged.
+    pub fn read_log(&self, node: NodeId) -> String {
+        fs::read_to_string(self.get_node_file(node, "log")).unwrap_or_default()
+    }
+
     /// Returns the last lines that `node` has logged.
     pub fn read_log_tail(&self, node: NodeId) -> String {
-        let log = fs::read_to_string(self.get_node_file(node, "log")).unwrap_or_default();
+        let log = self.read_log(node);
         let lines: Vec<&str> = log.lines().collect();
         lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
     }

@@ -31,7 +31,7 @@ async fn store_of_a_lost_log_is_refused_whatever_its_lineage_file_says() {
         cluster.start(SERVER).unwrap();
         let client = scenario.client.with_timeout(Duration::from_millis(200));
         wait_until("the server refuses the new log", async || {
-            let log = cluster.read_log_tail(SERVER);
+            let log = cluster.read_log(SERVER);
             let page = client.get_page(page_id, end).await;
             assert!(page.is_err(), "it served {:?}", str::from_utf8(&page.unwrap().unwrap()[..6]));
             log.split_once(expected_text)?.1.contains("not part of this log").then_some(())
