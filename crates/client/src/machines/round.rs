@@ -264,7 +264,8 @@ impl<C: ShardCopy, R> Round<C, R> {
         }
         let latency = now - self.settings.start_time;
         // A read that a hedge won always exceeds the delay, and would raise it without end.
-        hedge_policy.record_latency(if self.has_hedge_won { Duration::ZERO } else { latency });
+        let unhedged_latency = if self.has_hedge_won { Duration::ZERO } else { latency };
+        hedge_policy.record_latency(unhedged_latency);
         if self.has_spent_budget && self.has_hedge_won {
             hedge_policy.refund_budget();
         }
@@ -273,7 +274,7 @@ impl<C: ShardCopy, R> Round<C, R> {
             copy.get_health()
                 .latency
                 .record_latency(latency.min(SILENCE_FACTOR * self.hedge_delay));
-            copy.get_health().latency.record_peak(latency);
+            copy.get_health().latency.record_peak(unhedged_latency);
             if latency > READ_LATENCY_TARGET {
                 copy.get_health().slow_read_count.fetch_add(1, Relaxed);
             }
@@ -301,14 +302,16 @@ impl<C: ShardCopy, R> Round<C, R> {
         if (is_silent || reply_count == 0) && copy.get_health().is_suspect() && has_healthy_copy {
             return true;
         }
-        // A copy that has recently been as slow would only get more load.
-        let is_faster = |copy: &C| 2 * copy.get_health().latency.get_peak() <= elapsed;
-        if !self.untried_copies.iter().any(is_faster) {
+        // If every copy has recently been this slow, a hedge would only add load.
+        let is_latency_usual = (self.untried_copies.iter().chain([&*copy]))
+            .all(|copy| elapsed < 2 * copy.get_health().latency.get_peak());
+        if self.untried_copies.is_empty() {
             return false;
         } else if silence >= MIN_FAILURE_SILENCE {
-            return true;
+            return self.allows_hedging || !is_latency_usual;
         }
-        self.has_spent_budget = self.allows_hedging && hedge_policy.try_spend_budget(is_silent);
+        self.has_spent_budget =
+            self.allows_hedging && !is_latency_usual && hedge_policy.try_spend_budget(is_silent);
         self.has_spent_budget
     }
 

@@ -54,8 +54,11 @@ impl<'a> RoundIo for MockIo<'a> {
 }
 
 /// Reads 100 pages, one at a time. Returns the count of requests and the highest latency.
-fn run_reads(latency_millis: [u64; 2]) -> (usize, Duration) {
+fn run_reads(earlier_millis: [u64; 2], latency_millis: [u64; 2]) -> (usize, Duration) {
     let (healths, policy) = <([CopyHealth; 2], HedgePolicy)>::default();
+    for (health, millis) in healths.iter().zip(earlier_millis) {
+        health.latency.record_peak(Duration::from_millis(millis));
+    }
     let copies =
         [0, 1].map(|index| (&healths[index], Duration::from_millis(latency_millis[index])));
     let (mut io, mut max_latency) =
@@ -89,12 +92,20 @@ fn run_reads(latency_millis: [u64; 2]) -> (usize, Duration) {
 
 #[test]
 fn copies_that_are_both_slow_get_few_hedges() {
-    let (request_count, _) = run_reads([50, 50]);
+    let (request_count, _) = run_reads([0, 0], [50, 50]);
     assert!(request_count <= 110, "{request_count}");
 }
 
 #[test]
 fn one_slow_copy_delays_no_read_for_lack_of_budget() {
-    let (_, max_latency) = run_reads([50, 1]);
+    let (_, max_latency) = run_reads([0, 0], [50, 1]);
     assert!(max_latency < Duration::from_millis(20), "{max_latency:?}");
+}
+
+#[test]
+fn earlier_slow_replies_do_not_prevent_a_failover() {
+    for (earlier_millis, max_millis) in [([0, 1000], 8), ([1000, 1000], 610)] {
+        let (_, max_latency) = run_reads(earlier_millis, [60_000, 1]);
+        assert!(max_latency < Duration::from_millis(max_millis), "{max_latency:?}");
+    }
 }
