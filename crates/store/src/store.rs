@@ -175,6 +175,11 @@ impl Store {
             && buffers.get_used_bytes() < arena.get_limit_bytes()
     }
 
+    /// Returns the bytes of the writes that have not completed.
+    pub fn get_unfinished_write_bytes(&self) -> u64 {
+        self.pages.storage.io.unfinished_write_bytes as u64
+    }
+
     /// Returns the unfinished writes as a fraction of those at which [`Self::can_ingest`] fails.
     pub fn get_write_buffer_usage(&self) -> f64 {
         self.pages.storage.io.unfinished_write_bytes as f64 / MAX_UNFINISHED_WRITE_BYTES as f64
@@ -249,7 +254,7 @@ impl Store {
 
     /// Does one step on a chain above the limit. Returns whether there was work.
     pub fn run_urgent_step(&mut self) -> bool {
-        self.replay.run_urgent_step(&mut self.pages)
+        self.maintenance.allows_unbudgeted_replay && self.replay.run_urgent_step(&mut self.pages)
     }
 
     /// Returns whether a chain above the limit waits for replay or is being replayed.
@@ -309,6 +314,11 @@ impl Store {
         let journal = &self.pages.storage.journal;
         let journal_bytes = journal.get_end_address() - journal.start.address;
         journal_bytes.min(self.pages.catalog.buffers.get_used_bytes() as u64)
+    }
+
+    /// Sets whether eviction and urgent replay run, which is the default. Reads replay regardless.
+    pub fn allow_unbudgeted_replay(&mut self, is_allowed: bool) {
+        self.maintenance.allows_unbudgeted_replay = is_allowed;
     }
 
     /// Sets whether journal compaction runs, which is the default.

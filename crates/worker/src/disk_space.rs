@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use surgepage_format::PAGE_SIZE;
 use surgepage_store::Store;
 
 use crate::host::{DiskSpace, Host};
@@ -32,11 +33,16 @@ pub(crate) struct DiskBudget {
 }
 
 impl DiskBudget {
-    fn compute(space: DiskSpace, worker_count: u64, has_reserve: bool) -> Self {
+    fn compute(space: DiskSpace, store: &Store, worker_count: u64, has_reserve: bool) -> Self {
         let DiskSpace { free_bytes, total_bytes } = space;
+        let free_bytes = free_bytes.saturating_sub(store.get_unfinished_write_bytes());
         let margin_bytes = (RESERVE_BYTES * worker_count).min(total_bytes / 8).max(1);
         let missing_reserve_bytes = if has_reserve { 0 } else { margin_bytes };
-        let usable_bytes = free_bytes.saturating_sub(margin_bytes + missing_reserve_bytes) as f64;
+        // Replay writes the images of pending pages before it frees the space of their records.
+        let image_bytes = (store.get_usage().pending_page_count * PAGE_SIZE as u64 * worker_count)
+            .min(2 * margin_bytes);
+        let usable_bytes =
+            free_bytes.saturating_sub(margin_bytes + missing_reserve_bytes + image_bytes) as f64;
         // A small disk's last 5% would be gone before the leader could react.
         let shortage_fraction = usable_bytes / (4 * margin_bytes) as f64;
         let mut free_fraction = usable_bytes / total_bytes.max(1) as f64;
@@ -53,7 +59,8 @@ impl DiskBudget {
 
     /// Journal compaction first writes the buffered records a second time. If that filled the disk,
     /// no commit could free space again, so it then waits until replay and expiry have removed them.
-    pub fn control_compaction(&self, store: &mut Store) {
+    fn limit_background_writes(&self, store: &mut Store) {
+        store.allow_unbudgeted_replay(!self.is_replay_stopped);
         let has_room = store.estimate_compaction_bytes() <= self.max_compaction_bytes;
         store.allow_compaction(has_room || !self.is_exhausted());
         if has_room && self.is_scarce() && !self.is_replay_stopped {
@@ -96,6 +103,7 @@ impl DiskSpaceMonitor {
     pub fn measure_space_if_due(
         &mut self,
         host: &mut impl Host,
+        store: &mut Store,
         has_refused_writes: bool,
         now: Instant,
     ) {
@@ -104,17 +112,18 @@ impl DiskSpaceMonitor {
         {
             self.next_measurement_time = now + MEASUREMENT_INTERVAL;
             self.next_measurement_written_bytes = written_bytes + MEASUREMENT_INTERVAL_BYTES;
-            self.measure_space(host, has_refused_writes);
+            self.measure_space(host, store, has_refused_writes);
         }
     }
 
-    fn measure_space(&mut self, host: &mut dyn Host, has_refused_writes: bool) {
+    fn measure_space(&mut self, host: &mut dyn Host, store: &mut Store, has_refused_writes: bool) {
         if has_refused_writes {
             host.release_reserved_space();
             self.has_reserve = false;
         }
         let Ok(space) = host.measure_disk_space() else { return };
-        self.budget = DiskBudget::compute(space, self.worker_count, self.has_reserve);
+        self.budget = DiskBudget::compute(space, store, self.worker_count, self.has_reserve);
+        self.budget.limit_background_writes(store);
         if !self.has_reserve && !self.budget.is_exhausted() && !has_refused_writes {
             // After a failure, the next measurement tries again.
             self.has_reserve = host.reserve_space(self.budget.reserve_bytes).is_ok();

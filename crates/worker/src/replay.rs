@@ -158,7 +158,7 @@ impl ReplayDriver {
         state.store.set_spare_slot_fraction(controller.compute_spare_slot_fraction(&sample));
         let is_replay_stopped = state.disk_space.budget.is_replay_stopped;
         state.store.set_chain_limit(plan.chain_limit.filter(|_| !is_replay_stopped));
-        state.store.allow_spilling(plan.allows_spilling || is_replay_stopped);
+        state.store.allow_spilling(plan.allows_spilling);
         host.set_target_queue_delay(plan.disk_queue_delay);
         reads.set_load(self.controller.compute_load(&sample));
         self.hot_page_tracker.add_counts(now, state.store.take_urgent_replays());

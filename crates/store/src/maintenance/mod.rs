@@ -31,6 +31,8 @@ pub(crate) struct Maintenance {
     pub compactor: JournalCompactor,
     /// See [`crate::Store::allow_compaction`].
     pub allows_compaction: bool,
+    /// See [`crate::Store::allow_unbudgeted_replay`].
+    pub allows_unbudgeted_replay: bool,
     size_expiry: SizeExpiry,
     /// A truncation, and the block from which it has removed every page.
     truncation_progress: Option<((Position, PageId), u32)>,
@@ -45,6 +47,7 @@ impl Maintenance {
             evictor: Evictor::new(),
             compactor,
             allows_compaction: true,
+            allows_unbudgeted_replay: true,
             size_expiry: SizeExpiry::default(),
             truncation_progress: None,
             range_drop_progress: None,
@@ -60,7 +63,7 @@ impl Maintenance {
         // A staged history must not fall behind its page.
         let may_compact = self.allows_compaction || !pages.catalog.staged_positions.is_empty();
         has_worked
-            | self.evictor.run_step(pages, replay)
+            | (self.allows_unbudgeted_replay && self.evictor.run_step(pages, replay))
             | (self.continue_truncation(pages) || self.continue_range_drop(pages))
             | shard_sweep::run_step(pages)
             | self.size_expiry.run_step(pages)

@@ -47,7 +47,12 @@ impl<H: Host> Worker<H> {
         let (state, io) = (&mut self.state, &mut self.io);
         let mut has_worked = io.deliver_completions(&mut state.store);
         let has_refused_writes = io.has_refused_writes();
-        state.disk_space.measure_space_if_due(&mut io.host, has_refused_writes, start);
+        state.disk_space.measure_space_if_due(
+            &mut io.host,
+            &mut state.store,
+            has_refused_writes,
+            start,
+        );
         if start - self.schedule.last_tick >= UPDATE_INTERVAL {
             self.schedule.last_tick = start;
             self.run_periodic_work(start);
@@ -160,7 +165,6 @@ impl<H: Host> Worker<H> {
         if state.disk_space.budget.is_scarce() {
             self.io.punch_free_ranges(&state.store, now);
         }
-        state.disk_space.budget.control_compaction(&mut state.store);
         if !state.log.progress.overrides.is_scrub_paused {
             self.scrubber.start_due_reads(&mut state.store, &mut self.reads.internal, now);
         }

@@ -157,7 +157,8 @@ async fn journal_that_has_no_room_for_compaction_stops_writes_only_until_it_expi
         (config.history, config.policy) = (LONG_HISTORY, "lazy".to_owned());
     })
     .await;
-    let records = (0..1000).flat_map(|block| encode_write(PageId::new(2, block), 0, &[1; 1000]));
+    // The images of these pages exceed the 16 MiB that a worker without pending pages keeps free.
+    let records = (0..3000).flat_map(|block| encode_write(PageId::new(2, block), 0, &[1; 1000]));
     scenario.exhaust_and_free(Resource::DiskSpace, &Vec::from_iter(records)).await;
     scenario.assert_full_service(DISK_BYTES).await;
 }
