@@ -32,10 +32,13 @@ const MAX_FALL_PER_SECOND: f64 = 0.15;
 const RECOVERED_LATE_FRACTION: f64 = 0.001;
 const RECOVERED_SECONDS: f64 = 5.0;
 
-/// The limit, over the rate at its start. Above this range it is no longer needed. Below it, replay
-/// is not why reads are late, and no limit starts for [`RETRY_SECONDS`].
-const RATE_FACTORS: Range<f64> = 0.55..1.3;
+/// The limit, over the rate at its start. Above this range it is no longer needed.
+const RATE_FACTORS: Range<f64> = 0.7..1.3;
 const STARTING_FACTOR: f64 = 0.85;
+
+/// After so long at the lowest rate, replay is not why reads are late, and no limit starts for
+/// [`RETRY_SECONDS`].
+const MAX_FLOOR_SECONDS: f64 = 3.0;
 const RETRY_SECONDS: f64 = 30.0;
 
 /// The share of time with background requests at the device, from which a limit may start.
@@ -59,6 +62,7 @@ struct PageRateLimit {
     starting_rate: f64,
     factor: f64,
     recovered_seconds: f64,
+    floor_seconds: f64,
     page_credit: f64,
 }
 
@@ -104,10 +108,13 @@ impl ReadGuard {
         limit.page_credit = (limit.page_credit - delta.oldest_replay_count)
             .clamp(-f64::from(STRIPE_PAGES), 1.0 + page_count)
             + page_count;
-        if limit.factor < RATE_FACTORS.start {
-            self.retry_seconds = RETRY_SECONDS;
+        let is_at_floor = limit.factor < RATE_FACTORS.start;
+        limit.floor_seconds = if is_at_floor { limit.floor_seconds + seconds } else { 0.0 };
+        limit.factor = limit.factor.max(RATE_FACTORS.start);
+        if limit.floor_seconds > MAX_FLOOR_SECONDS {
+            (self.limit, self.retry_seconds) = (None, RETRY_SECONDS);
         }
-        self.limit.take_if(|limit| !RATE_FACTORS.contains(&limit.factor));
+        self.limit.take_if(|limit| limit.factor > RATE_FACTORS.end);
     }
 
     /// Returns how many pages oldest-first replay may start until the next sample, if it is limited.
