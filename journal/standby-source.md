@@ -50,3 +50,29 @@ It was not measured by itself.
 
 Unexplained: in the last 100-machine fault run, the p99 of consecutive seconds alternated between about 9 and 18 ms. Something
 with a period of 2 s, in the machines or in our code, sets that tail. See `rehearsal.md`.
+
+## Hedges that caused each other
+
+At the full rate, most slow reads waited for their position. A throwaway trace timed every commit on the leader, the followers and the
+workers. Indexing took 0.1 ms, and followers knew of a commit within 1.4 ms (p99). But they sent it only 6-8 ms later.
+
+One follower is late by a few milliseconds, and its eight workers subscribe at the other. That one splits their gap, and then twice the
+records, so its own workers hedge in turn. With 15 subscribers each, both took 7-9 ms for 2 MiB, which is slower than the log.
+
+The variants took turns every second within one burst. Times are from the leader's commit to the end of indexing, in ms:
+
+| Variant | Hedges a second | p97 | p99 | p99.9 |
+|---|--:|--:|--:|--:|
+| As before | 99 | 3.6 | 8.1 | 15.8 |
+| A join waits for an idle fan-out, splits only its gap, and is skipped if cancelled | 85 | 2.6 | 5.0 | 12.8 |
+| And a hedge ends once the primary overtakes it | 59 | 2.0 | 3.9 | 10.6 |
+| And a delay of 2 ms | 30 | 1.8 | 3.1 | 7.6 |
+| No hedges | 0 | 1.6 | 3.2 | 8.7 |
+
+Joins do not wait in the final code, since a fan-out that is never idle would starve them. The fixed 2 ms became a delay that doubles with
+each hedge, so that an isolated stall is still hedged after 1 ms.
+
+In another burst, a follower was stopped for 6 ms four times a second. Frames of 60 KiB instead of 256 took p99 from 4.1 to 3.2 ms, and from
+9.0 to 5.7 ms in the burst's noisier half.
+
+Wrong guesses: that background work delayed indexing, and that new subscribers' buffers took page faults. The replicas had almost none.

@@ -52,8 +52,10 @@ impl LiveFanout {
             };
             // Tokio's budget for one poll would defer every write after the 128th.
             unconstrained(async {
+                let joining = joining.into_iter().flatten();
+                let joining = Vec::from_iter(joining.filter(|entry| !entry.target.is_closed()));
                 if !joining.is_empty() {
-                    self.add_subscribers(joining.into_iter().flatten().collect());
+                    self.add_subscribers(joining);
                 }
                 if self.fanout.get_subscriber_count() > 0 {
                     self.run_round(is_heartbeat);

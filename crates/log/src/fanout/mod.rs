@@ -15,8 +15,12 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 use self::sink::{BatchSink, UNCONDITIONAL_ROUTE_COUNT};
 use crate::entry::Entry;
 
-/// A frame ends at the first change of position after this many bytes.
-const FULL_FRAME_BYTES: usize = 256 << 10;
+/// A frame ends at the first change of position after this many bytes. A fan-out that is behind
+/// then still works within the CPU cache (journal/standby-source.md).
+const FULL_FRAME_BYTES: usize = 60 << 10;
+
+/// The buffer that a subscriber keeps after a frame with a large batch.
+const MAX_RETAINED_BUFFER_BYTES: usize = 512 << 10;
 
 /// Takes a subscriber's frames.
 pub trait FrameTarget {
@@ -97,7 +101,7 @@ impl<Target: FrameTarget> Subscriber<Target> {
         };
         self.target.send_frame(&RecordsFrame { header, entries: &self.entries });
         self.entries.clear();
-        self.entries.shrink_to(2 * FULL_FRAME_BYTES);
+        self.entries.shrink_to(MAX_RETAINED_BUFFER_BYTES);
         self.sent = end;
     }
 }

@@ -5,9 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-const MIN_DELAY: Duration = Duration::from_millis(1);
+pub(super) const MIN_DELAY: Duration = Duration::from_millis(1);
 
-/// Hedges that deliver nothing, as for reads past the end of the log, raise the delay to this.
+/// Hedges that time out, as for reads past the end of the log, raise the delay to this.
 const MAX_DELAY: Duration = Duration::from_millis(64);
 
 /// How long a hedge lasts if the standby delivers nothing first.
@@ -108,13 +108,13 @@ impl HedgePolicy {
         self.debt_end_time = self.compute_debt_end_time(now);
         let backoff = self.backoff_end_time - now + BACKOFF_HALF_LIFE;
         self.backoff_end_time = now + backoff.min(MAX_BACKOFF);
-        let excess_duration = (now - self.last_change_time).saturating_sub(MAX_DELAY);
-        self.last_change_time = now;
+        let duration = now - std::mem::replace(&mut self.last_change_time, now);
         if self.has_delivered {
             self.delay = MIN_DELAY;
-        } else {
+        } else if duration >= DELIVERY_TIMEOUT {
             self.delay = MAX_DELAY.min(self.delay * 5 / 4);
-            self.last_change_time += MAX_PAUSE.min(PAUSE_FACTOR * excess_duration);
+            self.last_change_time +=
+                MAX_PAUSE.min(PAUSE_FACTOR * duration.saturating_sub(MAX_DELAY));
         }
     }
 }

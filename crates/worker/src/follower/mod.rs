@@ -27,7 +27,7 @@ use surgepage_protocol::{ReplicaId, ServiceError};
 
 pub use self::event::{LogEvent, SubscriptionMessage};
 pub use self::health::SourceClass;
-use self::hedging::HedgePolicy;
+use self::hedging::{HedgePolicy, MIN_DELAY};
 pub use self::indexing::INDEX_STEP_BYTES;
 use self::indexing::Indexer;
 pub(crate) use self::indexing::IndexingLimits;
@@ -148,6 +148,8 @@ impl LogFollower {
         self.update_subscriptions(state);
         if self.find_hedge_time(reads).is_some_and(|time| time <= now) {
             self.start_hedge(state, now);
+        } else if self.has_primary_overtaken_hedge(state, reads, now) {
+            self.end_hedge(state, now);
         }
         has_worked
     }
@@ -259,11 +261,10 @@ impl LogFollower {
         state: &mut SharedState,
         limits: IndexingLimits,
     ) -> Result<bool, SourceError> {
-        let standby = self.sources.standby.as_mut().expect("it yielded the frame");
+        let standby = self.sources.standby.as_ref().expect("it yielded the frame");
         let primary_lineage = self.sources.primary.as_ref().and_then(Source::get_lineage);
         if primary_lineage.is_none() || standby.get_lineage() != primary_lineage {
-            standby.cancel_subscription(&mut state.outbox);
-            self.hedge_policy.record_hedge_end(limits.host.read_clock());
+            self.end_hedge(state, limits.host.read_clock());
             return Ok(true);
         }
         let previous_received = state.get_received_position();
@@ -306,6 +307,23 @@ impl LogFollower {
         Some(self.hedge_policy.get_start_time(wait_start))
     }
 
+    /// Returns whether a hedge runs that no longer helps. Ending it before the next check relieves
+    /// the replicas when all of them are slow.
+    fn has_primary_overtaken_hedge(
+        &self,
+        state: &SharedState,
+        reads: &ReadQueue,
+        now: Instant,
+    ) -> bool {
+        let Sources { primary: Some(primary), standby: Some(standby), .. } = &self.sources else {
+            return false;
+        };
+        standby.subscription.is_some()
+            && !primary.is_behind_leader()
+            && primary.get_delivered_position() >= state.get_received_position()
+            && reads.find_wait_start(primary.saved).is_none_or(|start| now - start < MIN_DELAY)
+    }
+
     /// Starts a hedge if the primary is behind the leader, and ends one once it has caught up.
     fn update_hedge(&mut self, state: &mut SharedState, now: Instant) {
         let received = state.get_received_position();
@@ -324,11 +342,9 @@ impl LogFollower {
             self.sources.close_source(SourceRole::Standby, &mut state.outbox);
             self.hedge_policy.record_overdue_hedge(now);
         } else if can_end && primary.get_delivered_position() >= received {
-            standby.cancel_subscription(&mut state.outbox);
-            self.hedge_policy.record_hedge_end(now);
+            self.end_hedge(state, now);
         } else if can_end && self.hedge_policy.is_budget_exhausted(now) {
-            standby.cancel_subscription(&mut state.outbox);
-            self.hedge_policy.record_hedge_end(now);
+            self.end_hedge(state, now);
             // The standby was ahead at every check. After a recent failure, a change may be flapping.
             if self.sources.get_failure_count() == 0 {
                 self.sources.replace_source(SourceRole::Primary, &SourceError::Lagging, state, now);
@@ -339,6 +355,12 @@ impl LogFollower {
     fn start_hedge(&mut self, state: &mut SharedState, now: Instant) {
         self.sources.standby.as_mut().expect("a hedge needs a standby").start_subscription(state);
         self.hedge_policy.record_hedge_start(now);
+    }
+
+    fn end_hedge(&mut self, state: &mut SharedState, now: Instant) {
+        let standby = self.sources.standby.as_mut().expect("a hedge needs a standby");
+        standby.cancel_subscription(&mut state.outbox);
+        self.hedge_policy.record_hedge_end(now);
     }
 }
 
