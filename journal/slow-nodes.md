@@ -28,11 +28,34 @@ The round trip of replication cannot identify a slow link, because it includes u
 entries. Followers measure it on their own connections instead, and compare the leader with each
 other. The observations travel as JSON calls, so the replication format is unchanged.
 
-The rule uses the lowest round trip of 0.5 s, so that a busy machine causes no handover. The price is
-that packet loss and most jitter are not detected.
+The first rule used only the lowest round trip of 0.5 s, so that a busy machine causes no handover. It
+missed packet loss and most jitter.
+
+| Fault | Option | Result |
+|---|---|---|
+| Jitter | The median of 1.5 s | Chosen. It first caused a handover just after a CPU shortage had ended, so the leader must now have had its ticks for the whole window. |
+| Loss | Count slow probes | Rejected without a run: 5% loss delays one probe a second, as a stall of the process does. |
+| Loss | The kernel's retransmissions, less reported duplicates | Chosen. The followers' links to each other carry too little to compare with, so loss on every link causes handovers, which back off. |
+| Bandwidth cap | The ordinary transfer | It never ends, because the successor never gets the whole log. The leader now resigns, and followers learn that from their probes. |
+| Pause | A timeout of 170 ms throughout | Rejected without a run: loaded machines stall that long. It applies only after 2 s without a gap of 50 ms. The outage fell from about 0.5 to 0.17 s. |
+| A lone writer's link | Let the only writer move the leader | Rejected: one client must not. A follower forwards its connection instead. |
 
 One handover in six lost its election and stopped writes for 0.54 s: group commit sealed an entry
 after the successor was notified. A graceful stop had the same race. The entry is now sealed first.
+
+## Elections on slow disks
+
+One restart of every node had stopped writes for 8.2 s: the first leader lost its followers. Three replicas in simulated
+time reproduce that symptom with slow syncs. The original run's logs are gone, so the cause is inferred.
+
+| Sync | First commit before, worst of 8 seeds | After, worst of 4 |
+|---|---|---|
+| 100 ms | 0.70 s | 0.58 s |
+| 300 ms | 2.5 s | 1.6 s |
+| 600 ms | None in 60 s | 4.9 s, with a split vote; otherwise 3.1 s |
+
+A replica sent nothing while it saved the proof of its disk, as if that were a vote. A candidate's timeout also included its
+own sync. Now only a term or a vote holds messages back, and timeouts grow with the measured sync.
 
 ## Measurements
 

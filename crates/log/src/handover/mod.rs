@@ -31,6 +31,9 @@ const MIN_SLOW_DISK_DELAY: Duration = Duration::from_millis(40);
 /// It must do so for this long, because single writes stall on healthy disks too.
 const SLOW_DISK_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A follower stays named for this long, because it sends too few packets to always see their loss.
+const LINK_FAULT_LIFETIME: Duration = Duration::from_secs(3);
+
 const WRITER_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Each leader change or attempt within this time doubles the wait for the next handover.
@@ -67,6 +70,8 @@ pub(crate) struct HandoverPolicy {
     change_times: VecDeque<Duration>,
     /// Since when each follower of this leader has lacked the settled index.
     trailing_followers: BTreeMap<ReplicaId, Duration>,
+    /// When each follower last found its link to this leader faulty.
+    link_fault_times: BTreeMap<ReplicaId, Duration>,
 }
 
 impl HandoverPolicy {
@@ -91,6 +96,7 @@ impl HandoverPolicy {
             self.term = term;
             self.add_leader_change(now);
             self.trailing_followers.clear();
+            self.link_fault_times.clear();
         }
     }
 
@@ -100,6 +106,9 @@ impl HandoverPolicy {
 
     pub fn add_observation(&mut self, now: Duration, peer: ReplicaId, health: LeaderHealth) {
         self.observations.insert(peer, (now, health));
+        if health.is_link_slow && health.term == self.term {
+            self.link_fault_times.insert(peer, now);
+        }
     }
 
     /// Returns an index that every replica with a healthy disk and link holds by now.
@@ -122,7 +131,10 @@ impl HandoverPolicy {
         links: &PeerLinks,
     ) -> Option<Problem> {
         let symptom = if links.is_faulty(now, peer, 1)
-            || self.find_observation(now, peer).is_some_and(|health| health.is_link_slow)
+            || self
+                .link_fault_times
+                .get(&peer)
+                .is_some_and(|time| now - *time < LINK_FAULT_LIFETIME)
         {
             "has a slow or lossy link to the leader"
         } else if now - *self.trailing_followers.get(&peer)? >= SLOW_DISK_TIMEOUT {

@@ -8,7 +8,7 @@ const MAX_NAMED_SERVERS: usize = 8;
 /// A measurement is slow from `median_factor` times the workers' median plus `margin_micros`.
 struct Symptom {
     get_micros: fn(&ReportProgress) -> Option<u64>,
-    median_factor: u64,
+    median_factor: f64,
     margin_micros: u64,
     description: &'static str,
 }
@@ -16,13 +16,13 @@ struct Symptom {
 const SYMPTOMS: [Symptom; 2] = [
     Symptom {
         get_micros: |report| report.round_trip_micros.map(u64::from),
-        median_factor: 2,
-        margin_micros: 5000,
+        median_factor: 1.5,
+        margin_micros: 4200,
         description: "reaches the log leader much more slowly than the others; check its link",
     },
     Symptom {
         get_micros: |report| Some(report.disk?.min_latency_micros),
-        median_factor: 8,
+        median_factor: 8.0,
         margin_micros: 10_000,
         description: "has a much slower disk than the others",
     },
@@ -35,7 +35,7 @@ pub(super) fn list_slow_servers(reports: &[&ReportProgress]) -> Vec<Problem> {
         let mut values = Vec::from_iter(reports.iter().copied().filter_map(get_micros));
         let Some(last_index) = values.len().checked_sub(1) else { continue };
         let median = *values.select_nth_unstable(last_index / 2).1;
-        let min_micros = median.saturating_mul(median_factor).saturating_add(margin_micros);
+        let min_micros = ((median as f64 * median_factor) as u64).saturating_add(margin_micros);
         let slow_reports = reports.iter().filter(|report| get_micros(report) >= Some(min_micros));
         let mut ids = Vec::from_iter(slow_reports.map(|report| report.worker.server));
         ids.dedup();
