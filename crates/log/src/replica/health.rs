@@ -34,11 +34,13 @@ impl Replica {
         Some(cause)
     }
 
-    /// Returns the followers that are much slower than the others.
-    pub(super) fn iterate_follower_problems(&self) -> impl Iterator<Item = Problem> {
+    /// Returns the followers that are much slower than the others. If most seem so, the leader is.
+    pub(super) fn list_follower_problems(&self) -> Vec<Problem> {
         let (now, links) = (self.consensus.get_time(), &self.leader_observer.links);
-        let peers = self.consensus.peer_ids.iter();
-        peers.filter_map(move |peer| self.handover.find_follower_problem(now, *peer, links))
+        let peers = &self.consensus.peer_ids;
+        let find_problem = |peer: &_| self.handover.find_follower_problem(now, *peer, links);
+        let problems = Vec::from_iter(peers.iter().filter_map(find_problem));
+        if 2 * problems.len() > peers.len() { Vec::new() } else { problems }
     }
 
     /// Returns what this replica has observed of the leader, for a peer's probe.

@@ -381,7 +381,7 @@ impl Replica {
         problems.extend(self.archive_problem.clone());
         if let Some(service) = &self.service {
             problems.extend(service.list_problems(self.consensus.get_time()));
-            problems.extend(self.iterate_follower_problems());
+            problems.extend(self.list_follower_problems());
         }
         problems
     }
