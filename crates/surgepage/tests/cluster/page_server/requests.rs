@@ -97,9 +97,9 @@ async fn slow_client_gets_every_reply_intact() {
 
 #[tokio::test]
 async fn lagging_worker_reports_its_pressure_ahead_of_the_next_page() {
-    // This policy replays nothing at a lag of 88% of the bound, so the pressure persists.
+    // This policy replays nothing at a lag of 90% of the bound, so the pressure persists.
     let mut scenario = Scenario::start_with(1, LONG_HISTORY, |config| {
-        (config.no_archive, config.policy) = (true, "age:0.9".to_owned());
+        (config.no_archive, config.policy) = (true, "age:0.92".to_owned());
     })
     .await;
     let mut connection = scenario.connect_to_worker().await;
@@ -107,17 +107,17 @@ async fn lagging_worker_reports_its_pressure_ahead_of_the_next_page() {
     let frame = connection.reader.read_frame().await.unwrap();
     assert_eq!(frame.parse_json(), Ok(WorkerLoad { pressure: 0 }));
 
-    scenario.append_records(MAX_APPLY_LAG_BYTES * 88 / 100).await;
+    scenario.append_records(MAX_APPLY_LAG_BYTES * 90 / 100).await;
     let load: WorkerLoad = wait_until("the pressure of the final lag is reported", async || {
         scenario.send_request(&connection, FrameKind::GetPages, 0, 1);
         let frame = connection.reader.read_frame().await.unwrap();
         let load: WorkerLoad = (frame.request_id == 7).then(|| frame.parse_json().unwrap())?;
         assert_eq!(connection.reader.read_frame().await.unwrap().kind, FrameKind::Page);
-        (load.pressure >= 25).then_some(load)
+        (load.pressure >= 30).then_some(load)
     })
     .await;
     // A saturated core adds up to 40.
-    assert!(load.pressure <= 65, "{load:?}");
+    assert!(load.pressure <= 70, "{load:?}");
 }
 
 #[tokio::test]
