@@ -82,7 +82,9 @@ impl MultiplexedConnection {
     pub fn subscribe(self: &Arc<Self>, request: &Subscribe) -> MultiplexedSubscription {
         let (queue, frames) = mpsc::unbounded_channel();
         let handle = self.add_subscription(request, Route::Worker(queue));
-        MultiplexedSubscription { handle, frames, consumed_bytes: 0, acknowledged_bytes: 0 }
+        // All workers receive at about the same rate, and must not acknowledge at the same time.
+        let next_acknowledgement_bytes = fastrand::u64(1..=ACKNOWLEDGEMENT_BYTES);
+        MultiplexedSubscription { handle, frames, consumed_bytes: 0, next_acknowledgement_bytes }
     }
 
     /// Waits until the connection has failed, and returns the reason.
@@ -122,7 +124,7 @@ pub(crate) struct MultiplexedSubscription {
     handle: SubscriptionHandle,
     frames: mpsc::UnboundedReceiver<Frame>,
     consumed_bytes: u64,
-    acknowledged_bytes: u64,
+    next_acknowledgement_bytes: u64,
 }
 
 impl MultiplexedSubscription {
@@ -132,8 +134,8 @@ impl MultiplexedSubscription {
         if frame.kind == FrameKind::Records {
             self.consumed_bytes += frame.body.len() as u64;
         }
-        if self.consumed_bytes - self.acknowledged_bytes >= ACKNOWLEDGEMENT_BYTES {
-            self.acknowledged_bytes = self.consumed_bytes;
+        if self.consumed_bytes >= self.next_acknowledgement_bytes {
+            self.next_acknowledgement_bytes = self.consumed_bytes + ACKNOWLEDGEMENT_BYTES;
             self.handle.acknowledge_frames(self.consumed_bytes);
         }
         Some(frame)

@@ -76,10 +76,11 @@ struct RelaySession<'a> {
 }
 
 impl RelaySession<'_> {
+    /// Unlike a replica, it sends no replies that a server ignores.
     async fn handle_request(&mut self, frame: &Frame) -> Result<(), TransportError> {
         let (call, request_id) = (parse_call(frame)?, frame.request_id);
         match call.method.as_str() {
-            Subscribe::METHOD => return self.add_subscription(request_id, &call.parse_params()?),
+            Subscribe::METHOD => self.add_subscription(request_id, &call.parse_params()?)?,
             Unsubscribe::METHOD => drop(self.subscriptions.remove(&request_id)),
             AcknowledgeFrames::METHOD => {
                 let AcknowledgeFrames { subscription_id, byte_count } = call.parse_params()?;
@@ -87,13 +88,16 @@ impl RelaySession<'_> {
                     subscription.acknowledge_frames(byte_count);
                 }
             }
-            EnableMultiplexing::METHOD => self.upstream.confirm_liveness().await?,
+            EnableMultiplexing::METHOD => {
+                self.upstream.confirm_liveness().await?;
+                self.sender
+                    .send(|output| EnableMultiplexing::encode_reply(output, request_id, &Ok(())));
+            }
             method => {
                 let reason = format!("a relay has no method {method:.100?}");
                 return Err(ServiceError::Invalid { reason }.into());
             }
         }
-        self.sender.send(|output| Unsubscribe::encode_reply(output, request_id, &Ok(())));
         Ok(())
     }
 

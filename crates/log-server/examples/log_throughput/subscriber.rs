@@ -81,7 +81,7 @@ impl Subscriber {
         tokio::time::sleep(Duration::from_secs_f64(delay_seconds)).await;
         self.subscribe(Position(0));
         let (mut result, mut received) = (SubscriberResult { digest: 0, frames }, Position(0));
-        let shards = Vec::from_iter(self.shards.0.iter().copied());
+        let shards = Vec::from_iter(self.shards.0.iter().map(|shard| shard.0));
         while final_position.get() != Some(&received) {
             let frame = match self.channels[0].read_frame().await {
                 Err(_) if self.channels.len() > 1 => {
@@ -110,10 +110,7 @@ impl Subscriber {
             while !entries.is_empty() {
                 if let (position, Change::Record(page_id, _)) = decode_entry(&mut entries)? {
                     let shard = ShardId::for_page(page_id, self.shard_count);
-                    ensure!(
-                        shards.binary_search(&shard).is_ok(),
-                        "page {page_id} is in another shard"
-                    );
+                    ensure!(shards.contains(&shard.0), "page {page_id} is in another shard");
                     add_to_digest(&mut result.digest, page_id.block, position);
                 }
             }

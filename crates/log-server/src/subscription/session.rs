@@ -102,6 +102,7 @@ impl SubscriptionSession {
             epoch,
             term: term.into(),
             sent_bytes: self.is_multiplexed.then_some(0),
+            has_advanced: false,
             is_live: false,
         };
         self.guards.insert(request_id, guard);

@@ -78,6 +78,8 @@ pub(super) struct Target {
     pub term: AtomicU64,
     /// The total size of the frames' bodies, if the subscription is multiplexed.
     pub sent_bytes: Option<u64>,
+    /// Whether a frame has advanced the position since the last heartbeat.
+    pub has_advanced: bool,
     /// Whether the caller's thread writes the frames. A catch-up cohort instead queues them, since
     /// one thread is too slow for the sockets of all partitions.
     pub is_live: bool,
@@ -137,6 +139,11 @@ impl Target {
 impl FrameTarget for Target {
     fn send_frame(&mut self, frame: &RecordsFrame<'_>) {
         if let Some(sent_bytes) = &mut self.sent_bytes {
+            // In a large cluster, a round of redundant heartbeats would delay the next commit.
+            let is_heartbeat = frame.header.start == frame.header.end;
+            if std::mem::replace(&mut self.has_advanced, !is_heartbeat) && is_heartbeat {
+                return;
+            }
             *sent_bytes += (RecordsHeader::ENCODED_BYTES + frame.entries.len()) as u64;
         }
         if !self.is_live {
