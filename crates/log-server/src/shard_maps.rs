@@ -60,7 +60,8 @@ impl LogHandle {
         let encoded = self.inspect_replica(Replica::get_shard_map)?;
         if decoded.map.get_id() != encoded.get_id() {
             let previous = std::mem::take(&mut *decoded);
-            let map = self.run_blocking(move |_| {
+            let map = self.run_blocking(move |node| {
+                node.shard_maps.copy_new_maps(previous.map.get_id());
                 drop(previous);
                 encoded.decode_map().inspect(|map| encoded.prepare_summary(map))
             });

@@ -24,6 +24,7 @@ use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::{DecodeError, LeaseId, WriterId};
 
 use crate::annotations::Annotation;
+use crate::shard_map::COMPACT_MARKER;
 use crate::shard_map::EncodedShardMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,11 +72,25 @@ pub(crate) enum ControlCommand {
 impl ControlCommand {
     const NO_EFFECT: Self = Self::AdvanceHorizon(Position(0));
 
+    /// The variant index of [`Self::SetShardMap`], which the map's length and bytes follow.
+    const SHARD_MAP_INDEX: u32 = 5;
+
     pub fn encode(&self) -> Vec<u8> {
         let Self::Annotate(annotation) = self else { return crate::encode_postcard(self) };
         let mut bytes = crate::encode_postcard(&Self::NO_EFFECT);
         serde_json::to_writer(&mut bytes, annotation).expect("an annotation serializes to JSON");
         bytes
+    }
+
+    /// Like [`Self::decode`] for `bytes` inside `content`, which a compact shard map then shares.
+    /// Copying one would stall commits for a millisecond.
+    pub fn decode_shared(bytes: &[u8], content: &Bytes) -> Result<Self, DecodeError> {
+        match postcard::from_bytes::<(u32, &[u8])>(bytes) {
+            Ok((Self::SHARD_MAP_INDEX, map @ [COMPACT_MARKER, ..])) => {
+                content.slice_ref(map).try_into().map(Self::SetShardMap)
+            }
+            _ => Self::decode(bytes),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -152,7 +167,7 @@ impl Entry {
         let mut command_end = start;
         while !fields.is_empty() {
             if let Command::Control(bytes) = decode_command(&mut fields, &mut command_end)? {
-                ControlCommand::decode(bytes)?;
+                ControlCommand::decode_shared(bytes, &content)?;
             }
         }
         if command_end != position {
@@ -270,20 +285,26 @@ impl EntryBuilder {
 
     pub fn push_batch(&mut self, batch: &Batch<'_>) {
         assert_eq!(batch.start, self.end.position, "batches must be contiguous");
-        self.push_command(batch.writer, batch.sequence, batch.records);
+        self.push_command(batch.writer, batch.sequence, &[batch.records]);
         self.end.position = batch.get_end();
     }
 
     pub fn push_control(&mut self, command: &ControlCommand) {
-        self.push_command(CONTROL_WRITER, 0, &command.encode());
+        let ControlCommand::SetShardMap(map) = command else {
+            return self.push_command(CONTROL_WRITER, 0, &[&command.encode()]);
+        };
+        let prefix =
+            crate::encode_postcard(&(ControlCommand::SHARD_MAP_INDEX, map.get_byte_count()));
+        self.push_command(CONTROL_WRITER, 0, &[&prefix, &Bytes::from(map.clone())]);
     }
 
-    fn push_command(&mut self, writer: WriterId, sequence: u64, bytes: &[u8]) {
-        self.open_entry(COMMAND_HEADER_BYTES + bytes.len());
+    fn push_command(&mut self, writer: WriterId, sequence: u64, parts: &[&[u8]]) {
+        let byte_count: usize = parts.iter().map(|part| part.len()).sum();
+        self.open_entry(COMMAND_HEADER_BYTES + byte_count);
         self.buffer.put_u64_le(writer.0);
         self.buffer.put_u64_le(sequence);
-        self.buffer.put_u32_le(bytes.len() as u32);
-        self.buffer.put_slice(bytes);
+        self.buffer.put_u32_le(byte_count as u32);
+        parts.iter().for_each(|part| self.buffer.put_slice(part));
     }
 
     /// Completes the entry and continues with the next index.

@@ -203,7 +203,7 @@ mod tests {
     use super::*;
     use crate::LogState;
     use crate::annotations::Annotation;
-    use crate::entry::ControlCommand;
+    use crate::entry::{Command, ControlCommand, EntryBuilder};
 
     /// Returns a map in which the shards of a failed server are moving.
     fn build_map(server_count: u32, shard_count: u32) -> ShardMap {
@@ -228,6 +228,23 @@ mod tests {
         assert!(bytes.len().max(snapshot.len()) < 400_000);
         let decoded_state: LogState = postcard::from_bytes(&snapshot).unwrap();
         assert!(decoded_state == state && state.get_shard_map().decode_map() == Ok(map));
+    }
+
+    #[test]
+    fn entry_has_the_usual_encoding_and_shares_only_a_compact_map() {
+        for allows_compact in [false, true] {
+            let map = EncodedShardMap::new(&build_map(100, 4096), allows_compact);
+            let command = ControlCommand::SetShardMap(map.clone());
+            let mut builder = EntryBuilder::new(1, Default::default());
+            builder.push_control(&command);
+            let (entry, mut state) = (builder.seal_entry(), LogState::new(Position(0)));
+            let encoding = entry.iterate_commands().next();
+            assert!(matches!(encoding, Some(Command::Control(bytes)) if bytes == command.encode()));
+            state.apply_entry(&entry);
+            assert!(*state.get_shard_map() == map);
+            let start = Bytes::from(state.get_shard_map().clone()).as_ptr();
+            assert_eq!(entry.content.as_ptr_range().contains(&start), allows_compact);
+        }
     }
 
     #[test]

@@ -186,7 +186,8 @@ impl LogState {
             match command {
                 Command::Batch(batch) => self.apply_batch(&batch),
                 Command::Control(bytes) => self.apply_control(
-                    ControlCommand::decode(bytes).expect("an Entry's commands are valid"),
+                    ControlCommand::decode_shared(bytes, &entry.content)
+                        .expect("an Entry's commands are valid"),
                 ),
             }
         }

@@ -42,6 +42,19 @@ impl ShardMapCache {
         }
     }
 
+    /// Copies the maps that are newer than `previous`, each of which may retain a buffer of entries.
+    pub fn copy_new_maps(&self, previous: ShardMapId) {
+        let lock_history = || self.history.lock().expect("no holder panics");
+        let maps =
+            Vec::from_iter(lock_history().iter().take_while(|(id, _)| *id != previous).cloned());
+        for (id, bytes) in maps {
+            let copy = Bytes::copy_from_slice(&bytes);
+            if let Some(entry) = lock_history().iter_mut().find(|entry| entry.0 == id) {
+                entry.1 = copy;
+            }
+        }
+    }
+
     pub fn find_map_bytes(&self, id: ShardMapId) -> Option<Bytes> {
         let history = self.history.lock().expect("no holder panics");
         history.iter().find(|entry| entry.0 == id).map(|(_, bytes)| bytes.clone())
