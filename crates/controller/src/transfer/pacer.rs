@@ -82,6 +82,11 @@ impl TransferPacer {
         Self { bytes_per_second: MIN_RATE, next_request_time: now, samples: BTreeMap::new() }
     }
 
+    /// Returns whether a burst leaves the copy almost nothing.
+    pub fn is_yielding(&self) -> bool {
+        self.bytes_per_second < 3.0 * MIN_BURST_RATE
+    }
+
     /// Takes `page_count` pages from the rate. Returns when their request may start.
     pub fn reserve_pages(&mut self, page_count: usize, now: Instant) -> Instant {
         let request_time = self.next_request_time.max(now);

@@ -98,3 +98,19 @@ async fn lost_servers_are_replaced_from_peers_and_from_the_archive() {
         history.assert_pages_match(&client, position).await;
     }
 }
+
+#[tokio::test]
+async fn status_names_a_server_that_paused_rebalancing_leaves_empty() {
+    let layout = ClusterLayout::default();
+    let mut cluster = TestCluster::start_with(layout, shorten_intervals).await;
+    cluster.run_command(&["override", "pause-rebalancing"]).expect_success();
+    cluster.add_page_server(&layout).unwrap();
+    cluster.start_all().unwrap();
+    cluster.run_command(&["servers", "add", "2"]).expect_success();
+    let client = cluster.connect();
+    wait_until("status names the empty server", async || {
+        let mut entries = client.get_cluster_status().await.problems.into_iter();
+        entries.find(|entry| entry.problem.cause.starts_with("page server 2 holds no shard"))
+    })
+    .await;
+}

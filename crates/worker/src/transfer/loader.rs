@@ -132,6 +132,11 @@ impl ShardLoader {
         self.deferral.map(|(_, resource)| resource)
     }
 
+    /// Returns whether shards are missing, and a burst leaves almost nothing for their copy.
+    pub fn is_yielding(&self) -> bool {
+        self.shortfall.is_some() && self.peer_outage_start.is_none() && self.pacer.is_yielding()
+    }
+
     pub fn get_deadline(&self) -> Option<Instant> {
         match &self.phase {
             Phase::Planning => Some(self.next_plan_time),

@@ -129,6 +129,10 @@ impl<H: Host> Worker<H> {
                  write rate falls, or to a page server that you add"
             );
             problems.push(Problem::new("repair_deferred", Impact::Degraded, cause));
+        } else if self.loader.is_yielding() {
+            let cause =
+                "it copies its new shards slowly, because it or their source has no spare capacity";
+            problems.push(Problem::new("repair_deferred", Impact::Degraded, cause));
         }
         if self.is_disk_full() {
             let cause = format!(
