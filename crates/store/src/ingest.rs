@@ -13,13 +13,16 @@ use crate::location::Content;
 use crate::memory::{Admission, MAX_BUFFER_BYTES};
 use crate::pages::Pages;
 use crate::record::Record;
-use crate::storage::{RunLifetime, Storage};
+use crate::storage::{ImageLifetime, RunLifetime, Storage};
 
 /// An initializing record of this size becomes an image at once, so it is written only once.
 const MIN_DIRECT_IMAGE_BYTES: usize = PAGE_SIZE * 3 / 4;
 
 /// From this size on, the buffer of a page without an image is worth replacing with one.
 pub(crate) const MIN_FILLING_BUFFER_BYTES: usize = PAGE_SIZE / 2;
+
+/// Under a lease, this many retained record bytes allow one spare image slot.
+const HELD_BYTES_PER_SPARE_SLOT: u64 = 5 * PAGE_SIZE as u64 / 4;
 
 /// The records whose pages are looked up together.
 const BATCH_RECORDS: usize = 64;
@@ -29,6 +32,10 @@ pub(crate) struct Ingest {
     /// Every truncation after `truncations_start`, oldest first.
     pub truncations: VecDeque<(Position, Truncation)>,
     pub truncations_start: Position,
+    /// The received position when the horizon last advanced.
+    horizon_change_position: Position,
+    /// The bytes of the records that the store has indexed since then.
+    held_bytes: u64,
     /// The page of each record of the current frame.
     page_ids: Vec<PageId>,
     /// Whether a record has become an image since the writes were last all finished.
@@ -41,6 +48,8 @@ impl Ingest {
             shard_set_digest: pages.catalog.list_shards().compute_digest(),
             truncations: VecDeque::new(),
             truncations_start: pages.received,
+            horizon_change_position: pages.received,
+            held_bytes: 0,
             page_ids: Vec::new(),
             has_unwritten_images: false,
         }
@@ -88,6 +97,7 @@ impl Ingest {
         }
         pages.counters.records_indexed += record_index as u64;
         pages.received = frame.header.end;
+        self.held_bytes += frame.entries.len() as u64;
         let ignores_horizon = PlantedBug::IgnoreHorizon.is_active();
         self.advance_horizon(
             pages,
@@ -98,9 +108,22 @@ impl Ingest {
 
     pub fn advance_horizon(&mut self, pages: &mut Pages, horizon: Position) {
         let horizon = horizon.min(pages.received);
-        pages.horizon = pages.horizon.max(horizon);
+        if horizon > pages.horizon {
+            (pages.horizon, self.horizon_change_position) = (horizon, pages.received);
+            self.held_bytes = 0;
+        }
+        self.limit_spare_slots(pages);
         self.truncations_start = self.truncations_start.max(horizon);
         while self.truncations.pop_front_if(|(position, _)| *position <= horizon).is_some() {}
+    }
+
+    /// Caps the spare image slots once the retained log has doubled behind a horizon that stands
+    /// still, as under a lease. That history then takes under two bytes for each log byte.
+    fn limit_spare_slots(&self, pages: &mut Pages) {
+        let retained_bytes = pages.received.bytes_since(pages.horizon);
+        let is_held = retained_bytes / 2 > self.horizon_change_position.bytes_since(pages.horizon);
+        pages.storage.images.slots.max_spare_count =
+            if is_held { self.held_bytes / HELD_BYTES_PER_SPARE_SLOT } else { u64::MAX };
     }
 
     /// Validates `frame` and lists its pages.
@@ -217,7 +240,7 @@ fn write_record_as_image(
         pages.format.apply_record(page_id, position, record.payload, image.as_page_mut())
     };
     let content = match result {
-        Ok(()) => pages.write_image(image.as_page()),
+        Ok(()) => pages.write_image(image.as_page(), ImageLifetime::Long),
         Err(error) => {
             pages.count_redo_failure(page_id, position, error);
             Content::REDO_FAILED

@@ -17,7 +17,7 @@ use crate::memory::{Admission, PageCache};
 use crate::position_queue::PositionQueue;
 use crate::prefetch::prefetch_bytes;
 use crate::record::{get_first_position, split_records, sum_cost_nanos};
-use crate::storage::{RunLifetime, Storage};
+use crate::storage::{ImageLifetime, RunLifetime, Storage};
 use crate::{ShardState, StoreCounters};
 
 const MAX_DAMAGED_PAGE_COUNT: usize = 4096;
@@ -184,9 +184,9 @@ impl Pages {
     }
 
     #[inline]
-    pub fn write_image(&mut self, image: &Page) -> Content {
+    pub fn write_image(&mut self, image: &Page, lifetime: ImageLifetime) -> Content {
         self.counters.images_written += 1;
-        self.storage.images.write_image(image, &mut self.storage.io)
+        self.storage.images.write_image(image, lifetime, &mut self.storage.io)
     }
 
     #[inline]

@@ -15,7 +15,7 @@ use crate::maintenance::finish_shard_sweep;
 use crate::pages::Pages;
 use crate::readability::get_oldest_readable;
 use crate::record::Record;
-use crate::storage::RunLifetime;
+use crate::storage::{ImageLifetime, RunLifetime};
 use crate::{InstallError, ShardState};
 
 /// See [`crate::Store::skip_to_position`].
@@ -224,6 +224,6 @@ fn write_content(pages: &mut Pages, content: &PageContent) -> Content {
         PageContent::Absent => Content::ABSENT,
         PageContent::RedoFailed => Content::REDO_FAILED,
         PageContent::Damaged => Content::DAMAGED,
-        PageContent::Image(image) => pages.write_image(image),
+        PageContent::Image(image) => pages.write_image(image, ImageLifetime::Long),
     }
 }

@@ -1,5 +1,6 @@
-//! Trades disk space for disk time. Spare image slots make writes longer, which matters only on a
-//! device that background requests keep busy.
+//! Trades disk space for disk time. Spare image slots make writes longer, which matters once
+//! background requests are a noticeable load. A device takes scattered writes quickly into its cache,
+//! and stalls much later, when it writes them back (journal/slow-seconds.md).
 
 use std::ops::Range;
 
@@ -9,8 +10,8 @@ use crate::filter::{SmoothedRatio, normalize_to_range};
 const FILTER_SECONDS: f64 = 2.0;
 
 /// The spare slots, as a fraction of the used ones, at the two ends of [`BUSY_FRACTIONS`].
-const SPARE_FRACTIONS: Range<f64> = 0.02..0.5;
-const BUSY_FRACTIONS: Range<f64> = 0.4..0.8;
+const SPARE_FRACTIONS: Range<f64> = 0.02..1.0;
+const BUSY_FRACTIONS: Range<f64> = 0.02..0.1;
 
 const MAX_DISK_USAGE: f64 = 0.9;
 

@@ -12,7 +12,7 @@ use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 pub(crate) use self::task::ReplayCause;
-use self::task::ReplayTask;
+use self::task::{MIN_DENSE_STRIPE_PAGES, ReplayTask};
 use crate::catalog::{ActivePage, Ordinal, ShardState, Urgency, list_ordinals};
 use crate::pages::Pages;
 use crate::read::OpenRead;
@@ -31,9 +31,6 @@ const MAX_RUNNABLE_URGENT_TASKS: usize = 8;
 /// Other replay starts no task while this many bytes wait to be written, or are held as records.
 const MAX_UNFINISHED_WRITE_BYTES: usize = 2 << 20;
 const MAX_RECORD_BYTES: usize = 4 << 20;
-
-/// A stripe with this many pending pages is replayed as a whole, in a few large transfers.
-const MIN_DENSE_STRIPE_PAGES: u8 = 24;
 
 /// A larger batch of replays leaves the CPU cache before its last page has its turn.
 const PREFETCHED_PAGES: usize = 16;

@@ -8,7 +8,14 @@ use crate::memory::Admission;
 use crate::pages::{Merge, Pages};
 use crate::read::OpenRead;
 use crate::reconstruction::{MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction};
-use crate::storage::{IoPriority, LoadOwner, RunLifetime};
+use crate::record::iter_records;
+use crate::storage::{ImageLifetime, IoPriority, LoadOwner, RunLifetime};
+
+/// A page with this many buffered records will probably be rewritten soon.
+const MIN_SHORT_LIVED_RECORDS: usize = 3;
+
+/// A stripe with this many pending pages is replayed as a whole, in a few large transfers.
+pub(super) const MIN_DENSE_STRIPE_PAGES: u8 = 24;
 
 /// Why a task started.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +38,8 @@ pub(super) struct ReplayTask {
     /// Identifies the loads of `state`.
     pub attempt: u32,
     failure_count: u8,
+    /// That of the next version.
+    lifetime: ImageLifetime,
     pub waiting_reads: Vec<OpenRead>,
 }
 
@@ -44,6 +53,7 @@ impl ReplayTask {
             state: Reconstruction::from_marker(Content::ABSENT, Position(0)),
             attempt: 0,
             failure_count: 0,
+            lifetime: ImageLifetime::Long,
             waiting_reads: Vec::new(),
         }
     }
@@ -61,6 +71,8 @@ impl ReplayTask {
         if target == newest && target > pages.get_oldest_needed() {
             pages.flush_buffer(ordinal, Merge::All, RunLifetime::UntilHorizon);
         }
+        self.lifetime =
+            if self.is_urgent { ImageLifetime::Short } else { predict_lifetime(pages, ordinal) };
         let page = pages.catalog.table.activate_page(ordinal);
         page.is_replaying = true;
         if target == newest {
@@ -114,7 +126,7 @@ impl ReplayTask {
                     _ => Admission::OnReuse,
                 };
                 pages.offer_to_cache(ordinal, (position, image.as_page()), admission);
-                pages.write_image(image.as_page())
+                pages.write_image(image.as_page(), self.lifetime)
             }
             PageData::Unloaded(content) => *content,
         };
@@ -136,6 +148,16 @@ impl ReplayTask {
         pages.catalog.table.activate_page(ordinal).is_latest_derived = content.get_slot().is_some();
         pages.schedule_expiry(ordinal, position);
     }
+}
+
+/// The images of a dense stripe stay together, and a new page that was filled rarely changes again.
+fn predict_lifetime(pages: &Pages, ordinal: Ordinal) -> ImageLifetime {
+    let page = pages.catalog.table.get_active(ordinal).expect("the page has pending records");
+    let mut records = iter_records(pages.catalog.get_buffered_records(page));
+    let is_short_lived = pages.catalog.table.get_pending_count(ordinal) < MIN_DENSE_STRIPE_PAGES
+        && page.latest.content != Content::ABSENT
+        && records.nth(MIN_SHORT_LIVED_RECORDS - 1).is_some();
+    if is_short_lived { ImageLifetime::Short } else { ImageLifetime::Long }
 }
 
 /// Journals the position of the queue entry of a page whose task has ended. A repair that replaced

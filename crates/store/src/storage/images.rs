@@ -5,56 +5,80 @@ use std::ops::Range;
 
 use surgepage_format::{PAGE_SIZE, Page, compute_checksum};
 
-use super::{AlignedBuffer, IoQueue, SlotAllocator, StoreFile, TRANSFER_BYTES};
+use super::{AlignedBuffer, ImageLifetime, IoQueue, SlotAllocator, StoreFile, TRANSFER_BYTES};
 use crate::location::Content;
 
 pub(crate) fn get_slot_offset(slot: u32) -> u64 {
     u64::from(slot) * PAGE_SIZE as u64
 }
 
+/// The next write of one lifetime.
+#[derive(Default)]
+struct Stream {
+    /// The allocated slots. The first `filled_count` have an image.
+    slots: Range<u32>,
+    filled_count: u32,
+    buffer: AlignedBuffer,
+}
+
+impl Stream {
+    fn flush_buffer(&mut self, io: &mut IoQueue) {
+        if self.filled_count > 0 {
+            self.buffer.truncate(self.filled_count as usize * PAGE_SIZE);
+            let (offset, buffer) =
+                (get_slot_offset(self.slots.start), std::mem::take(&mut self.buffer));
+            io.push_shared_write(StoreFile::Images, offset, buffer);
+            self.slots.start += std::mem::take(&mut self.filled_count);
+        }
+    }
+}
+
 pub(crate) struct ImageWriter {
     pub slots: SlotAllocator,
-    /// The allocated slots of the next write. The first `filled_count` have an image.
-    open_slots: Range<u32>,
-    pub(super) filled_count: u32,
-    open_buffer: AlignedBuffer,
+    streams: [Stream; 2],
 }
 
 impl ImageWriter {
     pub fn new(slots: SlotAllocator) -> Self {
-        Self { slots, open_slots: 0..0, filled_count: 0, open_buffer: AlignedBuffer::default() }
+        Self { slots, streams: Default::default() }
     }
 
-    pub fn write_image(&mut self, image: &Page, io: &mut IoQueue) -> Content {
-        if self.open_slots.is_empty() {
-            self.open_slots = self.slots.allocate_run((TRANSFER_BYTES / PAGE_SIZE) as u32);
+    pub fn has_buffered_images(&self) -> bool {
+        self.streams.iter().any(|stream| stream.filled_count > 0)
+    }
+
+    pub fn write_image(
+        &mut self,
+        image: &Page,
+        lifetime: ImageLifetime,
+        io: &mut IoQueue,
+    ) -> Content {
+        let stream = &mut self.streams[lifetime as usize];
+        if stream.slots.is_empty() {
+            stream.slots = self.slots.allocate_run((TRANSFER_BYTES / PAGE_SIZE) as u32, lifetime);
         }
-        if self.filled_count == 0 {
-            self.open_buffer = io.take_buffer(self.open_slots.len() * PAGE_SIZE);
+        if stream.filled_count == 0 {
+            stream.buffer = io.take_buffer(stream.slots.len() * PAGE_SIZE);
         }
-        let slot = self.open_slots.start + self.filled_count;
-        self.open_buffer.as_chunks_mut().0[self.filled_count as usize] = *image;
-        self.filled_count += 1;
-        if slot + 1 == self.open_slots.end {
-            self.flush_images(io);
+        let slot = stream.slots.start + stream.filled_count;
+        stream.buffer.as_chunks_mut().0[stream.filled_count as usize] = *image;
+        stream.filled_count += 1;
+        if slot + 1 == stream.slots.end {
+            stream.flush_buffer(io);
         }
         Content { slot, checksum: compute_checksum(image) }
     }
 
     pub fn flush_images(&mut self, io: &mut IoQueue) {
-        if self.filled_count > 0 {
-            self.open_buffer.truncate(self.filled_count as usize * PAGE_SIZE);
-            let (offset, buffer) =
-                (get_slot_offset(self.open_slots.start), std::mem::take(&mut self.open_buffer));
-            io.push_shared_write(StoreFile::Images, offset, buffer);
-            self.open_slots.start += std::mem::take(&mut self.filled_count);
-        }
+        self.streams.iter_mut().for_each(|stream| stream.flush_buffer(io));
+        let unused_slots = std::mem::take(&mut self.streams[ImageLifetime::Short as usize].slots);
+        unused_slots.for_each(|slot| self.slots.free_slot(slot));
     }
 
     #[inline]
     pub fn get_unwritten_image<'a>(&'a self, slot: u32, io: &'a IoQueue) -> Option<&'a Page> {
-        if self.open_slots.contains(&slot) {
-            return self.open_buffer.as_chunks().0.get((slot - self.open_slots.start) as usize);
+        if let Some(stream) = self.streams.iter().find(|stream| stream.slots.contains(&slot)) {
+            return stream.buffer.as_chunks().0.get((slot - stream.slots.start) as usize);
         }
         io.get_unwritten_bytes(StoreFile::Images, get_slot_offset(slot))?.first_chunk()
     }

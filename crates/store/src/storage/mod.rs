@@ -29,7 +29,7 @@ pub(crate) use manifest::{
     ImageMarker, MANIFEST_FILE_BYTES, Manifest, StoredManifest, decode_envelope,
 };
 pub(crate) use runs::{RunLifetime, RunWriter};
-pub(crate) use slots::SlotAllocator;
+pub(crate) use slots::{ImageLifetime, SlotAllocator};
 
 use crate::location::{RetiredSpace, Run};
 use crate::record::{DEFAULT_CHAIN_LIMIT_NANOS, Record};
@@ -55,7 +55,7 @@ impl Storage {
 
     /// Returns `false` only if every image is on disk.
     pub fn has_unwritten_images(&self) -> bool {
-        self.images.filled_count > 0 || self.io.unfinished_write_bytes > 0
+        self.images.has_buffered_images() || self.io.unfinished_write_bytes > 0
     }
 
     /// Writes any number of one page's `records` as runs, and returns them oldest first. The last

@@ -10,6 +10,9 @@ const EXTENT_SLOTS: u32 = u64::BITS;
 /// Small files may have this many free slots, so that their writes are long runs too.
 const MIN_SPARE_SLOTS: f64 = 1024.0;
 
+/// [`SlotAllocator::max_spare_count`] leaves this spare fraction.
+const MIN_CAPPED_SPARE_FRACTION: f64 = 0.02;
+
 /// An extent with this many free slots, in runs of this mean length, is used before the file grows.
 const MIN_PREFERRED_SLOTS: u32 = 24;
 const MIN_PREFERRED_RUN_LENGTH: u32 = 4;
@@ -19,15 +22,26 @@ fn has_long_runs(extent: u64) -> bool {
     extent.count_ones() >= MIN_PREFERRED_SLOTS.max(MIN_PREFERRED_RUN_LENGTH * run_count)
 }
 
+/// When an image is expected to be replaced. Short-lived images share extents, which then become
+/// free in long runs. See `journal/slow-seconds.md`.
+#[derive(Clone, Copy)]
+pub(crate) enum ImageLifetime {
+    Long,
+    Short,
+}
+
 pub(crate) struct SlotAllocator {
     /// One bit for each slot, set if the slot is free.
     extents: Vec<u64>,
     /// Extents whose free slots came to form long runs. The sweep may have used some of them since.
     preferred_extents: Vec<u32>,
-    current_extent: usize,
+    /// One for each [`ImageLifetime`].
+    current_extents: [usize; 2],
     sweep_extent: usize,
     free_count: u64,
     spare_fraction: f64,
+    /// Caps the free slots that `spare_fraction` allows.
+    pub max_spare_count: u64,
 }
 
 impl SlotAllocator {
@@ -35,10 +49,11 @@ impl SlotAllocator {
         Self {
             extents: vec![u64::MAX],
             preferred_extents: Vec::new(),
-            current_extent: 0,
+            current_extents: [0; 2],
             sweep_extent: 0,
             free_count: EXTENT_SLOTS.into(),
             spare_fraction,
+            max_spare_count: u64::MAX,
         }
     }
 
@@ -95,16 +110,18 @@ impl SlotAllocator {
     }
 
     /// Allocates between 1 and `max_length` adjacent slots. `max_length` is below 64.
-    pub fn allocate_run(&mut self, max_length: u32) -> Range<u32> {
-        while self.extents[self.current_extent] == 0 {
-            self.current_extent = self.select_extent();
+    pub fn allocate_run(&mut self, max_length: u32, lifetime: ImageLifetime) -> Range<u32> {
+        let mut index = self.current_extents[lifetime as usize];
+        while self.extents[index] == 0 {
+            index = self.select_extent();
         }
-        let extent = &mut self.extents[self.current_extent];
+        self.current_extents[lifetime as usize] = index;
+        let extent = &mut self.extents[index];
         let first_bit = extent.trailing_zeros();
         let length = (*extent >> first_bit).trailing_ones().min(max_length);
         *extent &= !(((1 << length) - 1) << first_bit);
         self.free_count -= u64::from(length);
-        let first_slot = self.current_extent as u32 * EXTENT_SLOTS + first_bit;
+        let first_slot = index as u32 * EXTENT_SLOTS + first_bit;
         first_slot..first_slot + length
     }
 
@@ -112,8 +129,10 @@ impl SlotAllocator {
         if let Some(index) = self.preferred_extents.pop() {
             return index as usize;
         }
-        let used_count = self.get_slot_count() - self.free_count;
-        if (self.free_count as f64) < (used_count as f64 * self.spare_fraction).max(MIN_SPARE_SLOTS)
+        let used_count = (self.get_slot_count() - self.free_count) as f64;
+        let max_count = (self.max_spare_count as f64).max(used_count * MIN_CAPPED_SPARE_FRACTION);
+        if (self.free_count as f64)
+            < (used_count * self.spare_fraction).min(max_count).max(MIN_SPARE_SLOTS)
         {
             return self.add_extent();
         }
@@ -148,7 +167,7 @@ mod tests {
         assert!((0..64_000).all(|slot| slots.claim_slot(slot)));
         for stripe in (0..2000).map(|index| index * 7 % 2000) {
             (32 * stripe..32 * stripe + 32).for_each(|slot| slots.free_slot(slot));
-            assert_eq!(slots.allocate_run(32).len(), 32);
+            assert_eq!(slots.allocate_run(32, ImageLifetime::Long).len(), 32);
         }
         assert_eq!(slots.get_slot_count(), 64_000);
     }

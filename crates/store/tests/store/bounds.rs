@@ -75,6 +75,53 @@ fn history_costs_its_log_and_one_image_for_each_page() {
     assert!(usage.disk_bytes - usage.reusable_disk_bytes < max_bytes, "{usage:?}");
 }
 
+/// Returns the images for each write, and the free bytes in the files for each log byte.
+fn replay_skewed_records(has_lease: bool) -> (f64, f64) {
+    const PAGE_COUNT: u32 = 20_000;
+    let mut harness = create_loaded_harness(17, 64 << 20, PAGE_COUNT);
+    harness.store.set_spare_slot_fraction(1.0);
+    let (start, mut write_count) = (harness.log.end, 0);
+    for _ in 0..100 {
+        if !has_lease {
+            harness.horizon = Position(harness.log.end.0.saturating_sub(500_000));
+        }
+        for _ in 0..1500 {
+            let rank = f64::from(PAGE_COUNT).powf(harness.random.f64()) as u32;
+            harness.append_insert(PageId::new(1, rank * 7919 % PAGE_COUNT));
+        }
+        harness.ingest_frame(usize::MAX);
+        harness.store.start_commit();
+        let Harness { store, disk, log, .. } = &mut harness;
+        let mut has_worked = true;
+        while has_worked {
+            has_worked = store.run_maintenance_step()
+                | store.run_urgent_step()
+                | store.run_oldest_step(Position(log.end.0.saturating_sub(3_000_000)));
+            while let Some(mut request) = store.poll_io() {
+                write_count +=
+                    u64::from((request.kind, request.file) == (IoKind::Write, StoreFile::Images));
+                disk.execute_request(&mut request);
+                store.complete_io(request.tag, request.buffer, true);
+                has_worked = true;
+            }
+        }
+    }
+    let log_bytes = harness.log.end.bytes_since(start);
+    (
+        harness.store.get_counters().images_written as f64 / write_count as f64,
+        harness.store.get_usage().reusable_disk_bytes as f64 / log_bytes as f64,
+    )
+}
+
+#[test]
+fn skewed_replay_writes_long_runs_and_a_lease_caps_the_spare_slots() {
+    let (images_per_write, free_bytes_per_log_byte) = replay_skewed_records(false);
+    assert!(images_per_write > 6.0, "{images_per_write} images for each write");
+    assert!(free_bytes_per_log_byte > 2.0, "{free_bytes_per_log_byte} without a lease");
+    let (_, free_bytes_per_log_byte) = replay_skewed_records(true);
+    assert!(free_bytes_per_log_byte < 1.0, "{free_bytes_per_log_byte} under a lease");
+}
+
 #[test]
 fn a_read_among_large_old_records_loads_at_most_128_kib() {
     let mut harness = Harness::new(14, 64 << 20);
