@@ -6,6 +6,7 @@ mod bench;
 mod bench_capture;
 mod checked_load;
 mod client_failover;
+mod clients;
 mod commands;
 mod copy_count;
 mod crate_layers;

@@ -2,12 +2,12 @@
 
 use surgepage_client::{Client, PageId};
 use surgepage_local_cluster::NodeId;
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::problem::Problem;
+use surgepage_protocol::{ReplicaId, ServerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::harness::{TestCluster, encode_write, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
 
 /// The metrics that an idle, healthy cluster declares without a sample.
 const CONDITIONAL_METRICS: [&str; 4] = [
@@ -90,4 +90,40 @@ async fn replica_without_a_majority_is_healthy_but_not_ready() {
     wait_for_status("/healthz", 200).await;
     let screen = cluster.run_command(&["top", "--interval", "10ms"]).expect_success();
     assert!(screen.contains("DOWN       log-replica:1, log-replica:2"), "{screen}");
+}
+
+#[tokio::test]
+async fn paused_server_appears_in_the_metrics_and_in_the_logs_with_start_and_end() {
+    let cluster = TestCluster::start_with(Default::default(), |config| {
+        config.rereplication_timeout = 10 * TIMEOUT
+    })
+    .await;
+    let (client, server) = (cluster.connect(), NodeId::PageServer(ServerId(1)));
+    let writer = client.open_writer().await.unwrap();
+    cluster.pause(server);
+    wait_until("a replica exports the warning", async || {
+        writer.append(encode_write(PageId::new(1, 0), 0, b"x")).await.unwrap();
+        let leader = client.get_cluster_status().await.find_leader()?.id;
+        let address = &cluster.get_config().log_replicas[leader.0 as usize].metrics_address;
+        fetch_path(address, "/metrics").await.find(r#"surgepage_warning{kind="copies_missing"} 1"#)
+    })
+    .await;
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    cluster.resume(server);
+    let read_log = |node: NodeId| {
+        std::fs::read_to_string(cluster.directory.path().join(node.to_label() + ".log"))
+    };
+    for (message, kind, text) in [
+        ("condition started", "copies_missing", "shards: "),
+        ("condition started", "process_stalled", "was paused"),
+        ("condition ended", "copies_missing", "duration_ms="),
+    ] {
+        wait_until(&format!("a node logs {message:?} for {kind}"), async || {
+            let log: String =
+                cluster.list_nodes().into_iter().map(|node| read_log(node).unwrap()).collect();
+            log.lines()
+                .position(|line| [message, kind, text].iter().all(|part| line.contains(part)))
+        })
+        .await;
+    }
 }

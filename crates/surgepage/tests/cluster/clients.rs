@@ -1,0 +1,65 @@
+//! The command `clients`.
+
+use std::time::Duration;
+
+use surgepage_client::{Client, PageId};
+use surgepage_protocol::control::clients::ListClients;
+
+use crate::harness::{TestCluster, encode_write, wait_until};
+
+const PAGE: PageId = PageId::new(1, 0);
+
+/// Reads 1,024 pages with a timeout of 1 s. Returns the error's text.
+async fn scan_pages(client: &Client) -> Result<(), String> {
+    let position = client.get_saved_position().await.unwrap();
+    let client = client.with_timeout(Duration::from_secs(1));
+    client
+        .get_pages(&[PageId::new(2, 0); 1024], position)
+        .await
+        .map(drop)
+        .map_err(|error| error.to_string())
+}
+
+#[tokio::test]
+async fn client_is_listed_and_its_caps_survive_a_leader_change() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect();
+    let (name, writer) = (client.get_name(), client.open_writer().await.unwrap());
+    wait_until("the client is listed with its rates and its latency", async || {
+        let position = writer.append(encode_write(PAGE, 0, b"x")).await.unwrap().end;
+        client.get_page(PAGE, position).await.unwrap();
+        let entry = client.call_leader(&ListClients {}).await.unwrap().pop()?;
+        assert_eq!(entry.name, name);
+        let has_rates = entry.write_bytes_per_second.min(entry.read_pages_per_second) > 0.0;
+        entry.read_p99_ms.and(entry.commit_p99_ms).filter(|_| has_rates)
+    })
+    .await;
+
+    let run_clients = |arguments: &[&str]| {
+        cluster.run_command(&[&["clients"], arguments, &["--timeout", "60s"]].concat())
+    };
+    run_clients(&["limit", name, "--write-rate", "0"]).expect_error(2, "above 0");
+    run_clients(&["limit", "a b", "--read-rate", "1"]).expect_error(2, "client name");
+    run_clients(&["limit", name, "--write-rate", "1 B/s", "--read-rate", "1"]).expect_success();
+    cluster.kill(cluster.find_leader().await);
+    let table = run_clients(&["list"]).expect_success();
+    assert!(table.contains(name) && table.contains("1 B/s, 1 reads/s"), "{table}");
+
+    // A client of the same name that has never heard from the old leader.
+    let client = cluster.connect();
+    wait_until("the read cap applies", async || {
+        scan_pages(&client).await.err().filter(|error| error.contains("read cap"))
+    })
+    .await;
+    // Each batch uses over an hour of the cap.
+    let mut appends = Vec::new();
+    for _ in 0..32 {
+        appends.push(writer.submit(encode_write(PAGE, 0, &[1; 4000]), None).await.unwrap());
+    }
+    wait_until("the write cap applies", async || (writer.get_pushback_count() > 0).then_some(()))
+        .await;
+
+    run_clients(&["limit", name]).expect_success();
+    futures_util::future::try_join_all(appends).await.unwrap();
+    wait_until("the read cap has ended", async || scan_pages(&client).await.ok()).await;
+}
