@@ -32,6 +32,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The log term changed {{ $value }} times in 10 minutes."
+      - alert: SurgepageLeaderHandover
+        expr: increase(surgepage_log_handovers_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} was slow or partly cut off as the leader. Its log gives the cause."
       - alert: SurgepagePushback
         expr: sum by (job) (rate(surgepage_pushback_seconds_total[1m])) > 0.1
         for: 1m

@@ -47,6 +47,7 @@ pub struct Replica {
     saved_history: SavedHistory,
     leader_observer: LeaderObserver,
     handover: HandoverPolicy,
+    handover_count: u64,
     archived: Position,
     archive_problem: Option<Problem>,
     /// See [`Self::offer_shard_map`]. It has version 0 without an offer.
@@ -79,6 +80,7 @@ impl Replica {
             saved_history: SavedHistory::default(),
             leader_observer: LeaderObserver::default(),
             handover: HandoverPolicy::default(),
+            handover_count: 0,
             earlier_pushback_time: Duration::ZERO,
             replies: Vec::new(),
         }
@@ -104,7 +106,7 @@ impl Replica {
         if self.consensus.is_stopping || !self.consensus.has_space || is_disk_stalled {
             self.consensus.start_transfer(commit.index, |_| true);
         }
-        self.start_handover_if_due()
+        self.start_handover_if_due().inspect(|_| self.handover_count += 1)
     }
 
     /// Returns the epoch of the committed log, which must accompany each of [`Output::messages`].
@@ -359,6 +361,7 @@ impl Replica {
                 .flat_map(|service| service.list_overrides(self.consensus.get_time()))
                 .collect(),
             pushback_seconds: (self.earlier_pushback_time + pushback_time).as_secs_f64(),
+            handover_count: self.handover_count,
             is_disk_full: !self.consensus.has_space,
             incarnation: Some(self.consensus.incarnation),
             problems: self.list_problems(),

@@ -14,6 +14,8 @@ const REPLICA_METRICS: &[MetricDefinition<ReplicaStatus>] = &[
         |status| (status.leader == Some(status.id)).into()),
     ("surgepage_log_term", "The Raft term.",
         |status| status.term as f64),
+    ("surgepage_log_handovers_total", "Handovers because the leader was slow or partly cut off.",
+        |status| status.handover_count as f64),
     ("surgepage_log_saved_bytes_total", "The end of the saved log.",
         |status| status.saved.0 as f64),
     ("surgepage_log_retained_bytes", "The log on the replica's disk.",

@@ -265,6 +265,8 @@ pub struct ReplicaStatus {
     pub damage_count: u64,
     /// How much of that damage it repaired.
     pub repair_count: u64,
+    /// How often it handed over the leadership because it was slow or partly cut off.
+    pub handover_count: u64,
     /// The state of the archive, if the cluster has one.
     pub archive: Option<ArchiveStatus>,
     /// The redundancy of the shards, if it is the leader.
