@@ -43,3 +43,7 @@ starves a closed loop; and a window that follows latency, which collapses on a s
 One core answered between 62,000 and 189,000 reads a second within single runs, and the cause is unknown. The load generator
 was saturated on the 8-core VM. On 32 cores, before slow start, the means of five seconds were 110,000, 103,000 and 91,000 at
 180,000, 360,000 and 1.2 million offered, and 74,000 at the first step, 120,000.
+
+With every change, and 0.1% steal, they were 87,000, 106,000, 136,000 and 120,000 at 100,000, 150,000, 300,000 and 1 million. So reads
+fail below the highest rate that the core can answer. An untested guess: the worker gives 64 first turns for each turn of a backlog,
+so near capacity it serves most clients one read at a time, and refuses the few that have a backlog.
