@@ -21,6 +21,8 @@ const EVICTION_USAGE: f64 = 0.65;
 pub const READS_PER_TICK: u64 = 5;
 /// How much of an unused quota the disk keeps.
 const QUOTA_BURST_SECONDS: f64 = 0.1;
+/// The share of time that the disk is busy just below its quota.
+const QUOTA_BUSY_FRACTION: f64 = 0.4;
 /// A disk that stalls makes one read in this many late.
 const READS_PER_LATE_READ: u64 = 35;
 
@@ -142,6 +144,8 @@ impl Worker {
         self.pending_record_count -= u64::from(length);
         self.sample.image_count += 1;
         self.image_credit -= 1.0;
+        let disk_seconds = conditions.image_quota.map_or(0.0, |rate| QUOTA_BUSY_FRACTION / rate);
+        self.sample.disk_busy_time += Duration::from_secs_f64(disk_seconds);
         cost
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use surgepage_protocol::shard::STRIPE_PAGES;
 
-use crate::filter::SmoothedRatio;
+use crate::filter::{SmoothedRatio, normalize_to_range};
 use crate::replay::UPDATE_INTERVAL;
 use crate::replay::sample::SampleDelta;
 
@@ -34,15 +34,16 @@ const RECOVERED_SECONDS: f64 = 5.0;
 
 /// The limit, over the rate at its start. Above this range it is no longer needed.
 const RATE_FACTORS: Range<f64> = 0.7..1.3;
-const STARTING_FACTOR: f64 = 0.85;
+const STARTING_FACTOR: f64 = 0.8;
 
 /// After so long at the lowest rate, replay is not why reads are late, and no limit starts for
 /// [`RETRY_SECONDS`].
 const MAX_FLOOR_SECONDS: f64 = 3.0;
 const RETRY_SECONDS: f64 = 30.0;
 
-/// The share of time with background requests at the device, from which a limit may start.
-const MIN_DISK_BUSY_FRACTION: f64 = 0.6;
+/// The share of time with background requests at the device, over which late reads come to count as
+/// their effect. A limit starts only above it.
+const DISK_BUSY_FRACTIONS: Range<f64> = 0.3..0.6;
 
 /// A disk that serves less than this fraction of the pace has stalled, which says nothing of its quota.
 const MIN_PACE_FRACTION: f64 = 0.6;
@@ -71,25 +72,29 @@ impl ReadGuard {
     pub fn add_sample(&mut self, delta: &SampleDelta, pace: f64, are_writers_slowed: bool) {
         let seconds = delta.seconds.min(2.0 * UPDATE_INTERVAL.as_secs_f64());
         let age = seconds / FILTER_SECONDS;
+        self.disk_busy_fraction.add_sample(delta.disk_busy_seconds, delta.seconds, age);
+        let disk_busy_fraction = self.disk_busy_fraction.get_ratio().unwrap_or(0.0);
+        let weight = normalize_to_range(disk_busy_fraction, DISK_BUSY_FRACTIONS);
         let late_count = delta.late_read_count.min(delta.read_waits.disk as f64);
         let late_count = late_count.min((MAX_LATE_FRACTION * delta.read_count).max(1.0));
         // Adding `age` lets the fraction decay when reads stop.
-        self.late_fraction.add_sample(late_count, delta.read_count + age, age);
-        self.disk_busy_fraction.add_sample(delta.disk_busy_seconds, delta.seconds, age);
+        self.late_fraction.add_sample(weight * late_count, delta.read_count + age, age);
         self.page_rate.add_sample(delta.oldest_replay_count, delta.seconds, age);
         self.retry_seconds -= delta.seconds;
 
         let late_fraction = self.late_fraction.get_ratio().unwrap_or(0.0);
         let Some(limit) = &mut self.limit else {
-            let starting_rate = self.page_rate.get_ratio().unwrap_or(0.0);
+            let page_rate = self.page_rate.get_ratio().unwrap_or(0.0);
             let is_needed = are_writers_slowed
                 && late_fraction > STARTING_LATE_FRACTION
-                && self.disk_busy_fraction.get_ratio() > Some(MIN_DISK_BUSY_FRACTION)
-                && starting_rate > MIN_PACE_FRACTION * pace
+                && weight >= 1.0
+                && page_rate > MIN_PACE_FRACTION * pace
                 && self.retry_seconds <= 0.0;
             self.needed_seconds = if is_needed { self.needed_seconds + seconds } else { 0.0 };
             if self.needed_seconds > STARTING_SECONDS {
                 self.needed_seconds = 0.0;
+                // The first stalls are the longest, so `page_rate` understates the quota.
+                let starting_rate = page_rate.midpoint(pace.max(page_rate));
                 self.limit = Some(PageRateLimit {
                     starting_rate,
                     factor: STARTING_FACTOR,
