@@ -4,8 +4,6 @@
 use std::borrow::Cow;
 use std::io;
 
-use rustix::process::getpid;
-use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use surgepage_client::{Multiplexer, should_multiplex};
 use surgepage_protocol::shard::{ServerEntry, ShardMap};
 use surgepage_transport::IncomingConnection;
@@ -47,8 +45,7 @@ async fn start_multiplexer(server: &Server) -> io::Result<&Multiplexer> {
         let builder = std::thread::Builder::new().name("log-receiver".into());
         builder.spawn(move || {
             // The thread has inherited the one CPU of a pinned worker.
-            let _ =
-                sched_getaffinity(Some(getpid())).and_then(|cpus| sched_setaffinity(None, &cpus));
+            let _ = surgepage_disk::unpin_thread();
             runtime.block_on(std::future::pending::<()>())
         })?;
         Ok(multiplexer)

@@ -121,3 +121,21 @@ impl<T> Drop for MappedList<T> {
         unsafe { std::ptr::drop_in_place::<[T]>(&mut **self) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expected_pages_are_consecutive_and_just_ahead_of_the_items() {
+        let (mut list, mut previous_end) = (MappedList::new(Reservation::new(0).unwrap()), None);
+        while list.len() < 200 << 20 {
+            let end = list.extend_bytes(100_000).as_ptr_range().end.addr();
+            while let Some(page) = list.pop_expected_page() {
+                assert!(page.start >= end && page.end <= end + MAX_EXPECTED_BYTES);
+                assert!(previous_end.replace(page.end).is_none_or(|end| end == page.start));
+            }
+        }
+        assert!(previous_end > Some(list.as_ptr_range().end.addr()));
+    }
+}
