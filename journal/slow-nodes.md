@@ -78,3 +78,20 @@ horizon passed its last one. A lone client that is cut off still gets them: 27 i
 
 Two general overloads without faults, on the disk (`--scale 0.1`) and in memory (`--scale 0.3`), each had
 36 s of pushback and no election, and `status` named no excluded copy in polls about 0.4 s apart.
+
+## Separate machines
+
+Three log replicas, three page servers and one client machine of 2 or 3 cores, with TLS, at 3.5 MB/s and 2,500 reads a second.
+Commit and read p99 were about 7 and 8 ms at 4% steal. The runs with faults had 12 to 15%, and up to 80 ms without any fault,
+so they are void for latency. No read failed, and the five elections were those of the five faults on the leader. A follower's
+case is the former leader with its fault still on. The page server's faults followed each other without a gap.
+
+| Fault | Leader replaced after | Worst commit p99 until then | Then named as a follower | Page server named |
+|---|---|---|---|---|
+| 5% loss | 1.4 s | 146 ms | At 2.7 s, with gaps | After 6.1 s |
+| 20% loss | 0.6 s | 211 ms | At 1.1 s, with gaps | Throughout |
+| 50 ms jitter | 1.3 s | 332 ms | At 1.3 s | After 1.5 s |
+| 20 Mbit/s; 10 for the page server | 1.8 s | Appends timed out for 2 s | At 1.8 s, with gaps | Throughout |
+| 20 IOPS | 1.5 s | 28 ms | At 3.2 s | After 1.2 s |
+
+Afterwards the page server's threshold was lowered, and a follower stays named for 3 s. That was not measured again.

@@ -1,0 +1,49 @@
+# Repair on spare capacity
+
+## Problem
+
+Re-replication gave the survivors of a burst more shards than they could replay, and copying took the CPU of sources
+whose reads were still fast. A loading shard also held back its worker's applied position.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| Who defers | The planner, from reported load | Rejected without a run: each step would be a map version, which every client fetches. |
+| | The target, before each batch | Chosen. The planner only redirects deferred repairs to a less loaded server. |
+| By what | The busy fraction alone | Rejected: single reads fill a core far below its capacity, and go on after the burst. |
+| | The busy fraction, if the log takes 15% of the core | Chosen. |
+| Applied position | A second age queue for loading shards | Rejected: it needs a shard lookup for each indexed record. |
+| | Ignore the pages that replay has found blocked | Chosen. They are replayed before the shard becomes ready. The horizon is now held only for requests in flight. |
+
+## Measurements
+
+`month-end.toml` with `record_cost = "5us"` and phases of 5, 60 and 25 s, at `--scale 0.085 --data-scale 0.0005`, on four servers
+of one core, in memory, with TLS, on an 8-core VM. Scale 0.1, the highest tried, had no pushback and kept the servers 93%
+busy. The bound is 1.8 s of burst. New servers shared four cores with the log and the clients. Every run is listed, and every
+run is void, with 1 to 5% steal.
+
+| Event at 15-20 s | Saved before | Pushback before, s | First version | Final | Burst read p99, final | Two copies, final |
+|---|---|---|---|---|---|---|
+| None | 100% | 0 | | | 5.3 ms before | |
+| Lose a server | 94% | 28.5 | 0.1 | 9.7 | 4.7 ms | 12 s after the burst |
+| Wipe one | | | 4.9 | 2.2 | 8.1 ms | 14 s after |
+| Drain beside a spare | | | 1.0 | 0 | 4.4 ms | Throughout; the move ends 10 s after |
+| Double the servers | 94% | 18.0 | 4.3, 5.1 | 0.0 | 4.1 ms | Throughout; 14 s after |
+
+All later runs saved the whole log. The 9.7 s came while the repair was deferred: three servers are 93% busy
+without it. A dead server also limits writers for the 250 ms until it counts as silent, which so small a bound cannot absorb.
+
+At scale 0.04 with a bound of 0.9 s, which is shorter than a batch's 1.5 s, a lost server's shards were copied at once, in 7 s,
+with no pushback during the copy.
+
+Wrong guess: that the remaining pushback of a doubling came from copying. The map's delta cost each of the 48 clients about 50 ms of CPU,
+which stalled the load generator for 0.7 s. Replicas now send the whole map when it is shorter.
+
+## Not solved
+
+- A wiped server under light load copied 3 GB in 16.7 s, which is 7% of the disk's 2.6 GB/s. Both ends shared that disk, and
+  the servers' read p99 was at the pacer's target of 2 ms.
+- While a burst is being absorbed, little replay runs, so a worker overestimates what it can take.
+- A target's shards serve only once it has loaded all of them, so a partial repair adds no redundancy.
+- A load that never falls defers a repair until a server is added.
