@@ -24,7 +24,8 @@ with 1-12% steal. Each row includes those above it.
 | No hedge to an equally slow copy; deferral after 250 ms, not 500; no read sent just before its deadline | 17 | 5,394; 5,704; 5,546 | 3.4; 3.5; 4.6 |
 | The corrections below | 40 | 5,306; 5,708; 5,667 | 2.7; 1.4; 3.9 |
 
-With 500 clients at 80% load, 21% of reads failed before, 6% with the budget, and none with the fourth row.
+With 500 clients at 80% load, 21% of reads failed before, 6% with the budget, and none with the last two rows. Their p99
+was 150 ms and 1,028 ms, so the corrections for failover have a price there.
 
 Not built: failing excess reads early, which breaks the promise to retry until the timeout; serving the newest first, which
 starves a closed loop; and a window that follows latency, which collapses on a slow link.
