@@ -2,7 +2,11 @@
 //! `cargo build --release` first, then `cargo run --release --example compute_bench -- --help`.
 
 mod multixacts;
+mod orders;
+mod partitions;
+mod queries;
 mod read_nodes;
+mod servers;
 mod start_time;
 mod stream;
 mod throughput;
@@ -25,6 +29,9 @@ struct Options {
 #[derive(clap::Subcommand)]
 enum Benchmark {
     Throughput(throughput::Arguments),
+    Queries(queries::Arguments),
+    Orders(orders::Arguments),
+    Partitions(partitions::Arguments),
     StartTime(start_time::Arguments),
     Multixacts(multixacts::Arguments),
     ReadNodes(read_nodes::Arguments),
@@ -47,6 +54,9 @@ async fn main() -> Result<()> {
     let database = LocalDatabase::import(&binary, cluster, &initial_database).await?;
     match benchmark {
         Benchmark::Throughput(arguments) => throughput::run(&database, &arguments),
+        Benchmark::Queries(arguments) => queries::run(&database, &arguments),
+        Benchmark::Orders(arguments) => orders::run(&database, &arguments),
+        Benchmark::Partitions(arguments) => partitions::run(&database, &arguments),
         Benchmark::StartTime(arguments) => start_time::run(&database, &arguments),
         Benchmark::Multixacts(arguments) => multixacts::run(&database, &arguments),
         Benchmark::ReadNodes(arguments) => read_nodes::run(&database, &arguments).await,
