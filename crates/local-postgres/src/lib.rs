@@ -15,6 +15,7 @@ use tempfile::TempDir;
 
 type Result<T> = std::result::Result<T, ComputeError>;
 
+const PAGE_CACHE_SIZE_VARIABLE: &str = "SURGEPAGE_PAGE_CACHE_SIZE";
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A running local cluster that holds a PostgreSQL database.
@@ -23,6 +24,8 @@ pub struct LocalDatabase {
     pub cluster: LocalCluster,
     /// The PostgreSQL that compute nodes run.
     pub installation: Installation,
+    /// The default of `--page-cache-size`, unless the environment has one.
+    pub page_cache_size: Option<&'static str>,
     binary: PathBuf,
 }
 
@@ -41,7 +44,7 @@ impl LocalDatabase {
         cluster.start_all().map_err(io::Error::other)?;
         cluster.wait_until_ready(READY_TIMEOUT).await.map_err(io::Error::other)?;
         let installation = server.endpoint.installation.clone();
-        Ok(Self { cluster, installation, binary: binary.to_owned() })
+        Ok(Self { cluster, installation, page_cache_size: None, binary: binary.to_owned() })
     }
 
     /// Creates the command `surgepage postgres ACTION` for this cluster.
@@ -49,6 +52,9 @@ impl LocalDatabase {
         let mut command = Command::new(&self.binary);
         command.args(["postgres", action, "--cluster"]).arg(self.cluster.get_config_path());
         command.env(BIN_DIRECTORY_VARIABLE, &self.installation.bin_directory);
+        if std::env::var_os(PAGE_CACHE_SIZE_VARIABLE).is_none() {
+            command.envs(self.page_cache_size.map(|size| (PAGE_CACHE_SIZE_VARIABLE, size)));
+        }
         command
     }
 

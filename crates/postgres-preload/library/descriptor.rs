@@ -8,6 +8,7 @@ use std::ffi::c_int;
 use std::mem::ManuallyDrop;
 
 use crate::libc::SparseFile;
+use crate::page_cache::PageKey;
 use crate::postgres::{
     self, BufferTag, INIT_FORK, Locator, MAIN_FORK, SEGMENT_PAGES, VISIBILITY_MAP_FORK,
 };
@@ -25,7 +26,7 @@ pub enum OpenFile {
     /// The empty state of an unlogged relation, which is both local and logged.
     InitFork(Segment),
     /// The main fork of an unlogged relation, while the end of recovery copies its init fork.
-    InitForkCopy,
+    InitForkCopy(Segment),
     /// A WAL segment, with the two numbers that follow the timeline in its name.
     Wal { high_bits: u64, index: u64 },
     /// A file with an absolute path, such as a backup that the server writes. It outlasts the node.
@@ -60,6 +61,10 @@ impl Segment {
         let locator = Locator([tablespace, database.parse().ok()?, relation.parse().ok()?]);
         let block = segment_number.parse::<u32>().ok()?.checked_mul(SEGMENT_PAGES)?;
         Some(Self { file: SparseFile(descriptor), first_page: BufferTag { locator, fork, block } })
+    }
+
+    pub fn get_page_key(&self, index: u64) -> PageKey {
+        PageKey::from(self.first_page).add_pages(index as usize)
     }
 
     /// Returns a hash that is the same in every process.

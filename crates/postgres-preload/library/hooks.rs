@@ -9,7 +9,7 @@ use std::{io, slice};
 use crate::descriptor::{OpenFile, Segment, get_open_file, is_unlogged, set_open_file};
 use crate::libc::{self, IoVector, SparseFile};
 use crate::retention::PAGE_BYTES;
-use crate::{agent, overlay, postgres, redo, slots, slru_history, unlogged, wal_history};
+use crate::{agent, cache, overlay, postgres, redo, slots, slru_history, unlogged, wal_history};
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
 #[unsafe(no_mangle)]
@@ -29,12 +29,12 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
     }
     if descriptor >= 0 {
         let mut file = OpenFile::from_path(descriptor, path);
-        if let Some(OpenFile::Relation(_)) = file
+        if let Some(OpenFile::Relation(segment)) = file
             && flags & libc::O_CREAT != 0
         {
             overlay::exclude_removed_pages();
             if postgres::RecoveryInProgress() && is_unlogged(path) {
-                file = Some(OpenFile::InitForkCopy);
+                file = Some(OpenFile::InitForkCopy(segment));
             }
         }
         set_open_file(descriptor, file);
@@ -58,8 +58,8 @@ unsafe extern "C" fn close(descriptor: c_int) -> c_int {
     let mut result = Ok(());
     if let Some(file) = get_open_file(descriptor) {
         set_open_file(descriptor, None);
-        if let OpenFile::InitForkCopy = file {
-            result = overlay::mark_pages_unlogged(SparseFile(descriptor));
+        if let OpenFile::InitForkCopy(segment) = file {
+            result = overlay::mark_pages_unlogged(&segment);
         }
     }
     // SAFETY: the argument is the caller's.
@@ -144,8 +144,11 @@ unsafe extern "C" fn pwritev(
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn ftruncate(descriptor: c_int, length: i64) -> c_int {
-    if get_segment(descriptor).is_some() {
+    if let Some(segment) = get_segment(descriptor) {
         overlay::exclude_removed_pages();
+        if let Err(error) = overlay::extend_file(&segment, length as u64) {
+            return convert_result(Err(error)) as c_int;
+        }
     }
     // SAFETY: the arguments are the caller's.
     unsafe { libc::ftruncate(descriptor, length) }
@@ -153,7 +156,9 @@ unsafe extern "C" fn ftruncate(descriptor: c_int, length: i64) -> c_int {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn posix_fallocate(descriptor: c_int, offset: i64, length: i64) -> c_int {
-    match get_segment(descriptor).map(|segment| segment.file.extend_to((offset + length) as u64)) {
+    match get_segment(descriptor)
+        .map(|segment| overlay::extend_file(&segment, (offset + length) as u64))
+    {
         Some(Ok(())) => 0,
         Some(Err(error)) => error.raw_os_error().unwrap_or(libc::EIO),
         // SAFETY: the arguments are the caller's.
@@ -210,6 +215,7 @@ unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
     unsafe {
         if CStr::from_ptr(path) == c"promote" {
             redo::keep_timeline();
+            cache::clear_cache();
             slots::load_primary_slots();
         }
         if slots::is_needed_after_promotion(CStr::from_ptr(path).to_bytes()) {

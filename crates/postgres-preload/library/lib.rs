@@ -9,6 +9,7 @@
 
 mod agent;
 mod backup;
+mod cache;
 mod cancellation;
 mod configuration_check;
 mod conflict;
@@ -25,6 +26,9 @@ mod memory_hooks;
 mod message;
 mod missing_database;
 mod overlay;
+#[allow(dead_code, reason = "the agent uses the rest")]
+#[path = "../src/page_cache/mod.rs"]
+mod page_cache;
 mod postgres;
 mod primary_lease;
 mod reader_xmin;
@@ -87,6 +91,7 @@ extern "C" fn _PG_init() {
     std::sync::LazyLock::force(&durable_files::ORIGINAL_KILL);
     primary_lease::install_lease_hook();
     memory_hooks::install_memory_hooks();
+    cache::attach_cache();
     redo::install_redo_hook();
     wal_sender::install_send_hook();
     worker::register_worker(c"surgepage heartbeat", c"surgepage_run_heartbeat");

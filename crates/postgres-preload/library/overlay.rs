@@ -3,7 +3,8 @@
 //! A file has its relation's true length. It holds a page only while a retention rule applies, and
 //! then holds the last version that PostgreSQL wrote. A hole means "ask a page server", at a
 //! position no earlier than the LSN of the version that was discarded. In recovery every change
-//! comes from the WAL, so nothing is retained.
+//! comes from the WAL, so nothing is retained. The [`cache`] keeps copies of discarded and fetched
+//! pages.
 
 use std::io;
 use std::path::PathBuf;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use crate::agent::send_request;
 use crate::backup::advance_min_recovery_point;
+use crate::cache;
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
 use crate::message::{PAUSE_FILE_VARIABLE, PageRange, Request};
@@ -33,22 +35,12 @@ pub fn read_pages(
     first_index: u64,
     mut pages: Vec<&mut Page>,
 ) -> io::Result<usize> {
-    let file_page_count = segment.file.get_length()? / PAGE_BYTES as u64;
-    pages.truncate(file_page_count.saturating_sub(first_index) as usize);
-    let is_local = run_with_segment_lock(segment, LockMode::Shared, || {
-        read_local_pages(segment.file, first_index, &mut pages)
+    pages.truncate(count_pages(segment)?.saturating_sub(first_index) as usize);
+    let is_cached = cache::read_pages(segment, first_index, &mut pages);
+    read_missing_runs(first_index, &mut pages, &is_cached, |index, pages| {
+        read_uncached_pages(segment, index, pages)
     })?;
-    let mut run_start = 0;
-    for run in is_local.chunk_by(PartialEq::eq) {
-        if !run[0] {
-            fetch_pages(
-                segment,
-                first_index + run_start as u64,
-                &mut pages[run_start..][..run.len()],
-            )?;
-        }
-        run_start += run.len();
-    }
+    advance_min_recovery_point();
     Ok(pages.len())
 }
 
@@ -56,7 +48,7 @@ pub fn read_pages(
 pub fn write_page(segment: &Segment, index: u64, page: &Page) -> io::Result<()> {
     let (file, offset) = (segment.file, get_offset(index));
     let is_retained = !postgres::RecoveryInProgress() && is_page_retained(segment, page);
-    run_with_segment_lock(segment, LockMode::Shared, || {
+    let result = run_with_segment_lock(segment, LockMode::Shared, || {
         if is_retained {
             return file.write_at(page, offset);
         }
@@ -67,7 +59,15 @@ pub fn write_page(segment: &Segment, index: u64, page: &Page) -> io::Result<()> 
             }
             _ => Ok(()),
         }
-    })
+    });
+    cache::replace_page(segment, index, (result.is_ok() && !is_retained).then_some(page));
+    result
+}
+
+/// Extends the file to `length` with a hole, unless it is longer.
+pub fn extend_file(segment: &Segment, length: u64) -> io::Result<()> {
+    cache::invalidate_new_pages(segment, count_pages(segment)?..length / PAGE_BYTES as u64);
+    segment.file.extend_to(length)
 }
 
 /// Writes `pages` at or past the end of the file. Uninitialized ones remain a hole.
@@ -87,7 +87,7 @@ pub fn append_pages<'a>(
     {
         std::thread::sleep(Duration::from_millis(10));
     }
-    segment.file.extend_to(get_offset(end_index))?;
+    extend_file(segment, get_offset(end_index))?;
     used_pages.try_for_each(|(index, page)| {
         write_page(segment, index, page).map(|()| log_late_extension(segment, index, page))
     })
@@ -124,6 +124,10 @@ pub fn sweep_next_page(segment: &Segment, start_index: u64) -> io::Result<Option
         {
             record_discard(segment, index, &page);
             segment.file.punch_hole(get_offset(index), PAGE_BYTES)?;
+            // A hole also reads as a new page, and then a later version has been discarded.
+            if !is_page_new(&page) {
+                cache::replace_page(segment, index, Some(&page));
+            }
         }
         Ok(Some(index))
     })
@@ -138,7 +142,9 @@ pub fn exclude_removed_pages() {
 
 /// Replaces the real LSNs that an unlogged relation inherits from its init fork. PostgreSQL changes
 /// those pages without advancing their LSNs, so they would appear to be on the page servers.
-pub fn mark_pages_unlogged(file: SparseFile) -> io::Result<()> {
+pub fn mark_pages_unlogged(segment: &Segment) -> io::Result<()> {
+    let file = segment.file;
+    cache::invalidate_new_pages(segment, 0..count_pages(segment)?);
     let AlignedPage(page) = &mut AlignedPage([0; PAGE_BYTES]);
     let mut index = 0;
     while file.read_at(page, get_offset(index))? {
@@ -152,6 +158,44 @@ pub fn mark_pages_unlogged(file: SparseFile) -> io::Result<()> {
         index += 1;
     }
     Ok(())
+}
+
+/// Calls `read_run` for each run of consecutive `pages` that is not `is_present`.
+fn read_missing_runs(
+    first_index: u64,
+    pages: &mut [&mut Page],
+    is_present: &[bool],
+    read_run: impl Fn(u64, &mut [&mut Page]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut run_start = 0;
+    for run in is_present.chunk_by(PartialEq::eq) {
+        if !run[0] {
+            read_run(first_index + run_start as u64, &mut pages[run_start..][..run.len()])?;
+        }
+        run_start += run.len();
+    }
+    Ok(())
+}
+
+fn read_uncached_pages(
+    segment: &Segment,
+    first_index: u64,
+    pages: &mut [&mut Page],
+) -> io::Result<()> {
+    let fill = cache::start_fill();
+    // The file may have been truncated before the ticket was taken.
+    let is_inside_file = first_index + pages.len() as u64 <= count_pages(segment)?;
+    let is_local = run_with_segment_lock(segment, LockMode::Shared, || {
+        read_local_pages(segment.file, first_index, pages)
+    })?;
+    read_missing_runs(first_index, pages, &is_local, |index, pages| {
+        fetch_pages(segment, index, pages)?;
+        if let Some((cache, ticket)) = fill.filter(|_| is_inside_file) {
+            let pages: Vec<&Page> = pages.iter().map(|page| &**page).collect();
+            cache.fill_pages(segment.get_page_key(index), &pages, ticket);
+        }
+        Ok(())
+    })
 }
 
 /// Reads those of `pages` that the file holds, and returns which they are.
@@ -189,9 +233,7 @@ fn fetch_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> 
     }
     let (fork, first_block) = (fork as u32, block + first_index as u32);
     let range = PageRange { relation: locator.0, fork, first_block, page_count: page_count as u32 };
-    send_request(Request::ReadPages { range, position }, pages)?;
-    advance_min_recovery_point();
-    Ok(())
+    send_request(Request::ReadPages { range, position }, pages).map(drop)
 }
 
 fn is_page_retained(segment: &Segment, page: &Page) -> bool {
@@ -201,6 +243,10 @@ fn is_page_retained(segment: &Segment, page: &Page) -> bool {
 
 fn record_discard(segment: &Segment, index: u64, page: &Page) {
     get_shared_state().get_discarded_lsn(segment, index).fetch_max(get_page_lsn(page), SeqCst);
+}
+
+fn count_pages(segment: &Segment) -> io::Result<u64> {
+    Ok(segment.file.get_length()? / PAGE_BYTES as u64)
 }
 
 fn get_offset(index: u64) -> u64 {

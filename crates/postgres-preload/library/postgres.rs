@@ -6,6 +6,8 @@
 
 use std::ffi::{c_char, c_int, c_long, c_void};
 
+use crate::page_cache::PageKey;
+
 pub const ERROR: c_int = 21;
 pub const WAL_RECEIVER_BACKEND: c_int = 14;
 pub const MAIN_FORK: c_int = 0;
@@ -54,6 +56,12 @@ pub struct BufferTag {
     pub locator: Locator,
     pub fork: c_int,
     pub block: u32,
+}
+
+impl From<BufferTag> for PageKey {
+    fn from(BufferTag { locator, fork, block }: BufferTag) -> Self {
+        Self { relation: locator.0, fork: fork as u32, block }
+    }
 }
 
 /// `DecodedBkpBlock`.

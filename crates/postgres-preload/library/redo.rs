@@ -12,9 +12,10 @@
 use std::ffi::c_int;
 use std::slice;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::{Release, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 use crate::backup::allow_backup_from;
+use crate::cache::invalidate_replayed_pages;
 use crate::conflict::find_snapshot_conflict;
 use crate::missing_database::{is_database_missing, mark_database_missing};
 use crate::postgres::{
@@ -69,6 +70,11 @@ unsafe extern "C" fn redo_record(reader: *mut WalReader) {
     };
     let tags = blocks.iter().filter(|block| block.is_in_use).map(|block| &block.tag);
     let is_catching_up = Some(end) <= get_catch_up_end();
+    let list_changed_pages = |clears_map: bool| {
+        let map_tags = tags.clone().filter(move |_| clears_map).filter_map(|&tag| get_map_tag(tag));
+        tags.clone().copied().chain(map_tags)
+    };
+    let mut clears_map = false;
     // No record mixes these forks with the local ones.
     if let Some(first_tag) = tags.clone().next()
         && [MAIN_FORK, VISIBILITY_MAP_FORK].contains(&first_tag.fork)
@@ -94,9 +100,8 @@ unsafe extern "C" fn redo_record(reader: *mut WalReader) {
                 )
             };
         }
-        let clears_map = clears_map_bits(kind, data);
-        let map_tags = tags.clone().filter(|_| clears_map).filter_map(|&tag| get_map_tag(tag));
-        let tags = tags.clone().copied().chain(map_tags);
+        clears_map = clears_map_bits(kind, data);
+        let tags = list_changed_pages(clears_map);
         // An in-place update also carries cache invalidations.
         if (kind != HEAP_INPLACE || is_database_missing(first_tag.locator))
             && (try_skip_record(tags.clone(), end)
@@ -119,13 +124,14 @@ unsafe extern "C" fn redo_record(reader: *mut WalReader) {
         }
     }
     // The end of recovery copies init forks from their files, but 18.0 does not write a sequence's.
-    for buffer in tags.filter(|tag| tag.fork == INIT_FORK).filter_map(find_buffer) {
+    for buffer in tags.clone().filter(|tag| tag.fork == INIT_FORK).filter_map(find_buffer) {
         evict_buffer(buffer);
     }
     // A switch ends at the end of its segment, and that padding may never be saved.
     if kind != XLOG_SWITCH {
         get_shared_state().read_position.fetch_max(end, SeqCst);
     }
+    invalidate_replayed_pages(list_changed_pages(clears_map));
 }
 
 /// Edits a record before PostgreSQL's redo, and returns whether that should run.
@@ -174,7 +180,7 @@ fn extend_fork(tag: &BufferTag) {
 }
 
 /// Moves the read position to `end` if none of `tags` is in shared buffers.
-fn try_skip_record(mut tags: impl Iterator<Item = BufferTag> + Clone, end: u64) -> bool {
+fn try_skip_record(tags: impl Iterator<Item = BufferTag> + Clone, end: u64) -> bool {
     let partition_set = tags.clone().fold(0_u128, |set, tag| {
         set | 1 << (postgres::BufTableHashCode(&tag) % postgres::BUFFER_PARTITION_COUNT)
     });
@@ -188,10 +194,12 @@ fn try_skip_record(mut tags: impl Iterator<Item = BufferTag> + Clone, end: u64) 
         for lock in locks.clone() {
             postgres::LWLockAcquire(lock, LockMode::Shared);
         }
-        let is_absent =
-            tags.all(|tag| postgres::BufTableLookup(&tag, postgres::BufTableHashCode(&tag)) < 0);
+        let is_absent = tags
+            .clone()
+            .all(|tag| postgres::BufTableLookup(&tag, postgres::BufTableHashCode(&tag)) < 0);
         if is_absent {
-            get_shared_state().read_position.store(end, Release);
+            get_shared_state().read_position.store(end, SeqCst);
+            invalidate_replayed_pages(tags);
         }
         locks.for_each(|lock| postgres::LWLockRelease(lock));
         is_absent

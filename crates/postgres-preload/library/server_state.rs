@@ -91,9 +91,14 @@ impl ServerState for RunningServer {
     }
 
     fn is_rule_enabled(&self, rule: Rule) -> bool {
-        static DISABLED_RULE: LazyLock<Option<String>> =
-            LazyLock::new(|| std::env::var(DISABLED_RULE_VARIABLE).ok());
-        !cfg!(feature = "test-hooks")
-            || DISABLED_RULE.as_ref().is_none_or(|name| *name != format!("{rule:?}"))
+        is_rule_enabled(rule)
     }
+}
+
+/// Returns `true` unless a test has turned off the rule of this name.
+pub fn is_rule_enabled(rule: impl std::fmt::Debug) -> bool {
+    static DISABLED_RULE: LazyLock<Option<String>> =
+        LazyLock::new(|| std::env::var(DISABLED_RULE_VARIABLE).ok());
+    !cfg!(feature = "test-hooks")
+        || DISABLED_RULE.as_ref().is_none_or(|name| *name != format!("{rule:?}"))
 }

@@ -5,6 +5,7 @@
 //! the cluster: the agent holds every connection.
 
 pub mod message;
+pub mod page_cache;
 pub mod retention;
 pub mod settings;
 pub mod slot_state;

@@ -32,7 +32,7 @@ pub const MISSING_DATABASE_REASON: &str = "is not in the cluster, because STRATE
 /// The environment variable with the end of the WAL that the node replays before it opens.
 pub const CATCH_UP_END_VARIABLE: &str = "SURGEPAGE_CATCH_UP_END";
 
-/// The environment variable that names a retention rule to turn off, to show that a test needs it.
+/// The environment variable that names a retention or invalidation rule for a test to turn off.
 pub const DISABLED_RULE_VARIABLE: &str = "SURGEPAGE_TEST_DISABLED_RULE";
 
 /// The environment variable that names a file. While a test keeps it in the data directory, bulk

@@ -11,6 +11,7 @@ mod durable_files;
 mod flusher;
 mod follower;
 mod lease;
+mod page_cache;
 mod page_service;
 mod polling;
 mod postmaster;
@@ -29,6 +30,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 pub(crate) use lease::watch_reader_xmin;
 use nix::sys::signal::Signal;
 pub use promotion::request_promotion;
@@ -81,6 +83,9 @@ pub struct NodeOptions {
     pub port: u16,
     /// Names and values of settings that override the configuration files.
     pub settings: Vec<(String, String)>,
+    /// The disk space for cached pages. By default it is the smaller of the machine's memory and a
+    /// quarter of the free space in `directory`.
+    pub page_cache_size: Option<ByteSize>,
     /// How long the start may take. Without it, the start fails only if it stalls.
     pub timeout: Option<Duration>,
 }
@@ -134,6 +139,7 @@ impl ComputeNode {
     ) -> Result<Self> {
         let store = MetadataStore::open(config).await?;
         let directory = NodeDirectory::create(&options.directory, &installation.account)?;
+        let page_cache = page_cache::create_cache(&directory.path, options.page_cache_size)?;
         let client = Client::with_state_directory(config, &directory.path)?;
         // PostgreSQL's buffers and local files hold the state of one log.
         client.pin_epoch().await?;
@@ -213,7 +219,7 @@ impl ComputeNode {
                 feedback.clone(),
             ));
         }
-        let postmaster = launcher.spawn_postmaster(&directory, target)?;
+        let postmaster = launcher.spawn_postmaster(&directory, target, page_cache)?;
         let promoter = promotion::Promoter {
             context: context.clone(),
             role: options.role,

@@ -7,6 +7,7 @@ use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
@@ -17,6 +18,7 @@ use surgepage_postgres_preload::message::{
     CATCH_UP_END_VARIABLE, CHECK_FILES_VARIABLE, DISABLED_RULE_VARIABLE, LIBRARY_PATH,
     PAUSE_FILE_VARIABLE,
 };
+use surgepage_postgres_preload::page_cache::PageCache;
 use surgepage_postgres_preload::settings::{DRY_RUN_VARIABLE, RESTRICTED_SETTINGS, Restriction};
 use surgepage_postgres_process::{Installation, run_command};
 use tokio::signal::unix::{SignalKind, signal};
@@ -136,9 +138,13 @@ impl Launcher {
         &self,
         directory: &NodeDirectory,
         catch_up_end: Position,
+        page_cache: Option<Arc<PageCache>>,
     ) -> Result<Postmaster> {
         directory.transfer_ownership()?;
         let mut command = self.create_command(catch_up_end);
+        if let Some(cache) = page_cache {
+            super::page_cache::share_cache(cache, &mut command);
+        }
         // Signals from the terminal go to the agent alone, and its output is for scripts.
         command.process_group(0).stdout(std::io::stderr());
         let child = command.spawn()?;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::harness::{Session, TestDatabase, assert_error_contains};
+use crate::harness::{Session, TestDatabase, WITHOUT_CACHE, assert_error_contains};
 
 #[test]
 fn statement_timeout_ends_a_read_from_paused_page_servers() -> Result<()> {
@@ -12,12 +12,12 @@ fn statement_timeout_ends_a_read_from_paused_page_servers() -> Result<()> {
         "select n from t where n = 30000",
     ];
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
-    let primary = database.start_node(&["-cautovacuum=off"])?;
+    let primary = database.start_node(&["-cautovacuum=off", WITHOUT_CACHE])?;
     primary.endpoint.run_sql(
         "create extension pg_buffercache; create table t (n int primary key);
          insert into t select generate_series(1, 30000)",
     )?;
-    let read_node = database.start_node(&["--read-node", "-cio_method=sync"])?;
+    let read_node = database.start_node(&["--read-node", "-cio_method=sync", WITHOUT_CACHE])?;
     let nodes = database.cluster.list_nodes();
     let page_servers = &nodes[database.cluster.get_config().log_replicas.len()..];
     for node in [&primary, &read_node] {

@@ -14,6 +14,7 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_surgepage");
+pub const WITHOUT_CACHE: &str = "--page-cache-size=0";
 pub const TIMEOUT: Duration = Duration::from_secs(180);
 
 pub struct TestDatabase {
@@ -39,7 +40,9 @@ impl TestDatabase {
                 config.enable_test_features = true;
                 edit_config(config);
             })?;
-        let database = runtime.block_on(LocalDatabase::import(binary, cluster, backup))?;
+        let mut database = runtime.block_on(LocalDatabase::import(binary, cluster, backup))?;
+        // Hits and evictions both occur, and most reads still reach the page servers.
+        database.page_cache_size = Some("1MiB");
         Ok(Self { database, runtime, _directory: directory })
     }
 }

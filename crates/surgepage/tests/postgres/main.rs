@@ -9,6 +9,7 @@ mod import;
 mod large_record;
 mod log_proxy;
 mod metadata;
+mod page_cache;
 mod primary;
 mod promises;
 mod read_node;

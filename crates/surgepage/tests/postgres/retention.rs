@@ -10,7 +10,9 @@ use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::Endpoint;
 use surgepage_protocol::NodeId;
 
-use crate::harness::{Session, TIMEOUT, TestDatabase, assert_error_contains, wait_until_true};
+use crate::harness::{
+    Session, TIMEOUT, TestDatabase, WITHOUT_CACHE, assert_error_contains, wait_until_true,
+};
 
 struct Scenario<'a> {
     database: &'a TestDatabase,
@@ -42,19 +44,24 @@ fn each_scenario_passes_with_its_rule_and_fails_without_it() -> Result<()> {
         session.run_sql("drop schema public cascade; create schema public; create extension pg_buffercache; set enable_seqscan = off; set enable_bitmapscan = off")?;
         run(&mut Scenario { database: &database, endpoint: &node.endpoint, session, timeout })
     };
-    let start_primary = |disabled_rule| {
+    let start_primary = |disabled_rule, options: &[&str]| {
         let mut command = database.create_command("start");
-        command.env("SURGEPAGE_TEST_DISABLED_RULE", disabled_rule).arg("-cautovacuum=off");
+        command
+            .env("SURGEPAGE_TEST_DISABLED_RULE", disabled_rule)
+            .arg("-cautovacuum=off")
+            .args(options);
         NodeProcess::start(command, &database.installation)
     };
-    let primary = start_primary("")?;
-    for (rule, run, _) in SCENARIOS {
-        run_scenario(&primary, run, TIMEOUT).context(rule)?;
+    for options in [&[][..], &[WITHOUT_CACHE]] {
+        let primary = start_primary("", options)?;
+        for (rule, run, _) in SCENARIOS {
+            run_scenario(&primary, run, TIMEOUT).context(rule)?;
+        }
     }
-    drop(primary);
+    // The cache would hide a missing rule until it evicts the page.
     for (rule, run, expected_error) in SCENARIOS {
         assert_error_contains(
-            run_scenario(&start_primary(rule)?, run, Duration::from_secs(2)),
+            run_scenario(&start_primary(rule, &[WITHOUT_CACHE])?, run, Duration::from_secs(2)),
             expected_error,
         );
     }

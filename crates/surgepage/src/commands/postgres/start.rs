@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use bytesize::ByteSize;
 use serde_json::json;
 use surgepage_postgres::Lsn;
 use surgepage_postgres_compute::{ComputeNode, NodeOptions, Role};
@@ -39,6 +40,10 @@ pub struct Arguments {
     /// A PostgreSQL setting for this node; may be repeated
     #[arg(long = "set", short = 'c', value_name = "NAME=VALUE", value_parser = parse_setting)]
     settings: Vec<(String, String)>,
+    /// Disk space in DIR for cached pages, or 0 for none [default: the smaller of the machine's
+    /// memory and a quarter of the free space]
+    #[arg(long, value_name = "SIZE", env = "SURGEPAGE_PAGE_CACHE_SIZE")]
+    page_cache_size: Option<ByteSize>,
     /// How long the start may take; by default it fails after a minute without progress
     #[arg(long, value_name = "DURATION")]
     timeout: Option<humantime::Duration>,
@@ -48,16 +53,33 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { cluster, directory, read_node, lsn, listen, port, settings, timeout, output } =
-        arguments;
+    let Arguments {
+        cluster,
+        directory,
+        read_node,
+        lsn,
+        listen,
+        port,
+        settings,
+        page_cache_size,
+        timeout,
+        output,
+    } = arguments;
     let (role, role_name) = match (lsn, read_node) {
         (Some(Lsn(position)), _) => (Role::FixedPosition(position), "fixed-LSN node"),
         (None, true) => (Role::ReadNode, "read node"),
         (None, false) => (Role::Primary, "primary"),
     };
     let timeout = timeout.map(Into::into);
-    let options =
-        NodeOptions { directory, role, listen_addresses: listen, port, settings, timeout };
+    let options = NodeOptions {
+        directory,
+        role,
+        listen_addresses: listen,
+        port,
+        settings,
+        page_cache_size,
+        timeout,
+    };
     let (config, installation) = (cluster.load_config()?, Installation::find()?);
     let mut wait_for_signal = super::catch_stop_signals()?;
     let mut node = tokio::select! {

@@ -1,0 +1,88 @@
+//! Keeps the node's page cache exact.
+//!
+//! Like a stock server's disk, the cache has a page's current version unless a dirty buffer hides
+//! it. A page is invalidated when PostgreSQL writes it, when the read position passes a record for
+//! it, and before a file grows to include it. The last covers truncation and the reuse of a file
+//! number, because nothing past the end of a file is read or filled.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use crate::backup::is_taking_backup;
+use crate::descriptor::Segment;
+use crate::page_cache::{FillTicket, PAGE_CACHE_VARIABLE, PageCache};
+use crate::postgres::{self, BufferTag};
+use crate::report::raise_error;
+use crate::retention::Page;
+use crate::server_state::is_rule_enabled;
+use crate::shared::get_catch_up_end;
+
+static CACHE: OnceLock<PageCache> = OnceLock::new();
+
+/// A test can turn each off, to show that it detects the stale pages.
+#[derive(Debug)]
+enum InvalidationRule {
+    WrittenPage,
+    ReplayedPage,
+    FileExtension,
+}
+
+/// Runs once, in the postmaster.
+pub fn attach_cache() {
+    let Ok(description) = std::env::var(PAGE_CACHE_VARIABLE) else { return };
+    // SAFETY: the agent has passed the files to this process for this call alone.
+    let result = unsafe { PageCache::inherit(&{ description }) };
+    match result.map_err(|error| format!("cannot open the page cache: {error}")) {
+        Ok(cache) => drop(CACHE.set(cache)),
+        Err(reason) => raise_error(reason),
+    }
+}
+
+/// Reads the cached ones of consecutive `pages`, and returns which they are.
+pub fn read_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> Vec<bool> {
+    match CACHE.get() {
+        Some(cache) => cache.read_pages(segment.get_page_key(first_index), pages),
+        None => vec![false; pages.len()],
+    }
+}
+
+/// Returns `None` if there is no cache, or for a base backup, which would evict all of it.
+pub fn start_fill() -> Option<(&'static PageCache, FillTicket)> {
+    CACHE.get().filter(|_| !is_taking_backup()).map(|cache| (cache, cache.take_ticket()))
+}
+
+/// Runs once a miss would read the written version. That is `page`, or `None` if the overlay has it.
+pub fn replace_page(segment: &Segment, index: u64, page: Option<&Page>) {
+    let Some(cache) = get_cache_for_rule(InvalidationRule::WrittenPage) else { return };
+    let key = segment.get_page_key(index);
+    cache.invalidate_page(key);
+    // During catch-up, redo of a truncation edits a visibility map page from a later position.
+    if let Some(page) = page
+        && !(postgres::RecoveryInProgress()
+            && Some(postgres::GetXLogReplayRecPtr(None)) < get_catch_up_end())
+    {
+        cache.fill_pages(key, &[page], cache.take_ticket());
+    }
+}
+
+/// Runs once the read position has passed a record that changes `tags`.
+pub fn invalidate_replayed_pages(tags: impl Iterator<Item = BufferTag>) {
+    if let Some(cache) = get_cache_for_rule(InvalidationRule::ReplayedPage) {
+        tags.for_each(|tag| cache.invalidate_page(tag.into()));
+    }
+}
+
+/// Runs before any process can read `indexes`, by which the file grows.
+pub fn invalidate_new_pages(segment: &Segment, indexes: Range<u64>) {
+    if let Some(cache) = get_cache_for_rule(InvalidationRule::FileExtension) {
+        indexes.for_each(|index| cache.invalidate_page(segment.get_page_key(index)));
+    }
+}
+
+pub fn clear_cache() {
+    CACHE.get().map(PageCache::clear);
+}
+
+fn get_cache_for_rule(rule: InvalidationRule) -> Option<&'static PageCache> {
+    CACHE.get().filter(|_| is_rule_enabled(rule))
+}
