@@ -20,13 +20,17 @@ const ECANCELED: i32 = 125;
 /// How often a process that waits for pages checks for an interrupt.
 const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-struct AgentSocket(UnixStream);
+pub struct AgentSocket(UnixStream);
 
 impl AgentSocket {
-    fn connect(name: &str) -> io::Result<Self> {
+    pub fn connect(name: &str) -> io::Result<Self> {
         let socket = UnixStream::connect(name)?;
         socket.set_read_timeout((name == PAGE_SOCKET_NAME).then_some(INTERRUPT_POLL_INTERVAL))?;
         Ok(Self(socket))
+    }
+
+    pub fn write_request(&mut self, request: Request) -> io::Result<()> {
+        self.0.write_all(&request.encode())
     }
 }
 
@@ -60,7 +64,7 @@ pub fn send_request(request: Request, pages: &mut [&mut Page]) -> io::Result<u64
             BufReader::with_capacity(8 * PAGE_BYTES, AgentSocket::connect(SOCKET_NAMES[index])?)
         }
     };
-    connection.get_mut().0.write_all(&request.encode())?;
+    connection.get_mut().write_request(request)?;
     let mut value = [0; 8];
     connection.read_exact(&mut value)?;
     if u64::from_le_bytes(value) == FAILURE {

@@ -38,6 +38,11 @@ pub fn attach_cache() {
     }
 }
 
+/// Returns the maximum number of cached pages.
+pub fn get_capacity() -> u32 {
+    CACHE.get().map_or(0, PageCache::get_capacity)
+}
+
 /// Reads the cached ones of consecutive `pages`, and returns which they are.
 pub fn read_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> Vec<bool> {
     match CACHE.get() {

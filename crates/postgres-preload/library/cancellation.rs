@@ -10,8 +10,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use crate::postgres::{self, Opaque};
 use crate::report::ErrorContext;
 
-const IO_WORKER_BACKEND: c_int = 12;
-
 /// `PGPROC`.
 #[repr(C)]
 struct Process {
@@ -42,7 +40,7 @@ pub fn try_abandon_read() -> bool {
     // SAFETY: the variables are private to this process. A commit or an abort, which holds off
     // interrupts and has left the transaction state, must not fail.
     unsafe {
-        if postgres::MyBackendType == IO_WORKER_BACKEND {
+        if postgres::is_io_worker() {
             return has_owner_aborted();
         }
         let is_abandoned =

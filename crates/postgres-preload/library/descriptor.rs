@@ -6,8 +6,10 @@
 use std::cell::RefCell;
 use std::ffi::c_int;
 use std::mem::ManuallyDrop;
+use std::ops::Range;
 
 use crate::libc::SparseFile;
+use crate::message::PageRange;
 use crate::page_cache::PageKey;
 use crate::postgres::{
     self, BufferTag, INIT_FORK, Locator, MAIN_FORK, SEGMENT_PAGES, VISIBILITY_MAP_FORK,
@@ -65,6 +67,10 @@ impl Segment {
 
     pub fn get_page_key(&self, index: u64) -> PageKey {
         PageKey::from(self.first_page).add_pages(index as usize)
+    }
+
+    pub fn get_page_range(&self, Range { start, end }: Range<u64>) -> PageRange {
+        PageRange { first_key: self.get_page_key(start), page_count: (end - start) as u32 }
     }
 
     /// Returns a hash that is the same in every process.

@@ -31,6 +31,7 @@ mod overlay;
 mod page_cache;
 mod postgres;
 mod primary_lease;
+mod read_ahead;
 mod reader_xmin;
 mod redo;
 mod refusal;
@@ -38,6 +39,8 @@ mod replay_delay;
 mod report;
 #[path = "../src/retention.rs"]
 mod retention;
+#[path = "../src/scan_detector.rs"]
+mod scan_detector;
 mod server_state;
 mod setting_check;
 #[path = "../src/settings.rs"]

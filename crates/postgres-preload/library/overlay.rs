@@ -7,6 +7,7 @@
 //! pages.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,10 +15,9 @@ use std::time::Duration;
 
 use crate::agent::send_request;
 use crate::backup::advance_min_recovery_point;
-use crate::cache;
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
-use crate::message::{PAUSE_FILE_VARIABLE, PageRange, Request};
+use crate::message::{PAUSE_FILE_VARIABLE, Request};
 use crate::postgres::{self, BufferTag, LockMode};
 use crate::retention::{
     BUILD_LSN, PAGE_BYTES, Page, Rule, find_retention_rule, get_page_lsn, is_page_new,
@@ -25,6 +25,7 @@ use crate::retention::{
 use crate::server_state::RunningServer;
 use crate::shared::{get_shared_state, run_with_segment_lock};
 use crate::visibility_map::is_fork_retained;
+use crate::{cache, read_ahead};
 
 #[repr(align(8))]
 struct AlignedPage(Page);
@@ -36,7 +37,15 @@ pub fn read_pages(
     mut pages: Vec<&mut Page>,
 ) -> io::Result<usize> {
     pages.truncate(count_pages(segment)?.saturating_sub(first_index) as usize);
-    let is_cached = cache::read_pages(segment, first_index, &mut pages);
+    let indexes = first_index..first_index + pages.len() as u64;
+    let mut is_cached = cache::read_pages(segment, first_index, &mut pages);
+    let is_miss = is_cached.contains(&false);
+    if let Some(next_indexes) = read_ahead::record_read(segment, indexes.clone(), is_miss) {
+        start_read_ahead(segment, next_indexes)?;
+    }
+    if is_miss && read_ahead::wait_for_pages(segment.get_page_range(indexes)) {
+        is_cached = cache::read_pages(segment, first_index, &mut pages);
+    }
     read_missing_runs(first_index, &mut pages, &is_cached, |index, pages| {
         read_uncached_pages(segment, index, pages)
     })?;
@@ -214,9 +223,35 @@ fn read_local_pages(
 }
 
 fn fetch_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> io::Result<()> {
-    let shared = get_shared_state();
-    let page_count = pages.len() as u64;
-    let mut position = (first_index..first_index + page_count)
+    let indexes = first_index..first_index + pages.len() as u64;
+    let Some(position) = find_read_position(segment, indexes.clone()) else {
+        let mut single_pages = indexes.zip(pages.chunks_mut(1));
+        return single_pages.try_for_each(|(index, page)| fetch_pages(segment, index, page));
+    };
+    let range = segment.get_page_range(indexes);
+    send_request(Request::ReadPages { range, position }, pages).map(drop)
+}
+
+/// Requests the pages at `indexes` that are not cached, up to the first one that the file holds.
+fn start_read_ahead(segment: &Segment, indexes: Range<u64>) -> io::Result<()> {
+    let Some((cache, ticket)) = cache::start_fill() else { return Ok(()) };
+    let is_missing = |&index: &u64| !cache.contains_page(segment.get_page_key(index));
+    let Some(start) = indexes.clone().find(is_missing) else { return Ok(()) };
+    let data_offset = segment.file.find_data(get_offset(start))?.unwrap_or(u64::MAX);
+    let limit = indexes.end.min(count_pages(segment)?).min(data_offset / PAGE_BYTES as u64);
+    if let Some(last) = (start..limit).rfind(is_missing)
+        && let Some(position) = find_read_position(segment, start..last + 1)
+    {
+        read_ahead::request_pages(segment.get_page_range(start..last + 1), position, ticket);
+    }
+    Ok(())
+}
+
+/// Returns the position at which page servers have the holes at `indexes`, unless those need
+/// different positions.
+fn find_read_position(segment: &Segment, indexes: Range<u64>) -> Option<u64> {
+    let (shared, page_count) = (get_shared_state(), indexes.end - indexes.start);
+    let position = indexes
         .map(|index| shared.get_discarded_lsn(segment, index).load(SeqCst))
         .fold(shared.read_position.load(SeqCst), u64::max);
     // In recovery, only a page that redo has already changed may be read past the read position.
@@ -224,16 +259,10 @@ fn fetch_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> 
         && position > shared.read_position.load(SeqCst)
         && postgres::RecoveryInProgress()
     {
-        let mut single_pages = (first_index..).zip(pages.chunks_mut(1));
-        return single_pages.try_for_each(|(index, page)| fetch_pages(segment, index, page));
+        return None;
     }
-    let BufferTag { locator, fork, block } = segment.first_page;
-    if fork == postgres::VISIBILITY_MAP_FORK {
-        position = position.max(shared.map_read_position.load(SeqCst));
-    }
-    let (fork, first_block) = (fork as u32, block + first_index as u32);
-    let range = PageRange { relation: locator.0, fork, first_block, page_count: page_count as u32 };
-    send_request(Request::ReadPages { range, position }, pages).map(drop)
+    let is_map = segment.first_page.fork == postgres::VISIBILITY_MAP_FORK;
+    Some(if is_map { position.max(shared.map_read_position.load(SeqCst)) } else { position })
 }
 
 fn is_page_retained(segment: &Segment, page: &Page) -> bool {

@@ -243,6 +243,13 @@ pub fn is_startup_process() -> bool {
     unsafe { MyBackendType == STARTUP_BACKEND }
 }
 
+/// Returns whether this process performs the asynchronous reads of others.
+pub fn is_io_worker() -> bool {
+    const IO_WORKER_BACKEND: c_int = 12;
+    // SAFETY: the variable is constant after the process has started.
+    unsafe { MyBackendType == IO_WORKER_BACKEND }
+}
+
 /// Returns the end of the last inserted record. `GetXLogInsertEndRecPtr` exists only since 18.4.
 pub fn get_inserted_wal_end() -> u64 {
     // The next record would start after the header of its page or segment.

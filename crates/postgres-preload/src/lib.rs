@@ -7,6 +7,7 @@
 pub mod message;
 pub mod page_cache;
 pub mod retention;
+pub mod scan_detector;
 pub mod settings;
 pub mod slot_state;
 pub mod slru;

@@ -1,8 +1,9 @@
 //! The protocol between PostgreSQL's processes and the agent, over a Unix socket.
 //!
-//! A connection carries one request at a time. Both ends come from one build, so there is no
-//! version number. Integers are little-endian.
+//! A connection carries one request at a time, except for read-ahead. Both ends come from one build,
+//! so there is no version number. Integers are little-endian.
 
+use crate::page_cache::{FillTicket, PageKey};
 use crate::slru::SlruPath;
 
 /// The library, relative to the data directory, because `LD_PRELOAD` cannot quote a path.
@@ -51,15 +52,25 @@ pub const FAILURE: u64 = u64::MAX;
 /// Consecutive pages of one fork.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PageRange {
-    /// The tablespace, the database and the relation file number.
-    pub relation: [u32; 3],
-    /// PostgreSQL's fork number.
-    pub fork: u32,
-    /// The block number of the first page.
-    pub first_block: u32,
+    /// The first page.
+    pub first_key: PageKey,
     /// How many pages there are.
     pub page_count: u32,
 }
+
+impl PageRange {
+    /// Returns whether the ranges have a page in common.
+    pub fn overlaps(self, other: Self) -> bool {
+        let contains_start = |range: Self, Self { first_key: key, .. }| {
+            PageKey { block: key.block, ..range.first_key } == key
+                && key.block.wrapping_sub(range.first_key.block) < range.page_count
+        };
+        contains_start(self, other) || contains_start(other, self)
+    }
+}
+
+/// How many [`Request::ReadAhead`] of one connection may be unanswered.
+pub const MAX_PENDING_READ_AHEADS: usize = 32;
 
 /// The phases of a server, in order. It can skip some.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,6 +113,15 @@ pub enum Request {
         /// On a read node, the exact position. On a primary, any later one gives the same pages.
         position: u64,
     },
+    /// Adds consecutive pages to the cache. Its connection carries no other kind of request.
+    ReadAhead {
+        /// The pages.
+        range: PageRange,
+        /// As in [`Request::ReadPages`].
+        position: u64,
+        /// A ticket from before `position` was determined.
+        ticket: FillTicket,
+    },
     /// Saves every complete record in `pg_wal`. The reply's value is the saved position.
     FlushWal {
         /// The end of the last record that recovery replayed.
@@ -140,12 +160,24 @@ pub enum Request {
 impl Request {
     /// Encodes the request.
     pub fn encode(self) -> [u8; REQUEST_BYTES] {
+        let encode_read = |kind, position, PageRange { first_key, page_count }, ticket| {
+            let [tablespace, database, relation] = first_key.relation.map(u64::from);
+            let fork_and_block = u64::from(first_key.fork) << 32 | u64::from(first_key.block);
+            [
+                kind,
+                position,
+                tablespace,
+                database,
+                relation,
+                fork_and_block,
+                page_count.into(),
+                ticket,
+            ]
+        };
         let fields = match self {
-            Self::ReadPages { range, position } => {
-                let [tablespace, database, relation] = range.relation.map(u64::from);
-                let [fork, block, count] =
-                    [range.fork, range.first_block, range.page_count].map(u64::from);
-                [1, position, tablespace, database, relation, fork, block, count]
+            Self::ReadPages { range, position } => encode_read(1, position, range, 0),
+            Self::ReadAhead { range, position, ticket } => {
+                encode_read(8, position, range, ticket.0)
             }
             Self::FlushWal { recovery_end, written_end } => {
                 [2, recovery_end, written_end, 0, 0, 0, 0, 0]
@@ -166,13 +198,25 @@ impl Request {
     /// Decodes a request, or returns `None` if `bytes` is not one.
     pub fn decode(bytes: &[u8; REQUEST_BYTES]) -> Option<Self> {
         match std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index])) {
-            [1, position, tablespace, database, relation, fork, block, count] => {
+            [
+                kind @ (1 | 8),
+                position,
+                tablespace,
+                database,
+                relation,
+                fork_and_block,
+                count,
+                ticket,
+            ] => {
                 let relation = [tablespace, database, relation].map(|field| field as u32);
-                let [fork, first_block, page_count] =
-                    [fork, block, count].map(|field| field as u32);
-                Some(Self::ReadPages {
-                    range: PageRange { relation, fork, first_block, page_count },
-                    position,
+                let (fork, block) = ((fork_and_block >> 32) as u32, fork_and_block as u32);
+                let range = PageRange {
+                    first_key: PageKey { relation, fork, block },
+                    page_count: count as u32,
+                };
+                Some(match kind {
+                    1 => Self::ReadPages { range, position },
+                    _ => Self::ReadAhead { range, position, ticket: FillTicket(ticket) },
                 })
             }
             [2, recovery_end, written_end, ..] => {
@@ -204,10 +248,11 @@ mod tests {
 
     #[test]
     fn requests_survive_encoding() {
-        let range =
-            PageRange { relation: [7, 8, u32::MAX], fork: 2, first_block: 9, page_count: 1 };
+        let first_key = PageKey { relation: [7, 8, u32::MAX], fork: 2, block: u32::MAX - 1 };
+        let range = PageRange { first_key, page_count: 1 };
         for request in [
             Request::ReadPages { range, position: 3 },
+            Request::ReadAhead { range, position: 3, ticket: FillTicket(u64::MAX) },
             Request::SaveFiles { change: FileChange::AlterSystem },
             Request::ConfirmPrimary,
             Request::FlushWal { recovery_end: 4, written_end: 5 },

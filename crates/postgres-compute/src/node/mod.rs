@@ -39,6 +39,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalIdentity};
 use surgepage_postgres_preload::message::{PAGE_SOCKET_NAME, SOCKET_NAME, ServerPhase};
+use surgepage_postgres_preload::page_cache::PageCache;
 use surgepage_postgres_process::Installation;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
@@ -96,6 +97,7 @@ struct NodeContext {
     store: MetadataStore,
     identity: WalIdentity,
     data_directory: PathBuf,
+    page_cache: Option<Arc<PageCache>>,
     flusher: WalFlusher,
     durable_files: DurableFiles,
     publisher: Mutex<Publisher>,
@@ -172,6 +174,7 @@ impl ComputeNode {
             store,
             identity,
             data_directory,
+            page_cache: page_cache.clone(),
             flusher,
             durable_files: DurableFiles::new(user_files, launcher.clone())?,
             publisher: Publisher::new(&snapshot.files).into(),

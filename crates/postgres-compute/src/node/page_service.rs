@@ -10,10 +10,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use surgepage_client::{Client, ClientError, ServiceError};
+use bytes::Bytes;
+use surgepage_client::{Client, ClientError, ReadOptions, ServiceError};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
-use surgepage_postgres_preload::message::{FAILURE, PageRange, Request};
+use surgepage_postgres_preload::message::{FAILURE, MAX_PENDING_READ_AHEADS, PageRange, Request};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::{JoinSet, LocalSet};
@@ -23,9 +24,12 @@ use super::NodeContext;
 use super::polling::{count_polling_threads, poll_after_activity};
 use super::service::LibraryConnection;
 use crate::error::{Result, refuse};
+use crate::snapshot::run_blocking;
 
 /// How long a page read waits for the cluster before its query fails.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// A backend that waits for a read-ahead this long requests its page itself.
+const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// Page servers have usually received a position this long after it was saved.
 const RECEIVE_DELAY: Duration = Duration::from_millis(100);
 const POLL_DURATION: Duration = Duration::from_micros(200);
@@ -113,30 +117,60 @@ struct PageReader {
 
 impl PageReader {
     async fn serve_connection(self: Rc<Self>, mut connection: LibraryConnection) {
-        while let Some(Request::ReadPages { range, position }) = connection.read_request().await {
+        while let Some(request) = connection.read_request().await {
+            let Request::ReadPages { range, position } = request else {
+                let read_ahead =
+                    async |request| self.read_ahead(request).await.map_or(FAILURE, |()| 0);
+                return connection
+                    .serve_pipelined_requests(request, MAX_PENDING_READ_AHEADS, read_ahead)
+                    .await;
+            };
             self.activity.notify_one();
-            let result = self.read_pages(range, Position(position), &mut connection.reply).await;
-            let value = result.map(|()| 0).unwrap_or_else(|error| {
-                tracing::error!(?range, %error, "cannot read pages");
-                FAILURE
-            });
+            let value = match self.read_pages(range, Position(position), READ_TIMEOUT).await {
+                Ok(pages) => {
+                    pages
+                        .iter()
+                        .for_each(|page| connection.reply.extend_from_slice(get_contents(page)));
+                    0
+                }
+                Err(error) => {
+                    tracing::error!(?range, %error, "cannot read pages");
+                    FAILURE
+                }
+            };
             connection.send_reply(value).await;
         }
+    }
+
+    async fn read_ahead(&self, request: Request) -> Result<()> {
+        let (Request::ReadAhead { range, position, ticket }, Some(cache)) =
+            (request, self.state.context.page_cache.clone())
+        else {
+            refuse!("the library sent the unexpected request {request:?}");
+        };
+        let pages = self.read_pages(range, Position(position), READ_AHEAD_TIMEOUT).await?;
+        run_blocking(move || {
+            let pages: Vec<_> = pages.iter().map(get_contents).collect();
+            cache.fill_pages(range.first_key, &pages, ticket);
+            Ok(())
+        })
+        .await
     }
 
     async fn read_pages(
         &self,
         range: PageRange,
         position: Position,
-        reply: &mut Vec<u8>,
-    ) -> Result<()> {
+        timeout: Duration,
+    ) -> Result<Vec<Option<Bytes>>> {
+        let options = ReadOptions { timeout: Some(timeout), ..ReadOptions::default() };
         let page_ids = list_page_ids(range)?;
         // A page that a primary has evicted is the same at every later position. The delayed one is
         // inside the history, and rarely makes a page server wait.
         let mut position = position.max(Position(self.state.delayed_position.load(Relaxed)));
-        let pages = loop {
+        loop {
             match (
-                self.client.get_pages(&page_ids, position).await,
+                self.client.get_pages_with_options(&page_ids, position, options).await,
                 self.state.context.flusher.get_saved_position(),
             ) {
                 (Err(ClientError::Service(ServiceError::TooOld { .. })), Some(saved))
@@ -144,22 +178,25 @@ impl PageReader {
                 {
                     position = saved
                 }
-                (result, _) => break result?,
+                (result, _) => return Ok(result?),
             }
-        };
-        for page in pages {
-            reply.extend_from_slice(page.as_deref().unwrap_or(&[0; PAGE_SIZE]));
         }
-        Ok(())
     }
 }
 
+/// An absent page is zeros.
+fn get_contents(page: &Option<Bytes>) -> &[u8; PAGE_SIZE] {
+    page.as_ref()
+        .map_or(&[0; PAGE_SIZE], |bytes| bytes.as_array().expect("the client returns whole pages"))
+}
+
 fn list_page_ids(range: PageRange) -> Result<Vec<PageId>> {
-    let Some(&fork) = Fork::ALL.get(range.fork as usize) else {
-        refuse!("the library asked for pages of the unknown fork {}", range.fork);
+    let key = range.first_key;
+    let Some(&fork) = Fork::ALL.get(key.fork as usize) else {
+        refuse!("the library asked for pages of the unknown fork {}", key.fork);
     };
-    let [tablespace, database, relation] = range.relation;
+    let [tablespace, database, relation] = key.relation;
     let file = RelationFile { tablespace, database, relation, fork };
-    let blocks = (range.first_block..=u32::MAX).take(range.page_count.min(SEGMENT_BLOCKS) as usize);
+    let blocks = (key.block..=u32::MAX).take(range.page_count.min(SEGMENT_BLOCKS) as usize);
     Ok(blocks.map(|block| file.get_page_id(block)).collect())
 }

@@ -1,10 +1,12 @@
 //! Answers the library's WAL flushes and heartbeats, on one connection for each process.
 
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures_util::{StreamExt, stream};
 use surgepage_format::Position;
 use surgepage_postgres_preload::message::{FAILURE, REQUEST_BYTES, Request, ServerPhase};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
@@ -39,10 +41,28 @@ impl LibraryConnection {
 
     /// Returns `None` if the process has ended or has sent an invalid request.
     pub async fn read_request(&mut self) -> Option<Request> {
-        let mut request = [0; REQUEST_BYTES];
-        self.socket.read_exact(&mut request).await.ok()?;
         self.reply.resize(8, 0);
-        Request::decode(&request)
+        receive_request(&mut self.socket).await
+    }
+
+    /// Handles `first_request` and all later ones, up to `max_count` at a time, and replies in order.
+    pub async fn serve_pipelined_requests(
+        self,
+        first_request: Request,
+        max_count: usize,
+        handle_request: impl AsyncFn(Request) -> u64,
+    ) {
+        let (reader, mut writer) = tokio::io::split(self.socket);
+        let later_requests = stream::unfold(reader, async |mut reader| {
+            Some((receive_request(&mut reader).await?, reader))
+        });
+        let requests = stream::iter([first_request]).chain(later_requests);
+        let mut values = pin!(requests.map(|request| handle_request(request)).buffered(max_count));
+        while let Some(value) = values.next().await {
+            if writer.write_u64_le(value).await.is_err() {
+                break;
+            }
+        }
     }
 
     pub async fn send_reply(&mut self, value: u64) {
@@ -52,6 +72,12 @@ impl LibraryConnection {
             let _ = self.socket.shutdown().await;
         }
     }
+}
+
+async fn receive_request(socket: &mut (impl AsyncRead + Unpin)) -> Option<Request> {
+    let mut request = [0; REQUEST_BYTES];
+    socket.read_exact(&mut request).await.ok()?;
+    Request::decode(&request)
 }
 
 struct Service {
@@ -104,7 +130,7 @@ impl Service {
                     durable_files::handle_request(&self.context, change).await
                 }
                 Request::ConfirmPrimary => self.primary_lease.handle_request(&self.context).await,
-                Request::ReadPages { .. } => FAILURE,
+                Request::ReadPages { .. } | Request::ReadAhead { .. } => FAILURE,
             };
             connection.send_reply(value).await;
         }
