@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 
 use crate::backup::is_taking_backup;
 use crate::descriptor::Segment;
-use crate::page_cache::{FillTicket, PAGE_CACHE_VARIABLE, PageCache};
+use crate::page_cache::{FillTicket, PAGE_CACHE_VARIABLE, PageCache, PageKey};
 use crate::postgres::{self, BufferTag};
 use crate::report::raise_error;
 use crate::retention::Page;
@@ -19,7 +19,7 @@ use crate::shared::get_catch_up_end;
 
 static CACHE: OnceLock<PageCache> = OnceLock::new();
 
-/// A test can turn each off, to show that it detects the stale pages.
+/// A test can turn each off for user relations, to show that it detects the stale pages.
 #[derive(Debug)]
 enum InvalidationRule {
     WrittenPage,
@@ -58,9 +58,9 @@ pub fn start_fill() -> Option<(&'static PageCache, FillTicket)> {
 
 /// Runs once a miss would read the written version. That is `page`, or `None` if the overlay has it.
 pub fn replace_page(segment: &Segment, index: u64, page: Option<&Page>) {
-    let Some(cache) = get_cache_for_rule(InvalidationRule::WrittenPage) else { return };
+    let Some(cache) = CACHE.get() else { return };
     let key = segment.get_page_key(index);
-    cache.invalidate_page(key);
+    invalidate_page(key, InvalidationRule::WrittenPage);
     // During catch-up, redo of a truncation edits a visibility map page from a later position.
     if let Some(page) = page
         && !(postgres::RecoveryInProgress()
@@ -72,15 +72,13 @@ pub fn replace_page(segment: &Segment, index: u64, page: Option<&Page>) {
 
 /// Runs once the read position has passed a record that changes `tags`.
 pub fn invalidate_replayed_pages(tags: impl Iterator<Item = BufferTag>) {
-    if let Some(cache) = get_cache_for_rule(InvalidationRule::ReplayedPage) {
-        tags.for_each(|tag| cache.invalidate_page(tag.into()));
-    }
+    tags.for_each(|tag| invalidate_page(tag.into(), InvalidationRule::ReplayedPage));
 }
 
 /// Runs before any process can read `indexes`, by which the file grows.
 pub fn invalidate_new_pages(segment: &Segment, indexes: Range<u64>) {
-    if let Some(cache) = get_cache_for_rule(InvalidationRule::FileExtension) {
-        indexes.for_each(|index| cache.invalidate_page(segment.get_page_key(index)));
+    for index in indexes {
+        invalidate_page(segment.get_page_key(index), InvalidationRule::FileExtension);
     }
 }
 
@@ -88,6 +86,11 @@ pub fn clear_cache() {
     CACHE.get().map(PageCache::clear);
 }
 
-fn get_cache_for_rule(rule: InvalidationRule) -> Option<&'static PageCache> {
-    CACHE.get().filter(|_| is_rule_enabled(rule))
+fn invalidate_page(key: PageKey, rule: InvalidationRule) {
+    const FIRST_NORMAL_OBJECT_ID: u32 = 16384;
+    if let Some(cache) = CACHE.get()
+        && (key.relation[2] < FIRST_NORMAL_OBJECT_ID || is_rule_enabled(rule))
+    {
+        cache.invalidate_page(key);
+    }
 }
