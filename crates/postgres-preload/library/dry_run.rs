@@ -3,7 +3,8 @@
 
 use std::ffi::c_int;
 
-use crate::settings::DRY_RUN_VARIABLE;
+use crate::setting_check::get_setting;
+use crate::settings::{DRY_RUN_VARIABLE, REPORTED_SETTINGS};
 
 type Handler = Option<extern "C" fn()>;
 
@@ -29,6 +30,9 @@ extern "C" fn exit_if_initialized() {
     }
     // SAFETY: the postmaster has one thread.
     if unsafe { PgStartTime } != 0 {
+        for name in REPORTED_SETTINGS {
+            println!("\n{}={}", name.to_string_lossy(), get_setting(name));
+        }
         atexit(Some(skip_finalizers));
         proc_exit(0);
     }

@@ -3,6 +3,17 @@
 /// The environment variable that makes the postmaster exit once it is ready to start recovery.
 pub const DRY_RUN_VARIABLE: &str = "SURGEPAGE_DRY_RUN";
 
+/// The settings that a dry run prints, one `NAME=VALUE` on each line.
+pub const REPORTED_SETTINGS: [&std::ffi::CStr; 7] = [
+    c"max_connections",
+    c"max_locks_per_transaction",
+    c"max_prepared_transactions",
+    c"max_replication_slots",
+    c"max_wal_senders",
+    c"max_worker_processes",
+    c"wal_level",
+];
+
 /// The cluster's name in `synchronous_standby_names`.
 pub const CLUSTER_STANDBY_NAME: &str = "surgepage";
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use nix::unistd::{Uid, User};
@@ -40,11 +40,19 @@ impl Account {
 
     /// Makes the account the owner of `path` and everything under it. Follows no symbolic link.
     pub fn take_ownership(&self, path: &Path) -> io::Result<()> {
+        self.take_ownership_except(path, &[])
+    }
+
+    /// Like [`Self::take_ownership`], without the trees at `excluded_paths`.
+    pub fn take_ownership_except(&self, path: &Path, excluded_paths: &[PathBuf]) -> io::Result<()> {
         let Some(user) = &self.unprivileged_user else { return Ok(()) };
         let metadata = path.symlink_metadata()?;
         if metadata.is_dir() {
             for entry in path.read_dir()? {
-                self.take_ownership(&entry?.path())?;
+                let path = entry?.path();
+                if !excluded_paths.contains(&path) {
+                    self.take_ownership_except(&path, excluded_paths)?;
+                }
             }
         }
         if (metadata.uid(), metadata.gid()) == (user.uid.as_raw(), user.gid.as_raw()) {

@@ -19,6 +19,9 @@ const LOCK_FILE_NAME: &str = "compute-node.lock";
 /// Beside the data directory, so that relative `include` paths have the same targets.
 pub const CHECK_DIRECTORY_PREFIX: &str = ".check-";
 
+/// Holds the previous run's relation files, whose removal would delay the start.
+const OBSOLETE_DIRECTORY_NAME: &str = ".obsolete";
+
 pub struct NodeDirectory {
     pub path: PathBuf,
     pub data_directory: PathBuf,
@@ -53,6 +56,7 @@ impl NodeDirectory {
         }
         let data_directory = path.join(DATA_DIRECTORY_NAME);
         replace_data_directory(&data_directory).with_path(&data_directory)?;
+        start_removal(path.join(OBSOLETE_DIRECTORY_NAME));
         Ok(Self { path, data_directory, account: account.clone(), _lock_file: lock_file })
     }
 
@@ -71,7 +75,18 @@ impl NodeDirectory {
 
     /// Gives every file to PostgreSQL's account.
     pub fn transfer_ownership(&self) -> Result<()> {
-        self.account.take_ownership(&self.path).with_path(&self.path)
+        let excluded_paths = [self.path.join(OBSOLETE_DIRECTORY_NAME)];
+        self.account.take_ownership_except(&self.path, &excluded_paths).with_path(&self.path)
+    }
+}
+
+fn start_removal(directory: PathBuf) {
+    if directory.exists() {
+        std::thread::spawn(move || {
+            if let Err(error) = fs::remove_dir_all(&directory).with_path(&directory) {
+                tracing::warn!(%error, "cannot remove the files of the previous run");
+            }
+        });
     }
 }
 
@@ -103,6 +118,13 @@ fn replace_data_directory(data_directory: &Path) -> std::io::Result<()> {
         {
             fs::rename(entry.path(), cached_path)?;
         }
+    }
+    let obsolete_directory = data_directory.with_file_name(OBSOLETE_DIRECTORY_NAME);
+    if obsolete_directory.exists() {
+        fs::remove_dir_all(&obsolete_directory)?;
+    }
+    if previous_directory.join("base").exists() {
+        fs::rename(previous_directory.join("base"), obsolete_directory)?;
     }
     fs::remove_dir_all(previous_directory)
 }

@@ -27,7 +27,7 @@ mod user_files;
 mod wal_history;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -58,7 +58,7 @@ use self::slru_history::SlruHistory;
 use self::user_files::UserFiles;
 use crate::error::{Result, refuse};
 use crate::replication::sender::Feedback;
-use crate::snapshot::MetadataStore;
+use crate::snapshot::{MetadataStore, create_relation_files, run_blocking};
 
 /// What a compute node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +101,7 @@ struct NodeContext {
     flusher: WalFlusher,
     durable_files: DurableFiles,
     publisher: Mutex<Publisher>,
-    slot_limits: SlotLimits,
+    slot_limits: OnceLock<SlotLimits>,
     slru_history: SlruHistory,
     heartbeat: watch::Sender<Heartbeat>,
     /// The last phase for which `pg_wal` has the retained segments that the node waits for.
@@ -178,7 +178,7 @@ impl ComputeNode {
             flusher,
             durable_files: DurableFiles::new(user_files, launcher.clone())?,
             publisher: Publisher::new(&snapshot.files).into(),
-            slot_limits: SlotLimits::query(&launcher)?,
+            slot_limits: OnceLock::new(),
             slru_history,
             heartbeat,
             restored_wal_phase,
@@ -186,11 +186,23 @@ impl ComputeNode {
         let mut tasks = JoinSet::new();
         let client = context.client.clone();
         tasks.spawn(async move { Err(client.wait_for_epoch_end().await.into()) });
+        let start_download = async {
+            let mut download = WalDownload::start(&context, snapshot.redo_start, progress).await?;
+            if options.role == Role::Primary {
+                download.download_wal(position, Position::MAX).await?;
+                download.summary.check_completeness()?;
+            }
+            Ok(download)
+        };
+        let dry_run_launcher = launcher.clone();
+        let ((), mut settings, mut download) = tokio::try_join!(
+            create_relation_files(&context.data_directory, &snapshot.files),
+            run_blocking(move || dry_run_launcher.perform_dry_run()),
+            start_download,
+        )?;
+        let _ = context.slot_limits.set(SlotLimits::new(&settings)?);
         tasks.spawn(catch_up::restore_free_space_maps(context.clone()));
-        let mut download = WalDownload::start(&context, snapshot.redo_start, progress).await?;
         if options.role == Role::Primary {
-            download.download_wal(position, Position::MAX).await?;
-            download.summary.check_completeness()?;
             progress.send_replace(StartStep::Fencing);
         }
         let target = find_catch_up_target(&context, options.role).await?;
@@ -206,10 +218,13 @@ impl ComputeNode {
         if options.role == Role::Primary {
             download.summary.check_completeness()?;
         }
-        let capacity_settings = match download.list_minimum_settings(options.role)? {
-            minimums if minimums.iter().all(|(_, minimum)| *minimum == 0) => [0; 5],
-            minimums => launcher.raise_settings(minimums)?,
-        };
+        let minimums = download.list_minimum_settings(options.role)?;
+        if options.role == Role::Primary && minimums.iter().any(|(_, minimum)| *minimum > 0) {
+            // The takeover has merged the previous primary's last edits.
+            directory.transfer_ownership()?;
+            settings = launcher.perform_dry_run()?;
+        }
+        let capacity_settings = launcher.raise_settings(&settings, minimums)?;
         drop(download);
 
         tasks.spawn(page_service::serve_pages(page_listener, context.clone()));

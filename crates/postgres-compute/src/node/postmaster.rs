@@ -48,7 +48,20 @@ include_if_exists 'postgresql.conf'
 /// For a backup of a server that keeps its configuration outside the data directory.
 const DEFAULT_AUTHENTICATION: &str = "local all all peer\nhost all all all scram-sha-256\n";
 
-/// The validated command line of a node's PostgreSQL.
+/// The values of the settings that a dry run has printed.
+pub struct ReportedSettings(String);
+
+impl ReportedSettings {
+    pub fn get_value<T: std::str::FromStr>(&self, name: &str) -> Result<T> {
+        let parse_line = |line: &str| line.strip_prefix(name)?.strip_prefix('=')?.parse().ok();
+        let Some(value) = self.0.lines().rev().find_map(parse_line) else {
+            refuse!("the dry run of PostgreSQL did not report {name}");
+        };
+        Ok(value)
+    }
+}
+
+/// The command line of a node's PostgreSQL.
 #[derive(Clone)]
 pub struct Launcher {
     installation: Installation,
@@ -59,7 +72,7 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    /// Writes the node's own files, and checks the settings with a dry run of the postmaster.
+    /// Writes the node's own files, and gives the directory to PostgreSQL's account.
     pub fn prepare(
         installation: &Installation,
         directory: &NodeDirectory,
@@ -85,13 +98,16 @@ impl Launcher {
             allows_test_features,
         };
         launcher.add_library_setting()?;
-        run_command(
-            launcher
-                .create_command(Position(0))
-                .env(DRY_RUN_VARIABLE, "1")
-                .args(["-clogging_collector=off", "-clog_destination=stderr"]),
-        )?;
         Ok(launcher)
+    }
+
+    /// Fails unless the postmaster gets as far as the start of recovery.
+    pub fn perform_dry_run(&self) -> Result<ReportedSettings> {
+        let mut command = self.create_command(Position(0));
+        command
+            .env(DRY_RUN_VARIABLE, "1")
+            .args(["-clogging_collector=off", "-clog_destination=stderr"]);
+        Ok(ReportedSettings(run_command(&mut command)?))
     }
 
     /// Fails if the node could not start with the configuration files in `directory`. Unlike a dry
@@ -117,12 +133,14 @@ impl Launcher {
     }
 
     /// Raises each of the settings in `minimums` that is configured lower, and returns their values.
-    pub fn raise_settings(&mut self, minimums: [(&str, u32); 5]) -> Result<[u32; 5]> {
-        let values = self.query_settings(minimums.map(|(name, _)| name));
+    pub fn raise_settings(
+        &mut self,
+        configured: &ReportedSettings,
+        minimums: [(&str, u32); 5],
+    ) -> Result<[u32; 5]> {
         let mut results = [0; 5];
-        for (((name, minimum), value), result) in minimums.into_iter().zip(values).zip(&mut results)
-        {
-            let value: u32 = value?.parse().map_err(std::io::Error::other)?;
+        for ((name, minimum), result) in minimums.into_iter().zip(&mut results) {
+            let value: u32 = configured.get_value(name)?;
             if value < minimum {
                 tracing::warn!(
                     "raising {name} from {value} to {minimum} to replay the primary's WAL"
@@ -150,17 +168,6 @@ impl Launcher {
         let child = command.spawn()?;
         let id = Pid::from_raw(child.id().cast_signed());
         Ok(Postmaster { child, id, exit_status: None })
-    }
-
-    /// Returns the values with which the server would start now.
-    pub fn query_settings<const COUNT: usize>(
-        &self,
-        names: [&str; COUNT],
-    ) -> [Result<String>; COUNT] {
-        std::thread::scope(|scope| {
-            let queries = names.map(|name| scope.spawn(move || self.query_setting(name)));
-            queries.map(|query| query.join().expect("a query does not panic"))
-        })
     }
 
     fn query_setting(&self, name: &str) -> Result<String> {

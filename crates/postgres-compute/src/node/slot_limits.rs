@@ -4,30 +4,30 @@
 use surgepage_postgres_preload::slot_state::{SlotState, read_slots};
 
 use super::NodeContext;
-use super::postmaster::Launcher;
+use super::postmaster::ReportedSettings;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::FileSet;
 
 /// The settings that limit slots. They are constant while the server runs.
+#[derive(Clone, Copy)]
 pub struct SlotLimits {
     max_slot_count: usize,
     allows_logical_slots: bool,
 }
 
 impl SlotLimits {
-    pub fn query(launcher: &Launcher) -> Result<Self> {
-        let [slot_count, wal_level] =
-            launcher.query_settings(["max_replication_slots", "wal_level"]);
+    pub fn new(settings: &ReportedSettings) -> Result<Self> {
         Ok(Self {
-            max_slot_count: slot_count?.parse().map_err(std::io::Error::other)?,
-            allows_logical_slots: wal_level? == "logical",
+            max_slot_count: settings.get_value("max_replication_slots")?,
+            allows_logical_slots: settings.get_value::<String>("wal_level")? == "logical",
         })
     }
 }
 
 /// Fails unless the slots in `replication_files` fit beside the node's temporary slots.
 pub async fn check_slots(context: &NodeContext, replication_files: &FileSet) -> Result<()> {
-    let SlotLimits { max_slot_count, allows_logical_slots } = context.slot_limits;
+    let SlotLimits { max_slot_count, allows_logical_slots } =
+        *context.slot_limits.get().expect("the dry run precedes a takeover");
     let mut slots = read_slots(&context.data_directory).with_path(&context.data_directory)?;
     slots.retain(|slot| !slot.is_persistent());
     for (path, contents) in replication_files.iter().filter(|(path, _)| path.ends_with("/state")) {

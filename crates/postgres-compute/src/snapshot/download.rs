@@ -8,6 +8,7 @@ use std::os::unix::fs::{
 use std::path::{Component, Path, PathBuf};
 use std::time::SystemTime;
 
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::file_set::{CONCURRENT_PIECE_COUNT, Contents, FileSet, PIECE_BYTES};
@@ -68,6 +69,33 @@ impl MetadataStore {
             .try_collect()
             .await
     }
+}
+
+/// Creates the sparse relation files among `files`, with the owner of `directory`.
+pub async fn create_relation_files(directory: &Path, files: &FileSet) -> Result<()> {
+    // The kernel serializes the creations in one directory, but not the other calls.
+    const THREAD_COUNT: usize = 2;
+    let owner = directory.metadata().with_path(directory)?;
+    let (user_id, group_id) = (owner.uid(), owner.gid());
+    let mut shares = [const { Vec::new() }; THREAD_COUNT];
+    for (index, (name, contents)) in files.iter().enumerate() {
+        let Contents::Hole { length } = *contents else { continue };
+        let mut parents = name.match_indices('/').map(|(end, _)| files.get(&name[..end]));
+        if parents.any(|parent| matches!(parent, Some(Contents::Link { .. }))) {
+            refuse!("the metadata snapshot names {name:?}, which is below a symbolic link");
+        }
+        shares[index % THREAD_COUNT].push((join_relative_path(directory, name)?, length));
+    }
+    let create_hole = move |path: &Path, length| {
+        let file = build_open_options().create_new(true).open(path)?;
+        fchown(&file, Some(user_id), Some(group_id)).and_then(|()| file.set_len(length))
+    };
+    let threads = shares.map(|share| {
+        run_blocking(move || {
+            share.iter().try_for_each(|(path, length)| create_hole(path, *length).with_path(path))
+        })
+    });
+    try_join_all(threads).await.map(drop)
 }
 
 /// Atomically creates `path` with `bytes`, the owner of its directory, and the mode and modification

@@ -20,7 +20,7 @@ use std::fs;
 use std::path::Path;
 
 pub use deferred::get_segment_cache_directory;
-pub use download::create_complete_file;
+pub use download::{create_complete_file, create_relation_files};
 pub use durable_state::{DurableState, PrimaryId, StateVersion};
 use file_set::{CONCURRENT_PIECE_COUNT, PieceLocation, compress_bytes};
 pub use file_set::{Contents, FileSet, FileVersion, PIECE_BYTES, compute_digests, list_chunks};
@@ -98,11 +98,12 @@ impl Snapshot {
         stream::iter(copies).buffer_unordered(CONCURRENT_PIECE_COUNT).try_collect().await
     }
 
-    /// Adds the database's files to `data_directory`, except for old SLRU segments and the WAL from
-    /// `redo_start` on. A failed download adds nothing.
+    /// Adds the database's files to `data_directory`, except for sparse relation files, old SLRU
+    /// segments and the WAL from `redo_start` on. A failed download adds nothing.
     async fn restore(&self, store: &MetadataStore, data_directory: &Path) -> Result<()> {
         let staging = create_staging_directory(data_directory)?;
-        let files = store.select_initial_files(&self.files, data_directory).await?;
+        let mut files = store.select_initial_files(&self.files, data_directory).await?;
+        files.retain(|_, contents| !matches!(contents, Contents::Hole { .. }));
         store.download_files(staging.path(), &files).await?;
         for name in self.files.keys().filter(|path| !path.contains('/')) {
             let path = data_directory.join(name);

@@ -90,7 +90,7 @@ impl MetadataStore {
         self.find_snapshot(position, None).await
     }
 
-    /// Like [`Self::load_snapshot`], and writes the snapshot's database files to `data_directory`.
+    /// Like [`Self::load_snapshot`], and writes the snapshot's copied files to `data_directory`.
     pub async fn restore_snapshot(
         &self,
         position: Position,
