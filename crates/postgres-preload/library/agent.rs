@@ -3,7 +3,7 @@
 //! The postmaster never makes a request, so no child inherits a connection.
 
 use std::cell::Cell;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, IoSliceMut, Read, Write};
 use std::mem::ManuallyDrop;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crate::cancellation::try_abandon_read;
 use crate::message::{FAILURE, PAGE_SOCKET_NAME, Request, SOCKET_NAME};
-use crate::retention::{PAGE_BYTES, Page};
+use crate::retention::Page;
 use crate::shared::{get_catch_up_end, get_shared_state};
 use crate::{postgres, reader_xmin, wal_control};
 
@@ -32,12 +32,36 @@ impl AgentSocket {
     pub fn write_request(&mut self, request: Request) -> io::Result<()> {
         self.0.write_all(&request.encode())
     }
+
+    /// Receives `pages` without an intermediate copy.
+    fn read_reply(&mut self, pages: &mut [&mut Page]) -> io::Result<u64> {
+        let (mut value, mut received_bytes) = ([0; 8], 0);
+        while u64::from_le_bytes(value) != FAILURE {
+            let mut buffers = vec![IoSliceMut::new(&mut value)];
+            buffers.extend(pages.iter_mut().map(|page| IoSliceMut::new(*page)));
+            let mut remaining = &mut buffers[..];
+            IoSliceMut::advance_slices(&mut remaining, received_bytes);
+            if remaining.is_empty() {
+                return Ok(u64::from_le_bytes(value));
+            }
+            match self.read_vectored(remaining) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => received_bytes += result?,
+            }
+        }
+        Err(io::ErrorKind::Other.into())
+    }
 }
 
 impl Read for AgentSocket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.read_vectored(&mut [IoSliceMut::new(buffer)])
+    }
+
+    fn read_vectored(&mut self, buffers: &mut [IoSliceMut]) -> io::Result<usize> {
         loop {
-            match self.0.read(buffer) {
+            match self.0.read_vectored(buffers) {
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
                 Err(_) if try_abandon_read() => {
                     return Err(io::Error::from_raw_os_error(ECANCELED));
@@ -50,7 +74,7 @@ impl Read for AgentSocket {
 }
 
 thread_local! {
-    static CONNECTIONS: ManuallyDrop<[Cell<Option<BufReader<AgentSocket>>>; SOCKET_NAMES.len()]> =
+    static CONNECTIONS: ManuallyDrop<[Cell<Option<AgentSocket>>; SOCKET_NAMES.len()]> =
         const { ManuallyDrop::new([Cell::new(None), Cell::new(None)]) };
 }
 
@@ -60,19 +84,12 @@ pub fn send_request(request: Request, pages: &mut [&mut Page]) -> io::Result<u64
     // Any failure drops the connection, so a reply is never matched with another request.
     let mut connection = match CONNECTIONS.with(|connections| connections[index].take()) {
         Some(connection) => connection,
-        None => {
-            BufReader::with_capacity(8 * PAGE_BYTES, AgentSocket::connect(SOCKET_NAMES[index])?)
-        }
+        None => AgentSocket::connect(SOCKET_NAMES[index])?,
     };
-    connection.get_mut().write_request(request)?;
-    let mut value = [0; 8];
-    connection.read_exact(&mut value)?;
-    if u64::from_le_bytes(value) == FAILURE {
-        return Err(io::ErrorKind::Other.into());
-    }
-    pages.iter_mut().try_for_each(|page| connection.read_exact(*page))?;
+    connection.write_request(request)?;
+    let value = connection.read_reply(pages)?;
     CONNECTIONS.with(|connections| connections[index].set(Some(connection)));
-    Ok(u64::from_le_bytes(value))
+    Ok(value)
 }
 
 /// Notes that `pg_wal` is written up to `end`. Another process may be the one to sync it.

@@ -126,19 +126,13 @@ impl PageReader {
                     .await;
             };
             self.activity.notify_one();
-            let value = match self.read_pages(range, Position(position), READ_TIMEOUT).await {
-                Ok(pages) => {
-                    pages
-                        .iter()
-                        .for_each(|page| connection.reply.extend_from_slice(get_contents(page)));
-                    0
-                }
+            match self.read_pages(range, Position(position), READ_TIMEOUT).await {
+                Ok(pages) => connection.send_reply(0, &list_contents(&pages)).await,
                 Err(error) => {
                     tracing::error!(?range, %error, "cannot read pages");
-                    FAILURE
+                    connection.send_reply(FAILURE, &[]).await;
                 }
-            };
-            connection.send_reply(value).await;
+            }
         }
     }
 
@@ -150,8 +144,7 @@ impl PageReader {
         };
         let pages = self.read_pages(range, Position(position), READ_AHEAD_TIMEOUT).await?;
         run_blocking(move || {
-            let pages: Vec<_> = pages.iter().map(get_contents).collect();
-            cache.fill_pages(range.first_key, &pages, ticket);
+            cache.fill_pages(range.first_key, &list_contents(&pages), ticket);
             Ok(())
         })
         .await
@@ -185,9 +178,9 @@ impl PageReader {
 }
 
 /// An absent page is zeros.
-fn get_contents(page: &Option<Bytes>) -> &[u8; PAGE_SIZE] {
-    page.as_ref()
-        .map_or(&[0; PAGE_SIZE], |bytes| bytes.as_array().expect("the client returns whole pages"))
+fn list_contents(pages: &[Option<Bytes>]) -> Vec<&[u8; PAGE_SIZE]> {
+    let pages = pages.iter().map(|page| page.as_deref().unwrap_or(&[0; PAGE_SIZE]));
+    pages.map(|bytes| bytes.as_array().expect("the client returns whole pages")).collect()
 }
 
 fn list_page_ids(range: PageRange) -> Result<Vec<PageId>> {

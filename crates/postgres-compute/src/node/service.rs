@@ -1,11 +1,13 @@
 //! Answers the library's WAL flushes and heartbeats, on one connection for each process.
 
+use std::io::IoSlice;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use surgepage_format::Position;
 use surgepage_postgres_preload::message::{FAILURE, REQUEST_BYTES, Request, ServerPhase};
+use surgepage_postgres_preload::retention::Page;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{OnceCell, watch};
@@ -28,20 +30,17 @@ pub struct Heartbeat {
 /// A connection from one of PostgreSQL's processes.
 pub struct LibraryConnection {
     socket: BufReader<UnixStream>,
-    /// Room for the reply's value, to which its pages are appended.
-    pub reply: Vec<u8>,
 }
 
 impl LibraryConnection {
     pub fn new(socket: UnixStream) -> Self {
         // A read that does not fill the buffer tells tokio that the socket is empty, which saves a
         // system call for each request.
-        Self { socket: BufReader::with_capacity(2 * REQUEST_BYTES, socket), reply: Vec::new() }
+        Self { socket: BufReader::with_capacity(2 * REQUEST_BYTES, socket) }
     }
 
     /// Returns `None` if the process has ended or has sent an invalid request.
     pub async fn read_request(&mut self) -> Option<Request> {
-        self.reply.resize(8, 0);
         receive_request(&mut self.socket).await
     }
 
@@ -65,11 +64,17 @@ impl LibraryConnection {
         }
     }
 
-    pub async fn send_reply(&mut self, value: u64) {
-        self.reply[..8].copy_from_slice(&value.to_le_bytes());
-        if self.socket.write_all(&self.reply).await.is_err() {
-            // If the process still runs, it must not wait for the rest.
-            let _ = self.socket.shutdown().await;
+    pub async fn send_reply(&mut self, value: u64, pages: &[&Page]) {
+        let value = value.to_le_bytes();
+        let mut buffers = vec![IoSlice::new(&value)];
+        buffers.extend(pages.iter().map(|&page| IoSlice::new(page)));
+        let mut remaining = &mut buffers[..];
+        while !remaining.is_empty() {
+            let Ok(length @ 1..) = self.socket.write_vectored(remaining).await else {
+                // If the process still runs, it must not wait for the rest.
+                return self.socket.shutdown().await.unwrap_or_default();
+            };
+            IoSlice::advance_slices(&mut remaining, length);
         }
     }
 }
@@ -132,7 +137,7 @@ impl Service {
                 Request::ConfirmPrimary => self.primary_lease.handle_request(&self.context).await,
                 Request::ReadPages { .. } | Request::ReadAhead { .. } => FAILURE,
             };
-            connection.send_reply(value).await;
+            connection.send_reply(value, &[]).await;
         }
         Ok(())
     }
