@@ -67,9 +67,9 @@ pub struct Arguments {
     lookups: u32,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=5))]
     repeats: u32,
-    /// Run only the statements whose names contain this
-    #[arg(long, default_value = "")]
-    filter: String,
+    /// Run only the statements whose names contain one of these
+    #[arg(long, value_delimiter = ',', default_value = "")]
+    filter: Vec<String>,
 }
 
 pub fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> {
@@ -82,7 +82,7 @@ pub fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> {
             .run_sql("select pg_prewarm(oid, 'read') from pg_class where relname ~ '^items'")?;
     }
     for (name, scan, statement) in
-        QUERIES.iter().filter(|query| query.0.contains(&arguments.filter))
+        QUERIES.iter().filter(|query| arguments.filter.iter().any(|text| query.0.contains(text)))
     {
         let (mut times, mut wal_sizes) = ([Vec::new(), Vec::new()], [Vec::new(), Vec::new()]);
         rustix::fs::sync();

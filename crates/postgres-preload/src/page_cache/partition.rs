@@ -66,9 +66,12 @@ impl Partition<'_> {
         if self.find_entry(key) != Some(entry) {
             return false;
         }
-        self.slots[entry.slot_index as usize].is_referenced = true;
+        let slot = &mut self.slots[entry.slot_index as usize];
         if !is_intact {
             self.remove_entry(key);
+        } else if !slot.is_referenced {
+            // An unconditional store would take the cache line from other cores.
+            slot.is_referenced = true;
         }
         is_intact
     }
