@@ -19,6 +19,8 @@ use crate::shared::get_catch_up_end;
 
 static CACHE: OnceLock<PageCache> = OnceLock::new();
 
+pub type Fill = (&'static PageCache, FillTicket);
+
 /// A test can turn each off for user relations, to show that it detects the stale pages.
 #[derive(Debug)]
 enum InvalidationRule {
@@ -56,7 +58,7 @@ pub fn read_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) 
 }
 
 /// Returns `None` if there is no cache, or for a base backup, which would evict all of it.
-pub fn start_fill() -> Option<(&'static PageCache, FillTicket)> {
+pub fn start_fill() -> Option<Fill> {
     CACHE.get().filter(|_| !is_taking_backup()).map(|cache| (cache, cache.take_ticket()))
 }
 

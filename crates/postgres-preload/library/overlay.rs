@@ -15,17 +15,18 @@ use std::time::Duration;
 
 use crate::agent::send_request;
 use crate::backup::advance_min_recovery_point;
+use crate::cache::{self, Fill};
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
 use crate::message::{PAUSE_FILE_VARIABLE, Request};
 use crate::postgres::{self, BufferTag, LockMode};
+use crate::read_ahead;
 use crate::retention::{
     BUILD_LSN, PAGE_BYTES, Page, Rule, find_retention_rule, get_page_lsn, is_page_new,
 };
 use crate::server_state::RunningServer;
 use crate::shared::{get_shared_state, run_with_segment_lock};
 use crate::visibility_map::is_fork_retained;
-use crate::{cache, read_ahead};
 
 #[repr(align(8))]
 struct AlignedPage(Page);
@@ -119,9 +120,13 @@ pub fn log_late_extension(segment: &Segment, index: u64, page: &Page) {
     }
 }
 
-/// Discards the first stored page at or after `start_index` unless a rule still retains it.
-/// Returns its index.
-pub fn sweep_next_page(segment: &Segment, start_index: u64) -> io::Result<Option<u64>> {
+/// Moves the first stored page at or after `start_index` to the cache unless a rule still retains
+/// it. Returns its index.
+pub fn sweep_next_page(
+    segment: &Segment,
+    start_index: u64,
+    fill: Option<Fill>,
+) -> io::Result<Option<u64>> {
     let Some(data_offset) = segment.file.find_data(get_offset(start_index))? else {
         return Ok(None);
     };
@@ -134,8 +139,8 @@ pub fn sweep_next_page(segment: &Segment, start_index: u64) -> io::Result<Option
             record_discard(segment, index, &page);
             segment.file.punch_hole(get_offset(index), PAGE_BYTES)?;
             // A hole also reads as a new page, and then a later version has been discarded.
-            if !is_page_new(&page) {
-                cache::replace_page(segment, index, Some(&page));
+            if let Some((cache, ticket)) = fill.filter(|_| !is_page_new(&page)) {
+                cache.fill_pages(segment.get_page_key(index), &[&page], ticket);
             }
         }
         Ok(Some(index))

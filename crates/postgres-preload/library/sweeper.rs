@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use crate::descriptor::{Segment, is_unlogged};
 use crate::overlay::sweep_next_page;
-use crate::postgres;
 use crate::worker::{is_shutdown_requested, run_worker_loop};
+use crate::{cache, postgres};
 
 const MIN_PAUSE: Duration = Duration::from_millis(500);
 const MAX_PAUSE: Duration = Duration::from_secs(10);
@@ -62,8 +62,11 @@ fn sweep_file(path: &Path) -> io::Result<()> {
     let file = File::options().read(true).write(true).open(path)?;
     segment.file.0 = file.as_raw_fd();
     let mut start_index = 0;
+    // The file may be truncated or replaced at any time, so a ticket precedes each look at it.
     while !is_shutdown_requested()
-        && let Some(index) = sweep_next_page(&segment, start_index)?
+        && let fill = cache::start_fill()
+        && file.metadata()?.nlink() > 0
+        && let Some(index) = sweep_next_page(&segment, start_index, fill)?
     {
         start_index = index + 1;
     }
