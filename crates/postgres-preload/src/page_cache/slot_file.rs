@@ -7,6 +7,8 @@ use std::os::fd::AsRawFd;
 
 use crate::retention::{PAGE_BYTES, Page};
 
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+
 // The library does not replace these two, unlike `preadv` and `pwritev`.
 unsafe extern "C" {
     fn preadv2(
@@ -76,16 +78,21 @@ impl SlotFile<'_> {
 /// lost write leaves in a slot.
 pub fn compute_checksum(page: &Page) -> u64 {
     let mut lanes = [1, 2, 3, 4, 5, 6, 7, 8];
-    for words in page.as_chunks::<8>().0.as_chunks::<8>().0 {
-        for (lane, word) in lanes.iter_mut().zip(words) {
-            *lane = mix_word(*lane, u64::from_le_bytes(*word));
+    for words in page.as_chunks::<8>().0.as_chunks::<16>().0 {
+        for (lane, pair) in lanes.iter_mut().zip(words.as_chunks::<2>().0) {
+            let [first, second] = pair.map(u64::from_le_bytes);
+            *lane = multiply_and_fold(*lane ^ first, MULTIPLIER ^ second).wrapping_add(*lane);
         }
     }
     lanes.into_iter().fold(0, mix_word)
 }
 
-/// One step of a hash: the two halves of a 128-bit product, combined.
+/// One step of a hash.
 pub fn mix_word(state: u64, word: u64) -> u64 {
-    let product = u128::from(state ^ word) * 0x9e37_79b9_7f4a_7c15;
+    multiply_and_fold(state ^ word, MULTIPLIER)
+}
+
+fn multiply_and_fold(left: u64, right: u64) -> u64 {
+    let product = u128::from(left) * u128::from(right);
     product as u64 ^ (product >> 64) as u64
 }
