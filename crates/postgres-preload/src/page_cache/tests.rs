@@ -156,3 +156,15 @@ fn concurrent_read_is_never_older_than_a_completed_change() {
         });
     }
 }
+
+#[test]
+fn checksum_depends_on_every_byte() {
+    for mut page in [[0; PAGE_BYTES], build_page(7, 9)] {
+        let mut checksums = std::collections::HashSet::from([compute_checksum(&page)]);
+        for offset in 0..PAGE_BYTES {
+            page[offset] ^= 1 << (offset % 7);
+            assert!(checksums.insert(compute_checksum(&page)), "offset {offset}");
+            page[offset] ^= 1 << (offset % 7);
+        }
+    }
+}
