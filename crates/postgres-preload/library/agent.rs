@@ -5,12 +5,14 @@
 use std::cell::Cell;
 use std::io::{self, IoSliceMut, Read, Write};
 use std::mem::ManuallyDrop;
+use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::cancellation::try_abandon_read;
 use crate::message::{FAILURE, PAGE_SOCKET_NAME, Request, SOCKET_NAME};
+use crate::reply_polling::poll_for_reply;
 use crate::retention::Page;
 use crate::shared::{get_catch_up_end, get_shared_state};
 use crate::{postgres, reader_xmin, wal_control};
@@ -87,6 +89,9 @@ pub fn send_request(request: Request, pages: &mut [&mut Page]) -> io::Result<u64
         None => AgentSocket::connect(SOCKET_NAMES[index])?,
     };
     connection.write_request(request)?;
+    if pages.len() == 1 && !postgres::is_io_worker() {
+        poll_for_reply(connection.0.as_raw_fd());
+    }
     let value = connection.read_reply(pages)?;
     CONNECTIONS.with(|connections| connections[index].set(Some(connection)));
     Ok(value)

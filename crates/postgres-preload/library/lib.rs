@@ -30,6 +30,8 @@ mod overlay;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/page_cache/mod.rs"]
 mod page_cache;
+#[path = "../src/polling.rs"]
+mod polling;
 mod postgres;
 mod primary_lease;
 mod read_ahead;
@@ -37,6 +39,7 @@ mod reader_xmin;
 mod redo;
 mod refusal;
 mod replay_delay;
+mod reply_polling;
 mod report;
 #[path = "../src/retention.rs"]
 mod retention;
@@ -97,6 +100,7 @@ extern "C" fn _PG_init() {
     memory_hooks::install_memory_hooks();
     cache::attach_cache();
     io_method::install_io_hook();
+    reply_polling::enable_polling();
     redo::install_redo_hook();
     wal_sender::install_send_hook();
     worker::register_worker(c"surgepage heartbeat", c"surgepage_run_heartbeat");

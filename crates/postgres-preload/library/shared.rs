@@ -39,6 +39,9 @@ pub struct SharedState {
     pub is_promotion_pending: AtomicBool,
     /// 0 before the first record is replayed.
     pub startup_process_id: AtomicU32,
+    pub polling_backend_count: AtomicU32,
+    /// When backends may poll again, in nanoseconds since the postmaster started.
+    pub polling_resume_time: AtomicU64,
     /// The largest LSN of any discarded page that hashes to each slot.
     discarded_lsns: [AtomicU64; DISCARDED_LSN_SLOT_COUNT],
 }

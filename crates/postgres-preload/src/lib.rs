@@ -6,6 +6,7 @@
 
 pub mod message;
 pub mod page_cache;
+pub mod polling;
 pub mod retention;
 pub mod scan_detector;
 pub mod settings;

@@ -15,13 +15,14 @@ use surgepage_client::{Client, ClientError, ReadOptions, ServiceError};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
 use surgepage_postgres_preload::message::{FAILURE, MAX_PENDING_READ_AHEADS, PageRange, Request};
+use surgepage_postgres_preload::polling::count_polling_threads;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::MissedTickBehavior;
 
 use super::NodeContext;
-use super::polling::{count_polling_threads, poll_after_activity};
+use super::polling::poll_after_activity;
 use super::service::LibraryConnection;
 use crate::error::{Result, refuse};
 use crate::snapshot::run_blocking;
