@@ -45,10 +45,6 @@ pub fn get_capacity() -> u32 {
     CACHE.get().map_or(0, PageCache::get_capacity)
 }
 
-pub fn is_page_in_memory(segment: &Segment, index: u64) -> bool {
-    CACHE.get().is_some_and(|cache| cache.is_page_in_memory(segment.get_page_key(index)))
-}
-
 /// Reads the cached ones of consecutive `pages`, and returns which they are.
 pub fn read_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> Vec<bool> {
     match CACHE.get() {

@@ -19,7 +19,6 @@ mod dry_run;
 mod durable_files;
 mod heartbeat;
 mod hooks;
-mod io_method;
 mod libc;
 mod memory_hooks;
 #[allow(dead_code, reason = "the agent uses the rest")]
@@ -99,7 +98,6 @@ extern "C" fn _PG_init() {
     primary_lease::install_lease_hook();
     memory_hooks::install_memory_hooks();
     cache::attach_cache();
-    io_method::install_io_hook();
     reply_polling::enable_polling();
     redo::install_redo_hook();
     wal_sender::install_send_hook();

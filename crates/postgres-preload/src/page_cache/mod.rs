@@ -117,13 +117,6 @@ impl PageCache {
         self.index.run_locked(self.find_partition(key), |index| index.find_entry(key).is_some())
     }
 
-    /// Returns whether a read of the page would have been a hit without disk I/O a moment ago.
-    pub fn is_page_in_memory(&self, key: PageKey) -> bool {
-        let partition = self.find_partition(key);
-        let entry = self.index.run_locked(partition, |index| index.find_entry(key));
-        entry.is_some_and(|entry| self.get_slot_file(partition).is_in_memory(entry.slot_index))
-    }
-
     /// Reads the cached ones of consecutive `pages`, and returns which they are. The contents of
     /// the others are unspecified.
     pub fn read_pages(&self, first_key: PageKey, pages: &mut [&mut Page]) -> Vec<bool> {

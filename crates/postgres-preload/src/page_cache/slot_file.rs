@@ -2,7 +2,7 @@
 
 use std::ffi::{c_int, c_void};
 use std::fs::File;
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{IoSlice, IoSliceMut};
 use std::os::fd::AsRawFd;
 
 use crate::retention::{PAGE_BYTES, Page};
@@ -55,18 +55,6 @@ impl SlotFile<'_> {
             pwritev2(self.file.as_raw_fd(), vectors.as_ptr().cast(), count as _, offset, 0)
         };
         length as usize == count * PAGE_BYTES
-    }
-
-    /// Returns whether the kernel's page cache has the start of the slot.
-    pub fn is_in_memory(&self, index: u32) -> bool {
-        const RWF_NOWAIT: c_int = 8;
-        let (byte, offset) = (&mut [0], self.get_offset(index));
-        let vector = IoSliceMut::new(byte);
-        // SAFETY: an `IoSliceMut` is an `iovec` of a writable buffer.
-        let length = unsafe {
-            preadv2(self.file.as_raw_fd(), (&raw const vector).cast(), 1, offset, RWF_NOWAIT)
-        };
-        length >= 0 || io::Error::last_os_error().kind() != io::ErrorKind::WouldBlock
     }
 
     fn get_offset(&self, slot_index: u32) -> i64 {
