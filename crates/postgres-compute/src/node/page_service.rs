@@ -33,6 +33,10 @@ const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// Page servers have usually received a position this long after it was saved.
 const RECEIVE_DELAY: Duration = Duration::from_millis(100);
+/// One sequential scan can use this many threads.
+const SCAN_THREAD_COUNT: usize = 3;
+/// The kernel's default is less than a reply of 32 pages.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
 const POLL_DURATION: Duration = Duration::from_micros(200);
 
 #[derive(Clone)]
@@ -47,7 +51,11 @@ pub async fn serve_pages(listener: UnixListener, context: Arc<NodeContext>) -> R
     let state = SharedState { context, delayed_position: Arc::default() };
     let mut threads = JoinSet::new();
     let mut senders = Vec::new();
-    for _ in 0..count_polling_threads().max(1) {
+    let thread_count = match count_polling_threads() {
+        0 => 1,
+        count => count.max(SCAN_THREAD_COUNT),
+    };
+    for _ in 0..thread_count {
         senders.push(spawn_thread(state.clone(), &mut threads).await?);
     }
     let mut timer = tokio::time::interval(RECEIVE_DELAY);
@@ -55,18 +63,19 @@ pub async fn serve_pages(listener: UnixListener, context: Arc<NodeContext>) -> R
     let (mut previous_saved, mut connection_count) = (Position(0), 0);
     loop {
         tokio::select! {
-            connection = listener.accept() => {
-                // `threads` reports a thread that has ended.
-                let socket = connection?.0.into_std()?;
-                let _ = senders[connection_count % senders.len()].send(socket).await;
-                connection_count += 1;
-            }
-            Some(result) = threads.join_next() => return result.map_err(std::io::Error::from)?,
-            _ = timer.tick() => {
-                state.delayed_position.store(previous_saved.0, Relaxed);
-                previous_saved = state.context.flusher.get_saved_position().unwrap_or_default();
-            }
-        }
+                    connection = listener.accept() => {
+                        // `threads` reports a thread that has ended.
+                        let socket = connection?.0.into_std()?;
+        socket2::SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
+                        let _ = senders[connection_count % senders.len()].send(socket).await;
+                        connection_count += 1;
+                    }
+                    Some(result) = threads.join_next() => return result.map_err(std::io::Error::from)?,
+                    _ = timer.tick() => {
+                        state.delayed_position.store(previous_saved.0, Relaxed);
+                        previous_saved = state.context.flusher.get_saved_position().unwrap_or_default();
+                    }
+                }
     }
 }
 
