@@ -60,9 +60,11 @@ fn check_without_buffers(session: &mut Session, query: &str, expected: &str) -> 
 
 #[test]
 fn each_scenario_passes_at_every_size_and_fails_without_its_rule() -> Result<()> {
+    // Only evictions write pages, and nothing delays VACUUM.
+    const OPTIONS: [&str; 3] =
+        ["-ccheckpoint_timeout=1d", "-cbgwriter_lru_maxpages=0", "-chot_standby_feedback=off"];
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
-    let start_nodes =
-        |size, rule| Nodes::start(&database, size, rule, &["-chot_standby_feedback=off"]);
+    let start_nodes = |size, rule| Nodes::start(&database, size, rule, &OPTIONS);
     let run_scenario = |nodes: &Nodes, run: RunScenario| {
         nodes.run_and_replay(
             "drop table if exists t; create extension if not exists pg_buffercache",
@@ -137,6 +139,9 @@ fn repeated_scan_needs_no_page_server_and_writes_no_wal() -> Result<()> {
             .try_for_each(|session| check_without_buffers(session, QUERY, "20000"))?;
         sessions[0].run_sql(&format!("explain (analyze, wal) {QUERY}"))
     };
+    // The first scan logs hint bits, and those records invalidate the read node's pages.
+    scan_table()?;
+    nodes.run_and_replay("")?;
     scan_table()?;
     let mut servers = database.cluster.list_nodes();
     servers.retain(|node| matches!(node, NodeId::PageServer(_)));
