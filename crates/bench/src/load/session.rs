@@ -137,13 +137,13 @@ impl Session {
         }
         let newest = self.positions.borrow().get_newest();
         let is_future = matches!(age, ReadAge::Future(_));
+        let lease = Position(thread.run.lease_positions[arrival.phase_index].load(Relaxed));
         let position = match age {
             ReadAge::Past(age) => self.positions.borrow().get_at_age(now, age),
             ReadAge::Future(byte_count) => newest + byte_count,
             ReadAge::AfterWrite(position) => position,
             ReadAge::Leased(fraction) => {
-                let lease = thread.run.lease_positions[arrival.phase_index].load(Relaxed);
-                let oldest = Position(lease).min(newest);
+                let oldest = lease.min(newest);
                 oldest + (newest.bytes_since(oldest) as f64 * fraction) as u64
             }
         };
@@ -175,7 +175,8 @@ impl Session {
                 ClientError::Timeout { .. } => ClientError::Timeout { timeout: READ_TIMEOUT },
                 error => error,
             };
-            statistics.record_error(&error.to_string(), 1);
+            let prefix = if position >= lease { "under a lease: " } else { "" };
+            statistics.record_error(&format!("{prefix}{error}"), 1);
         }
         let phase = &mut statistics.phases[arrival.phase_index];
         phase.send_delays.record(Some(send_delay));

@@ -149,8 +149,11 @@ fn run_in_memory_reads_under_a_lease_and_after_writes_and_drains() {
     let report = directory.run_bench(&options).expect_json();
     assert_answers_are_right(&report);
     assert_eq!(report["max_apply_lag_bytes"], 1_000_000_000);
-    // The lease is three times as long as `history`.
-    assert!(!report["read_errors"].to_string().contains("oldest"), "{}", report["read_errors"]);
+    // The lease is three times as long as `history`. A delayed read from before it may be too old.
+    let errors = report["read_errors"].as_object().unwrap();
+    let is_refusal = |error: &String| error.contains("lease") && error.contains("oldest");
+    assert!(!errors.keys().any(is_refusal), "{errors:?}");
+    assert!(!report.to_string().contains("the lease failed"), "{}", report["unmet_conditions"]);
     for (pointer, minimum) in [
         ("/phases/1/leased_reads", 80),
         ("/phases/1/reads_after_write", 1000),
