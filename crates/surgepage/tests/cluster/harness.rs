@@ -38,6 +38,21 @@ impl TestCluster {
         cluster
     }
 
+    /// Like [`Self::start_with`], but a slow start cannot use up a short `rereplication_timeout`.
+    pub async fn start_page_servers_first(
+        layout: ClusterLayout,
+        edit_config: impl FnOnce(&mut ClusterConfig),
+    ) -> Self {
+        let cluster = Self::create(layout, edit_config);
+        cluster
+            .list_nodes()
+            .into_iter()
+            .rev()
+            .for_each(|node| cluster.cluster.start(node).unwrap());
+        cluster.start_and_wait().await;
+        cluster
+    }
+
     /// Writes the configuration, with test features enabled, and starts nothing.
     pub fn create(layout: ClusterLayout, edit_config: impl FnOnce(&mut ClusterConfig)) -> Self {
         let directory = create_directory();

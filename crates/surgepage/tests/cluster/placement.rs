@@ -35,7 +35,7 @@ async fn run_load_until(
 #[tokio::test]
 async fn cluster_grows_and_drains_without_losing_a_leased_position() {
     let layout = ClusterLayout { workers_per_server: 2, ..ClusterLayout::default() };
-    let mut cluster = TestCluster::start_with(layout, shorten_intervals).await;
+    let mut cluster = TestCluster::start_page_servers_first(layout, shorten_intervals).await;
     let (client, mut history) = (cluster.connect(), PageHistory::new());
     let writer = client.open_writer().await.unwrap();
     history.append_records(&writer, 4 << 20).await;
@@ -73,7 +73,7 @@ async fn cluster_grows_and_drains_without_losing_a_leased_position() {
 #[tokio::test]
 async fn lost_servers_are_replaced_from_peers_and_from_the_archive() {
     let layout = ClusterLayout { page_server_count: 4, ..ClusterLayout::default() };
-    let cluster = TestCluster::start_with(layout, shorten_intervals).await;
+    let cluster = TestCluster::start_page_servers_first(layout, shorten_intervals).await;
     let (client, mut history) = (cluster.connect(), PageHistory::new());
     let writer = client.open_writer().await.unwrap();
     history.append_records(&writer, 2 << 20).await;

@@ -22,7 +22,7 @@ fn spawn_replacement(cluster: &TestCluster, subcommand: &str, id: u32) -> Child 
 #[tokio::test]
 async fn replaced_page_server_does_not_hide_the_failure_of_its_replacement() {
     let layout = ClusterLayout { page_server_count: 3, ..ClusterLayout::default() };
-    let mut cluster = TestCluster::start_with(layout, |config| {
+    let mut cluster = TestCluster::start_page_servers_first(layout, |config| {
         config.shard_count = 16;
         config.history = Duration::from_secs(1);
         config.rereplication_timeout = Duration::from_secs(5);
