@@ -1,6 +1,6 @@
 //! The default policy: the slowest even pace of replay at which every page meets its deadline.
 //!
-//! A young backlog that fits in memory is left alone until it nears the bound, because the burst may
+//! A young backlog that will fit in memory is left alone until it nears the bound, because the burst may
 //! end first. docs/controller.md has the laws and the stability argument.
 
 mod age_limit;
