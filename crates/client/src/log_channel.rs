@@ -84,6 +84,11 @@ impl LogChannel {
         }
     }
 
+    /// Returns whether `frame` only tells that the subscription's frames queue behind others.
+    pub fn is_congestion_notice(frame: &Frame) -> bool {
+        frame.request_id == IGNORED_REQUEST_ID
+    }
+
     /// Waits for the next frame of the current or an earlier subscription, or for the connection to
     /// fail. It is cancel-safe.
     pub async fn read_frame(&mut self) -> Result<Frame, TransportError> {
@@ -98,6 +103,9 @@ impl LogChannel {
                 if let Some((subscription_id, subscription)) = subscription
                     && let Some(frame) = subscription.read_frame().await
                 {
+                    if Self::is_congestion_notice(&frame) {
+                        return Ok(frame);
+                    }
                     return Ok(Frame { request_id: *subscription_id, ..frame });
                 }
                 Err(connection.wait_for_failure().await)

@@ -16,16 +16,13 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
-use super::routes::{Route, Routes};
+use super::routes::{IGNORED_REQUEST_ID, Route, Routes};
 
 /// A connection fails if no frame arrives for this long after a request.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A suspended subscription continues at half of the window, so this must be smaller than that.
 const ACKNOWLEDGEMENT_BYTES: u64 = WINDOW_BYTES / 4;
-
-/// The request id of requests whose reply is ignored.
-pub(crate) const IGNORED_REQUEST_ID: u64 = 0;
 
 /// It closes when its last user is dropped.
 pub(crate) struct MultiplexedConnection {
@@ -72,7 +69,7 @@ impl MultiplexedConnection {
         let id = self.next_request_id.fetch_add(1, Relaxed);
         let mut table = self.routes.lock_table();
         if !self.routes.has_failed() {
-            table.routes.insert(id, route);
+            table.routes.insert(id, (route, 0));
             drop(table);
             self.sender.send(|output| request.encode(output, id));
         }

@@ -22,9 +22,8 @@ use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
 use self::connection::SILENCE_TIMEOUT;
-pub(crate) use self::connection::{
-    IGNORED_REQUEST_ID, MultiplexedConnection, MultiplexedSubscription,
-};
+pub(crate) use self::connection::{MultiplexedConnection, MultiplexedSubscription};
+pub(crate) use self::routes::IGNORED_REQUEST_ID;
 use self::routes::Routes;
 use crate::Client;
 

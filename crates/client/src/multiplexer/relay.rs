@@ -18,8 +18,8 @@ use surgepage_transport::{
     BacklogLimit, Connection, FrameSender, IncomingConnection, TransportError,
 };
 
-use super::connection::{IGNORED_REQUEST_ID, MultiplexedConnection, SubscriptionHandle};
-use super::routes::Route;
+use super::connection::{MultiplexedConnection, SubscriptionHandle};
+use super::routes::{IGNORED_REQUEST_ID, Route};
 
 type Upstream = Arc<MultiplexedConnection>;
 

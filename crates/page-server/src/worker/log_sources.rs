@@ -78,6 +78,10 @@ async fn receive_frames(
             }
             frame = read_frame => frame?,
         };
+        if LogChannel::is_congestion_notice(&frame) {
+            cell.borrow_for_input().handle_log_event(source, LogEvent::Congested);
+            continue;
+        }
         let (id, message) = (SubscriptionId(frame.request_id), SubscriptionMessage::decode(frame)?);
         if let SubscriptionMessage::Records(header, _) = &message {
             server.cluster.announce_map_version(header.shard_map_version);

@@ -13,6 +13,8 @@ use crate::output::SubscriptionId;
 pub enum LogEvent {
     /// The source accepts subscriptions.
     Connected,
+    /// The source works, but its link is busy with the messages of other workers.
+    Congested,
     /// The source has failed for this reason, and has no more events.
     Failed(String),
     /// A message of a subscription. It may be one that has been replaced.

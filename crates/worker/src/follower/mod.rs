@@ -101,6 +101,7 @@ impl LogFollower {
                 tracing::debug!(replica = %source.replica, "connected to a log source");
                 self.sources.finish_connecting(state, limits.host.read_clock());
             }
+            LogEvent::Congested => source.record_message(),
             LogEvent::Failed(reason) => self.sources.replace_source(
                 role,
                 &SourceError::Io(reason),

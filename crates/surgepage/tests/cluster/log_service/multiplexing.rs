@@ -183,27 +183,34 @@ async fn channels_to_a_version_1_replica_have_their_own_connections() {
 }
 
 #[tokio::test]
-async fn connection_survives_a_handshake_that_queues_behind_frames() {
+async fn requests_that_queue_behind_other_frames_do_not_time_out() {
     let cluster = LogCluster::create(1, |_| {});
     let node = NodeId::LogReplica(REPLICA);
     let mut listener = Listener::bind(cluster.get_config(), node).await.unwrap();
-    // As over a slow link, each later request is followed only by an earlier subscription's frame.
+    // As over a slow link, only another subscription's frames follow the first reply.
     tokio::spawn(async move {
         loop {
             let incoming = listener.accept().await;
             tokio::spawn(async move {
                 let mut connection = incoming.finish_handshake().await.unwrap();
-                for frame_count in 0.. {
-                    let Ok(frame) = connection.reader.read_frame().await else { return };
-                    connection.sender.send(|output| match frame_count {
-                        0 => EnableMultiplexing::encode_reply(output, frame.request_id, &Ok(())),
-                        _ => Subscribe::encode_reply(output, u64::MAX, &Ok(Lineage::default())),
+                let Ok(frame) = connection.reader.read_frame().await else { return };
+                let sender = &connection.sender;
+                sender.send(|output| {
+                    EnableMultiplexing::encode_reply(output, frame.request_id, &Ok(()))
+                });
+                loop {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                    sender.send(|output| {
+                        Subscribe::encode_reply(output, u64::MAX, &Ok(Lineage::default()))
                     });
                 }
             });
         }
     });
-    open_channels(&cluster, &Multiplexer::new(Handle::current())).await;
+    for mut channel in open_channels(&cluster, &Multiplexer::new(Handle::current())).await {
+        let frame = timeout(TIMEOUT, channel.read_frame()).await.unwrap().unwrap();
+        assert!(LogChannel::is_congestion_notice(&frame), "{frame:?}");
+    }
 }
 
 fn has_thread(cluster: &TestCluster, node: NodeId, name: &str) -> bool {
