@@ -72,7 +72,7 @@ with one for each server.
   lineage and hedges, the server does not split again, and a window for each subscription isolates a slow worker. It
   costs three more 68-byte headers for each send.
 - **Partitions that each scan the log.** A scan costs about 10 ns a record, and no thread waits for another.
-- **Relays are not built.** On one machine they would add sends and a hop to the same cores. On a network they become
+- **Relays were not built** at first; `relays.md` shows the mistake in this reasoning. On one machine they would add sends and a hop to the same cores. On a network they become
   necessary when a follower's link cannot carry 1.2 times the log, which is less than the leader needs anyway.
 
 ### Trials

@@ -43,3 +43,18 @@ growth from 150 to 1,000 servers, a worker has 32 to 34 copies and 16 or 17 firs
 
 `get_file_size` still asks every worker: a file can be sparse, so its last page can be in any shard. Its merge is now linear. With
 4,000 workers it takes 40 to 90 ms, and `status` 60 to 90 ms; each takes 230 to 390 ms when it has to connect.
+
+## A start that never ended
+
+300 real servers asked for the whole map at once. Each reply counted 4.6 MB towards the replica's 128 MiB backlog limit, which
+closed the oldest connection before its reply was sent. The replicas sent 400 to 690 MB/s for 38 s, and no server was seen to get a map until the others were stopped.
+The stubs had hidden this, since they start with one. A replica now refuses a large map while 32 MiB of others are advancing, and
+all 300 servers have theirs within 1.2 s. Refusing is better than queueing, because a caller asks the next replica after 100 ms.
+The compact encoding on the wire would cut the bytes tenfold, and was not built.
+
+## The lock, measured again
+
+On a contended 8-core VM, a map version held the leader's lock for up to 1.5 ms to propose, and up to 3.6 ms to commit. Each
+step copied the 400 kB into new memory. The state now shares the entry's bytes. In the one run with under 1% steal, one step on the leader
+and one on a follower took over 1 ms (1.9 and 1.7), and the longest commit was 11 ms, against 3 before the loss. Three runs with more
+steal still had steps of 1 to 5 ms, so the gain is not resolved. **The goal of 1 ms is missed.** Meeting it needs deltas as log commands.
