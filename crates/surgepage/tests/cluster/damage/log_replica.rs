@@ -59,6 +59,16 @@ impl LogReplicaScenario {
         }
     }
 
+    /// A replica serves entries that its disk may lack, unless it was part of a later quorum.
+    async fn wait_for_every_disk(&self) {
+        let [_, followers @ ..] = self.cluster.find_roles::<3>().await;
+        for node in followers.map(NodeId::LogReplica) {
+            self.cluster.pause(node);
+            self.cluster.connect().open_writer().await.unwrap();
+            self.cluster.resume(node);
+        }
+    }
+
     /// Deletes the files of `row` on every replica.
     fn delete_everywhere(&self, row: &Row) {
         for id in self.cluster.list_replicas() {
@@ -212,6 +222,7 @@ async fn segment_that_no_replica_has_is_refused_until_the_loss_is_accepted() {
 #[tokio::test]
 async fn files_lost_on_every_replica_across_a_reboot_start_no_shorter_log() {
     let scenario = LogReplicaScenario::start(3, 36).await;
+    scenario.wait_for_every_disk().await;
     let (cluster, backup) = (&scenario.cluster, ClusterBackup::create(&scenario.cluster));
     let all_but_toml = Row::new("vote and segments", |path| {
         path.extension().is_none_or(|extension| extension != "toml")
