@@ -47,3 +47,19 @@ The burst of the full-rate run, shortened to 18 s, on Zen 3 VMs. Each pair is fr
 
 The runs without balancing also met somewhat more contention on the host. The hashed map made the lags equal. Its
 gain in throughput was not isolated, because the VMs differ by more.
+
+## A core that slows down
+
+At the full rate the workers were 78% busy on average, and still had up to 28 s of pushback in a burst. A trace of each worker showed
+that one virtual CPU after another slows down for seconds: an image then takes 9-12 us instead of 5. Such a worker kept two thirds of
+its reads, since a full core added only 40, from 90% busy and through a 0.5 s filter. Its lag reached 90% within 0.3 s, which started
+the limit on replay capacity, and the writers' backlog then kept that limit going.
+
+The two laws took turns every 2 s of one burst on Zen 5:
+
+| Pressure of the core | Samples over 97% busy | Highest lag, p90 and p99 | Starts of the limit |
+|---|--:|---|--:|
+| 0-40 from 90% busy, 0.5 s filter | 7.0% | 88.5%, 90.2% | 3 |
+| 0-100 from 75% busy, 0.2 s filter | 3.5% | 85.7%, 89.0% | 1 |
+
+The limit on replay capacity now also waits for 0.5 s of saturation. That was not measured by itself.

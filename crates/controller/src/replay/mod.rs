@@ -46,10 +46,10 @@ const SNAPSHOT_CPU_SHARE: f64 = 0.1;
 const PRESSURE_LAG_FRACTIONS: Range<f64> = 0.88..0.94;
 
 /// The additional pressure of a full core. It moves reads before the lag has grown.
-const SATURATED_PRESSURE: f64 = 40.0;
+const SATURATED_PRESSURE: f64 = 100.0;
 
 /// Each change of pressure is a message to every client.
-const PRESSURE_STEP: u8 = 5;
+const PRESSURE_STEP: u8 = 10;
 
 /// How often a worker with pending records updates its plan. Longer gaps are allowed.
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(10);

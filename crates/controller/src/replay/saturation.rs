@@ -16,8 +16,13 @@ use crate::usage_limit::WriteDebt;
 const RATE_FILTER_SECONDS: f64 = 0.5;
 const CONGESTION_FILTER_SECONDS: f64 = 0.1;
 
-/// The busy fractions of the core over which saturation rises from 0 to 1.
-const SATURATED_BUSY_FRACTIONS: Range<f64> = 0.9..1.0;
+/// The busy fractions of the core over which saturation rises from 0 to 1, and their filter. Reads
+/// must leave a core that slows down before its replay falls behind (journal/read-balancing.md).
+const SATURATED_BUSY_FRACTIONS: Range<f64> = 0.75..1.0;
+const SATURATION_FILTER_SECONDS: f64 = 0.2;
+
+/// The busy fraction from which a sample can be congested.
+const FULL_BUSY_FRACTION: f64 = 0.9;
 
 /// The mean read latency from which a sample is congested.
 const CONGESTED_READ_SECONDS: f64 = 0.002;
@@ -35,6 +40,7 @@ const RATE_FACTORS: Range<f64> = 0.7..1.03;
 #[derive(Default)]
 pub(super) struct SaturationGuard {
     busy_fraction: SmoothedRatio,
+    recent_busy_fraction: SmoothedRatio,
     ingest_rate: SmoothedRatio,
     redo_share: SmoothedRatio,
     congested_fraction: SmoothedRatio,
@@ -44,6 +50,8 @@ pub(super) struct SaturationGuard {
 
 impl SaturationGuard {
     pub fn add_sample(&mut self, delta: &SampleDelta, sample: &WorkerSample) {
+        let age = delta.seconds / SATURATION_FILTER_SECONDS;
+        self.recent_busy_fraction.add_sample(delta.busy_seconds, delta.seconds, age);
         let age = delta.seconds / RATE_FILTER_SECONDS;
         self.busy_fraction.add_sample(delta.busy_seconds, delta.seconds, age);
         self.ingest_rate.add_sample(delta.received_bytes, delta.seconds, age);
@@ -52,7 +60,7 @@ impl SaturationGuard {
         let wait_count = delta.read_waits.cpu + delta.read_waits.position;
         let is_congested = delta.read_seconds > CONGESTED_READ_SECONDS * delta.read_count
             && wait_count as f64 > delta.read_count / 4.0
-            && delta.busy_seconds > SATURATED_BUSY_FRACTIONS.start * delta.seconds
+            && delta.busy_seconds > FULL_BUSY_FRACTION * delta.seconds
             && self.redo_share.get_ratio() > Some(MIN_REDO_SHARE);
         let age = delta.seconds.min(UPDATE_INTERVAL.as_secs_f64()) / CONGESTION_FILTER_SECONDS;
         self.congested_fraction.add_sample(is_congested.into(), 1.0, age);
@@ -61,7 +69,8 @@ impl SaturationGuard {
 
     /// Returns 0 for a core with spare time, and 1 for a full one.
     pub fn get_saturation(&self) -> f64 {
-        normalize_to_range(self.busy_fraction.get_ratio().unwrap_or(0.0), SATURATED_BUSY_FRACTIONS)
+        let busy_fraction = self.recent_busy_fraction.get_ratio().unwrap_or(0.0);
+        normalize_to_range(busy_fraction, SATURATED_BUSY_FRACTIONS)
     }
 
     pub fn get_write_limit(&self) -> Option<ResourceLimit> {

@@ -39,10 +39,10 @@ define_method!(GetStoredShardMap, "get_stored_shard_map", Admin, Option<ShardMap
 pub struct WatchLoad {}
 define_method!(WatchLoad, "watch_load", Reader, WorkerLoad);
 
-/// How far a worker's replay has fallen behind.
+/// How short of CPU a worker is, and how far its replay has fallen behind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerLoad {
-    /// 0 while replay keeps up, and 100 where pushback is about to start.
+    /// A full core adds 100, and so does a lag at which pushback is about to start.
     pub pressure: u8,
 }
 

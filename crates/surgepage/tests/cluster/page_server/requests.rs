@@ -103,21 +103,23 @@ async fn lagging_worker_reports_its_pressure_ahead_of_the_next_page() {
     })
     .await;
     let mut connection = scenario.connect_to_worker().await;
-    connection.sender.send(|output| WatchLoad {}.encode(output, 7));
-    let frame = connection.reader.read_frame().await.unwrap();
-    assert_eq!(frame.parse_json(), Ok(WorkerLoad { pressure: 0 }));
+    wait_until("an idle worker reports no pressure", async || {
+        connection.sender.send(|output| WatchLoad {}.encode(output, 7));
+        let frame = connection.reader.read_frame().await.unwrap();
+        (frame.parse_json::<WorkerLoad>().unwrap().pressure == 0).then_some(())
+    })
+    .await;
 
     scenario.append_records(MAX_APPLY_LAG_BYTES * 90 / 100).await;
-    let load: WorkerLoad = wait_until("the pressure of the final lag is reported", async || {
+    // The core adds to the pressure until it is idle again.
+    wait_until("the pressure of the final lag is reported", async || {
         scenario.send_request(&connection, FrameKind::GetPages, 0, 1);
         let frame = connection.reader.read_frame().await.unwrap();
         let load: WorkerLoad = (frame.request_id == 7).then(|| frame.parse_json().unwrap())?;
         assert_eq!(connection.reader.read_frame().await.unwrap().kind, FrameKind::Page);
-        (load.pressure >= 30).then_some(load)
+        (load.pressure == 30).then_some(())
     })
     .await;
-    // A saturated core adds up to 40.
-    assert!(load.pressure <= 70, "{load:?}");
 }
 
 #[tokio::test]

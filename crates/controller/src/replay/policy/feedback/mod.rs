@@ -51,8 +51,10 @@ const STARTING_LAG_FRACTIONS: Range<f64> = 0.84..0.88;
 const UNABSORBED_BOUND_COUNTS: Range<f64> = 2.0..4.0;
 const EARLY_START_LAG_FRACTION: f64 = 0.4;
 
-/// The predicted peak lag from which a backlog that fits in memory may limit writers.
+/// The predicted peak lag from which a backlog that fits in memory may limit writers, and how long
+/// that prediction must last. The lag absorbs a shorter slowdown.
 const LIMITING_LAG_FRACTION: f64 = 0.95;
+const LIMITING_SECONDS: f64 = 0.5;
 
 /// The pinned memory over which an additional pace rises from zero to unlimited. Most of it is the
 /// index, which replay cannot free, so only a shortage counts. Leases end at 0.7.
@@ -90,6 +92,8 @@ pub(super) struct FeedbackPolicy {
     write_limiter: WriteRateLimiter,
     /// The pages that the pace has allowed and replay has not started.
     page_credit: f64,
+    /// How long replay has been at its capacity, with a peak lag above [`LIMITING_LAG_FRACTION`].
+    overloaded_seconds: f64,
 }
 
 impl ReplayPolicy for FeedbackPolicy {
@@ -132,7 +136,11 @@ impl ReplayPolicy for FeedbackPolicy {
         let replay_up_to = backlog.get_position(due_lag).max(self.age_limit.get_due_position());
         let is_saturated = self.add_page_credit(&delta, page_rate)
             || sample.replayed < replay_up_to.min(sample.received);
-        let may_limit = is_saturated && (overrun >= 1.0 || peak_lag > LIMITING_LAG_FRACTION);
+        let is_overloaded = is_saturated && peak_lag > LIMITING_LAG_FRACTION;
+        self.overloaded_seconds =
+            if is_overloaded { self.overloaded_seconds + delta.seconds } else { 0.0 };
+        let may_limit =
+            (is_saturated && overrun >= 1.0) || self.overloaded_seconds > LIMITING_SECONDS;
         let write_limit =
             self.write_limiter.compute_limit(&delta, sample, &backlog, ingest_rate, may_limit);
         let plan = ReplayPlan {
