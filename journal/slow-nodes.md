@@ -95,3 +95,13 @@ case is the former leader with its fault still on. The page server's faults foll
 | 20 IOPS | 1.5 s | 28 ms | At 3.2 s | After 1.2 s |
 
 Afterwards the page server's threshold was lowered, and a follower stays named for 3 s. That was not measured again.
+
+## Faults at 70% of the full rate
+
+| Run | Steal | Burst read p99 | Worst second: paused leader | Slow page server disk |
+|---|---|---|---|---|
+| Before a new leader paced its backlog | 2.4% | 2.4 ms | 31 ms | 44 ms |
+| After, with other changes to hedging and replay | 0.2% | 1.1 ms | 1 ms | 30 ms |
+
+Only the slow disk's first second is still over 8 ms. Writers are throttled for about 0.3 s until that copy is excluded, and their
+backlog is then admitted at once. Restarting the new leader's pacing at an exclusion is the likely cure. It was not tried.
