@@ -242,3 +242,34 @@ fn exhausted_resource_is_a_stall_until_it_is_freed() {
         }
     }
 }
+
+#[test]
+fn appends_that_a_silent_copy_held_back_are_released_gradually() {
+    const BYTES_PER_MILLISECOND: u64 = 30_000;
+    let (mut limiter, mut ends) = (create_limiter(1), vec![0]);
+    for millis in 1..=2000 {
+        let (now, mut end) = (Duration::from_millis(millis), Position(ends[ends.len() - 1]));
+        for server in 0..if millis < 300 { 2 } else { 1 } {
+            let report =
+                ReportProgress { received: end, saved: end, ..create_report(server, end.0) };
+            limiter.handle_report(now, end, &report);
+        }
+        if limiter.try_admit(now, end, BYTES_PER_MILLISECOND) {
+            end = end + BYTES_PER_MILLISECOND;
+        } else {
+            limiter.enqueue_append(now, WriterId(1), BYTES_PER_MILLISECOND, millis);
+        }
+        if millis % 10 == 0 {
+            limiter.handle_tick(now, end);
+        }
+        while let Some(admission) = limiter.poll_admission(now, end) {
+            assert!(matches!(admission, Admission::Admitted(_)), "{admission:?}");
+            end = end + BYTES_PER_MILLISECOND;
+        }
+        ends.push(end.0);
+    }
+    let counts = || ends.windows(51).map(|ends| (ends[50] - ends[0]) / BYTES_PER_MILLISECOND);
+    assert_eq!(counts().min(), Some(0), "the silent copy stopped no writer");
+    assert!(counts().max() < Some(110), "{:?} appends were admitted in 50 ms", counts().max());
+    assert_eq!(ends[1500], 1500 * BYTES_PER_MILLISECOND);
+}

@@ -1,9 +1,10 @@
-//! Spreads the appends that accumulated during an election. Admitted at once, they would queue at the
-//! page servers ahead of every read of a new position.
+//! Spreads the appends that accumulated during an election, or behind a failed copy. Admitted at
+//! once, they would queue at the page servers ahead of every read of a new position.
 
 use std::time::Duration;
 
 use surgepage_format::Position;
+use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::{Resource, ResourceLimit};
 
 /// A new leader admits this much of the earlier log rate at once, and then a multiple of that rate.
@@ -11,6 +12,10 @@ const INITIAL_SECONDS: f64 = 0.07;
 const RATE_FACTOR: f64 = 2.0;
 
 const PACING_DURATION: Duration = Duration::from_millis(500);
+
+/// After a copy fails, the others also serve its reads, so they get the backlog more slowly.
+const RELEASE_RATE_FACTOR: f64 = 1.5;
+const RELEASE_DURATION: Duration = Duration::from_secs(1);
 
 /// Page servers index the backlog of a lower rate within a few milliseconds.
 const MIN_BYTES_PER_SECOND: f64 = 20e6;
@@ -31,6 +36,31 @@ impl CatchUpPacer {
             let position_limit = self.start_position + (seconds * self.bytes_per_second) as u64;
             ResourceLimit { resource: Resource::ReceiveLag, position_limit, window_bytes: 1 }
         })
+    }
+}
+
+/// Caps the write rate after a worker that delayed appends has left the in-sync set.
+#[derive(Debug, Default)]
+pub(super) struct ReleasePacer {
+    /// The worker that last delayed an append, until a tick passes without a delay.
+    pub limiting_worker: Option<WorkerId>,
+    /// The log rate at the last such tick.
+    pub undelayed_bytes_per_second: f64,
+    /// The end of the cap, and its rate.
+    cap: (Duration, f64),
+}
+
+impl ReleasePacer {
+    pub fn start_pacing(&mut self, now: Duration, recent_bytes_per_second: f64) {
+        let rate = self.undelayed_bytes_per_second.max(recent_bytes_per_second);
+        self.limiting_worker = None;
+        if rate >= MIN_BYTES_PER_SECOND {
+            self.cap = (now + RELEASE_DURATION, RELEASE_RATE_FACTOR * rate);
+        }
+    }
+
+    pub fn get_max_rate(&self, now: Duration) -> f64 {
+        if now < self.cap.0 { self.cap.1 } else { f64::INFINITY }
     }
 }
 

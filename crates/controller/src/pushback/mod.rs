@@ -27,7 +27,7 @@ use surgepage_protocol::control::progress::{
 use surgepage_protocol::shard::ServingTopology;
 use surgepage_protocol::{ServiceError, WorkerId, WriterId};
 
-use self::catch_up::CatchUpPacer;
+use self::catch_up::{CatchUpPacer, ReleasePacer};
 use self::fair_queue::FairQueue;
 pub use self::in_sync::DiskFault;
 use self::in_sync::InSyncSet;
@@ -67,6 +67,7 @@ pub struct WriteLimiter<T> {
     workers: InSyncSet,
     log_space_limit: Option<ResourceLimit>,
     catch_up: CatchUpPacer,
+    release: ReleasePacer,
     queue: FairQueue<T>,
     bucket: TokenBucket,
     bulk_bucket: TokenBucket,
@@ -103,6 +104,7 @@ impl<T> WriteLimiter<T> {
                 start_position: unapplied_log.end,
                 bytes_per_second: 0.0,
             },
+            release: ReleasePacer::default(),
             queue: FairQueue::default(),
             bucket: TokenBucket::new(BURST_DURATION),
             bulk_bucket: TokenBucket::new(BURST_DURATION),
@@ -197,6 +199,9 @@ impl<T> WriteLimiter<T> {
         }
         if self.has_delayed_append {
             self.pushback_time += elapsed;
+        } else {
+            self.release.limiting_worker = None;
+            self.release.undelayed_bytes_per_second = self.write_rate.get_ratio().unwrap_or(0.0);
         }
         self.has_delayed_append = !self.queue.is_empty();
         (self.tick_time, self.tick_log_end) = (now, log_end);
@@ -251,6 +256,9 @@ impl<T> WriteLimiter<T> {
     }
 
     fn try_charge(&mut self, now: Duration, log_end: Position, byte_count: u64) -> bool {
+        if self.release.limiting_worker.is_some_and(|worker| !self.is_in_sync(worker)) {
+            self.release.start_pacing(now, self.write_rate.get_ratio().unwrap_or(0.0));
+        }
         let tightest_limit = self.find_tightest_limit(log_end);
         let rate = tightest_limit.map(|(_, limit)| self.compute_rate(&limit, log_end));
         self.bucket.set_rate(now, rate.unwrap_or(f64::INFINITY));
@@ -259,6 +267,8 @@ impl<T> WriteLimiter<T> {
         if is_allowed {
             self.bucket.charge_tokens(now, byte_count as f64);
             self.stall = Stall::default();
+        } else {
+            self.release.limiting_worker = tightest_limit.and_then(|(worker, _)| worker);
         }
         is_allowed
     }
@@ -279,12 +289,13 @@ impl<T> WriteLimiter<T> {
     /// the limit, and zero at the limit.
     fn compute_rate(&self, limit: &ResourceLimit, log_end: Position) -> f64 {
         let headroom = get_headroom(limit, log_end);
-        match self.write_rate.get_ratio() {
+        let rate = match self.write_rate.get_ratio() {
             Some(write_rate) if write_rate > 0.0 && headroom < 1.0 => {
                 write_rate * headroom / (1.0 - headroom)
             }
             _ => f64::INFINITY,
-        }
+        };
+        rate.min(self.release.get_max_rate(self.tick_time))
     }
 
     fn compute_status(&self, log_end: Position) -> Option<PushbackStatus> {
