@@ -26,8 +26,28 @@ was 0.14 ms in an earlier run. The small files took 77 s instead of under 15 s: 
 At f2f8cb9 the truncations had a p99 of 4.3 and 4.5 ms with 4.1% and 2.9% steal, and the stalled clients had 75 ms with
 0.8%. Neither is explained.
 
-The large batch still misses, with a p99 of 211 to 432 ms in five runs. The reader's next write follows the batch in
+The large batch still missed, with a p99 of 211 to 432 ms in five runs. The reader's next write follows the batch in
 the log, so its reads wait until all 600,000 records are indexed.
+
+## Reads ahead of the index
+
+Faster indexing cannot fix that: the batch needs over 100 MB of new memory, whose page faults alone take 300 ms in these VMs. So a
+worker with a long backlog and a waiting read now receives ahead, and puts the backlog's pages in a Bloom filter. It reads any other
+page at its received position. The simulator finds a planted bug in that filter in 69 of 300 seeds.
+
+| Large batch | p99, ms (steal) | Worst second's p99, ms | Peak MiB |
+|---|---|--:|--:|
+| Before | 790 (0.4%) | 925 | 209 |
+| Lookahead | 5.0, 4.2, 4.2 (3-6%) | 64-80 | 223 |
+| Also, 19 bytes for each change of a file's size, not 96 | 1.0, 1.4, 1.5 (under 0.5%); 3.4, 3.9 (3%) | 43-51 | 210 |
+| The same, beside idle-priority loops on every CPU | 3.7 (1.4%), 7.8 (4.2%) | 65-68 | 210 |
+
+Reads still wait about 50 ms for the batch to be delivered, and the filter's false positives about 300 ms for its index. Asking the log
+replica which pages changed would shorten the first, but needs a new message and an index there.
+
+The truncations' latency is the disk's. The dropped pages' history fills 256 MiB, so the cache had 880 pages and 91% of reads missed.
+With the 910 MiB that such a file is sized for, p99 was 0.26 ms. At 256 MiB it follows steal: 0.5 and 0.6 ms under 0.5%, 2.6 ms at 1.9%,
+and 3.9 ms at 4.7%. Before these changes it was 9.5 ms at 14.5%, under `perf`. `stalled-connections.md` has the stalled clients.
 
 ## The store's long steps
 
@@ -50,7 +70,7 @@ the log, so its reads wait until all 600,000 records are indexed.
 | Such a page restored in 48 bytes instead of 120 | 2.25 GB | 9.7 s |
 | The directory's sets built in bulk | 2.25 GB | 9.3 s; 11.1 s with the fast bins of `malloc` off |
 
-The target of 5 s is missed. Before, 57% of the samples were the kernel zeroing memory that the VM first had to get
+That missed the target of 5 s, and `restart-time.md` continues. Before, 57% of the samples were the kernel zeroing memory that the VM first had to get
 from its host. Threads that touch memory ahead were not tried: a server restarts a worker on each of its cores.
 
 In `measure_store`, the store's own CPU was 2.43 to 2.48 times that of the same run's file reads, against 2.40 to 2.42

@@ -19,7 +19,7 @@ On an 8-core VM. The example now uses direct I/O, and also restarts 30 s after t
 |---|--:|--:|--:|
 | Before, from the page cache, under `perf` | about 3.4 GB, by arithmetic | 12.3 s | |
 | Packed pages in the journal's form, and read-ahead | 1.68 GB | 6.1, 5.4, 7.0 s | 7.6, 7.6, 7.2 s |
-| Also, three threads fault memory in ahead | 1.74 GB | 2.9 s | 3.0 s |
+| Also, three threads fault memory in ahead | 1.74 GB | 2.9, 2.9, 2.8, 3.3 s | 3.0, 3.2, 3.1, 2.8 s |
 | The same, confined to one core | 1.74 GB | 6.5 s | 7.2 s |
 
 - A stripe's snapshot has 24 bytes for each page with one run. Recovery copies them as they are.

@@ -39,3 +39,17 @@ Those queued requests take 8 KiB for each connection, and count towards the limi
 | Also spread the resets over turns | 177-185 | 1,000, 4.8, 1,200 |
 
 The likely cause is that the active client is paused too during the flood, and is reset with the others. Both were removed.
+
+## The flood's two stalls
+
+- Tasks run in the order of their events, so an active client's request waited behind 8,000 receives. Connections that have not read 256
+  pages now need one of 16 permits in each turn.
+- The unread replies took about 2.4 GB in the kernel, which entered TCP memory pressure in every run. Such connections now leave 8 KiB
+  unsent instead of 128, and it entered that state in none.
+
+They were not measured apart. `measure_isolation stalled-clients`, alternating:
+
+| | p99, ms | Worst read, ms | Steal |
+|---|---|---|---|
+| Before | 6.8, 125, 4.9 | 110, 258, 62 | 4%, 9%, 8% |
+| After | 5.7, 1.5, 3.5 | 15, 4.9, 11 | 10%, 0.3%, 7% |

@@ -1,0 +1,21 @@
+# Reads during single failures
+
+The target is no failed read, and no second with a p99 of 8 ms, at 70% of the highest load that holds. The full rate is at the edge of
+holding, so these are full-rate runs with `--scale 0.7 --time-scale 0.04 --data-scale 0.0035 --faults faults/single-failures.toml`.
+One run each, on a 32-core VM. No read failed, and all 14.5 million pages were right.
+
+| Worst second's p99, ms | Steal | Crash | Pause | Slow disk | Log replicas | Whole run | Pushback | Commit p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before | 0.47% | 6.0 | 9.7 | 26.9 | 0.9 | 26.9 | 0.8 s | 134 ms |
+| Paced release | 1.8%, void | 5.8 | 1.6 | 5.1 | 5.0 | 13.2 | 1.5 s | 219 ms |
+
+The two slowest seconds of the first run had pushback. The scaled lag bound is 1.5 s of log, so a failed copy stops writers before it
+leaves the in-sync set, and their appends were then admitted at once. An election's backlog was paced already, and caused no slow
+second. The leader now admits at most 1.5 times the earlier rate for a second after such a copy leaves. Writers pay for it.
+
+The 13.2 ms came two seconds after the crashed server had recovered, with a host stall of 9 ms. So no valid run has met the target.
+
+On an 8-core VM, with 4 x 1 cores at scale 0.07, no read failed in 12 runs. Steal was 10-13% in the first two. The rest ran beside
+idle-priority loops that keep the virtual CPUs from halting, and had under 1%. Their bursts' worst seconds were 6.6 to 47 ms.
+
+Unexplained there: seconds of 29 and 40 ms just after a slow disk ended, and one each of 33 ms at a crash and 47 ms after the faults.
