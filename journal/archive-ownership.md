@@ -34,3 +34,14 @@ the log's end. The same jump could also delete a running snapshot's packs as aba
 
 - Listing a prefix before creating its identity failed on SeaweedFS, which creates a bucket at its first write.
 - Requiring the claim before anything else kept retention from running on a full archive.
+
+## The resulting rule
+
+An archive belongs to one log: its [epoch](../docs/architecture.md#epochs), at its replicas' addresses or data
+directories. A conditional write records the owner, so an S3 store must support `If-None-Match`, and
+a directory must support hard links. Replicas refuse every request if the archive belongs to another
+log or holds records that they lack: after a copy of `cluster.toml` or of the data directories, a
+start on empty disks, or a return to an old backup.
+
+Only a log that has never had a writer creates an archive, and it serves nothing until it owns one.
+Any other log keeps serving while its archive is unreachable.

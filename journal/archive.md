@@ -60,3 +60,47 @@ copy is damaged. The last needs the whole log since the shard's snapshot; wiping
 A run on 20 cores with `--time-scale 0.05` was stopped by its time limit before the restore. Its rebuild took 66.3 s, its
 export 26.4 s and its import 5.7 + 16.6 s. Earlier code took 59.1 s, 30.0 s and 6.4 + 19.9 s on 8 busy cores. It restored
 in 17.4 + 22.1 s on a separate 32-core VM, against the manual's 32.4 + 17.6 s on 12 cores; the two were not compared on one machine.
+
+## What runs in the background
+
+- **Log.** A follower uploads saved log. If it stops, another replica takes over within seconds.
+  Each replica compares the uploads with its own log, and trims only behind those that match. A
+  subscription that starts in trimmed log is served from the archive.
+- **Snapshots.** A shard's first copy writes one when the log since the last one is as large as the
+  database, and at least `min_snapshot_distance`. They take at most a tenth of
+  a core, and run no faster than the log or 4 MB/s for each worker, whichever
+  is higher. They wait while the apply lag is above 90% of its bound or replay capacity limits writers,
+  and during `surgepage override pause-snapshots`.
+- **Shard log.** From 64 workers on, snapshots are staggered, and page servers sort each 32 KiB x
+  `shard_count` of log by shard. A rebuild then reads only its own records, plus the unsorted end of
+  the log. In a smaller cluster it reads the whole log since its snapshots.
+- **Retention.** The leader deletes what no position inside `retention`, `history` or a lease needs.
+  `retention` counts the time during which the log had a leader, not the wall clock.
+
+The archive levels off below twice the log of one `retention` plus three times the database, or six
+times with a shard log. A rebuild needs temporary disk space about as large as its shards.
+
+An S3 request is repeated with a doubled timeout after 15 s without progress; an upload gets 8 s
+more for each MiB. Rebuilds, restores and snapshots retry a failing request for five minutes.
+
+## Measured times
+
+One run with a directory archive and every node on one disk, on 12 cores of a 32-core AMD EPYC VM.
+The database has 6.0 GB. Every page was compared after the rebuild and after the import, and all
+were equal. The run was stopped during the comparison after the restore.
+
+```sh
+cargo build --release --bins --example measure_operations
+target/release/examples/measure_operations recovery out --at 23s -- \
+    workloads/month-end.toml --scale 0.02 --time-scale 0.03 --data-scale 0.002
+```
+
+| Step | Seconds |
+|---|---|
+| Rebuild of both wiped one-worker page servers, with the log trimmed | 64.9 |
+| `export` of a mid-burst position | 31.6 |
+| `import`, and the first start of two page servers | 6.8 + 16.4 |
+| `restore` of that position, and the first start | 32.4 + 17.6 |
+
+With 4,000 workers and 65,536 shards, a rebuild reads 1.32 times its share of the sorted log
+(`cargo run --release --example rebuild_reads -- /dev/shm 65536 4000 2`).

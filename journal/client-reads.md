@@ -29,7 +29,7 @@ The hedge delay tracks the 98th percentile, from 1.5 ms. With a fixed delay, a s
 spend the whole budget before any failure. A copy that answers nothing at all is bypassed without
 budget, because a pipelining client may have hundreds of reads stuck there.
 
-`docs/clients.md` has the measured result. The parts were not measured apart.
+`docs/benchmarks.md` has the measured result. The parts were not measured apart.
 
 Two later changes came from reading the code for feedback loops, and have no measurement:
 
@@ -129,3 +129,66 @@ copies. That seemed too little to replace a reviewed implementation. It was buil
 
 Three-core client machines that saturated at 6,250 reads a second also sent 8,400 appends a second of eight records each.
 On such machines the tunnel and the VM's agent take over twice the client's own CPU, so the remedy is fewer writers.
+
+## What a client does on failure
+
+A call retries for 10 s unless you set another timeout, and then returns its last error.
+
+**Reads** go straight to the first copy of the page's shard.
+
+| Event | Reaction |
+|---|---|
+| The copy refuses, or its connection breaks | The next copy is asked at once. `too_old` and `corrupt` are returned only if no copy has the page. |
+| It is slower than 98% of this client's reads, and takes over 1.5 ms | The next copy is asked too (a hedge), unless it has recently been as slow. At most 5% of reads have a hedge that loses. |
+| It answers nothing at all for 400 ms | The same, without that limit. |
+| Its replay is further behind than the other copy's, past 55% of the lag bound | Up to 80% of its reads move to the other copy, which frees its core and disk for replay. |
+| Its recent mean latency is over 1 ms and an eighth above the other copy's | Reads move to the other copy until the difference is gone. |
+| It loses to a hedge, is unavailable or is disconnected | Reads go to the other copy first. One background probe at a time finds out when it is back. |
+| Every copy refuses | The read is retried. While most retries fail, a client sends about 50 a second for each worker. |
+| Every copy is overloaded | Reads wait in the client, in order. If that queue grows for over 1 s, those that have waited 250 ms get only spare capacity, and mostly time out. Calls for over 256 pages do not wait. |
+| A shard, a page server or a log replica has moved | The client learns it from the cluster. |
+| A connection is silent for 3 to 4 s, but its address answers | It is replaced, and the name is resolved again. |
+| Every log replica is silent | Reads are refused after 1 s, because the log may have begun a new epoch. |
+
+**Appends** are saved exactly once, in the order of submission. A writer has up to 64 batches or
+64 MiB in flight, and resends them through pushback and leader changes without a time limit. To bound
+a wait, put a timeout on the pending append. Waiting on it again later gives its outcome.
+
+| Outcome | The batch is |
+|---|---|
+| Its positions | Saved. |
+| `Invalid`, `PositionMismatch` | Not saved. The writer stays usable, unless this happened during a failover. |
+| `Aborted` | Not saved, because it was submitted behind a batch that was refused. |
+| `Fenced` | Not saved. Open a new writer. |
+| `OutcomeUnknown` | Perhaps saved: a reply was lost, and the session has ended. Read the log or a page to find out. |
+
+If you discard a pending append and its batch fails, closing the writer returns that error.
+
+If a process dies with an exclusive writer open, shared writers can open again after 8 s. With
+`open_persistent_exclusive_writer`, which PostgreSQL uses, they are refused until `writers close`.
+
+A call that times out or is cancelled leaves no session and no lease. An exclusive open may still
+have fenced earlier writers, and a submitted batch may still be saved.
+
+## The speed of one client thread
+
+Each figure is the median of three runs on 8 cores of a shared 32-core AMD EPYC VM. Rates varied by up to 31% between runs.
+
+One client thread reads cached pages from a `dev` cluster in memory, and appends 125-byte batches:
+
+```sh
+cargo run --release -p surgepage-client --example measure_client dev/cluster.toml
+python python/examples/measure_client.py dev/cluster.toml
+```
+
+| Pages or batches a second (client CPU for each) | Rust | Rust, TLS | Python | Python, TLS |
+|---|---|---|---|---|
+| `get_page`, 1 in flight | 8,600 (47 µs) | 7,900 (52 µs) | 8,500 (53 µs) | 7,700 (57 µs) |
+| `get_page`, 64 in flight | 346,000 (2.8 µs) | 222,000 (4.3 µs) | | |
+| `get_page`, 32 in flight over 16 clients | 114,000 (8.8 µs) | 64,000 (16 µs) | | |
+| `get_pages` of 64 | 228,000 (2.9 µs) | 164,000 (4.3 µs) | 212,000 (3.4 µs) | 153,000 (4.9 µs) |
+| `append`, 1 in flight | 2,900 (54 µs) | 2,500 (69 µs) | 2,600 (120 µs) | 2,200 (143 µs) |
+| `append`, 64 in flight | 97,000 (3.2 µs) | 94,000 (3.8 µs) | 97,000 (9.1 µs) | 81,000 (11 µs) |
+
+A lone request mostly pays for waking threads, so batch or pipeline where you can. One run of
+`surgepage get-page` takes 9 ms, or 19 ms with TLS.

@@ -53,3 +53,22 @@ prove nothing about those addresses, so the leader makes a handshake with each o
   replaced only if a new one to the same address gets an answer.
 - The leader first probed only the servers that report. A server at the wrong address has its reports
   ignored, so it was never probed.
+
+## How each party checks the epoch
+
+A log that starts again from empty disks, or from a forced recovery, reuses positions, so each such start begins an
+**epoch** with a random id. The log's **lineage** lists its epochs, and the term of the leader that wrote each position.
+
+| Party | How it is kept from mixing two histories |
+|---|---|
+| Subscriber | It names the epoch and term of its last position, and is refused as `fenced` if another leader wrote that position in this log. A page server then refuses all reads and keeps its files, until it is restarted on an empty directory. |
+| Reader | Each request names an epoch that the replicas confirmed within the last second, and a page server in any other epoch refuses. A new epoch gives out no position for that second, so this also covers a position from another process. Only a majority changes a client's epoch; one replica keeps it, and so does a refused connection at all of them. A client to which all replicas are silent stops reading. A compute node instead keeps the epoch of its start, and exits when that ends. |
+| Log replica | Each message names its sender's epoch. A replica whose disk is from another epoch ignores the others and keeps its files, unless it ran during the forced recovery that began theirs. |
+| Writer | Every session ends with its epoch. While any worker reports more log than exists, appends are refused. |
+
+A position does not name its epoch. If a client and a page server are both cut off from a new log, and the client still sees an
+old replica or only refused connections, neither can tell that a position handed over from that log is not the old one's.
+Stop or reconnect the old log's page servers before writing to a new one.
+
+Nodes keep a moved replica's address in `replica-addresses.json` until their `cluster.toml` names a third one. A new client needs one
+current address of any node.

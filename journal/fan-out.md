@@ -147,3 +147,15 @@ since that release too.
 
 Queueing the frames for the connections' tasks, as 0.1.0 did, cost a follower 0.07 cores more. A thread for the single
 partition, and higher malloc thresholds, gained nothing.
+
+## The rules for subscriptions
+
+Any replica that has recovered serves the saved log from any position, filtered by shard or as whole batches. Frames
+have about 60 KiB at most, unless they carry a larger whole batch. An idle subscription gets a frame every 80 ms. A
+subscriber that is behind or slow is served apart from the live ones, from memory, the segments or the archive. Those at
+nearby positions share each read, and the segments are read up to 4 MiB ahead of them.
+
+A large cluster [shares connections and uses relays](relays.md).
+
+A subscription ends with `unavailable` when its replica has been behind or without a leader for 0.9 s, and with `too_old`
+when its position is trimmed and there is no archive.

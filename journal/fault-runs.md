@@ -1,7 +1,7 @@
 # The independent check of the promises
 
 The checker and these runs were written and run by a model that wrote no server code. Current figures are in
-`docs/fault-and-scale-runs.md`.
+`docs/benchmarks.md`.
 
 ## Random faults on one machine
 
@@ -115,3 +115,56 @@ The cause was heap fragmentation: see `page-server-memory.md`.
 
 A run with one copy and no archive stopped accepting writes for good after 14 GB. That is by design: without an archive
 the log is trimmed only behind two copies, so it filled its disk.
+
+## The mixed schedule on one machine
+
+```sh
+surgepage bench workloads/month-end.toml --output results --scale 0.02 --time-scale 0.1 --faults faults/mixed.toml
+```
+
+One run on 8 cores and the disk of a busy 32-core AMD EPYC VM. It had three elections, one for each fault that hit the
+leader. 38 reads failed, all while every node was down.
+
+| Fault | Writes stopped for | Recovery |
+|---|---|---|
+| Kill the log leader | 0.28 s | 0.2 s |
+| Pause a page server | 0 | 0.1 s |
+| Partition the log leader | 0.45 s | 0.1 s |
+| Roll a follower's disk back, with a reboot | 0.01 s | 0.3 s |
+| Kill every node for 1 s, with a reboot | 1.25 s | 0.9 s |
+| Wipe a page server that holds 6 GB | 0.21 s | 55 s |
+
+[Benchmarks](../docs/benchmarks.md) has `faults/restart.toml` and the loss of a server.
+With `--copies 1`, that restart failed 9,218 reads, all scheduled while the only copy was down, and recovery took 0.5 s.
+
+## The promises on 13 machines
+
+[`init-bench`](../docs/workloads.md#real-machines) with `workloads/promises.toml --scale 0.75 --time-scale 0.8 --data-scale 0.75`:
+three log replicas, six page servers, three client machines and an S3 server, each with 2 or 3 cores, with TLS, at 10.5 MB/s
+and 7,500 reads a second for 336 s. A second cluster on the same machines ran [`promise_check`](../docs/testing.md). One run,
+with 17 faults from outside the processes, 6 of them on random targets:
+
+- power losses that drop unsynced writes, but keep the high-water mark: of one node, and of all nine within a second;
+- pauses, and disks limited to 200 operations a second;
+- one-way and two-way partitions;
+- the replacement of a page server and of a log replica by an empty machine;
+- four faults at once, which hit two log replicas and three page servers.
+
+| Promise | Evidence from the clients | Result |
+|---|---|---|
+| No saved record is lost | Every page read back from every copy | 0 of 21.4 million records lost |
+| A batch is saved once, whole and in its writer's order | The positions of 2.7 million appends | No gap, overlap or reordering |
+| A page is exact | Every returned page against the replay | 0 of 3.2 million wrong |
+| A future position is refused, never answered early | 15,444 refusals | 0 wrong. 8 came late, and 316 of 24,913 such reads failed |
+| Positions inside `history` or a lease stay readable | Reads up to 5 s old, and 23 leases held for five times `history` | None refused as too old |
+| A refused batch is not saved, and fences and conditions hold | 95,764 saved and 42,546 refused batches of 1,019 writers, against a subscription | No violation |
+| A subscription returns each batch once | The same | No gap or repeat |
+| File sizes are exact through truncations | 15,133 sizes against the replay | 0 wrong |
+| The archive gives the pages of a past position | `export` of three positions against the replay | 0 of 1,200 wrong |
+| Apply lag is bounded | Status, every 100 ms | 209 MB of 300 MB |
+| Memory is bounded | Status | 142 MB of 159 MB |
+| One failure fails no read | Failed reads by second | None. 25,351 failed in the power loss of every node, and 9,057 in the four faults at once |
+
+No run in the last two sections or in the [rehearsal](rehearsal.md#the-rehearsal-on-three-page-servers) returned a wrong page or lost a record. The machines were small cloud VMs on
+shared hosts, whose speed differs by up to a factor of two. Their traffic went through user-space tunnels on their own cores, with a
+round trip of at least 2 ms.

@@ -128,3 +128,58 @@ All five were in the first 10,000 seeds. None lost a saved record from the clust
 | Status showed a replica as recovered before that was durable, which invites the next disk replacement too early. | Status follows the durable record. |
 | Bit rot in an entry that the others had trimmed could not be repaired, and blocked the rest of its segment. | Readers find the next intact entry, and a replica adopts a peer's log start. |
 | A segment with both header copies damaged cut off all older log on that replica. | The next segment holds a third copy. |
+
+## The rules for appends
+
+| Rule | Detail |
+|---|---|
+| Atomicity | A batch of up to 20 MiB is saved whole or not at all. One invalid record refuses the batch. |
+| Order | A session's sequence numbers start at 1. Only the next one is accepted, and a refusal does not consume it. |
+| Retries | A retry of any of a session's last 64 appends gets its original position, across leader changes and trimming. |
+| Sessions | There are at most 4,096. Opening another expires the least recently used. None expires by time. |
+| Exclusive sessions | Opening one fences every earlier session. Shared sessions are refused until it is closed or, if it has an idle timeout, its holder is silent for that long. |
+| Group commit | With several active writers, commits are at least 1 ms apart, or 30 µs for each worker if that is longer, up to 3 ms. An entry that holds every active writer, such as a lone writer's, waits at most for the previous commit. |
+
+## The rules for empty and older disks
+
+A replica cannot tell from its data directory whether that directory is current. So before each reply it writes its
+term, vote and last entry to a **high-water mark**, `/dev/shm/surgepage-CLUSTER_ID-REPLICA_ID.mark`. The mark survives a
+crash of the process, but not a reboot. Never copy or restore it, and do not restore a machine from a memory snapshot.
+
+| `disk_trust` in `status --json` | At startup |
+|---|---|
+| `proven` | The directory holds everything that the mark names. |
+| `unproven` | There is no mark, as after a reboot. |
+| `stale` | The directory is empty, damaged or older than the mark. |
+
+A replica that is not `proven` is recovering: it serves no subscription and no shard map. It becomes `proven` once it
+holds a committed entry that was created after it started. Every election and commit needs a majority that remains after
+leaving out the stale replicas, or one unproven replica if none is stale.
+
+| Event | Three replicas | Five replicas |
+|---|---|---|
+| Processes crash | Any two suffice. | Any three suffice. |
+| First start, or every machine reboots before the first record | All three are needed. | All five are needed. |
+| Every machine reboots | All three are needed. | Any four are needed. |
+| One machine reboots, or loses its disk | The other two are needed until it has caught up. | Three others are needed until it has caught up. |
+| A majority of disks is lost | Forced recovery. | Forced recovery. |
+
+Saved records survive the loss of any minority of disks, provided that at most one at a time comes back as an older copy
+without its mark. The next may do so as soon as the first has recovered; the rule depends on no clock. A single replica
+has no such protection.
+
+## The rules for retention
+
+The **horizon** is the saved position as it was `history` ago, or the oldest leased position if that is lower. A lease
+is granted only at or above the horizon. It ends after its duration, which is at most `max_lease_duration`, or when it is
+`max_lease_lag` behind the end of the log. Leases older than `history` also end, oldest first, before a worker's memory or
+disk would throttle writers. Renewing an ended lease fails with `lease_ended`. A new leader restarts every lease's duration.
+
+| Cluster | A replica trims the log behind |
+|---|---|
+| With an archive | The archived position. It also waits for the checkpoints of workers that reported in the last minute, unless its disk is full. |
+| `no_archive = true` | Every worker's checkpoint, and only while each shard has two serving copies and none is moving. With `copies = 1` the log is the second copy and is never trimmed. |
+
+A replica keeps two spare 32 MiB segment files. When its file system or `max_log_size` has no room for them, its disk
+counts as full, and the space left is for control entries. A full leader hands over if a follower has room. Without a
+majority that has room, writers get pushback.

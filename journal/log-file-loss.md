@@ -39,3 +39,14 @@ The rule now is that damaged disks must be a minority of the voters.
 | Copy the newest segment's entries to a spare, and free the old file | **Chosen.** No net space, and at most 32 MiB written. |
 
 The simulator now deletes and cuts files, and fails if an undamaged disk reports damage.
+
+## The result of each lost file
+
+| Deleted, cut or outdated | Result |
+|---|---|
+| A segment before the newest | The replica discards its log and copies it again, if the others have a leader within 5 s. Otherwise it refuses to start and names the file. If no replica has the file, `log-server --accept-loss-before POSITION` treats that part as trimmed. An older version of the same segment is repaired by the first read or the scrub. |
+| The newest segment, or `vote` | The replica is `stale` until it has caught up, and `status` names the file. |
+| `identity.toml` or `settings.toml`, or a file from another cluster | The replica refuses to start and names the file. |
+
+A running replica exits if a segment is deleted. After a reboot nothing can reveal an older version of the newest segment
+or of the whole directory, which the rule above tolerates on one replica at a time.

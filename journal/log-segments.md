@@ -26,3 +26,34 @@ checkpointed yet.
 | A replica stays stuck after a full disk has room again. | `full_disk_pushes_back_until_two_copies_allow_trimming`, and the simulator's full disks. |
 | Two subscribers join a shared reader, and one undoes the other's rewind. | The shared fan-out never rewinds, and each subscriber has its own position: `subscribers_from_any_position_get_exactly_their_shards`. |
 | A slow reader holds the log or stalls writers. | The same test stalls one subscriber. Leases end at `max_lease_lag`. |
+
+## Files
+
+A data directory holds `identity.toml`, `settings.toml`, `vote` and numbered `.segment` files. Each TOML file ends with its
+checksum. Segment files are preallocated and recycled, so their numbers say nothing about log order. All I/O is direct.
+The disk must write each 512-byte sector atomically. Integers are little-endian, and checksums are CRC-32C.
+
+`vote` and each segment start with two copies of a metadata record, at offsets 0 and 4,096. The mark is one such record.
+It has 512 bytes: a checksum of the rest, an 8-byte magic, a `u32` version (1), and its fields in
+[postcard](https://docs.rs/postcard) encoding.
+
+| Magic | Fields |
+|---|---|
+| `SPLGVOTE` | Term, vote, disk trust, cluster id, the newest segment, known damage. |
+| `SPLGMARK` | The vote record, the newest segment's salt, the last index. |
+| `SPLGSEGM` | Sequence number, random salt, previous salt, whether the log starts here, the boundary before the first entry, a committed boundary, the snapshot's length and checksum, the previous segment's file and header until it is trimmed, cluster id, generation, and the replaced segment's salt. |
+
+At offset 8,192 a segment has a snapshot of the replicated state, and then consecutive entries:
+
+| Offset | Field |
+|---|---|
+| 0 | `u32` checksum of the rest, XORed with the low half of the salt |
+| 4 | `u32` length of the entry |
+| 8 | `u64` term, `u64` index, `u64` start position, `u64` end position |
+| 40 | Commands: `u64` writer, `u64` sequence number, `u32` length, bytes. Writer 0 marks a control command. |
+
+Segments are append-only. After a restart or a truncation, a copy of the newest one without the lost tail replaces it.
+A segment supersedes any later entries of the earlier ones. Recovery reads every header, the newest snapshot and the entries after it, and stops at the first invalid entry.
+
+Every read checks the checksums. A damaged entry is fetched from another replica and rewritten in place. A scrub reads
+all but the newest 64 MiB at 5 MB/s, with ten minutes between passes.

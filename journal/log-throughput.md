@@ -1,7 +1,7 @@
 # Log throughput and fan-out
 
 The target is 700 MB/s of 130-byte records on two cores for each replica. All figures are from the `log_throughput`
-example on a separate 32-core VM; docs/log.md has the current ones.
+example on a separate 32-core VM; docs/benchmarks.md has the current ones.
 
 ## Roofline
 
@@ -104,3 +104,25 @@ so it was not waiting for the log.
 
 An entry that crosses the end of a read was read again whole. Now only its remainder is. That was not measured by itself.
 With both changes and a faster store, a separate 32-core VM indexed 641, 647 and 644 MB/s with `--data 600MB`.
+
+## Three runs of each configuration
+
+These figures are from a separate 32-core AMD EPYC VM, with three replicas on two cores each and their directories in
+memory. 48 writers append 130-byte records. 16 subscribers on the followers receive each record twice, and check the page
+and position of every one. `a / b / c` are three runs, each after a 3 s warm-up, and the cores are their median. The VM's
+host was contended during the second.
+
+```sh
+cargo run --release -p surgepage-log-server --example log_throughput -- --seconds 4 OPTIONS
+```
+
+| Options | Saved MB/s | Commit p99, ms | Acknowledgement to subscriber p99, ms | Leader and follower cores |
+|---|---|---|---|---|
+| `--batch-records 224` | 840 / 575 / 784 | 6.3 / 10 / 6.6 | 25 / 8.7 / 7.4 | 1.6, 1.3 |
+| `--batch-records 32 --in-flight 8` | 650 / 411 / 623 | 4.4 / 7.5 / 4.5 | 2.8 / 4.3 / 2.7 | 1.5, 1.1 |
+| `--batch-records 224 --data-directory .` (one shared disk) | 564 / 295 / 595 | 8.5 / 17 / 8.3 | 2.9 / 6.2 / 3.0 | 1.1, 0.9 |
+| `--rate 350 --batch-records 112` | 350 / 350 / 351 | 4.8 / 9.2 / 4.8 | 1.3 / 2.5 / 1.1 | 1.0, 0.7 |
+| `--rate 700 --batch-records 224` | 698 / 700 / 696 | 6.6 / 22 / 11 | 2.2 / 4.0 / 4.8 | 1.4, 1.1 |
+| `--writers 1 --in-flight 1 --batch-records 4 --subscribers 2` | 2 / 2 / 2 | 0.44 / 0.46 / 0.47 | 0.13 / 0.13 / 0.12 | 0.8, 0.5 |
+
+With `--rate`, commit latency includes up to 1 ms of the load generator's timer.

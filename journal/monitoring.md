@@ -17,3 +17,25 @@ writers until the whole difference was replayed.
   encoder expects `f64::INFINITY`, and the code passed `f64::MAX`.
 - With subcommands for its actions, `override drain-backlog --cluster FILE` was a usage error.
 - `top` listed pages as hot that had merely reached the chain limit once.
+
+## The rules for client names and caps
+
+```sh
+surgepage clients list                             # rates, latency and caps, the heaviest first
+surgepage clients limit loader --write-rate 20MB/s --read-rate 5000
+surgepage clients limit loader                     # removes both caps
+```
+
+A client's name is `SURGEPAGE_CLIENT_NAME`, or `PROGRAM@HOST:PID`. A credential with a name of its own replaces `PROGRAM`.
+A cap on `loader` or `loader@HOST` is shared by all such processes, unless one has a more specific cap. Caps are replicated;
+set them once every log replica is upgraded. The leader enforces write caps. The client library enforces read caps, from its
+next report, within about 2 s. Clients state their own names, so a cap is no defence against a hostile one. A 0.1.0 client
+appears as `writer:ID`, and its reads are neither listed nor capped.
+
+A session above 1 MB/s, and above 8 times the lower quartile of the sessions' rates, is a **bulk writer**. It gets only the
+capacity that causes the others no pushback and no slow commit. They still wait for one of its batches, so keep those under 1 MiB.
+
+## Overrides and warnings
+
+A leader change extends an override by at most 10 s plus the outage. A warning stays listed until 3 s after its end, and `slow_reads`
+counts only calls for one page.

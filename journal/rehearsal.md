@@ -31,3 +31,48 @@ Neither is explained.
 - A restart with 1.09 GB of lag (`max_apply_lag = "1050GB"`, `--policy age`) failed no read and recovered in 1.3 s.
 - On a separate 32-core VM, earlier code held the loss of a server (12 s of copying, p99 0.98 ms), and of a zone in one of two runs
   (34 s, 1.23 ms). The figures in `docs/placement.md` are from a quarter of the cores on a shared VM, so the two do not compare.
+
+## The rehearsal on three page servers
+
+`init-bench workloads/rehearsal.toml --scale 0.15 --data-scale 0.0008 --cores-per-server 4` gives each of three page servers
+**a twentieth of the rated load**, with TLS, scrub, and an S3 archive with `retention = "2m"`. Page servers have 8-core
+machines, and the three log replicas and three clients 7-core ones. In the middle of the 20-minute burst one page server
+gets SIGKILL, and restarts after 5 s. One run:
+
+| | Floor: no log, cached pages | Burst |
+|---|---|---|
+| Reads a second | 37,500 | 37,500 |
+| Failed reads | 0 | 0 |
+| Read p50 / p99 | 2.3 / 7.8 ms | 3.7 / 14.2 ms |
+| Read p99 inside the servers | 0.2 ms | 3.6 ms |
+| Worst second's p99 | 11 ms | 60 ms |
+| Log | | 52.5 MB/s, all saved, without pushback |
+| Commit p99 | | 47 ms |
+| Peak apply lag | | 539 of 840 MB |
+
+The restarted server caught up in 5 s. Memory peaked at 607 of 697 MB. All 53.9 million pages were right, and every copy
+had all 490 million records.
+
+**The run misses the latency goals of 4 and 10 ms, and its floor already misses the first.** It departs from a settlement
+at a sixteenth of the rated load in these ways:
+
+- One TCP stream between these machines carries 39 to 217 MB/s, so the load is a fifth lower. Three machines with slow links
+  were replaced beforehand, and the log's leadership was moved to the best connected replica.
+- To fit the disks, the database starts at 2.4 GB, and half as many records fill new pages as in `month-end.toml`.
+- The lag bound is 16 s of burst instead of 300 s, but ten times the rated bound in proportion to the initial data.
+
+## Resource use over 24 bursts
+
+`init-bench workloads/repeated-bursts.toml --scale 0.02 --time-scale 0.8 --data-scale 0.0002 --cores-per-server 1`, with
+TLS, `retention = "1m"` and `min_snapshot_distance = "100MB"`. One run, with every node on one 4-core VM. Each figure
+is the highest of any node, in MiB, sampled every 10 s.
+
+| Bursts | 1-3 | 7-9 | 16-18 | 22-24 |
+|---|---|---|---|---|
+| Page server disk | 2,149 | 2,149 | 2,155 | 2,155 |
+| Log replica disk | 225 | 225 | 225 | 225 |
+| Archive | 1,977 | 1,748 | 2,014 | 2,114 |
+| Log replica memory | 170 | 171 | 171 | 173 |
+| Page server memory | 154 | 156 | 158 | 159 |
+
+Page server memory peaked at 161 MiB of its limit of 185. From 169 MiB on, the [cache shrinks](../docs/page-server.md#memory).

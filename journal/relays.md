@@ -107,3 +107,27 @@ void, and in each of them the side with more steal was slower.
 | 0f574f0 | 1.49, 2.06, 2.30 | 3.1, 3.7, 4.3 | 35.7, 35.9, 37.6 | 18.6, 18.0, 19.0 |
 
 With `log_throughput --rate 350`, the medians of eight pairs were 4.4 ms for commit p99 in both, and 0.43 and 0.36 cores for a follower.
+
+## The thresholds and the failure handling
+
+A growing cluster changes how the log reaches its workers, without configuration.
+[Benchmarks](../docs/benchmarks.md#large-clusters) has the figures, and [placement](../docs/placement.md) the choice of `shard_count`.
+
+| Size | Change |
+|---|---|
+| Over 100 workers | A server's subscriptions share one connection to each replica, each with a 1 MiB window. A replica sends on up to 16 threads, and commits are up to 3 ms apart. |
+| Over 100 servers | The log passes through relays. |
+
+### Relays
+
+The servers, sorted by zone and id, form groups of up to 16. For each log replica, a different member carries the whole
+group's subscriptions on its own connection. The others reach it at its `address`.
+
+A relay changes only request ids, so each worker still checks the range, shards and lineage of its frames. It receives
+and sends on up to 16 times its own share of the log.
+
+| Fault | Result |
+|---|---|
+| A relay is slow | Workers use their standby source, which has another relay. |
+| A relay is down, or runs release 0.1.0 | Its group connects directly, and returns within 6 s of its first answer. |
+| A member stops reading | Its subscriptions pause. Above 16 MiB of unsent frames, the relay closes the connection that has stalled longest. |

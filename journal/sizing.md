@@ -76,3 +76,56 @@ starts without it. The controller resumes replay from about 75% of the bound, wh
 
 A trial that misses 4 ms now fails the plan. At a load average of 50-125 on 32 cores, both attempts did, with 34.6 and 4.5 ms.
 So the 80% above has not been checked against this store.
+
+## The output, the model and its accuracy
+
+`surgepage plan` measures the machine that it runs on for about a minute, and sizes a cluster of such
+machines for a workload file. Run it on an idle machine, with `--data-dir` on the disk that page
+servers will use. It needs 15 GB there, and leaves nothing behind.
+
+```sh
+surgepage plan workloads/month-end.toml --cores-per-server 8
+```
+
+It prints the cores, memory, disk and network of each node. The cores of a page server are its workers:
+leave at least one more for interrupts. A second table compares bounds on apply lag:
+
+| Row | Meaning |
+|---|---|
+| Page servers | Each has one disk like the measured one. |
+| Cores needed, disks needed | For the heaviest phase, with every server up. |
+| Space of a disk, drive writes a day | A day has the workload once, and otherwise its lightest phase. |
+| Archive | The log and snapshots of such days over the default `retention`, before compression. |
+
+`plan` exits with status 1 if a read fails in its last trial, or if read p99 there is 4 ms or more. It runs up to three.
+
+| Option | Default | Meaning |
+|---|---|---|
+| `--zones N` | 3 | With more than 1, the other zones must hold every copy and every read. |
+| `--copies N` | 2 | The copies of each shard. |
+| `--cores-per-server C` | Half of this machine's | The most workers of a page server. |
+| `--max-apply-lag SIZE,...` | Around the workload's, and one for all its log | The bounds to compare. |
+| `--scale`, `--time-scale`, `--data-scale` | As in `bench` | Scale the workload first. |
+| `--page-servers N` | | Runs the trial on `bench`'s cluster of this size, and also predicts the largest `--scale` that it holds at the same `--data-scale`. |
+
+### The model
+
+1. For each phase, `plan` derives image rewrites from the write skew, the lag bound and the chain
+   limit. A burst that fits in the bound and in memory puts most of them off. Disk reads follow from the read
+   skew, a cache of 6% of the data, reads at old positions, and pending records beyond memory.
+2. A [probe](../docs/benchmarks.md) gives the relative costs of these operations.
+3. A trial gives their level. One real page server with up to four workers gets the heaviest phase's
+   mix, with more log than it can replay. The plan uses 80% of the load at which pushback settles.
+
+It assumes the default `history` and `max_record_age`, and leaves out TLS, snapshots and the network.
+
+### Accuracy
+
+In the burst of month-end.toml at `--scale 0.05 --time-scale 0.025 --no-archive`, one run:
+
+| A second | Model | Measured |
+|---|--:|--:|
+| Images, once the lag is steady | 32,900 | 32,000 |
+| Disk reads for clients | 8,100 | 7,100 cache misses |
+
+The predicted capacity has not been compared with the largest load that holds in this release. Confirm a plan with `bench`.

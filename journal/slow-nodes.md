@@ -105,3 +105,20 @@ Afterwards the page server's threshold was lowered, and a follower stays named f
 
 Only the slow disk's first second is still over 8 ms. Writers are throttled for about 0.3 s until that copy is excluded, and their
 backlog is then admitted at once. Restarting the new leader's pacing at an exclusion is the likely cure. It was not tried.
+
+## The thresholds for a leader change
+
+A leader hands over to a follower, and logs the cause, when:
+
+| Cause | Condition |
+|---|---|
+| `WriterPartition` | No writer reaches it for 0.3 s, and at least two writing clients reach a follower. |
+| `PageServerPartition` | Most page servers are silent, and one of them reaches a follower. |
+| `SlowLink` | Most of its links lose 2% of their packets, or take at least 20 ms and 8 times the round trip between the followers. It resigns if the handover takes over 0.45 s. |
+| `SlowDisk` | For 1 s, its disk trails the commits by 40 ms. |
+
+One client never moves the leader: after about 0.6 s its writers go through a follower, until the direct link works again.
+`status` names a follower with such a link or disk (`slow_follower`).
+
+A silent leader is replaced after 0.17 s if its entries had arrived without a gap of 50 ms for 2 s, and otherwise after 0.45 to 0.6 s.
+A leader that is short of CPU stays. Each leader change in the last ten minutes doubles the wait for the next, from 0.5 to 64 s.

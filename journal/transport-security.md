@@ -19,7 +19,7 @@ is a rotation of the authority. That is heavy, but needs no list to be kept fres
 
 ## The gaps between interfaces
 
-`docs/clients.md` has the current figures.
+`docs/benchmarks.md` has the current figures.
 
 | Gap | Cause | Change | Result |
 |---|---|---|---|
@@ -48,3 +48,11 @@ rustls uses, which refuses a nonce that does not increase. Our part, `transport/
 counts records, and sends and obeys `KeyUpdate` and alerts. It is tested against rustls's own record layer in both roles, and
 with modified, repeated, missing and oversized records. Python's OpenSSL also connected in a benchmark. It has had no
 security review. It refuses session tickets, which no node sends, and a `KeyUpdate` that is split over records.
+
+## Connection parameters
+
+Connections use TLS 1.3 with AES-GCM, and no session resumption. Each direction changes its key after 2^24 records. A connection is
+checked for expiry only when it opens. If a changed credential file is invalid, a process logs a warning and keeps the previous one.
+
+The transport checks the role of every frame before a server sees it. A request type that names no role is for nodes only. Nodes and
+admins may use a third of the reserved file descriptors.
