@@ -237,6 +237,9 @@ impl ComputeNode {
                 feedback.clone(),
             ));
         }
+        if let Some(cache) = page_cache.clone() {
+            tasks.spawn(page_cache::protect_free_space(cache, directory.path.clone()));
+        }
         let postmaster = launcher.spawn_postmaster(&directory, target, page_cache)?;
         let promoter = promotion::Promoter {
             context: context.clone(),

@@ -1,10 +1,12 @@
-//! Creates the node's page cache, and passes it to PostgreSQL.
+//! Creates the node's page cache, passes it to PostgreSQL, and keeps it from filling the disk.
 
+use std::fs::File;
 use std::num::NonZeroU32;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use rustix::fs::{MemfdFlags, memfd_create, statvfs};
@@ -13,14 +15,16 @@ use surgepage_format::PAGE_SIZE;
 use surgepage_postgres_preload::page_cache::{PAGE_CACHE_VARIABLE, PageCache};
 
 use crate::error::{Result, WithPath, refuse};
+use crate::snapshot::run_blocking;
 
 /// The kernel serializes the buffered writes of one file.
 const DATA_FILE_COUNT: usize = 8;
+const MAX_RESERVED_SPACE: ByteSize = ByteSize::gib(1);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Creates an empty cache on the file system of `directory`, unless `size` is less than a page.
 pub fn create_cache(directory: &Path, size: Option<ByteSize>) -> Result<Option<Arc<PageCache>>> {
-    let file_system = statvfs(directory).map_err(std::io::Error::from).with_path(directory)?;
-    let free_space = ByteSize(file_system.f_bavail * file_system.f_frsize);
+    let free_space = get_free_space(directory)?;
     let size = size.unwrap_or_else(|| {
         let system = rustix::system::sysinfo();
         ByteSize((system.totalram * u64::from(system.mem_unit)).min(free_space.0 / 4))
@@ -48,4 +52,53 @@ pub fn share_cache(cache: Arc<PageCache>, command: &mut Command) {
     };
     // SAFETY: `fcntl` is async-signal-safe.
     unsafe { command.pre_exec(keep_files_open) };
+}
+
+/// Empties `cache` whenever the disk of `directory` is almost full, since WAL needs the space.
+pub async fn protect_free_space(cache: Arc<PageCache>, directory: PathBuf) -> Result<()> {
+    let reserved_space = MAX_RESERVED_SPACE.min(ByteSize(get_free_space(&directory)?.0 / 8));
+    loop {
+        tokio::time::sleep(SPACE_CHECK_INTERVAL).await;
+        let (cache, directory) = (cache.clone(), directory.clone());
+        let release = move || release_space(&cache, &directory, reserved_space);
+        if let Err(error) = run_blocking(release).await {
+            tracing::warn!(%error, "cannot release the page cache's disk space");
+        }
+    }
+}
+
+/// Frees all of the cache's disk space if `directory` has less than `reserved_space` free.
+fn release_space(cache: &PageCache, directory: &Path, reserved_space: ByteSize) -> Result<()> {
+    let free_space = get_free_space(directory)?;
+    let data_files = &cache.get_files()[1..];
+    let has_data = |file: &File| file.metadata().is_ok_and(|metadata| metadata.len() > 0);
+    if free_space < reserved_space && data_files.iter().any(has_data) {
+        tracing::warn!(%free_space, "emptying the page cache; lower --page-cache-size");
+        cache.clear();
+        data_files.iter().try_for_each(|file| file.set_len(0)).with_path(directory)?;
+    }
+    Ok(())
+}
+
+fn get_free_space(directory: &Path) -> Result<ByteSize> {
+    let file_system = statvfs(directory).map_err(std::io::Error::from).with_path(directory)?;
+    Ok(ByteSize(file_system.f_bavail * file_system.f_frsize))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cache_releases_its_files_only_when_the_disk_is_almost_full() -> anyhow::Result<()> {
+        let (directory, key) = (tempfile::tempdir()?, Default::default());
+        let cache = create_cache(directory.path(), Some(ByteSize::kib(64)))?.unwrap();
+        cache.fill_pages(key, &[&[1; PAGE_SIZE]], cache.take_ticket());
+        for (reserved_bytes, is_kept) in [(0, true), (u64::MAX, false)] {
+            release_space(&cache, directory.path(), ByteSize(reserved_bytes))?;
+            assert_eq!(cache.contains_page(key), is_kept);
+            assert_eq!(cache.get_files()[1].metadata()?.len() > 0, is_kept);
+        }
+        Ok(())
+    }
 }
