@@ -22,8 +22,13 @@ const DATA_FILE_COUNT: usize = 8;
 const MAX_RESERVED_SPACE: ByteSize = ByteSize::gib(1);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Creates an empty cache on the file system of `directory`, unless `size` is less than a page.
+/// Creates an empty cache on the file system of `directory`, unless `size` is 0.
 pub fn create_cache(directory: &Path, size: Option<ByteSize>) -> Result<Option<Arc<PageCache>>> {
+    if let Some(size) = size.filter(|size| (1..PAGE_SIZE as u64).contains(&size.0)) {
+        refuse!(
+            "--page-cache-size is {size}, which is less than a page: use 0 or a size such as 4GiB"
+        );
+    }
     let free_space = get_free_space(directory)?;
     let size = size.unwrap_or_else(|| {
         let system = rustix::system::sysinfo();

@@ -80,7 +80,9 @@ fn each_scenario_passes_at_every_size_and_fails_without_its_rule() -> Result<()>
     for (rule, run, expected_error) in SCENARIOS {
         assert_error_contains(run_scenario(&start_nodes(DEFAULT_SIZE, rule)?, run), expected_error);
     }
-    assert_error_contains(database.start_node(&["--page-cache-size=1EB"]), "--page-cache-size is");
+    for (size, expected_error) in [("1EB", " free"), ("512", "less than a page")] {
+        assert_error_contains(database.start_node(&["--page-cache-size", size]), expected_error);
+    }
     Ok(())
 }
 
