@@ -1,0 +1,71 @@
+# A page cache and read-ahead on compute nodes
+
+Runs were on an 8-core VM that also ran the log, both page servers and stock PostgreSQL. Steal was 0.1-8%, so most are void as
+absolute latencies, and a difference under 20% means little. Times are in ms. A model designed and reviewed everything here.
+
+## Problem
+
+`compute_bench queries` took 3 to 19 times as long as on stock with its data in the kernel's page cache, and each repeat of an index
+scan wrote 1.6-3.9 MB of WAL. A page from a page server has no hint bits, so every read set and logged them again.
+
+A miss took 115-175 us. Its floor is a loopback round trip with one page, 60-90 us, and stock's cached read takes 2 us. No cheaper
+miss could close that gap.
+
+## Design
+
+| Option | Verdict |
+|---|---|
+| Keep pages in the sparse relation files | Not built. Eviction and invalidation would be a hole punch each, and replay could not afford one for each record. |
+| Shared memory | Not built. It could not shrink under memory pressure, and would only duplicate `shared_buffers`. |
+| Slots in unnamed files, with an index in shared memory | Chosen. The kernel caches them as it does a stock server's files. |
+
+- **No LSNs in the cache.** It is a disk below shared buffers: writes replace entries and replay removes them.
+- **A fill carries a ticket** from a logical clock, and each hash bucket remembers its last invalidation. Reserving slots instead
+  would hold them across the network, and in another process for read-ahead.
+- **Invalidation at extension**, not at truncation or drop. One hook covers every way in which a block number returns.
+- **A checksum in the index.** After a failed writeback, a slot could hold an older version with a valid page checksum.
+
+## Each change by itself
+
+| Change | Measured on | Before | After | Kept |
+|---|---|---|---|---|
+| Cache | Warm range scan | 1,853-2,033 | 197-323, no WAL | Yes |
+| | Warm random lookups | 14,882-16,929 | 943-963, no WAL | |
+| | Warm sequential scan | 588-716 | 143-151 | |
+| | Order entry, 8 clients, tps | 1,288-1,496 | 1,981-3,039 | |
+| | `pg_restore` | 8,425-12,146 | 8,459-12,080 | |
+| Its cost | Cold range scan | 2,141-2,421 | 1,983-2,912 | |
+| | Cold sequential scan | 474-610 | 427-924 | |
+| Read-ahead | Cold range scan | 1,983-2,912 | 284-330 | Yes |
+| A backend polls for a missing page | 2,000 cold lookups | 589-695 | 427-519 | Yes |
+| Three page threads, not one | Cold sequential scan | 399-759 | 352-551 | Yes |
+| A 1 MiB socket buffer | Cold sequential scan | 399-759 | 305-500 | Yes |
+| Vectored replies | Cold sequential scan | 411-977 | 399-759, with less steal | Yes |
+| One multiplication for 16 bytes | Checksum of a page, us | 0.62 | 0.26 | Yes |
+| A backend reads cached pages without an I/O worker (cb145fe) | Warm bitmap scan | 245-263 | 191-307 | No |
+| Four I/O workers, not eight | Warm bitmap scan | 245-263 | 98-165 | Yes |
+| `wal_buffers = 16MB` with `wal_writer_delay = 10ms` | `pg_restore` | 8,459-12,080 | 6,721-9,077 | Yes |
+
+The warm figures of the cache include read-ahead, which a hit never starts. The last row's two settings were not separated, and its
+second run also has the rows above it.
+
+## Wrong guesses
+
+- Wake-ups were 60% of a warm bitmap scan's profile, so reading in the backend looked certain to win. It lost the parallelism of the
+  workers' copies and checksums. Fewer workers sleep less, which is probably why four beat eight.
+- The sweeper first stored a page like a write, with a ticket from after its read. A truncation and an extension in between would
+  have cached a dropped page. Reading the code found it, and no test reaches it.
+- `pg_restore` and order entry were expected to be limited by the overlay's hole punching, which has under 2% of the samples. They
+  wait for WAL flushes. Evicting a dirty page needs a majority's round trip, where stock needs a local sync.
+
+## Not done
+
+- Setting hint bits on fetched all-visible pages would spare a cold scan its WAL and a second cache write. It edits pages on the
+  strength of one flag, so it was left out.
+- A miss still passes through the agent. A client in each backend would need its own connections, shard map and TLS.
+- Requests already carried the last written LSN.
+
+## Planted bugs
+
+Each invalidation rule has a scenario that fails without it. With fills that ignore their tickets,
+`range_scans_see_whole_transfers_before_and_after_a_promotion` failed in three of three runs.
