@@ -36,6 +36,7 @@ miss could close that gap.
 | | `pg_restore` | 8,425-12,146 | 8,459-12,080 | |
 | Its cost | Cold range scan | 2,141-2,421 | 1,983-2,912 | |
 | | Cold sequential scan | 474-610 | 427-924 | |
+| | Replay on a read node, MB/s | 288-345 | 275-310 | |
 | Read-ahead | Cold range scan | 1,983-2,912 | 284-330 | Yes |
 | A backend polls for a missing page | 2,000 cold lookups | 589-695 | 427-519 | Yes |
 | Three page threads, not one | Cold sequential scan | 399-759 | 352-551 | Yes |
@@ -44,6 +45,8 @@ miss could close that gap.
 | One multiplication for 16 bytes | Checksum of a page, us | 0.62 | 0.26 | Yes |
 | A backend reads cached pages without an I/O worker (cb145fe) | Warm bitmap scan | 245-263 | 191-307 | No |
 | Four I/O workers, not eight | Warm bitmap scan | 245-263 | 98-165 | Yes |
+| Their cost | Cold sequential scan | 411-454 | 563-833 | |
+| `io_combine_limit = 512kB` | Cold sequential scan | 379-587 | 653-1,309 | No |
 | `wal_buffers = 16MB` with `wal_writer_delay = 10ms` | `pg_restore` | 8,459-12,080 | 6,721-9,077 | Yes |
 
 The warm figures of the cache include read-ahead, which a hit never starts. The last row's two settings were not separated, and its
@@ -63,9 +66,11 @@ second run also has the rows above it.
 - Setting hint bits on fetched all-visible pages would spare a cold scan its WAL and a second cache write. It edits pages on the
   strength of one flag, so it was left out.
 - A miss still passes through the agent. A client in each backend would need its own connections, shard map and TLS.
+- Order entry on 3 GB filled the 24 GB disk, 14.5 GB of it with the two stock servers. The run in the manual has 1.2 GB.
 - Requests already carried the last written LSN.
 
 ## Planted bugs
 
 Each invalidation rule has a scenario that fails without it. With fills that ignore their tickets,
-`range_scans_see_whole_transfers_before_and_after_a_promotion` failed in three of three runs.
+`range_scans_see_whole_transfers_before_and_after_a_promotion` failed in three of three runs. Without invalidation on writes, the
+regression, read-node, fault and promise tests failed. Without it on replay, the read-node and promise tests did.

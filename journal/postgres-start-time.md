@@ -50,3 +50,20 @@ The other 90-110 ms are not profiled; the dry run and the `postgres -C` queries,
 
 The first version also waited in `open` of an SLRU directory. The end of recovery opens it for `fsync`, so a primary still waited
 for every segment. The test that makes one chunk unreachable found it.
+
+## Overlapping the steps
+
+A trace showed `postgres -C` (15-25 ms), the dry run (40-55 ms) and more `-C` queries (25 ms) in sequence, between the creation of
+the relation files and the WAL download. Now the dry run prints the settings, and it, the files and the download run concurrently. A
+restart removes the old relation files in the background. These were measured only together, and the restart not at all.
+
+`compute_bench partitions` on an 8-core VM, in ms to a new primary's first answer after a clean shutdown:
+
+| Partitions | Stock | Before | After |
+|---|---|---|---|
+| 1, nine starts in three alternating runs | 62-138 | 340-440 | 236-359 |
+| 5,000, three starts | 104-134 | 869-979 | 555-704 |
+
+What remains is the first `-C` query, the dry run, the takeover's writes to the archive, 55 ms for the previous lease, and about 30 us
+for each relation file. Creating those on demand was not tried: PostgreSQL also finds them by `stat`, `access` and directory
+listings, and one missed path would look like an empty table.
