@@ -122,3 +122,12 @@ One client never moves the leader: after about 0.6 s its writers go through a fo
 
 A silent leader is replaced after 0.17 s if its entries had arrived without a gap of 50 ms for 2 s, and otherwise after 0.45 to 0.6 s.
 A leader that is short of CPU stays. Each leader change in the last ten minutes doubles the wait for the next, from 0.5 to 64 s.
+
+## Gray faults and false alarms, on an 8-core VM
+
+| Run, without an archive | Steal | Result |
+|---|---|---|
+| `gray.toml` on the reference run | 7.1% | All saved, no failed read, longest outage 0.33 s. 4.3 s of pushback after the slow disk healed, cause unknown. |
+| The same, on later code | 2.4% | All saved, no failed read, 0.33 s, no pushback. From 2 s into a fault, 8 of 72 seconds had a commit p99 of 10 to 57 ms. |
+| 30 minutes of `repeated-bursts.toml --scale 0.03` | 6.2% | No election and no `slow_copy`. 87 s of pushback, not traced. |
+| `overload.toml`, with 46 s of pushback | 4.7% | No election and no `slow_copy`. |
