@@ -22,7 +22,7 @@ The choices that affect a measurement: CPU assignment, preloading, and the shape
 With `--cluster`, the run writes to a new file with a random id and drops that file at the end. Other pages are not
 touched. Ctrl-C ends all processes of a local cluster and deletes its data.
 
-With `--capture`, the log is [real PostgreSQL WAL](../docs/postgres-wal.md#load-tests-on-captured-wal).
+With `--capture`, the log is [real PostgreSQL WAL](bench-method.md#load-tests-on-captured-wal).
 
 ## The generated load
 
@@ -41,7 +41,7 @@ page as at full scale. An omitted key takes its default, not the previous phase'
 | `pulse.toml` | Writes in pulses near a sampling period, and then in slow waves. |
 | `scale-out.toml`, `scale-out-steps.toml`, `rehearsal.toml` | For real machines: a constant load, a rising read rate, and the whole burst. |
 | `promises.toml` | Every kind of record and of read, for runs with faults on real machines. |
-| The others | Variants that compare [replay policies](../docs/controller.md), and a hot page of [PostgreSQL WAL](../docs/postgres-wal.md). |
+| The others | Variants that compare [replay policies](../docs/controller.md), and a hot page of [PostgreSQL WAL](../docs/postgres.md#wal-as-a-record-format). |
 
 | Key | Default | Meaning |
 |---|---|---|
@@ -124,3 +124,25 @@ Each client machine runs its share of the clients (`bench --machine INDEX/COUNT`
 the seeds of their appends, and each checks its own reads. The first machine writes the report. They reach it at port
 7399 and each other at ephemeral ports. That traffic holds only seeds and statistics, and is not encrypted.
 [Fault runs](fault-runs.md) and [benchmarks](../docs/benchmarks.md#large-clusters) have results.
+
+## Load tests on captured WAL
+
+A capture is a plain base backup whose `pg_wal` also holds the WAL segments that follow it. Record your own workload, or
+pgbench:
+
+```sh
+pg_basebackup --pgdata capture --create-slot --slot capture
+pg_receivewal --directory capture/pg_wal --slot capture     # stop it with Ctrl-C
+pg_receivewal --slot capture --drop-slot
+
+cargo run --release -p surgepage-postgres --example record_pgbench -- /tmp/capture --set full_page_writes=off
+```
+
+`surgepage bench WORKLOAD --capture DIR` then runs the [workload](../docs/workloads.md) with these differences:
+
+- The backup replaces `pages`. Its pages are preloaded below its start LSN, so their LZ4 size must be less than that LSN.
+  The first WAL segment, which is mostly padding, is preloaded too.
+- One writer appends the WAL at `log_rate`, and the keys that describe records have no effect on its contents.
+- Reads cover the backup's pages. The write ranking and the hot pages follow the capture's record counts.
+- Every client knows each saved position at once, as the backends of a primary do.
+- Every answer is compared with a sequential replay in memory. It uses the same redo code, and keeps no history files.

@@ -4,7 +4,7 @@
 
 The first policy (`replay-controller.md`) held the lag at half of the bound, and a 5-minute record age forced nearly the same
 replay under any larger bound. Its position cursor also cannot pace the second store, whose replayed position stands still
-for a whole pass over dense stripes. docs/controller.md has the new laws.
+for a whole pass over dense stripes. [control-laws.md](control-laws.md) has the new laws.
 
 **Nearly every run below is void for latency and pushback.** They ran on 8-core VMs whose hosts withheld 1 to 40% of the CPU
 time. Counts are unaffected. Each figure is one run, of the build at that time, unless stated.

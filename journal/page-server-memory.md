@@ -78,3 +78,13 @@ is above an eighth of the store's memory, which ordinary bursts do not reach.
 ## The budget
 
 `crates/page-server/src/memory.rs` divides `memory_limit`. Each connection gets an equal share of the reply memory, and its socket is not read while that share is full, so a client that never reads costs a fixed amount.
+
+## The shares of the limit
+
+Of `memory_limit`, the process keeps 20 MiB. Each worker gets an equal share of the rest: a sixth of it (12 to 256 MiB) for
+connections, 5 MiB for snapshots and the remainder for its [store](store-design.md#memory). Workers also measure the resident memory of
+the process, and shrink their caches to keep 16 MiB each free.
+
+Connections with reads to serve share the memory for replies; idle ones take none. Those that have read 256 pages get four fifths
+of the turns' pages while newer ones also wait. Only 16 newer ones receive in a turn. A connection whose socket is full gets no turn. When the buffers of waiting
+connections exceed half of the memory for connections, the worker resets the one that has waited longest.

@@ -60,3 +60,33 @@ A replaced copy is dropped only once a serving copy answers. In one test on a st
 that drop. The move never ended, and a moving shard is not repaired, so the shards stayed unavailable. Now the replaced copy serves again
 if it is loaded, and is dropped if it has failed too and there is an archive. Without an archive, such a shard still delays other drops until
 one of its copies returns.
+
+## Lost servers and zones
+
+A server that is silent for `rereplication_timeout` (20 s) has its shards copied to other servers:
+from the surviving copy, or from the archive if there is none. If it returns first, the copying is
+cancelled. If only one zone is left, both copies go there until another zone returns. `status`
+shows the progress:
+
+```text
+shards: 4096 with a single copy, 4096 moving, redundant in about 26s
+```
+
+| Situation | What to do |
+|---|---|
+| A server or zone is lost for good | Add replacements, then `drain` and `remove` the lost ids. |
+| A server's disk is replaced | Start it with the same id on the empty disk. |
+| A server moves, or two have exchanged addresses | Correct `address` in `cluster.toml`, and run `servers add` for them. |
+| `status` shows `unreachable_address`, or `drain` fails with "does not answer at" | The same, or let the log replicas connect to that address. |
+| More than half of the servers are silent | Nothing moves, because the rest would run out of disk. Bring them back, or `drain` them. |
+| Fewer servers answer than `copies` | Shards keep a single copy until you add a server. |
+
+The planner does not look at free disk space: size the servers so that the data fits with one zone
+down.
+
+## The balance
+
+Stripes of 32 pages hash to `shard_count` shards. The shard map, which the log service replicates,
+gives each shard `copies` workers on different servers, in different zones where there are enough.
+Within that rule, every worker holds about the same number of shards, and of first copies, which reads
+prefer. Servers and clients fetch only the changes of the map.

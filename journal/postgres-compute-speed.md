@@ -1,7 +1,7 @@
 # Speed of PostgreSQL compute nodes
 
 Unless a section says otherwise, runs were on a 32-core VM whose disk and other cores were busy. Compare only figures from one table. The current figures
-and their commands are in `docs/postgres.md`.
+and their commands are in `docs/benchmarks.md`.
 
 ## Commits
 

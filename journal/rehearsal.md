@@ -30,7 +30,7 @@ Neither is explained.
 
 - A restart with 1.09 GB of lag (`max_apply_lag = "1050GB"`, `--policy age`) failed no read and recovered in 1.3 s.
 - On a separate 32-core VM, earlier code held the loss of a server (12 s of copying, p99 0.98 ms), and of a zone in one of two runs
-  (34 s, 1.23 ms). The figures in `docs/placement.md` are from a quarter of the cores on a shared VM, so the two do not compare.
+  (34 s, 1.23 ms). The placement figures of 0.1.0 are from a quarter of the cores on a shared VM, so the two do not compare.
 
 ## The rehearsal on three page servers
 
@@ -75,4 +75,4 @@ is the highest of any node, in MiB, sampled every 10 s.
 | Log replica memory | 170 | 171 | 171 | 173 |
 | Page server memory | 154 | 156 | 158 | 159 |
 
-Page server memory peaked at 161 MiB of its limit of 185. From 169 MiB on, the [cache shrinks](../docs/page-server.md#memory).
+Page server memory peaked at 161 MiB of its limit of 185. From 169 MiB on, the [cache shrinks](page-server-memory.md#the-shares-of-the-limit).

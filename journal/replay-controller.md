@@ -148,6 +148,6 @@ that leave memory: a disk that cannot keep up makes reads slower until the lag b
 - Read p99 under CPU overload was suspected to have risen between a448af9 and ffef6f0. Those commits
   were not compared. On an idle machine it was 0.95 ms with the first version and is 1.1 ms now.
 - With `lazy`, hot-page.toml reached 1.14 times the memory limit while reads were timing out.
-- On the VM of the figures in docs/controller.md, hot-page.toml had two slow windows, and overload.toml at least 12 of its 15 in the
+- On the VM of the controller figures of 0.1.0, hot-page.toml had two slow windows, and overload.toml at least 12 of its 15 in the
   first 20 s. Commit p99 was also higher in those phases while the clients' send delay stayed at 0.07 ms, which points to the disk after the preload.
   It was not traced. pulse.toml ran there while the VM's CPUs waited 137 s for the host, and was not repeated on a disk.

@@ -47,3 +47,14 @@ which stalled the load generator for 0.7 s. Replicas now send the whole map when
 - While a burst is being absorbed, little replay runs, so a worker overestimates what it can take.
 - A target's shards serve only once it has loaded all of them, so a partial repair adds no redundancy.
 - A load that never falls defers a repair until a server is added.
+
+## The resulting policy
+
+Repair and moves do not take what a burst needs. A loading shard is outside its worker's apply lag until it has caught up.
+
+| Condition | Effect |
+|---|---|
+| New shards would fill a serving worker's core past 80%, or a burst fills its disk that far | They wait, and `status` shows `repair_deferred`. The archive or the untrimmed log keeps the data safe. A server that you add takes them over. Nothing waits while any shard is unavailable. |
+| In a burst, either end of a copy is 85% busy or falls behind | The copy slows, down to 2 MB/s for each worker, with the same status. |
+| Otherwise, either end is that busy or its read p99 is over 2 ms | It slows to 16 MB/s. |
+| Neither | Up to 100 MB/s to a worker that serves reads, and 2 GB/s to one that does not. |

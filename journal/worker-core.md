@@ -64,3 +64,20 @@ checked on a copy of the disk. `ForgetLostReplies` needs a closed session, becau
 | Import cycles | None, if a module's imports from its own submodules are not counted | A submodule holds a part of its parent's state or `impl`, so the two are one unit. |
 | Branches for release 0.1.0 | Kept for its stored data and for rolling upgrades | A cluster is upgraded one node at a time. |
 | "Checkpoint" | The durable position of a store. The rewrite of the catalog is journal compaction. | `checkpointed` is a field of the protocol. The other meaning remains only for the files of store format 1. |
+
+## The response to each failure
+
+| Event | What the server does |
+|---|---|
+| SIGTERM or SIGINT | Refuses new reads, commits, answers the accepted reads and exits, within 5 s. |
+| Restart | Opens its last commit, indexes the log's tail, shortens long chains, and then serves. If no log replica answers for 2 s, it serves the positions that it has. |
+| A read waits 1 ms for a position that its log source lacks, or the source is 100 ms behind the leader | Also subscribes at a second replica, to which it keeps a connection, until the first has caught up, and for at most a fifth of the time. |
+| Its log source fails | Subscribes at another replica: at once if the connection closes, after about 100 ms behind the second replica, or after 1 s of silence. |
+| Empty disk, or one that is older than the trimmed log | Copies its shards from the other copies, or else from the [archive](../docs/archive.md). |
+| Damaged store metadata, or a store file that is missing, cut, outdated or another store's | Renames the worker's directory to `worker-N.corrupt`, and reports `store_corrupt` until it has rebuilt. Delete that directory afterwards. |
+| Damaged page | Never serves it, and replaces it from another copy. A scrub reads every page about once a day. |
+| Full disk | Keeps answering, reports `page_disk_full` and stops writers. It keeps 32 MiB for each worker so that it can still free space, and continues once history expires or there is room. The file system must support hole punching and `O_TMPFILE`. |
+| Any other failed write, or a failed sync | Exits with status 1. A restart returns to the last commit. |
+
+A rebuilt, moved or repaired page comes with its history back to the horizon, so leased positions survive any sequence of rebuilds.
+A copy takes longer in proportion to that history. A shard with a page that is damaged on the peer is loaded from the archive; without one, only that page stays damaged.

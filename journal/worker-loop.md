@@ -53,3 +53,18 @@ spends the idle time of a pinned core. The limit is now 300 us, for idle periods
 The target is 500 MB/s for a core, and it reaches 240-320 beside other work and 389 alone. Half of the time is in `Store::ingest`, and nearly all of that is stalls on each page's state and on the stripe table. The kernel takes another 30%, for the socket and the journal.
 Prefetching 12 records ahead, instead of a whole frame at once, only moved the stall to the prefetch instruction (306 and 320 MB for each CPU second, against 300 and 266; no gain on the development machine), so it was not kept.
 That points at TLB misses under nested paging. The next step is a smaller per-page state, which now spans three cache lines.
+
+## The resulting schedule
+
+| Priority | Work | Longest turn |
+|---|---|---|
+| 1 | Indexing the log, in steps of 32 KiB with memory checked before each | 200 us |
+| 2 | Reads, 16 pages of each connection in turn | 200 us |
+| 3 | Maintenance, urgent replay, then oldest-first replay within its [budget](../docs/controller.md) | 100 us. Reads delay it by about 300 us at most, and indexing by 2 ms. |
+
+While reads wait behind over 512 KiB of log, the worker receives up to 48 MiB ahead of its index, and answers those whose pages that log does not change.
+Requests that arrive during a turn form the next batch, so nothing waits for a timer.
+A pinned worker whose idle periods average under 150 us polls for up to 300 us before it sleeps, so it shows a full core from about 6,000 requests a second. An unpinned worker never polls.
+
+Disk I/O is direct, through io_uring, or through a thread pool where io_uring is forbidden or the kernel is older than 5.19. On tmpfs the worker copies inline. The start-up log names the engine.
+Clients' reads go to the device at once. Background I/O is limited to a window that keeps the device's measured queue near 0.5 ms, or up to 1.5 ms when [replay falls behind](control-laws.md#the-replay-budget).

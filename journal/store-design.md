@@ -1,7 +1,7 @@
-# Page storage
+# The design of the page store, format version 2
 
-Each worker of a page server has one store, in its own directory. The store is a state machine
-without I/O or clocks (`crates/store`), so the tests and the simulator run the code that ships.
+Each worker has one store, a state machine without I/O or clocks in `crates/store`. [Grouped records](grouped-records.md) says why
+it replaced [version 1](page-store.md).
 
 ## A page
 
@@ -87,3 +87,21 @@ in steps, or earlier when they are used.
 - A truncation that keeps blocks in each file of a range takes time in proportion to those files.
 - Damage to the journal makes the store unreadable as a whole, and it is rebuilt. So does an outdated
   or foreign file, or damage to the newest run. Any other damage affects single pages.
+
+## Data directory
+
+| Path | Contents |
+|---|---|
+| `identity.toml` | The format version, the cluster and the node. Another cluster's or node's directory is refused. |
+| `server.toml` | `record_format`, `shard_count` and `worker_count`, which cannot change, and the newest shard map version. |
+| `shard-map.toml` | The newest shard map, from which a [forced recovery](../docs/runbooks.md#forced-recovery) of the log continues. |
+| `lineage-N.toml` | The [lineage](../docs/architecture.md#epochs) of the log that worker N follows. |
+| `worker-N/` | One worker's store. |
+
+A server refuses to start if `identity.toml` or `server.toml` is missing, damaged or another node's, or if a store is another worker's. Empty its directory to rebuild it.
+It repairs the other TOML files. A store that release 0.1.0 wrote last names no owner, so it is trusted, and it needs its lineage file.
+A running server locks the directory. `inspect` reads a stopped server's files and derives the applied position from the records that are still pending:
+
+```sh
+surgepage inspect cluster/page-server-0 --json
+```
