@@ -78,6 +78,8 @@ pub(crate) struct LeaderService {
     next_retention_time: Duration,
     /// The workers that have more log than this leader. Appending would reuse their positions.
     diverged_workers: RejectedReports,
+    /// Until this entry commits, `diverged_workers` may just be following a newer leader.
+    divergence_proof_index: Option<u64>,
     /// The workers of superseded processes, and those whose records are from a lost log.
     ignored_workers: RejectedReports,
 }
@@ -143,6 +145,7 @@ impl LeaderService {
             shard_map_version: 0,
             next_retention_time: now,
             diverged_workers: RejectedReports::default(),
+            divergence_proof_index: None,
             ignored_workers: RejectedReports::default(),
         }
     }
@@ -305,6 +308,7 @@ impl LeaderService {
             self.admission.limiter.set_shard_map(consensus.get_time(), map.topology.clone());
         }
         let commit_index = consensus.log.get_commit().index;
+        self.divergence_proof_index.take_if(|index| *index <= commit_index);
         self.proposer.commit_latency.record_commit(consensus.get_time(), commit_index);
         if self.is_active(consensus) {
             self.admission.admit_appends(&mut self.proposer, consensus);
@@ -393,6 +397,9 @@ impl LeaderService {
                 report.received
             );
             let problem = Problem::new("page_server_ahead_of_log", Impact::Diverged, &cause);
+            if self.diverged_workers.iterate_problems().next().is_none() {
+                self.divergence_proof_index = Some(self.proposer.open_entry());
+            }
             self.diverged_workers.add_report(now, worker, problem);
             return Err(ServiceError::unavailable(cause));
         }

@@ -36,7 +36,8 @@ fn describe_exclusion((worker, fault): (WorkerId, DiskFault)) -> Problem {
 impl LeaderService {
     /// Returns the problems of the cluster that this leader sees.
     pub fn list_problems(&self, now: Duration) -> Vec<Problem> {
-        let workers = [&self.diverged_workers, &self.ignored_workers].into_iter();
+        let diverged = self.divergence_proof_index.is_none().then_some(&self.diverged_workers);
+        let workers = diverged.into_iter().chain([&self.ignored_workers]);
         let mut problems: Vec<Problem> = workers
             .flat_map(|workers| workers.iterate_problems().take(MAX_NAMED_WORKERS).cloned())
             .chain(self.reports.slow_servers.iter().map(|(_, problem)| problem.clone()))

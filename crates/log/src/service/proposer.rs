@@ -72,10 +72,17 @@ impl Proposer {
         self.state.apply_control(command);
     }
 
+    /// Returns the index of an entry that is sealed after this call. Its commit proves that no
+    /// newer leader had committed anything before the call.
+    pub fn open_entry(&mut self) -> u64 {
+        self.builder.open_entry(0);
+        self.builder.end.index
+    }
+
     /// Sends `reply` once an entry that is sealed after this call has committed.
     pub fn reply_after_commit(&mut self, token: RequestToken, reply: Reply) {
-        self.builder.open_entry(0);
-        self.waiting_replies.push_back((self.builder.end.index, token, reply));
+        let index = self.open_entry();
+        self.waiting_replies.push_back((index, token, reply));
     }
 
     pub fn seal_full_entry(&mut self, consensus: &mut Consensus) {

@@ -188,14 +188,20 @@ fn run_replicas(replicas: &mut [Replica], mut output: Output) -> Vec<Reply> {
     output.replies.into_iter().map(|(_, reply)| reply).collect()
 }
 
-#[test]
-fn successor_wins_its_election_although_an_append_awaited_group_commit() {
+/// Returns replicas of which the first leads.
+fn start_three_replicas() -> [Replica; 3] {
     let mut replicas = [0, 1, 2].map(|id| create_replica(id, 3));
     for time in [Duration::from_secs(1), START_TIME] {
         replicas.iter_mut().for_each(|replica| replica.advance_time(time));
     }
     replicas[0].handle_tick();
     run_replicas(&mut replicas, Output::default());
+    replicas
+}
+
+#[test]
+fn successor_wins_its_election_although_an_append_awaited_group_commit() {
+    let mut replicas = start_three_replicas();
     let appends = [(); 2].map(|()| {
         replicas[0].handle_request(TOKEN, Request::OpenWriter(Default::default()));
         create_append(run_replicas(&mut replicas, Output::default()).remove(0))
@@ -211,4 +217,20 @@ fn successor_wins_its_election_although_an_append_awaited_group_commit() {
     let replies = run_replicas(&mut replicas, output);
     assert!(replicas[1..].iter().any(Replica::is_leader));
     assert!(matches!(replies[..], [Ok(Response::Appended(_))]), "{replies:?}");
+}
+
+#[test]
+fn worker_ahead_of_the_log_is_no_problem_until_a_majority_confirms_the_leader() {
+    let mut replicas = start_three_replicas();
+    let has_diverged = |replica: &Replica| {
+        replica.get_status().problems.iter().any(|problem| problem.impact == Impact::Diverged)
+    };
+    let report = ReportProgress { received: Position(1), ..ReportProgress::default() };
+    replicas[0].handle_request(TOKEN, Request::ReportProgress(report));
+    let mut undelivered_output = Output::default();
+    replicas[0].advance_time(START_TIME + TICK_INTERVAL);
+    replicas[0].poll_output(&mut undelivered_output);
+    assert!(!has_diverged(&replicas[0]));
+    run_replicas(&mut replicas, undelivered_output);
+    assert!(has_diverged(&replicas[0]));
 }
