@@ -168,3 +168,26 @@ with 17 faults from outside the processes, 6 of them on random targets:
 No run in the last two sections or in the [rehearsal](rehearsal.md#the-rehearsal-on-three-page-servers) returned a wrong page or lost a record. The machines were small cloud VMs on
 shared hosts, whose speed differs by up to a factor of two. Their traffic went through user-space tunnels on their own cores, with a
 round trip of at least 2 ms.
+
+## After relays, forwarding, the lookahead and the node page cache
+
+Throwaway scripts drew 44-second workloads with leases and reads after writes, and up to 15 overlapping faults, or about
+60 for clusters of 105 to 124 servers on one 8-core machine. Four runs used `mixed.toml` or `gray.toml` instead.
+
+| Build | Runs (large ones) | Pages | Wrong pages, lost records or crashes |
+|---|---|---|---|
+| Release, shortly before d97e222 | 47 (4) | 11.9 million | 0 |
+| Debug, 497d3db; a slightly later release build for the large ones | 21 (4) | 5.2 million | 0 |
+| Release, shortly before 61cfe79 | 14 (2) | 4.5 million | 0 |
+
+- Six rolling upgrades from 2a70dea, each under an old and a new client, gave 2.8 million right pages and no failed read.
+- Four PostgreSQL runs with 2 to 4 MB of shared buffers mixed transfers, truncations, vacuums, page server crashes and a
+  promotion. Scans and `amcheck` found nothing. Nodes' tables agreed in 11 comparisons; a recovery conflict cancelled one query of the twelfth.
+- Fixed: in 3 of about 30 runs, a deposed leader briefly reported healthy servers as `page_server_ahead_of_log`, and
+  advised emptying their disks. A leader now commits an entry before it reports that.
+- Open: with both copies of a shard lost, the load from the archive began 40 s after the wiped server's restart, not after
+  the 20 s of `rereplication_timeout`. Each batch that a peer provides restarts that timer.
+- Open, from reading only: the replay budget does not count a loaded shard's deferred records, and they wait for every due
+  page. Such a shard may become readable late, on an idle worker as well as on a saturated one.
+- Mistake: the first large clusters had four cores, and three of them also lost 6 to 10 disks. Those three saved little
+  in some phases and needed up to 103 s to recover. The causes were not separated.
