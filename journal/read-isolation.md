@@ -31,7 +31,7 @@ the log, so its reads wait until all 600,000 records are indexed.
 
 ## Reads ahead of the index
 
-Faster indexing cannot fix that: the batch needs over 100 MB of new memory, whose page faults alone take 300 ms in these VMs. So a
+Faster indexing cannot fix that: the batch needs over 100 MB of new memory, whose page faults I estimate at 300 ms in these VMs. So a
 worker with a long backlog and a waiting read now receives ahead, and puts the backlog's pages in a Bloom filter. It reads any other
 page at its received position. The simulator finds a planted bug in that filter in 69 of 300 seeds.
 

@@ -15,7 +15,8 @@ second. The leader now admits at most 1.5 times the earlier rate for a second af
 
 The 13.2 ms came two seconds after the crashed server had recovered, with a host stall of 9 ms. So no valid run has met the target.
 
-On an 8-core VM, with 4 x 1 cores at scale 0.07, no read failed in 12 runs. Steal was 10-13% in the first two. The rest ran beside
-idle-priority loops that keep the virtual CPUs from halting, and had under 1%. Their bursts' worst seconds were 6.6 to 47 ms.
+On an 8-core VM, with 4 x 1 cores at scale 0.07, no read failed in 11 runs. Steal was 10-13% in the first two. The rest ran beside
+idle-priority loops that keep the virtual CPUs from halting, and had under 1%. Their bursts' worst seconds were 6.6 to 74 ms.
 
 Unexplained there: seconds of 29 and 40 ms just after a slow disk ended, and one each of 33 ms at a crash and 47 ms after the faults.
+One of the three runs with the paced release had 20 slow seconds from the slow disk on, and its load generator was 9 ms late at p99.
