@@ -31,8 +31,43 @@ In that one pair:
 | Commit p99, ms | 6.3 | 4.8 |
 
 The new code uses 0.88 of the CPU, but nearly three times as many of its slow reads waited for their position. Such waits dominate on Zen 3
-too, so this is probably a regression. It is not traced. The next step is to time one record from its commit to the end of its indexing, on
-both commits.
+too. The cause was hedges that caused each other (`standby-source.md`). The baseline was not traced.
+
+## After the fixes to hedges and read balancing
+
+Every run on the same VM, in order. No read failed, and no page was wrong. "Traced" builds recorded each commit's times. Other
+work was held back during the phases, but not stopped entirely.
+
+| Build | Steal | Pushback, s | Burst read p99, ms | Slow seconds | Busy cores |
+|---|---|--:|--:|--:|--:|
+| d0a8b3e, with 6 s of `perf` | 0.54%, void | 1.1 | 3.82 | 17 | 14.0 |
+| A backoff for hedges, traced | 0.07% | 0 | 1.36 | 3 | 13.0 |
+| And their early end, and smaller frames, traced | 0.22% | 0 | 1.30 | 1 | 12.9 |
+| a641579, with a steady lag of 86% | 0.16% | 28 | 2.05 | 5 | 12.6 |
+| A little later, traced | 0.15% | 21 | 2.05 | 4 | 13.4 |
+| 87fd268, with the stronger pressure (`read-balancing.md`) | 0.42% | 1.1 | 1.04 | 2 | 12.4 |
+| A little later, traced | 0.52%, void | 0 | 1.46 | 4 | 13.1 |
+| ea1b72a | 0.49% | 0 | 1.39 | 1 | 13.0 |
+| ea1b72a | 1.0%, void | 8.5 | 52 | 25 | 13.3 |
+
+Four more runs were shortened or alternated between variants, and are not comparable. The slow seconds that we traced after the hedge
+fixes had stalls of 2-20 ms in several processes at once, which we take for the host. Those of ea1b72a are not traced: its first run
+had 49 ms in one second before the burst, and its second degraded over the burst's last 20 s.
+
+With the 500 GB bound on 12 cores, four runs saved everything without pushback. At 5.1, 1.9, 0.37 and 1.5% steal, read p99 was
+6.2, 3.6, 1.9 and 3.0 ms, and 6, 3, 1 and 2 of 14 seconds were slow.
+
+## Why CPU stays near 0.88 of the baseline's
+
+Sockets take 20% of a worker's samples in the kernel, `pread` 10% and `pwrite` 8%. Indexing takes 9%, and the rest is flat. Two pairs of
+`measure_store`, side by side and relative to its file reads, repeated two earlier trials:
+
+| Change | The store's time | Kept |
+|---|---|---|
+| Huge pages for the tables; also for the heap | 1%; 3% less | No: their faults stall reads |
+| 25% spare slots in memory | 5% less | No: the files would need a quarter more memory |
+
+tokio's `process` feature took 1-2% of a worker's samples, mostly while it polled, and is now off.
 
 ## Earlier runs with a 500 GB bound
 
