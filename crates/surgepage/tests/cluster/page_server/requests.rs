@@ -50,9 +50,14 @@ async fn read_waits_for_its_position_without_blocking_others() {
 
 #[tokio::test]
 async fn overloaded_worker_refuses_new_reads_at_once() {
-    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    let mut scenario = Scenario::start_with(1, LONG_HISTORY, |config| {
+        (config.no_archive, config.policy) = (true, "idle".to_owned());
+    })
+    .await;
     scenario.append_records(2 * MAX_APPLY_LAG_BYTES).await;
-    // The restart empties the cache, so every read waits for the disk.
+    let end = scenario.history.end;
+    scenario.wait_for_status("the log is applied", |status| status.applied == end).await;
+    // The restart empties the cache and no replay refills it, so every read waits for the disk.
     scenario.cluster.stop(SERVER).await.unwrap();
     scenario.cluster.start_and_wait().await;
     let delay_micros = LONG_HISTORY.as_micros() as u64;
