@@ -43,6 +43,9 @@ const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 128 << 10;
 /// How long a request is retried after its first failure, unless the caller sets another time.
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A failing request gets this many attempts, even if one slow reply uses up the retry timeout.
+const MIN_ATTEMPT_COUNT: u32 = 5;
+
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -240,16 +243,18 @@ impl Backend {
             // A system call cannot be cancelled, so each retry would block another thread.
             return send_request(Duration::MAX).await;
         }
-        let (mut timeout_count, mut first_failure_time) = (0, None);
+        let (mut attempt_count, mut timeout_count, mut first_failure_time) = (0, 0, None);
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
+            attempt_count += 1;
             match send_request(first_timeout * (1 << timeout_count)).await {
                 Err(ArchiveError::Timeout(_)) if timeout_count + 1 < MAX_TIMEOUT_COUNT => {
                     timeout_count += 1
                 }
                 Err(ArchiveError::Store(object_store::Error::Generic { .. }))
                     if first_failure_time.get_or_insert_with(Instant::now).elapsed()
-                        < self.retry_timeout => {}
+                        < self.retry_timeout
+                        || attempt_count < MIN_ATTEMPT_COUNT => {}
                 result => return result,
             }
             sleep(backoff.take_delay()).await;

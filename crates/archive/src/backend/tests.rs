@@ -76,6 +76,15 @@ async fn s3_request_outlasts_a_series_of_503_replies() -> anyhow::Result<()> {
 }
 
 #[tokio::test]
+async fn s3_request_gets_five_attempts_after_its_retry_timeout() -> anyhow::Result<()> {
+    // The library sends each attempt twice.
+    let mut backend = open_mock_s3(&[&["500 Error"; 8][..], &["200 OK"]].concat()).await?;
+    backend.retry_timeout = Duration::ZERO;
+    assert_eq!(backend.get(&"object".into(), None).await?, "body");
+    Ok(())
+}
+
+#[tokio::test]
 async fn store_that_ignores_conditional_writes_gets_no_archive() -> anyhow::Result<()> {
     let backend = open_mock_s3(&["200 OK"; 4]).await?;
     let error = backend.has_archive_directory().await.unwrap_err();
