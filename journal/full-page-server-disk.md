@@ -28,3 +28,10 @@ writes the buffered records to runs before it frees the journal, and a shortage 
 and the reserve. Now a shortage starts a cycle only if those records fit in half of the free space, and otherwise compaction
 stops with the writers until replay and expiry have removed them. Then 110 of 110 runs passed. Counting the buffered records as
 used space was rejected: it would take up to 1 GiB of capacity from each worker.
+
+One more stall followed on an overloaded machine, with a refused write of images. Eviction and queued urgent replay kept writing
+after replay had stopped. They now stop with it, and unfinished writes and up to 32 MiB of pending images count as used. Then 200 of
+200 runs passed, but that stall was too rare to prove its cause.
+
+**Another wrong guess.** A stall after another process had filled the disk looked like a journal that was never compacted. In
+fact the store held 300 KB: the shortage had ended the lease, and the test's filler had taken the freed space.

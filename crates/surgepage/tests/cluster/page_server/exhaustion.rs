@@ -172,7 +172,11 @@ async fn disk_that_another_process_filled_is_freed_by_releasing_a_lease() {
         scenario.append_batch(&encode_images()).await;
     }
     scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
-    fs::write(disk.join("filler"), vec![1; DISK_BYTES as usize]).unwrap_err();
+    // The filler takes all but the lease's 100 MiB and the reserve's 16 MiB. A larger one would also
+    // take the lease's space if the shortage has already ended the lease.
+    if let Err(error) = fs::write(disk.join("filler"), vec![1; DISK_BYTES as usize - (116 << 20)]) {
+        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+    }
     scenario.client.release_lease(lease).await.unwrap();
     // The lease held images, but these records need the space in the journal.
     scenario.assert_full_service(DISK_BYTES).await;
