@@ -57,6 +57,12 @@ had 49 ms in one second before the burst, and its second degraded over the burst
 With the 500 GB bound on 12 cores, four runs saved everything without pushback. At 5.1, 1.9, 0.37 and 1.5% steal, read p99 was
 6.2, 3.6, 1.9 and 3.0 ms, and 6, 3, 1 and 2 of 14 seconds were slow.
 
+On a Zen 3 VM, 6126214 alternated with the baseline; the manual has the table. Both saved less there than on the VM of `rated-load.md`.
+
+One more Zen 3 run, of e7025bb at 26% steal, failed 3.5 million reads with a send delay of 2 s. The baseline failed none at 15% steal.
+We could not reproduce that on 8 cores: with saturated servers, a starved generator or repeated pauses, ea1b72a failed no read, and
+the baseline failed 392,000 with the starved generator. Each was one run.
+
 ## Why CPU stays near 0.88 of the baseline's
 
 Sockets take 20% of a worker's samples in the kernel, `pread` 10% and `pwrite` 8%. Indexing takes 9%, and the rest is flat. Two pairs of
