@@ -4,12 +4,12 @@ use std::time::{Duration, Instant};
 
 use surgepage_config::ClusterConfig;
 use surgepage_controller::replay::{
-    BACKLOG_POINT_COUNT, LATE_READ_THRESHOLD, PolicyError, ReplayController, ReplayPlan,
-    ReplaySettings, WorkerSample, parse_policy,
+    BACKLOG_POINT_COUNT, PolicyError, ReplayController, ReplayPlan, ReplaySettings, WorkerSample,
+    parse_policy,
 };
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::ResourceLimit;
-use surgepage_protocol::control::statistics::ReplayStatistics;
+use surgepage_protocol::control::statistics::{READ_LATENCY_TARGET, ReplayStatistics};
 use surgepage_store::Store;
 
 use crate::host::Host;
@@ -204,7 +204,7 @@ impl ReplayDriver {
             disk_busy_time: io.host.get_disk_counters().background_busy_time,
             read_count: counters.pages_served,
             read_time: Duration::from_micros(counters.statistics.latency.sum_micros),
-            late_read_count: counters.statistics.latency.count_above(LATE_READ_THRESHOLD) as u64,
+            late_read_count: counters.statistics.latency.count_above(READ_LATENCY_TARGET) as u64,
             cache_miss_count: state.store.get_counters().cache_miss_reads,
             run_read_count: state.store.get_counters().client_runs_read,
             read_waits: counters.statistics.waits,

@@ -25,8 +25,7 @@ pub use self::policy::interface::{CHAIN_LIMIT, ReplayPolicy};
 pub use self::policy::{PolicyError, parse_policy};
 use self::sample::SampleHistory;
 pub use self::sample::{
-    BACKLOG_POINT_COUNT, BacklogPoint, LATE_READ_THRESHOLD, ReadWaitCounts, SLOW_READ_THRESHOLD,
-    WorkerSample,
+    BACKLOG_POINT_COUNT, BacklogPoint, ReadWaitCounts, SLOW_READ_THRESHOLD, WorkerSample,
 };
 use self::saturation::SaturationGuard;
 pub use self::settings::ReplaySettings;

@@ -8,9 +8,6 @@ pub use surgepage_protocol::control::statistics::ReadWaitCounts;
 /// A read counts in [`ReadWaitCounts`] if it waited longer than this.
 pub const SLOW_READ_THRESHOLD: Duration = Duration::from_millis(1);
 
-/// The target for the 99th percentile of reads.
-pub const LATE_READ_THRESHOLD: Duration = Duration::from_millis(4);
-
 /// A position, and the number of pages that oldest-first replay must start on to pass it.
 pub type BacklogPoint = (Position, u64);
 
@@ -52,7 +49,7 @@ pub struct WorkerSample {
     pub read_count: u64,
     /// The sum of their latencies.
     pub read_time: Duration,
-    /// Those of them that took longer than [`LATE_READ_THRESHOLD`].
+    /// Those of them that took longer than `READ_LATENCY_TARGET`.
     pub late_read_count: u64,
     /// Those of them that needed the disk.
     pub cache_miss_count: u64,

@@ -40,10 +40,7 @@ pub(crate) enum MetadataQuery {
 
 impl Request {
     #[inline]
-    pub fn for_pages(id: u64, message: &GetPages, kind: ReadKind, now: Instant) -> Self {
-        let GetPages { position, epoch, page_ids, .. } = *message;
-        let page_ids = page_ids.iter().map(PageId::from_bytes).collect();
-        let target = Target::Pages { page_ids, started_count: 0, kind };
+    fn new(id: u64, position: Position, epoch: u64, target: Target, now: Instant) -> Self {
         Self {
             id,
             position,
@@ -53,6 +50,14 @@ impl Request {
             arrival_time: now,
             ready_time: now,
         }
+    }
+
+    #[inline]
+    pub fn for_pages(id: u64, message: &GetPages, kind: ReadKind, now: Instant) -> Self {
+        let GetPages { position, epoch, page_ids, .. } = *message;
+        let page_ids = page_ids.iter().map(PageId::from_bytes).collect();
+        let target = Target::Pages { page_ids, started_count: 0, kind };
+        Self::new(id, position, epoch, target, now)
     }
 
     /// Returns the request of `call`, if its method is a metadata query.
@@ -74,15 +79,7 @@ impl Request {
             _ => return Ok(None),
         };
         let target = Target::Metadata(query);
-        Ok(Some(Self {
-            id,
-            position,
-            store_position: position,
-            epoch,
-            target,
-            arrival_time: now,
-            ready_time: now,
-        }))
+        Ok(Some(Self::new(id, position, epoch, target, now)))
     }
 
     /// Returns the request's weight in the queues' limits. A metadata query counts as one page.
