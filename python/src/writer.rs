@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
+use futures_util::future::{FutureExt, Shared};
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use surgepage_client::{ClientError, Position, ServiceError};
-use tokio::sync::{Mutex, OnceCell, RwLock};
+use surgepage_client::{ClientError, Position};
 
 use crate::batch::{Batch, convert_buffer};
+use crate::error::convert_error;
 use crate::runtime::{BlockingRuntime, ProcessLocal, convert_seconds};
 
 #[pyclass(module = "surgepage", frozen)]
 pub struct Writer {
-    /// The Rust writer, until it is closed.
-    state: ProcessLocal<(RwLock<Option<surgepage_client::Writer>>, BlockingRuntime)>,
+    /// No lock guards it, because a signal handler may call a method while another one waits.
+    state: ProcessLocal<(surgepage_client::Writer, BlockingRuntime)>,
     #[pyo3(get)]
     initial_log_end: u64,
 }
@@ -22,7 +23,7 @@ pub struct Writer {
 impl Writer {
     pub fn new(writer: surgepage_client::Writer, runtime: BlockingRuntime) -> Self {
         let initial_log_end = writer.get_initial_log_end().0;
-        Self { state: ProcessLocal::new((Some(writer).into(), runtime)), initial_log_end }
+        Self { state: ProcessLocal::new((writer, runtime)), initial_log_end }
     }
 }
 
@@ -50,40 +51,39 @@ impl Writer {
             Err(_) => convert_buffer(batch)?.as_bytes().to_vec(),
         };
         let (writer, runtime) = self.state.get()?;
-        let pending = runtime.wait_for(py, async {
-            match &*writer.read().await {
-                Some(writer) => writer.submit(bytes, expected_start.map(Position)).await,
-                None => Err(ServiceError::Fenced { reason: "it is closed".to_owned() }.into()),
-            }
-        })?;
-        Ok(PendingAppend {
-            state: ProcessLocal::new((pending.into(), runtime.clone())),
-            outcome: OnceCell::new(),
-        })
+        let pending = runtime.wait_for(py, writer.submit(bytes, expected_start.map(Position)))?;
+        Ok(PendingAppend { state: ProcessLocal::new((pending.shared(), runtime.clone())) })
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let (writer, runtime) = self.state.get()?;
-        runtime.wait_for(py, async {
-            let Some(writer) = writer.write().await.take() else { return Ok(()) };
-            writer.close().await
-        })
+        runtime.wait_for(py, writer.close_by_reference())
     }
 
     fn __enter__(writer: PyRef<'_, Self>) -> PyRef<'_, Self> {
         writer
     }
 
-    #[pyo3(signature = (*_exception))]
-    fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyTuple>) -> PyResult<()> {
-        self.close(py)
+    #[pyo3(signature = (*exception_info))]
+    fn __exit__(&self, py: Python<'_>, exception_info: &Bound<'_, PyTuple>) -> PyResult<()> {
+        let (writer, runtime) = self.state.get()?;
+        let result = runtime.wait_for(py, writer.close_by_reference().map(Ok))?;
+        match (result, exception_info.get_item(1)) {
+            // The caller's handler for a refusal that leaves the block must still see that refusal.
+            (Err(ClientError::Aborted { cause }), Ok(exception))
+                if exception.to_string() == cause.to_string() =>
+            {
+                let note = "The writer's later batches were aborted.";
+                exception.call_method1("add_note", (note,)).map(drop)
+            }
+            (result, _) => result.map_err(convert_error),
+        }
     }
 }
 
 #[pyclass(module = "surgepage", frozen)]
 pub struct PendingAppend {
-    state: ProcessLocal<(Mutex<surgepage_client::PendingAppend>, BlockingRuntime)>,
-    outcome: OnceCell<Result<surgepage_client::Appended, ClientError>>,
+    state: ProcessLocal<(Shared<surgepage_client::PendingAppend>, BlockingRuntime)>,
 }
 
 #[pymethods]
@@ -93,9 +93,8 @@ impl PendingAppend {
         let timeout =
             timeout.map_or(Ok(Duration::MAX), |seconds| convert_seconds("timeout", seconds))?;
         let (pending, runtime) = self.state.get()?;
-        let outcome = self.outcome.get_or_init(|| async { (&mut *pending.lock().await).await });
         let appended = runtime.wait_for(py, async {
-            tokio::time::timeout(timeout, outcome).await.ok().cloned().transpose()
+            tokio::time::timeout(timeout, pending.clone()).await.ok().transpose()
         })?;
         let appended = appended.ok_or_else(|| {
             PyTimeoutError::new_err(format!("the batch is still in flight after {timeout:?}"))

@@ -88,11 +88,13 @@ class Writer:
     def close(self) -> None:
         """Wait for the submitted batches, within the client's timeout, and end the session.
 
-        It raises the error of a batch whose PendingAppend was discarded without a `wait`.
+        It returns only if each batch was saved, or its own `wait` has raised its error. Otherwise
+        it raises the first such error, or OutcomeUnknownError if a batch is still in flight at the
+        timeout. Any thread or signal handler may call it, also repeatedly.
         """
 
     def __enter__(self) -> Self: ...
-    def __exit__(self, *_exception: object) -> None: ...
+    def __exit__(self, *exception_info: object) -> None: ...
 
 @final
 class PendingAppend:

@@ -4,8 +4,8 @@
 //! again from its oldest batch. So a connection never has two appends with one sequence number in
 //! flight, and the sequence number serves as the request id.
 //!
-//! A sequence number goes to a different batch only if every append that carried it was refused.
-//! Otherwise a delayed copy of the old batch could be saved in place of the new one.
+//! A sequence number goes to a different batch only if every append that carried it was refused, or
+//! must be. Otherwise a delayed copy of the old batch could be saved in place of the new one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -227,9 +227,12 @@ impl<Sink: OutcomeSink> Window<Sink> {
             };
             self.report_outcome(entry.submission, Err(error));
         }
+        // The log has passed the start that a delayed copy of the only ambiguous append expects.
+        let is_sequence_reusable = self.first_sequence == self.last_ambiguous_sequence
+            && matches!(cause, ServiceError::PositionMismatch { .. });
         if !is_conclusive {
             self.terminal_error = Some(cause.clone());
-        } else if is_ambiguous {
+        } else if is_ambiguous && !is_sequence_reusable {
             let reason =
                 format!("a batch was refused during a failover ({cause}); open a new writer");
             self.terminal_error = Some(ServiceError::Fenced { reason });

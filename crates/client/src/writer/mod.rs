@@ -3,21 +3,22 @@
 mod open;
 mod session;
 
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use futures_util::future::{BoxFuture, FutureExt, Shared};
 use surgepage_format::Position;
 use surgepage_protocol::control::log::OpenedWriter;
 use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT, check_batch_size};
 use surgepage_protocol::{ServiceError, WriterId};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use self::session::{OutcomeSender, Session};
+use self::session::{OutcomeSender, Session, close_session};
 use crate::activity::ActivityCounters;
 use crate::machines::{Outcome, Submission};
 use crate::{Client, ClientError};
@@ -34,13 +35,20 @@ const WINDOW_SLOT_BYTES: usize = 1 << 20;
 /// When a batch is refused for good, every batch that was submitted before the caller saw that
 /// error fails with [`ClientError::Aborted`]. So no batch overtakes a refused one unnoticed.
 pub struct Writer {
+    client: Client,
     opened: OpenedWriter,
-    /// `window_slots` bounds its length.
-    submissions: mpsc::UnboundedSender<Submission<OutcomeSender>>,
+    /// It is present until the writer is closed.
+    channels: Mutex<Option<SessionChannels>>,
     window_slots: Arc<Semaphore>,
     state: Arc<SharedState>,
-    task: JoinHandle<Result<(), ClientError>>,
-    close_guard: oneshot::Sender<()>,
+    task: Shared<BoxFuture<'static, Result<(), ClientError>>>,
+}
+
+/// Dropping them tells the session to finish.
+struct SessionChannels {
+    /// `window_slots` bounds its length.
+    submissions: mpsc::UnboundedSender<Submission<OutcomeSender>>,
+    _close_guard: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
@@ -49,25 +57,35 @@ struct SharedState {
     pushback_count: AtomicU64,
     /// The highest [`Outcome::refusal_count`] that the caller has received.
     observed_refusal_count: AtomicU64,
-    /// The first outcome of the latest refusal whose [`PendingAppend`] was dropped.
-    dropped_failure: Mutex<Option<Outcome>>,
+    next_batch_index: AtomicU64,
+    unreported_errors: Mutex<UnreportedErrors>,
+}
+
+/// The errors that no [`PendingAppend`] has returned, by the index of their batch.
+#[derive(Default)]
+struct UnreportedErrors {
+    errors: BTreeMap<u64, ClientError>,
+    /// Of the failed batches whose [`PendingAppend`] was dropped, only this one stays in `errors`.
+    first_dropped_index: Option<u64>,
 }
 
 impl SharedState {
-    fn record_dropped_outcome(&self, outcome: Outcome) {
+    fn lock_unreported_errors(&self) -> MutexGuard<'_, UnreportedErrors> {
+        self.unreported_errors.lock().expect("the lock is never poisoned")
+    }
+
+    fn record_dropped_outcome(&self, batch_index: u64, outcome: &Outcome) {
         if outcome.result.is_err() {
-            let mut failure = self.dropped_failure.lock().expect("the lock is never poisoned");
-            failure.take_if(|earlier| earlier.refusal_count < outcome.refusal_count);
-            failure.get_or_insert(outcome);
+            let mut unreported = self.lock_unreported_errors();
+            let other_index = unreported.first_dropped_index.unwrap_or(u64::MAX);
+            unreported.first_dropped_index = Some(batch_index.min(other_index));
+            unreported.errors.remove(&batch_index.max(other_index));
         }
     }
 
-    /// Fails if a batch failed, its outcome was dropped, and no other outcome has told the caller.
-    fn check_dropped_outcomes(&self) -> Result<(), ClientError> {
-        let failure = self.dropped_failure.lock().expect("the lock is never poisoned").take();
-        failure
-            .filter(|outcome| outcome.refusal_count > self.observed_refusal_count.load(Relaxed))
-            .map_or(Ok(()), |outcome| outcome.result.map(drop))
+    /// Fails with the first error that its batch's [`PendingAppend`] has not returned.
+    fn check_unreported_errors(&self) -> Result<(), ClientError> {
+        self.lock_unreported_errors().errors.values().next().cloned().map_or(Ok(()), Err)
     }
 }
 
@@ -78,9 +96,13 @@ impl Writer {
         let state = Arc::new(SharedState { counters, ..SharedState::default() });
         let session = Session::new(client.clone(), opened.writer, receiver, state.clone());
         let window_slots = Arc::new(Semaphore::new(MAX_APPENDS_IN_FLIGHT));
-        let (close_guard, closed) = oneshot::channel();
-        let task = tokio::spawn(session.run(closed, is_exclusive));
-        Self { opened, submissions, window_slots, state, task, close_guard }
+        let (_close_guard, closed) = oneshot::channel();
+        let channels = Mutex::new(Some(SessionChannels { submissions, _close_guard }));
+        let task = tokio::spawn(session.run(closed, is_exclusive))
+            .map(|result| result.unwrap_or_else(|_| Err(create_abandoned_error())))
+            .boxed()
+            .shared();
+        Self { client: client.clone(), opened, channels, window_slots, state, task }
     }
 
     /// Returns the session's id.
@@ -121,31 +143,45 @@ impl Writer {
         }
         let slot_count = batch.len().div_ceil(WINDOW_SLOT_BYTES) as u32;
         let window_slots = self.window_slots.clone().acquire_many_owned(slot_count).await;
+        let channels = self.channels.lock().expect("the lock is never poisoned");
+        let (Ok(_window_slots), Some(channels)) = (window_slots, &*channels) else {
+            return Err(ServiceError::Fenced { reason: "it is closed".to_owned() }.into());
+        };
+        let batch_index = self.state.next_batch_index.fetch_add(1, Relaxed);
         let (sender, receiver) = oneshot::channel();
+        let state = self.state.clone();
         // If the task is gone, the dropped `sender` reports that.
-        let _ = self.submissions.send(Submission {
+        let _ = channels.submissions.send(Submission {
             batch,
             expected_start,
             observed_refusal_count: self.state.observed_refusal_count.load(Relaxed),
-            sink: OutcomeSender {
-                sender,
-                start_time,
-                state: self.state.clone(),
-                _window_slots: window_slots.expect("the semaphore is never closed"),
-            },
+            sink: OutcomeSender { sender, batch_index, start_time, state, _window_slots },
         });
-        Ok(PendingAppend { receiver, state: self.state.clone() })
+        Ok(PendingAppend { receiver, batch_index, state: self.state.clone() })
     }
 
     /// Waits for the outcome of every submitted batch and ends the session, within the client's
-    /// timeout for each step. Dropping a writer does the same in the background.
+    /// timeout. Dropping a writer does the same in the background.
     ///
-    /// It returns the error of a batch whose [`PendingAppend`] was dropped, unless the caller has
-    /// received that refusal through another batch.
+    /// It succeeds only if each batch was saved or its own [`PendingAppend`] has returned its
+    /// error. Otherwise it returns the first such error, or [`ClientError::OutcomeUnknown`] if a
+    /// batch is still in flight at the timeout. A retryable error concerns only the session's end.
     pub async fn close(self) -> Result<(), ClientError> {
-        drop((self.submissions, self.close_guard));
-        let result = self.task.await.unwrap_or_else(|_| Err(create_abandoned_error()));
-        self.state.check_dropped_outcomes().and(result)
+        self.close_by_reference().await
+    }
+
+    /// Like [`Self::close`], for a writer that is shared. It may be cancelled and repeated. Waiting
+    /// and later calls of [`Self::submit`] fail with [`ServiceError::Fenced`].
+    pub async fn close_by_reference(&self) -> Result<(), ClientError> {
+        self.window_slots.close();
+        self.channels.lock().expect("the lock is never poisoned").take();
+        let result = match self.task.peek() {
+            Some(Err(error)) if error.is_retryable() => {
+                close_session(&self.client, self.opened.writer).await
+            }
+            _ => self.task.clone().await,
+        };
+        self.state.check_unreported_errors().and(result)
     }
 }
 
@@ -153,6 +189,7 @@ impl Writer {
 #[must_use = "only the outcome says whether the batch was saved"]
 pub struct PendingAppend {
     receiver: oneshot::Receiver<Outcome>,
+    batch_index: u64,
     state: Arc<SharedState>,
 }
 
@@ -164,6 +201,7 @@ impl Future for PendingAppend {
         let outcome = outcome.map_err(|_| create_abandoned_error())?;
         if outcome.result.is_err() {
             self.state.observed_refusal_count.fetch_max(outcome.refusal_count, Relaxed);
+            self.state.lock_unreported_errors().errors.remove(&self.batch_index);
         }
         Poll::Ready(outcome.result)
     }
@@ -173,7 +211,7 @@ impl Drop for PendingAppend {
     fn drop(&mut self) {
         self.receiver.close();
         if let Ok(outcome) = self.receiver.try_recv() {
-            self.state.record_dropped_outcome(outcome);
+            self.state.record_dropped_outcome(self.batch_index, &outcome);
         }
     }
 }

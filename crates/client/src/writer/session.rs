@@ -16,7 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::SharedState;
+use super::{SharedState, create_abandoned_error};
 use crate::log_service::{LEADER_CHECK_INTERVAL, LogService};
 use crate::machines::{Outcome, OutcomeSink, Submission, Window};
 use crate::partition_report::Caller;
@@ -25,6 +25,7 @@ use crate::{Client, ClientError};
 /// The other end of a [`PendingAppend`].
 pub(super) struct OutcomeSender {
     pub sender: oneshot::Sender<Outcome>,
+    pub batch_index: u64,
     pub start_time: Instant,
     pub state: Arc<SharedState>,
     pub _window_slots: OwnedSemaphorePermit,
@@ -32,11 +33,14 @@ pub(super) struct OutcomeSender {
 
 impl OutcomeSink for OutcomeSender {
     fn send_outcome(self, outcome: Outcome) {
-        if outcome.result.is_ok() {
-            self.state.counters.commit_latency.record_latency(self.start_time.elapsed());
+        match &outcome.result {
+            Ok(_) => self.state.counters.commit_latency.record_latency(self.start_time.elapsed()),
+            Err(error) => {
+                self.state.lock_unreported_errors().errors.insert(self.batch_index, error.clone());
+            }
         }
         if let Err(outcome) = self.sender.send(outcome) {
-            self.state.record_dropped_outcome(outcome);
+            self.state.record_dropped_outcome(self.batch_index, &outcome);
         }
     }
 }
@@ -56,6 +60,14 @@ async fn send_renewals(client: Client, writer: WriterId) {
         if let Err(error) = client.call_confirmed_leader(&RenewWriter { writer }).await {
             tracing::debug!(%writer, %error, "cannot renew the session");
         }
+    }
+}
+
+/// Ends the session `writer`, unless it has ended.
+pub(super) async fn close_session(client: &Client, writer: WriterId) -> Result<(), ClientError> {
+    match client.call_leader(&CloseWriter { writer }).await {
+        Err(ClientError::Service(ServiceError::Fenced { .. })) => Ok(()),
+        result => result,
     }
 }
 
@@ -87,16 +99,27 @@ impl Session {
     ) -> Result<(), ClientError> {
         let (timeout, request) = (self.client.timeout, CloseWriter { writer: self.writer });
         let cleanup = self.client.call_on_drop(request);
+        let mut close_time = None;
+        let close_timeout = async {
+            let _ = closed.await;
+            close_time = Some(Instant::now());
+            sleep(timeout).await;
+        };
         tokio::select! {
             biased;
             () = send_renewals(self.client.clone(), self.writer), if is_exclusive => {}
             () = self.save_all_batches() => {}
-            () = closed.then(|_| sleep(timeout)) => return Err(ClientError::Timeout { timeout }),
+            () = close_timeout => {}
         }
-        match self.client.call_leader(&request).await {
-            Ok(()) | Err(ClientError::Service(ServiceError::Fenced { .. })) => cleanup.disarm(),
-            Err(error) => return Err(error),
+        if !(self.window.is_empty() && self.submissions.is_empty()) {
+            return Err(create_abandoned_error());
         }
+        let client = self.client.with_remaining_timeout(close_time.unwrap_or_else(Instant::now));
+        close_session(&client, self.writer).await.map_err(|error| match error {
+            ClientError::Timeout { .. } => ClientError::Timeout { timeout },
+            error => error,
+        })?;
+        cleanup.disarm();
         Ok(())
     }
 

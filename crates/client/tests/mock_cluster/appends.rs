@@ -1,5 +1,7 @@
 //! Pushback and lost replies.
 
+use std::time::Duration;
+
 use surgepage_client::{Appended, ClientError, Position, ServiceError};
 use surgepage_protocol::frame::WHOLE_REQUEST;
 use surgepage_protocol::message::Append;
@@ -57,20 +59,65 @@ async fn fencing_after_a_lost_reply_is_an_unknown_outcome() {
 }
 
 #[tokio::test]
-async fn close_reports_only_a_refusal_that_the_caller_has_not_received() {
+async fn close_reports_every_error_that_its_own_batch_has_not_returned() {
     let mut cluster = MockCluster::start().await;
     let cause = ServiceError::invalid("the batch is malformed");
-    for (awaits_later_batch, expected) in [(false, Err(cause.clone().into())), (true, Ok(()))] {
-        let writer = cluster.client.open_writer().await.unwrap();
-        let scenario = async {
-            drop(writer.submit(vec![1], None).await.unwrap());
-            if awaits_later_batch {
-                let aborted = ClientError::Aborted { cause: cause.clone() };
-                assert_eq!(writer.append(vec![2]).await, Err(aborted));
-            }
-            writer.close().await
-        };
-        let refuse_request = |request: Request| request.send_error(WHOLE_REQUEST, cause.clone());
-        assert_eq!(cluster.run_with(scenario, refuse_request).await, expected);
+    let errors = [cause.clone().into(), ClientError::Aborted { cause: cause.clone() }];
+    for is_awaited in [[false, false], [false, true], [true, false], [true, true]] {
+        for is_dropped in [false, true] {
+            let writer = cluster.client.open_writer().await.unwrap();
+            let scenario = async {
+                let mut pending_appends = vec![
+                    writer.submit(vec![1], None).await.unwrap(),
+                    writer.submit(vec![2], None).await.unwrap(),
+                ];
+                for index in (0..2).filter(|&index| is_awaited[index]) {
+                    assert_eq!((&mut pending_appends[index]).await, Err(errors[index].clone()));
+                }
+                if is_dropped {
+                    pending_appends.clear();
+                }
+                writer.close().await
+            };
+            let refuse_request =
+                |request: Request| request.send_error(WHOLE_REQUEST, cause.clone());
+            let expected = (0..2).find(|&index| !is_awaited[index]).map(|index| &errors[index]);
+            assert_eq!(cluster.run_with(scenario, refuse_request).await.err().as_ref(), expected);
+        }
     }
+}
+
+#[tokio::test]
+async fn close_that_abandons_a_batch_is_an_unknown_outcome() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.client.with_timeout(Duration::from_millis(500));
+    let writer = loop {
+        match client.open_writer().await {
+            Ok(writer) => break writer,
+            Err(error) => assert!(error.is_retryable(), "{error}"),
+        }
+    };
+    drop(writer.submit(vec![1], None).await.unwrap());
+    let result = cluster.run_with(writer.close(), drop).await;
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn writer_stays_usable_after_a_leader_change_and_a_position_mismatch() {
+    let mut cluster = MockCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let appended = Appended { start: Position(5), end: Position(6) };
+    let cause =
+        ServiceError::PositionMismatch { expected_start: Position(0), log_end: appended.start };
+    let mut errors = [ServiceError::unavailable("deposed"), cause.clone()].into_iter();
+    let handle_request = |request: Request| match errors.next() {
+        Some(error) => request.send_error(WHOLE_REQUEST, error),
+        None => request.sender.send(|output| appended.encode(output, request.frame.request_id)),
+    };
+    let scenario = async {
+        let conditional_append = writer.submit(vec![1], Some(Position(0))).await.unwrap();
+        assert_eq!(conditional_append.await, Err(cause.into()));
+        assert_eq!(writer.append(vec![2]).await, Ok(appended));
+    };
+    cluster.run_with(scenario, handle_request).await;
 }
