@@ -218,6 +218,7 @@ impl Client {
         &self,
         request: &Request,
     ) -> Result<Request::Response, ClientError> {
+        self.shared.log_service.knowledge.epoch.check_pin()?;
         self.call_with_discovery(|| self.shared.log_service.call_leader(request, self.timeout))
             .await
     }

@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use surgepage_protocol::control::discovery::{GetLogView, LogView, MovedReplica};
-use surgepage_protocol::control::log::SetReplicaAddress;
+use surgepage_protocol::control::log::{GetShardMap, SetReplicaAddress};
 use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::{Endpoint, TransportError};
@@ -20,16 +20,14 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::channel::Channel;
 use crate::client::{SharedState, retry_until_timeout};
-use crate::knowledge::{EpochVote, READER_POLL_INTERVAL, decide_epoch, find_majority_epoch};
+use crate::knowledge::{READER_POLL_INTERVAL, find_majority_epoch};
 use crate::reporting::send_reports;
 use crate::{Client, ClientError};
 
 /// The interval while calls to the log fail.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// How long a poll waits for a majority, when a minority has confirmed the epoch.
-const MAJORITY_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// How long a poll waits for any node.
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,6 +59,17 @@ async fn run_polls(state: Weak<SharedState>) {
     }
 }
 
+async fn fetch_log_view(replica: &Arc<Channel>) -> Result<LogView, ClientError> {
+    match replica.call(&GetLogView {}).await {
+        // Release 0.1.0 lacks the method, and states its epoch only in the shard map.
+        Err(ClientError::Service(ServiceError::Invalid { .. })) => {
+            let map = replica.call(&GetShardMap {}).await?;
+            Ok(LogView { epoch: map.epoch, shard_map_version: map.version, ..LogView::default() })
+        }
+        result => result,
+    }
+}
+
 impl SharedState {
     async fn poll_and_search(self: &Arc<Self>) {
         if let Some(reused_addresses) = self.poll_replicas().await
@@ -81,31 +90,23 @@ impl SharedState {
         let (replicas, knowledge) = (&self.log_service.replicas, &self.log_service.knowledge);
         let start_time = Instant::now();
         let mut calls: FuturesUnordered<_> = (0..replicas.len())
-            .map(|index| async move { (index, replicas[index].call(&GetLogView {}).await) })
+            .map(|index| async move { (index, fetch_log_view(&replicas[index]).await) })
             .collect();
-        let mut votes = vec![EpochVote::Unknown; replicas.len()];
+        let mut votes = vec![ANY_EPOCH; replicas.len()];
         let mut reused_addresses = Vec::new();
-        let mut epoch = None;
         while find_majority_epoch(&votes).is_none() {
-            let poll_timeout = if epoch.is_some() { MAJORITY_TIMEOUT } else { POLL_TIMEOUT };
-            let next_reply = timeout_at(start_time + poll_timeout, calls.next()).await;
+            let next_reply = timeout_at(start_time + POLL_TIMEOUT, calls.next()).await;
             let Ok(Some((index, reply))) = next_reply else { break };
             match reply {
-                Ok(view) => votes[index] = self.adopt_view(&view),
-                // A replica that has not yet been upgraded cannot dispute the epoch.
-                Err(ClientError::Service(ServiceError::Invalid { .. })) => {
-                    let epoch = knowledge.epoch.get_epoch();
-                    votes[index] = EpochVote::Epoch { epoch, is_proven: true }
-                }
-                Err(ClientError::Connection { is_refused: true, .. }) => {
-                    votes[index] = EpochVote::NoLog
+                Ok(view) => {
+                    self.adopt_view(&view);
+                    votes[index] = view.epoch;
                 }
                 Err(ClientError::Handshake { address, .. }) => reused_addresses.push(address),
                 Err(_) => {}
             }
-            epoch = decide_epoch(&votes, knowledge.epoch.get_epoch());
         }
-        if let Some(epoch) = epoch {
+        if let Some(epoch) = find_majority_epoch(&votes) {
             knowledge.epoch.confirm_epoch(epoch, start_time);
         }
         let mut poll_time = knowledge.poll_time.lock().expect("no holder panics");
@@ -113,17 +114,13 @@ impl SharedState {
         find_majority_epoch(&votes).is_none().then_some(reused_addresses)
     }
 
-    fn adopt_view(&self, view: &LogView) -> EpochVote {
+    fn adopt_view(&self, view: &LogView) {
         let knowledge = &self.log_service.knowledge;
         knowledge.addresses.merge_replicas(&view.moved_replicas);
         if knowledge.has_reader.load(Relaxed)
             && self.router.is_newer_map(view.epoch, view.shard_map_version)
         {
             self.router.refresh_in_background(MAP_REFRESH_INTERVAL);
-        }
-        match view.epoch {
-            ANY_EPOCH => EpochVote::NoLog,
-            epoch => EpochVote::Epoch { epoch, is_proven: view.is_proven },
         }
     }
 
@@ -222,7 +219,8 @@ impl Client {
         let knowledge = &self.shared.log_service.knowledge;
         knowledge.has_reader.store(true, Relaxed);
         self.start_polling();
-        let unconfirmed = ServiceError::unavailable("no log replica confirms the log's epoch");
+        let unconfirmed =
+            ServiceError::unavailable("no majority of the log replicas confirms the log's epoch");
         let attempt = || async {
             if !knowledge.epoch.is_valid_at(start_time) {
                 let _poll_guard = self.shared.poller.poll_lock.lock().await;
@@ -245,8 +243,20 @@ impl Client {
         }
     }
 
+    /// Fails unless `epoch` is the pinned one, or else was the log's at `time` or later.
+    pub(crate) async fn check_epoch(&self, epoch: u64, time: Instant) -> Result<(), ServiceError> {
+        let lease = &self.shared.log_service.knowledge.epoch;
+        let is_confirmed = || lease.is_valid_at(time) && lease.get_epoch() == epoch;
+        if !is_confirmed() {
+            self.shared.poll_and_search().await;
+        }
+        is_confirmed().then_some(()).ok_or_else(|| {
+            ServiceError::unavailable(format!("no majority of the log replicas has epoch {epoch}"))
+        })
+    }
+
     /// Ties this client and its siblings to the log's current epoch. Once a forced recovery or a
-    /// start from empty disks has begun another, their reads and new writers fail with
+    /// start from empty disks has begun another, their reads and calls to the log fail with
     /// [`ClientError::EpochEnded`]. Use it in a process that keeps state derived from the log.
     /// Its reads do not depend on any log replica.
     pub async fn pin_epoch(&self) -> Result<(), ClientError> {

@@ -26,10 +26,15 @@ impl Client {
         let request = WithHolder { request, holder: Self::describe_holder() };
         loop {
             let lease = self.with_remaining_timeout(start_time).call_leader(&request).await?;
+            let cleanup = self.call_on_drop(ReleaseLease { lease });
+            if self.shared.log_service.knowledge.epoch.is_pinned() {
+                // The reply names no epoch. One that is still current has granted the lease.
+                self.with_remaining_timeout(start_time).get_saved_position().await?;
+            }
             if first_duration == duration {
+                cleanup.disarm();
                 return Ok(lease);
             }
-            let cleanup = self.call_on_drop(ReleaseLease { lease });
             let client = self.with_remaining_timeout(start_time);
             match client.renew_lease(lease, position, duration).await {
                 Err(ClientError::Service(ServiceError::LeaseEnded { .. })) => {}

@@ -101,6 +101,7 @@ impl Subscription {
         let mut refusal_count = 0;
         let mut last_refusal = None;
         loop {
+            log_service.knowledge.epoch.check_pin()?;
             let target = &log_service.replicas[self.replica_index].target;
             let error = match timeout(SILENCE_TIMEOUT, self.read_from_replica(target)).await {
                 Ok(Ok(range)) => return Ok(range),
@@ -135,7 +136,12 @@ impl Subscription {
                 let mut connection =
                     target.connector.connect(&target.get_address(), target.endpoint).await?;
                 self.request.origin = self.lineage.find_origin(self.request.start);
-                self.lineage = connection.call(&self.request).await?;
+                let start_time = Instant::now();
+                let lineage = connection.call(&self.request).await?;
+                if lineage.get_epoch() != self.lineage.get_epoch() {
+                    self.client.check_epoch(lineage.get_epoch(), start_time).await?;
+                }
+                self.lineage = lineage;
                 self.connection.insert(connection)
             }
         };

@@ -101,6 +101,9 @@ pub struct ClusterConfig {
     /// The page servers.
     #[serde(rename = "page_server")]
     pub page_servers: Vec<PageServerConfig>,
+    /// Whether this process is a node, which refuses peers with other fixed settings.
+    #[serde(skip)]
+    pub is_node_process: bool,
 }
 
 impl Default for ClusterConfig {
@@ -130,6 +133,7 @@ impl Default for ClusterConfig {
             archive: None,
             log_replicas: Vec::new(),
             page_servers: Vec::new(),
+            is_node_process: false,
         }
     }
 }

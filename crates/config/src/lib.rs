@@ -2,6 +2,7 @@
 
 mod archive;
 mod cluster;
+mod fixed_settings;
 mod node;
 mod size;
 mod text_file;
@@ -9,6 +10,7 @@ mod tls;
 
 pub use archive::ArchiveConfig;
 pub use cluster::{ClusterConfig, ConfigError, LogReplicaConfig, MAX_LOG_END, PageServerConfig};
+pub use fixed_settings::FixedSettings;
 pub use node::{NodeConfig, is_loopback_host, parse_host};
 pub use text_file::{PUBLIC_MODE, read_text, write_text};
 pub use tls::{TlsConfig, format_certificate_name};

@@ -20,6 +20,17 @@ pub trait RecordFormat: Send + Sync {
         sink: &mut dyn RecordSink,
     ) -> Result<(), RecordError>;
 
+    /// Like [`Self::split_batch`], for a batch that is not saved yet. A rule that depends on a
+    /// setting or a release belongs here, because a saved batch must always split.
+    fn split_new_batch(
+        &self,
+        start: Position,
+        batch: &[u8],
+        sink: &mut dyn RecordSink,
+    ) -> Result<(), RecordError> {
+        self.split_batch(start, batch, sink)
+    }
+
     /// Describes a `payload` from [`Self::split_batch`]. It runs for every indexed record.
     fn describe_record(&self, payload: &[u8]) -> RecordTraits;
 

@@ -4,7 +4,7 @@ use crate::{
     MAX_PAGE_RECORD_BYTES, PageId, Position, RecordError, RecordFormat, RecordSink, Truncation,
 };
 
-/// Calls [`RecordFormat::split_batch`], and fails if the output breaks a rule of [`RecordSink`].
+/// Calls [`RecordFormat::split_new_batch`], and checks the output by the rules of [`RecordSink`].
 pub fn split_and_validate_batch(
     format: &dyn RecordFormat,
     start: Position,
@@ -21,7 +21,7 @@ pub fn split_and_validate_batch(
         truncations: Vec::new(),
         error: None,
     };
-    format.split_batch(start, batch, &mut validator)?;
+    format.split_new_batch(start, batch, &mut validator)?;
     validator.finish_position();
     validator.error.map_or(Ok(()), Err)
 }

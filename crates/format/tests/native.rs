@@ -25,7 +25,7 @@ impl PageSink {
     fn apply_operation(&mut self, operation: Operation<'_>) -> Result<(), RecordError> {
         let mut batch = Vec::new();
         encode_record(&mut batch, PageId::new(1, 2), operation)?;
-        NativeFormat::default().split_batch(Position(0), &batch, self)
+        NativeFormat::default().split_new_batch(Position(0), &batch, self)
     }
 }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use surgepage_log::Replica;
-use surgepage_protocol::control::discovery::{EPOCH_LEASE, LogView};
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::discovery::{EPOCH_LEASE, GetLogView, LogView};
+use surgepage_transport::{Connection, TransportError};
 use tokio::time::{Instant, sleep};
 
 use crate::LogHandle;
@@ -38,6 +40,21 @@ async fn are_all_workers_empty(handle: &LogHandle) -> bool {
             && map.find_server(report.worker.server).is_some()
     });
     reports.len() >= map.servers.iter().map(|server| usize::from(server.worker_count)).sum()
+}
+
+/// Fails unless the replica on `connection` is in this replica's epoch. The committed entries of
+/// two epochs can differ, although they have the same index, term and position.
+pub(crate) async fn check_peer_epoch(
+    handle: &LogHandle,
+    connection: &mut Connection,
+) -> Result<(), TransportError> {
+    let peer_epoch = connection.call(&GetLogView {}).await?.epoch;
+    let epoch = handle.inspect_replica(find_end_epoch);
+    if peer_epoch != epoch {
+        let reason = format!("the peer's log has epoch {peer_epoch}, but this log has {epoch}");
+        return Err(ServiceError::Unavailable { reason }.into());
+    }
+    Ok(())
 }
 
 pub(crate) fn build_log_view(handle: &LogHandle) -> LogView {

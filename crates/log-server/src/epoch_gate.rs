@@ -3,6 +3,7 @@
 
 use surgepage_log::{Replica, Reply, Response};
 use surgepage_protocol::control::encode_control_reply;
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_transport::FrameSender;
 
 pub(crate) struct EpochGate {
@@ -12,8 +13,14 @@ pub(crate) struct EpochGate {
 }
 
 impl EpochGate {
+    /// Only a record proves that the wait for its epoch ended before this process started.
     pub fn new(replica: &Replica) -> Self {
-        Self { open_epoch: find_end_epoch(replica), held_replies: Vec::new() }
+        let origin =
+            replica.compute_end_lineage().find_origin(replica.get_log().get_end().position);
+        Self {
+            open_epoch: origin.map_or(ANY_EPOCH, |origin| origin.epoch),
+            held_replies: Vec::new(),
+        }
     }
 
     /// Every writer session ends with its epoch, so no append precedes these replies.

@@ -25,6 +25,7 @@ use tokio::time::timeout;
 use crate::archive::ArchiveLink;
 use crate::disk::FileDisk;
 use crate::driver::{Driver, Responder};
+use crate::epoch::check_peer_epoch;
 use crate::shard_map_cache::ShardMapCache;
 
 /// The size of one read from the entries in memory.
@@ -311,6 +312,8 @@ async fn copy_entry(
     damage: DamagedEntry,
 ) -> Result<(), TransportError> {
     let mut connection = connect_to_peer(handle, peer).await?;
+    let epoch_check = timeout(FETCH_TIMEOUT, check_peer_epoch(handle, &mut connection));
+    epoch_check.await.map_err(std::io::Error::from)??;
     connection.sender.send(|output| FetchEntry { index: damage.get_index() }.encode(output, 0));
     let reply = timeout(FETCH_TIMEOUT, connection.reader.read_frame()).await;
     let mut frame = reply.map_err(std::io::Error::from)??;

@@ -94,6 +94,7 @@ pub fn run_accepting_loss(
     format: Arc<dyn RecordFormat>,
     accepted_start: Option<Position>,
 ) -> Result<(), LogServerError> {
+    let config = ClusterConfig { is_node_process: true, ..config };
     let thread_count = (BASE_NETWORK_THREADS + count_workers(&config) / WORKERS_PER_EXTRA_THREAD)
         .min(std::thread::available_parallelism()?.get());
     let runtime = tokio::runtime::Builder::new_multi_thread()

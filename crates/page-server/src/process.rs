@@ -46,6 +46,7 @@ pub fn run(
     id: ServerId,
     format: Arc<dyn RecordFormat>,
 ) -> Result<(), ServerError> {
+    let config = ClusterConfig { is_node_process: true, ..config };
     let mut own_config = (config.page_servers.iter().find(|server| server.id == id).cloned())
         .ok_or_else(|| ServerError::Config(format!("no [[page_server]] table has id {id}")))?;
     check_server_config(&own_config)?;
@@ -107,7 +108,6 @@ async fn serve_until_signal(
 
     let client = server.client.clone();
     spawn_local(accept_connections(server.clone(), listener));
-    spawn_local(cluster::watch_log_replicas(server.clone(), client.clone()));
     spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));
     spawn_local(crate::warnings::sample_warnings(server.clone()));
     spawn_local(transfer::write_due_chunks(server.clone()));
@@ -116,6 +116,7 @@ async fn serve_until_signal(
     }
 
     tokio::select! {
+        error = cluster::watch_log_replicas(server.clone(), client) => return Err(error),
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }

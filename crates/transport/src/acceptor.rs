@@ -5,12 +5,11 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::BufMut;
-use surgepage_config::ClusterConfig;
+use surgepage_config::{ClusterConfig, FixedSettings};
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::control::Role;
 use surgepage_protocol::control::node::PeerKind;
-use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
+use surgepage_protocol::control::{Role, encode_control_reply};
+use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use uuid::Uuid;
@@ -28,6 +27,7 @@ use crate::{Connection, Endpoint, TransportError};
 /// Answers the handshakes that reach one node.
 pub(crate) struct Acceptor {
     cluster_id: Uuid,
+    settings: Arc<FixedSettings>,
     endpoints: Vec<Endpoint>,
     pub tls: Option<Arc<TlsContext>>,
     pub peers: Arc<PeerTable>,
@@ -36,7 +36,8 @@ pub(crate) struct Acceptor {
 impl Acceptor {
     pub fn new(config: &ClusterConfig, endpoints: Vec<Endpoint>) -> io::Result<Self> {
         let (tls, peers) = (TlsContext::load(config)?, PeerTable::new(config));
-        Ok(Self { cluster_id: config.cluster_id, endpoints, tls, peers })
+        let settings = FixedSettings::new(config).into();
+        Ok(Self { cluster_id: config.cluster_id, settings, endpoints, tls, peers })
     }
 
     /// Runs the handshake up to its reply. A refusal is sent to the peer and also returned.
@@ -50,18 +51,19 @@ impl Acceptor {
         let mut stream =
             timeout(HANDSHAKE_TIMEOUT, read_preamble).await.map_err(io::Error::from)??;
         let admission = self.authenticate_peer(&mut stream).and_then(|authentication| {
-            let Preamble { endpoint, peer_kind, requests_reserve: mut may_use_reserve, .. } =
-                self.check_preamble(&preamble).map_err(ServiceError::invalid)?;
+            let preamble = self.check_preamble(&preamble).map_err(ServiceError::invalid)?;
+            let mut may_use_reserve = preamble.requests_reserve;
             if let Some(Authentication { role, socket, .. }) = &authentication {
                 may_use_reserve = matches!(role, Role::Node | Role::Admin);
                 check_descriptor(socket, may_use_reserve)?;
             }
             check_descriptor(stream.get_socket(), may_use_reserve)?;
-            Ok((endpoint, peer_kind, self.peers.admit_peer(host, authentication)?))
+            Ok((preamble, self.peers.admit_peer(host, authentication)?))
         });
         match admission {
-            Ok((endpoint, peer_kind, slot)) => {
-                Ok(IncomingConnection { endpoint, peer_kind, stream, slot })
+            Ok((Preamble { endpoint, peer_kind, requests_settings, .. }, slot)) => {
+                let settings = requests_settings.then(|| self.settings.clone());
+                Ok(IncomingConnection { endpoint, peer_kind, settings, stream, slot })
             }
             Err(error) => {
                 let Connection { sender, .. } = Connection::new(stream, None, PeerKind::Clients);
@@ -118,6 +120,8 @@ pub struct IncomingConnection {
     /// The endpoint that the peer asked for.
     pub endpoint: Endpoint,
     peer_kind: PeerKind,
+    /// Present if the peer has asked for them.
+    settings: Option<Arc<FixedSettings>>,
     stream: Stream,
     slot: PeerSlot,
 }
@@ -127,10 +131,9 @@ impl IncomingConnection {
     pub async fn finish_handshake(mut self) -> Result<Connection, TransportError> {
         self.stream.move_to_current_runtime()?;
         let connection = Connection::new(self.stream, Some(self.slot), self.peer_kind);
-        connection.sender.send(|output| {
-            encode_frame(output, FrameKind::ControlReply, 0, WHOLE_REQUEST, |body| {
-                body.put_slice(PROTOCOL_VERSION.to_string().as_bytes())
-            });
+        connection.sender.send(|output| match self.settings.as_deref() {
+            Some(settings) => encode_control_reply(output, 0, &Ok(settings)),
+            None => encode_control_reply(output, 0, &Ok(PROTOCOL_VERSION)),
         });
         Ok(connection)
     }

@@ -4,14 +4,18 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::Deserialize;
 use socket2::SockRef;
-use surgepage_config::ClusterConfig;
+use surgepage_config::{ClusterConfig, FixedSettings};
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::node::PeerKind;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use uuid::Uuid;
 
-use crate::preamble::{HANDSHAKE_TIMEOUT, encode_preamble};
+use crate::preamble::{
+    HANDSHAKE_TIMEOUT, NODE_PROTOCOL_VERSION, PROTOCOL_VERSION, encode_preamble,
+};
 use crate::stream::{Stream, configure_socket, create_socket};
 use crate::tls::{TlsContext, build_server_name, classify_handshake_error};
 use crate::tls_session::TlsSession;
@@ -24,17 +28,34 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 /// The limit on the TCP handshake, for the same reason.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
+const MISMATCH_PREFIX: &str = "a fixed setting differs";
+
+/// Returns whether `error` is a node's refusal to use a peer with other fixed settings.
+pub fn is_settings_mismatch(error: &ServiceError) -> bool {
+    matches!(error, ServiceError::Invalid { reason } if reason.starts_with(MISMATCH_PREFIX))
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum HandshakeReply {
+    Version(#[expect(dead_code, reason = "only version 1 replies with a number")] u16),
+    Settings(FixedSettings),
+}
+
 /// Opens connections to the nodes of one cluster.
 #[derive(Clone)]
 pub struct Connector {
     cluster_id: Uuid,
+    /// In a node, the settings that each peer must have. No answer depends on a client's.
+    settings: Option<Arc<FixedSettings>>,
     tls: Option<Arc<TlsContext>>,
 }
 
 impl Connector {
     /// Creates a connector for the cluster of `config`, and loads its credential.
     pub fn new(config: &ClusterConfig) -> io::Result<Self> {
-        Ok(Self { cluster_id: config.cluster_id, tls: TlsContext::load(config)? })
+        let settings = config.is_node_process.then(|| FixedSettings::new(config).into());
+        Ok(Self { cluster_id: config.cluster_id, settings, tls: TlsContext::load(config)? })
     }
 
     /// Connects to `endpoint`, which listens at `address`.
@@ -51,12 +72,33 @@ impl Connector {
             };
             let stream = self.open_stream(address, endpoint).await?;
             let mut connection = Connection::new(stream, None, peer_kind);
-            connection.sender.send(|output| encode_preamble(output, self.cluster_id, endpoint));
-            let _version: u16 = parse_reply(&connection.reader.read_frame().await?)?;
+            let version =
+                if self.settings.is_some() { NODE_PROTOCOL_VERSION } else { PROTOCOL_VERSION };
+            connection
+                .sender
+                .send(|output| encode_preamble(output, self.cluster_id, endpoint, version));
+            self.check_settings(endpoint, parse_reply(&connection.reader.read_frame().await?)?)?;
             Ok(connection)
         });
         let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?;
         result.map_err(classify_handshake_error)
+    }
+
+    fn check_settings(
+        &self,
+        endpoint: Endpoint,
+        reply: HandshakeReply,
+    ) -> Result<(), ServiceError> {
+        if let (Some(settings), HandshakeReply::Settings(peer_settings)) = (&self.settings, reply)
+            && let Some([own_setting, peer_setting]) = settings.find_difference(&peer_settings)
+        {
+            return Err(ServiceError::invalid(format!(
+                "{MISMATCH_PREFIX}: this node has {own_setting}, but {} has {peer_setting}; \
+                 correct the outdated cluster.toml, and start its node on an empty directory",
+                endpoint.get_node()
+            )));
+        }
+        Ok(())
     }
 
     async fn open_stream(&self, address: &str, endpoint: Endpoint) -> io::Result<Stream> {

@@ -32,7 +32,7 @@ mod write_half;
 pub use acceptor::IncomingConnection;
 pub use backlog::BacklogLimit;
 pub use connection::{Connection, parse_reply};
-pub use connector::Connector;
+pub use connector::{Connector, is_settings_mismatch};
 pub use descriptors::{SocketTasks, request_reserved_connections};
 pub use error::TransportError;
 pub use https::HttpsAcceptor;

@@ -3,6 +3,7 @@
 //! The client sends a 36-byte preamble: the magic, the oldest and newest protocol versions that it
 //! speaks (`u16` each), the endpoint (`u16` kind, `u16` worker index, `u32` node id) and the
 //! cluster id. The node answers with a control reply that holds the version, or with an error.
+//! In [`NODE_PROTOCOL_VERSION`], the reply holds the node's fixed settings instead.
 //! The highest bit of the newest version is [`RESERVE_FLAG`], and the next two are a [`PeerKind`].
 
 use std::fmt;
@@ -18,6 +19,7 @@ use crate::fault::get_own_kind;
 
 pub(crate) const MAGIC: &[u8; 8] = b"SURGEPAG";
 pub(crate) const PROTOCOL_VERSION: u16 = 1;
+pub(crate) const NODE_PROTOCOL_VERSION: u16 = 2;
 pub(crate) const PREAMBLE_BYTES: usize = 36;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -58,7 +60,12 @@ impl Endpoint {
     }
 }
 
-pub(crate) fn encode_preamble(output: &mut impl BufMut, cluster_id: Uuid, endpoint: Endpoint) {
+pub(crate) fn encode_preamble(
+    output: &mut impl BufMut,
+    cluster_id: Uuid,
+    endpoint: Endpoint,
+    newest_version: u16,
+) {
     let (kind, worker_index, node_id) = match endpoint {
         Endpoint::LogReplica(replica) => (1, 0, replica.0),
         Endpoint::Worker(worker) => (2, worker.index, worker.server.0),
@@ -67,7 +74,7 @@ pub(crate) fn encode_preamble(output: &mut impl BufMut, cluster_id: Uuid, endpoi
     output.put_slice(MAGIC);
     let reserve_flag = if is_reserve_requested() { RESERVE_FLAG } else { 0 };
     let flags = reserve_flag | (get_own_kind() as u16) << PEER_KIND_SHIFT;
-    for field in [PROTOCOL_VERSION, PROTOCOL_VERSION | flags, kind, worker_index] {
+    for field in [PROTOCOL_VERSION, newest_version | flags, kind, worker_index] {
         output.put_u16_le(field);
     }
     output.put_u32_le(node_id);
@@ -77,6 +84,7 @@ pub(crate) fn encode_preamble(output: &mut impl BufMut, cluster_id: Uuid, endpoi
 pub(crate) struct Preamble {
     pub cluster_id: Uuid,
     pub endpoint: Endpoint,
+    pub requests_settings: bool,
     pub requests_reserve: bool,
     pub peer_kind: PeerKind,
 }
@@ -108,6 +116,7 @@ pub(crate) fn decode_preamble(preamble: &[u8; PREAMBLE_BYTES]) -> Result<Preambl
     Ok(Preamble {
         cluster_id,
         endpoint,
+        requests_settings: versions.contains(&NODE_PROTOCOL_VERSION),
         requests_reserve: flagged_version & RESERVE_FLAG != 0,
         peer_kind,
     })

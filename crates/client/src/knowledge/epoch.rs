@@ -1,10 +1,9 @@
 //! The log epoch that reads name, so that no page server answers from a lost log.
 //!
 //! A position does not say which epoch it belongs to, and may come from another process. So a read
-//! needs an epoch that the log replicas confirmed at most [`EPOCH_LEASE`] before the read began.
+//! needs an epoch that a majority of replicas confirmed at most [`EPOCH_LEASE`] before it began.
 //! A pinned client needs none, because all its positions belong to its epoch.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Mutex, OnceLock};
@@ -15,46 +14,12 @@ use tokio::time::Instant;
 
 use crate::ClientError;
 
-/// What one log replica says about the epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum EpochVote {
-    Epoch {
-        epoch: u64,
-        is_proven: bool,
-    },
-    /// The replica is empty or is not running, so it gives out no position.
-    NoLog,
-    /// The replica may be running where the client cannot reach it.
-    Unknown,
-}
-
-/// Returns the epoch that a majority of `votes` names.
-pub(crate) fn find_majority_epoch(votes: &[EpochVote]) -> Option<u64> {
-    count_votes(votes).into_iter().find(|(_, count)| 2 * count > votes.len()).map(|entry| entry.0)
-}
-
-/// Returns the epoch that `votes` confirm. Only a majority changes `known_epoch`, but one replica
-/// keeps it, so that reads continue while the log has no quorum.
-pub(crate) fn decide_epoch(votes: &[EpochVote], known_epoch: u64) -> Option<u64> {
-    let has_evidence = !votes.contains(&EpochVote::Unknown)
-        || votes.iter().any(|vote| matches!(vote, EpochVote::Epoch { is_proven: true, .. }));
-    let epochs: Vec<u64> = count_votes(votes).into_keys().collect();
-    let undisputed_epoch = match epochs[..] {
-        [] => Some(known_epoch),
-        [epoch] if [ANY_EPOCH, epoch].contains(&known_epoch) => Some(epoch),
-        _ => None,
-    };
-    find_majority_epoch(votes).or(undisputed_epoch.filter(|_| has_evidence))
-}
-
-fn count_votes(votes: &[EpochVote]) -> BTreeMap<u64, usize> {
-    let mut counts = BTreeMap::new();
-    for vote in votes {
-        if let EpochVote::Epoch { epoch, .. } = vote {
-            *counts.entry(*epoch).or_default() += 1;
-        }
-    }
-    counts
+/// Returns the epoch that a majority of `votes` names. A replica without a log or without an
+/// answer has [`ANY_EPOCH`]. A minority proves nothing: a new log may have replaced the others.
+pub(crate) fn find_majority_epoch(votes: &[u64]) -> Option<u64> {
+    votes.iter().copied().find(|&epoch| {
+        epoch != ANY_EPOCH && 2 * votes.iter().filter(|vote| **vote == epoch).count() > votes.len()
+    })
 }
 
 pub(crate) struct EpochLease {
@@ -124,6 +89,10 @@ impl EpochLease {
         let _ = self.pinned_epoch.set(self.get_epoch());
     }
 
+    pub fn is_pinned(&self) -> bool {
+        self.pinned_epoch.get().is_some()
+    }
+
     /// Fails if the log has left the pinned epoch.
     pub fn check_pin(&self) -> Result<(), ClientError> {
         let current_epoch = self.epoch.load(Acquire);
@@ -138,24 +107,18 @@ impl EpochLease {
 
 #[cfg(test)]
 mod tests {
-    use super::EpochVote::*;
     use super::*;
 
     #[test]
-    fn only_a_majority_changes_the_epoch_and_silence_confirms_none() {
-        let [old, new] = [7, 8].map(|epoch| Epoch { epoch, is_proven: true });
-        let old_disk = Epoch { epoch: 7, is_proven: false };
-        for (votes, known_epoch, expected_epoch) in [
-            ([new, new, old], 7, Some(8)),
-            ([old, Unknown, Unknown], 7, Some(7)),
-            ([NoLog, NoLog, NoLog], 7, Some(7)),
-            ([old, NoLog, NoLog], ANY_EPOCH, Some(7)),
-            ([old, NoLog, NoLog], 8, None),
-            ([old, new, Unknown], 7, None),
-            ([old_disk, Unknown, Unknown], 7, None),
-            ([NoLog, NoLog, Unknown], 7, None),
+    fn only_a_majority_confirms_an_epoch() {
+        for (votes, expected_epoch) in [
+            ([8, 8, 7], Some(8)),
+            ([ANY_EPOCH, 7, 7], Some(7)),
+            ([7, ANY_EPOCH, ANY_EPOCH], None),
+            ([7, 8, ANY_EPOCH], None),
+            ([ANY_EPOCH; 3], None),
         ] {
-            assert_eq!(decide_epoch(&votes, known_epoch), expected_epoch, "{votes:?}");
+            assert_eq!(find_majority_epoch(&votes), expected_epoch, "{votes:?}");
         }
     }
 

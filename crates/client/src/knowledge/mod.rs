@@ -14,9 +14,9 @@ use tokio::time::Instant;
 
 use self::addresses::AddressTable;
 use self::epoch::EpochLease;
-pub(crate) use self::epoch::{EpochVote, decide_epoch, find_majority_epoch};
+pub(crate) use self::epoch::find_majority_epoch;
 
-/// A reader polls often enough that its epoch lease outlasts one [`MAJORITY_TIMEOUT`].
+/// A reader polls often enough that its epoch lease outlasts a failed poll.
 pub(crate) const READER_POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 /// What a client and its siblings know about the log.

@@ -36,7 +36,7 @@ pub fn encode_record(
 /// The [`RecordFormat`] of native records.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NativeFormat {
-    /// Whether batches may hold the test-only [`Operation::Compute`].
+    /// Whether new batches may hold the test-only [`Operation::Compute`].
     pub allows_compute: bool,
 }
 
@@ -83,6 +83,15 @@ impl NativeFormat {
 
 impl RecordFormat for NativeFormat {
     fn split_batch(
+        &self,
+        start: Position,
+        batch: &[u8],
+        sink: &mut dyn RecordSink,
+    ) -> Result<(), RecordError> {
+        Self { allows_compute: true }.split_new_batch(start, batch, sink)
+    }
+
+    fn split_new_batch(
         &self,
         start: Position,
         batch: &[u8],

@@ -15,6 +15,7 @@ mod descriptor_limit;
 mod fuzz;
 mod harness;
 mod help;
+mod identity;
 mod invalid_input;
 mod log_service;
 mod monitoring;

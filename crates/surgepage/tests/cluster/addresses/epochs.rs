@@ -80,17 +80,3 @@ async fn position_of_a_new_log_is_never_read_from_the_lost_one() {
     assert_eq!(pinned_client.wait_for_epoch_end().await, error);
     assert_eq!(pinned_client.open_exclusive_writer().await.err(), Some(error));
 }
-
-#[tokio::test]
-async fn reads_continue_while_the_log_has_no_quorum_or_is_stopped() {
-    let cluster = TestCluster::start().await;
-    let client = cluster.connect();
-    let position = append_text(&client, b"old").await;
-    assert_eq!(read_text(&client, position).await.unwrap(), "old");
-    REPLICAS[1..].iter().for_each(|node| cluster.pause(*node));
-    for stopped_nodes in [&[][..], &REPLICAS] {
-        stopped_nodes.iter().for_each(|node| cluster.kill(*node));
-        tokio::time::sleep(surgepage_protocol::control::discovery::EPOCH_LEASE).await;
-        assert_eq!(read_text(&client, position).await.unwrap(), "old");
-    }
-}

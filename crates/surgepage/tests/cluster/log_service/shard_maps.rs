@@ -1,11 +1,11 @@
 //! How replicas store and hand out the shard map.
 
 use futures_util::future::try_join_all;
-use surgepage_local_cluster::{ClusterLayout, NodeId};
+use surgepage_local_cluster::ClusterLayout;
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::ChangeServers;
-use surgepage_protocol::control::log::{GetShardMap, GetShardMapUpdate, ShardMapUpdate, Subscribe};
+use surgepage_protocol::control::log::{GetShardMap, GetShardMapUpdate, ShardMapUpdate};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::shard::{ServerEntry, ShardMap, ShardMapId};
 use tokio::time::timeout;
@@ -58,22 +58,6 @@ async fn large_map_is_sent_as_deltas_and_survives_restarts() {
     cluster.wipe_replica(ReplicaId(0));
     cluster.start_all_replicas().await;
     wait_for_map(&cluster, &map).await;
-}
-
-#[tokio::test]
-async fn replacement_replica_with_another_shard_count_feeds_no_subscriber() {
-    let mut cluster = LogCluster::start().await;
-    let [_, id, _] = cluster.find_roles().await;
-    cluster.kill(NodeId::LogReplica(id));
-    cluster.wipe_replica(id);
-    cluster.update_config(|config| config.shard_count = 8192).unwrap();
-    cluster.start_replica(id);
-    let request = Subscribe { start: Default::default(), shards: None, origin: None };
-    wait_until("the replica names the cause", async || {
-        let error = cluster.client.call_replica(id, &request).await.unwrap_err();
-        error.to_string().contains("4096 shards, but shard_count is 8192").then_some(())
-    })
-    .await;
 }
 
 #[tokio::test]
