@@ -14,6 +14,7 @@ mod ids;
 pub mod lineage;
 pub mod message;
 pub mod page_interval;
+pub mod page_listing;
 #[doc(hidden)]
 pub mod planted_bug;
 pub mod records;

@@ -10,7 +10,7 @@ use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 use crate::absent_ranges::AbsentRanges;
 use crate::backlog::Backlog;
 use crate::catalog::{
-    Catalog, Ordinal, PageChange, StripeDirectory, Update, Version, get_first_page,
+    Catalog, Ordinal, PageChange, ShardStripe, StripeDirectory, Update, Version, get_first_page,
 };
 use crate::location::Content;
 use crate::memory::{Admission, PageCache};
@@ -48,7 +48,7 @@ pub(crate) struct Pages {
     /// The order is only roughly by position, which can delay an expiry by up to `history`.
     pub expiry_queue: PositionQueue,
     /// The next stripe of each shard whose pages have yet to follow a change of its state.
-    pub shard_sweeps: BTreeMap<ShardId, u32>,
+    pub shard_sweeps: BTreeMap<ShardId, ShardStripe>,
     pub damaged_pages: BTreeSet<PageId>,
     pub counters: StoreCounters,
 }
@@ -84,8 +84,8 @@ impl Pages {
 
     /// Has maintenance bring the shard's pages in line with its new state.
     pub fn start_shard_sweep(&mut self, shard: ShardId) {
-        let first_index = self.directory.list_shard_stripes(shard, 0).next();
-        self.shard_sweeps.extend(first_index.map(|index| (shard, index)));
+        let first_stripe = self.directory.list_shard_stripes(shard, ShardStripe::default()).next();
+        self.shard_sweeps.extend(first_stripe.map(|stripe| (shard, stripe)));
         self.backlog.needs_retry = true;
     }
 

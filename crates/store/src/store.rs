@@ -377,7 +377,7 @@ impl Store {
         self.pages.catalog.list_shards()
     }
 
-    /// Returns the pages of `shard` that may exist at a retained position, in at most
+    /// Returns the pages of `shard` that may exist at a retained position, in about
     /// `max_stripe_count` stripes from `cursor` on. A page that stays listed is in exactly one part.
     pub fn list_stripes(&self, shard: ShardId, cursor: u32, max_stripe_count: usize) -> PageList {
         transfer::list_stripes(&self.pages, shard, cursor, max_stripe_count)

@@ -8,7 +8,7 @@ use surgepage_protocol::control::page_server::{PageList, StripePages};
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
-use crate::catalog::{Ordinal, PageChange, Update, Version, list_ordinals};
+use crate::catalog::{Ordinal, PageChange, ShardStripe, Update, Version, list_ordinals};
 use crate::ingest::Ingest;
 use crate::location::Content;
 use crate::maintenance::finish_shard_sweep;
@@ -63,15 +63,24 @@ pub(crate) fn list_stripes(
 ) -> PageList {
     let table = &pages.catalog.table;
     let is_held = pages.catalog.get_shard_state(shard) != ShardState::Absent;
-    let mut indexes = pages.directory.list_shard_stripes(shard, cursor).take_while(|_| is_held);
-    let stripes = indexes.by_ref().take(max_stripe_count).map(|index| StripePages {
-        first_page: table.get_page_id(index * STRIPE_PAGES),
-        page_mask: (list_ordinals(index).filter(|ordinal| table.has_history(*ordinal)))
-            .fold(0, |mask, ordinal| mask | 1 << (ordinal % STRIPE_PAGES)),
-    });
+    let stripes = pages.directory.list_shard_stripes(shard, ShardStripe { cursor, index: 0 });
+    let (mut remaining_stripes, mut stripes) =
+        (stripes.take_while(|_| is_held).peekable(), Vec::new());
+    let mut last_cursor = cursor;
+    // Stripes with equal cursors must be in the same part.
+    while let Some(ShardStripe { cursor, index }) = remaining_stripes
+        .next_if(|stripe| stripes.len() < max_stripe_count || stripe.cursor == last_cursor)
+    {
+        last_cursor = cursor;
+        stripes.push(StripePages {
+            first_page: table.get_page_id(index * STRIPE_PAGES),
+            page_mask: (list_ordinals(index).filter(|ordinal| table.has_history(*ordinal)))
+                .fold(0, |mask, ordinal| mask | 1 << (ordinal % STRIPE_PAGES)),
+        });
+    }
     PageList {
-        stripes: stripes.collect(),
-        next_cursor: indexes.next(),
+        stripes,
+        next_cursor: remaining_stripes.next().map(|stripe| stripe.cursor),
         oldest_readable: get_oldest_readable(pages, shard),
     }
 }

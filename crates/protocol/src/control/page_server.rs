@@ -57,7 +57,7 @@ pub struct ListPages {
     /// As in a page read.
     #[serde(default)]
     pub epoch: u64,
-    /// 0, or the `next_cursor` of the same worker's previous part.
+    /// 0, or the `next_cursor` of the previous part, from any copy of the shard.
     pub cursor: u32,
 }
 define_method!(ListPages, "list_pages", Reader, PageList);

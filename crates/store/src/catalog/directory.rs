@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::iter::zip;
 
 use hashbrown::HashTable;
-use surgepage_format::{FileId, PageId};
+use surgepage_format::{FileId, PageId, mix_bits};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
 use super::table::PageTable;
@@ -13,7 +13,7 @@ use crate::ordinal::Ordinal;
 use crate::prefetch::{BATCH_PAGES, prefetch};
 
 /// The memory of one stripe in the two ordered sets.
-const SET_BYTES_PER_STRIPE: usize = 52;
+const SET_BYTES_PER_STRIPE: usize = 58;
 
 /// The stripes are divided among this many hash tables, so that one resize moves few of them.
 const HASH_TABLE_COUNT: usize = 256;
@@ -35,12 +35,29 @@ impl From<PageId> for StripeKey {
     }
 }
 
+/// A stripe, in the order in which its shard is listed.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ShardStripe {
+    /// A hash of the stripe's first page, so it is the same in every store. It is part of the
+    /// protocol. Its top bit is set, so a cursor that is a stripe index precedes every stripe.
+    pub cursor: u32,
+    pub index: u32,
+}
+
+impl ShardStripe {
+    fn new(PageId { file, block }: PageId, index: u32) -> Self {
+        let words = [block.into(), file.0 as u64, (file.0 >> 64) as u64];
+        let hash = words.into_iter().fold(0, |hash, word| mix_bits(hash ^ word));
+        Self { cursor: (hash >> 32) as u32 | 1 << 31, index }
+    }
+}
+
 pub(crate) struct StripeDirectory {
     by_page: Box<[StripeTable; HASH_TABLE_COUNT]>,
     /// The memory of `by_page` and of the stripes in the sets.
     stripe_bytes: usize,
     by_file: BTreeSet<StripeKey>,
-    by_shard: Vec<BTreeSet<u32>>,
+    by_shard: Vec<BTreeSet<ShardStripe>>,
     /// The indexes of the table's stripes that are not in use.
     pub unused_stripes: BTreeSet<u32>,
 }
@@ -96,7 +113,7 @@ impl StripeDirectory {
             self.insert_hash_entry(first_page, stripe_index);
             keys.push(StripeKey::from(first_page));
             let shard = ShardId::for_page(first_page, self.by_shard.len() as u32);
-            by_shard[shard.0 as usize].push(stripe_index);
+            by_shard[shard.0 as usize].push(ShardStripe::new(first_page, stripe_index));
         }
         self.by_file = BTreeSet::from_iter(keys);
         self.by_shard = by_shard.into_iter().map(BTreeSet::from_iter).collect();
@@ -141,7 +158,7 @@ impl StripeDirectory {
         let first_page = table.get_page_id(stripe_index * STRIPE_PAGES);
         self.insert_hash_entry(first_page, stripe_index);
         self.by_file.insert(first_page.into());
-        self.get_shard_stripes_mut(first_page).insert(stripe_index);
+        self.get_shard_stripes_mut(first_page).insert(ShardStripe::new(first_page, stripe_index));
     }
 
     fn insert_hash_entry(&mut self, first_page: PageId, stripe_index: u32) {
@@ -167,22 +184,22 @@ impl StripeDirectory {
             .expect("the stripe is in use")
             .remove();
         self.by_file.remove(&first_page.into());
-        self.get_shard_stripes_mut(first_page).remove(&stripe_index);
+        self.get_shard_stripes_mut(first_page).remove(&ShardStripe::new(first_page, stripe_index));
     }
 
-    fn get_shard_stripes_mut(&mut self, page_id: PageId) -> &mut BTreeSet<u32> {
+    fn get_shard_stripes_mut(&mut self, page_id: PageId) -> &mut BTreeSet<ShardStripe> {
         let shard = ShardId::for_page(page_id, self.by_shard.len() as u32);
         &mut self.by_shard[shard.0 as usize]
     }
 
-    /// Returns the indexes of the stripes of `shard`, from `first_index` on.
+    /// Returns the stripes of `shard`, from `first_stripe` on.
     pub fn list_shard_stripes(
         &self,
         shard: ShardId,
-        first_index: u32,
-    ) -> impl Iterator<Item = u32> {
+        first_stripe: ShardStripe,
+    ) -> impl Iterator<Item = ShardStripe> {
         let stripes = self.by_shard.get(shard.0 as usize).into_iter();
-        stripes.flat_map(move |indexes| indexes.range(first_index..)).copied()
+        stripes.flat_map(move |stripes| stripes.range(first_stripe..)).copied()
     }
 
     /// Returns the first page of the last stripe of `file` that begins before `end_block`.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
-pub(crate) use directory::{StripeDirectory, get_first_page};
+pub(crate) use directory::{ShardStripe, StripeDirectory, get_first_page};
 pub(crate) use entries::CacheHandle;
 use file_sizes::FileSizes;
 pub(crate) use packed_run::{EncodedRun, PackedRun, PackedRuns};

@@ -3,7 +3,7 @@
 
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
-use crate::catalog::{ShardState, Update, list_ordinals};
+use crate::catalog::{ShardState, ShardStripe, Update, list_ordinals};
 use crate::pages::Pages;
 
 const STRIPES_PER_STEP: usize = 8;
@@ -24,12 +24,13 @@ pub(crate) fn finish_shard_sweep(pages: &mut Pages, shard: ShardId) {
 
 fn sweep_next_stripe(pages: &mut Pages, shard: ShardId) {
     let Some(cursor) = pages.shard_sweeps.get_mut(&shard) else { return };
-    let Some(stripe_index) = pages.directory.list_shard_stripes(shard, *cursor).next() else {
+    let Some(stripe) = pages.directory.list_shard_stripes(shard, *cursor).next() else {
         pages.shard_sweeps.remove(&shard);
         pages.backlog.needs_retry = true;
         return;
     };
-    *cursor = stripe_index + 1;
+    let stripe_index = stripe.index;
+    *cursor = ShardStripe { index: stripe_index + 1, ..stripe };
     pages.catalog.table.prefetch_pages(list_ordinals(stripe_index));
     if pages.catalog.get_shard_state(shard) == ShardState::Absent {
         return delete_stripe(pages, stripe_index);

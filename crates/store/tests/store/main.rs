@@ -2,6 +2,7 @@
 
 mod bounds;
 mod harness;
+mod listing;
 mod loading;
 mod memory;
 mod migration;

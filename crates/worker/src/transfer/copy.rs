@@ -10,6 +10,7 @@ use surgepage_controller::transfer::TransferPacer;
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
+use surgepage_protocol::page_listing::PageListing;
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardId;
 use surgepage_protocol::{ServiceError, WorkerId};
@@ -35,8 +36,10 @@ pub(super) struct PageCopier {
     peer: WorkerId,
     /// Whether a page that is damaged on the peer is marked as damaged, instead of failing the copy.
     copies_damage: bool,
-    /// The shards that lack newest intervals, each with the cursor of its next list if it has one.
-    unlisted_shards: VecDeque<(ShardId, Option<u32>)>,
+    /// The shards that lack newest intervals, in the order of their copy.
+    unlisted_shards: VecDeque<ShardId>,
+    /// That of the first unlisted shard.
+    listing: PageListing,
     /// The shards that lack only history.
     backfilling_shards: Vec<ShardId>,
     /// The shards that lack nothing, each with the position from which it is complete.
@@ -59,7 +62,7 @@ pub(super) struct PageCopier {
 impl PageCopier {
     /// Creates a copier of `shards`, which are loading.
     pub fn for_shards(peer: WorkerId, shards: &[ShardId], copies_damage: bool) -> Self {
-        let unlisted_shards = shards.iter().map(|&shard| (shard, Some(0))).collect();
+        let unlisted_shards = shards.iter().copied().collect();
         Self { peer, copies_damage, unlisted_shards, ..Self::default() }
     }
 
@@ -95,8 +98,8 @@ impl PageCopier {
                     return Ok(Progress::Blocked);
                 };
                 self.complete_from = self.complete_from.max(list.oldest_readable);
-                self.listed_pages.extend(list.iter_pages());
-                (self.unlisted_shards[0].1, self.wait) = (list.next_cursor, None);
+                self.listed_pages.extend(self.listing.add_part(list));
+                self.wait = None;
             }
             Some(Wait::Pacer(time)) if now < *time => return Ok(Progress::Blocked),
             Some(Wait::Pacer(_)) => self.request_intervals(state),
@@ -132,13 +135,16 @@ impl PageCopier {
         };
         if !self.listed_pages.is_empty() {
             self.wait = reserve_pages(self.listed_pages.len());
-        } else if let Some(&(shard, Some(cursor))) = self.unlisted_shards.front() {
+        } else if let Some(&shard) = self.unlisted_shards.front()
+            && let Some(cursor) = self.listing.get_next_cursor()
+        {
             let (position, epoch) = (state.get_received_position(), state.log.lineage.get_epoch());
             let request = ListPages { shard, position, epoch, cursor };
             self.wait = Some(Wait::List(
                 state.outbox.start_call(Call::ListPages { peer: self.peer, request }),
             ));
-        } else if let Some((shard, _)) = self.unlisted_shards.pop_front() {
+        } else if let Some(shard) = self.unlisted_shards.pop_front() {
+            self.listing = PageListing::default();
             state.store.start_backfill(shard);
             self.backfilling_shards.push(shard);
         } else if !self.missing_intervals.is_empty() && !PlantedBug::SkipHistoryCopy.is_active() {
