@@ -24,9 +24,8 @@ install a shared object, and the two can never differ in version.
 - **Read nodes use the stock WAL receiver.** Blocking inside a hooked `pread` would have needed our own interrupt handling and
   conflict timing. The protocol took 150 lines and brought xmin feedback with it. The xmin travels as a tag on the node's lease,
   so it expires when the node dies.
-- **Retention reads only the page.** "An init fork exists" does not identify an unlogged relation: an index build and
-  `SET TABLESPACE` write the main fork first. So unlogged pages must never carry a real LSN. The only ones that do are copies of
-  an init fork, and the library rewrites those.
+- **Retention reads the page and the file.** "An init fork exists" does not identify every unlogged relation: an index build and
+  `SET TABLESPACE` write the main fork first. An LSN does not either ([why](bug-pgread-imported-unlogged-index.md)), so both count.
 - **No list of retained pages.** The sweeper walks file extents with `SEEK_DATA`, so no queue can overflow. After loading 770 MB,
   4 MB remained under `base/`.
 - **Free space maps load after the start.** They are 1/4000 of the database and only hints. Inside the snapshot they would make
@@ -78,6 +77,7 @@ that gives up waiting after 50 ms, both tests failed.
 | A page stays on the primary's disk while | Otherwise |
 |---|---|
 | it has no WAL, or may have a GiST fake LSN | Unlogged relations and index builds lose pages. |
+| its relation has an init fork, or is an incomplete copy of such a relation | Unlogged pages with real LSNs are lost. |
 | its WAL is not saved yet | Reading it waits for the log. |
 | it is a sequence | Values jump by 32. |
 | it has the cycle id of a running B-tree VACUUM | Dead index entries survive. |
@@ -116,8 +116,9 @@ They pass on 18.0, 18.6 and 18.7. `SURGEPAGE_POSTGRES_BIN` selects the release. 
 
 | Tests | What they check | Longer form |
 |---|---|---|
-| `retention` | Eight forced evictions pass with all rules, and each fails without its own. | |
+| `retention` | Eleven forced evictions pass with all rules, and each fails without its own. | |
 | `page_cache` | Writes, replay and truncation at three cache sizes, each failing without its invalidation; scans during transfers. | `SURGEPAGE_READ_NODE_ROUNDS=300` |
+| `random_transactions` | Concurrent transactions with cursors, savepoints, upserts, cancellations and every index type give a stock server's results. | `SURGEPAGE_TRANSACTION_COUNT=300` |
 | `faults` | pgbench's log of acknowledged commits, every balance and amcheck, while the primary, the log leader and page servers are killed, paused and partitioned. | `SURGEPAGE_FAULT_ROUNDS=45` |
 | `promises` | Each promise, from every transaction and snapshot that clients record while faults of the primary and of storage overlap. | `SURGEPAGE_FAULT_ROUNDS=30` |
 | `wal_consumers` | WAL, slots, feedback, a subscriber, a standby and `pg_receivewal` through kills, restarts and promotions. | `SURGEPAGE_FAULT_ROUNDS=30` |

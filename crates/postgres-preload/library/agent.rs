@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::cancellation::try_abandon_read;
-use crate::message::{FAILURE, PAGE_SOCKET_NAME, Request, SOCKET_NAME};
+use crate::message::{FAILURE, PAGE_SOCKET_NAME, Request, SOCKET_NAME, UNAVAILABLE};
 use crate::reply_polling::poll_for_reply;
 use crate::retention::Page;
 use crate::shared::{get_catch_up_end, get_shared_state};
@@ -26,7 +26,13 @@ pub struct AgentSocket(UnixStream);
 
 impl AgentSocket {
     pub fn connect(name: &str) -> io::Result<Self> {
-        let socket = UnixStream::connect(name)?;
+        // The call blocks while the agent's backlog is full.
+        let socket = loop {
+            match UnixStream::connect(name) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => break result?,
+            }
+        };
         socket.set_read_timeout((name == PAGE_SOCKET_NAME).then_some(INTERRUPT_POLL_INTERVAL))?;
         Ok(Self(socket))
     }
@@ -38,7 +44,7 @@ impl AgentSocket {
     /// Receives `pages` without an intermediate copy.
     fn read_reply(&mut self, pages: &mut [&mut Page]) -> io::Result<u64> {
         let (mut value, mut received_bytes) = ([0; 8], 0);
-        while u64::from_le_bytes(value) != FAILURE {
+        while u64::from_le_bytes(value) < UNAVAILABLE {
             let mut buffers = vec![IoSliceMut::new(&mut value)];
             buffers.extend(pages.iter_mut().map(|page| IoSliceMut::new(*page)));
             let mut remaining = &mut buffers[..];
@@ -52,7 +58,10 @@ impl AgentSocket {
                 result => received_bytes += result?,
             }
         }
-        Err(io::ErrorKind::Other.into())
+        Err(match u64::from_le_bytes(value) {
+            FAILURE => io::Error::other("the agent has logged the cause"),
+            _ => io::ErrorKind::TimedOut.into(),
+        })
     }
 }
 
@@ -84,17 +93,24 @@ thread_local! {
 pub fn send_request(request: Request, pages: &mut [&mut Page]) -> io::Result<u64> {
     let index = usize::from(matches!(request, Request::ReadPages { .. }));
     // Any failure drops the connection, so a reply is never matched with another request.
-    let mut connection = match CONNECTIONS.with(|connections| connections[index].take()) {
-        Some(connection) => connection,
-        None => AgentSocket::connect(SOCKET_NAMES[index])?,
+    let mut exchange_messages = |mut connection: AgentSocket| -> io::Result<u64> {
+        connection.write_request(request)?;
+        if pages.len() == 1 && !postgres::is_io_worker() {
+            poll_for_reply(connection.0.as_raw_fd());
+        }
+        let value = connection.read_reply(pages)?;
+        CONNECTIONS.with(|connections| connections[index].set(Some(connection)));
+        Ok(value)
     };
-    connection.write_request(request)?;
-    if pages.len() == 1 && !postgres::is_io_worker() {
-        poll_for_reply(connection.0.as_raw_fd());
+    if let Some(connection) = CONNECTIONS.with(|connections| connections[index].take()) {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        match exchange_messages(connection) {
+            // An agent that is short of descriptors closes a connection after its first reply.
+            Err(error) if matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof) => {}
+            result => return result,
+        }
     }
-    let value = connection.read_reply(pages)?;
-    CONNECTIONS.with(|connections| connections[index].set(Some(connection)));
-    Ok(value)
+    exchange_messages(AgentSocket::connect(SOCKET_NAMES[index])?)
 }
 
 /// Notes that `pg_wal` is written up to `end`. Another process may be the one to sync it.

@@ -2,12 +2,16 @@
 //!
 //! A hook cannot raise an error, so the read fails instead. When PostgreSQL reports that failure,
 //! an error context callback raises the pending interrupt in its place.
+//!
+//! No read or write may fail under an exclusive lock. PostgreSQL can then have changed a page that
+//! it has not yet logged, as in a B-tree split, and an error does not undo that. Later records would
+//! describe a page that the page servers do not have.
 
 use std::ffi::c_int;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::postgres::{self, Opaque};
+use crate::postgres::{self, LockMode, Opaque};
 use crate::report::ErrorContext;
 
 /// `PGPROC`.
@@ -18,6 +22,14 @@ struct Process {
     virtual_transaction_id: [c_int; 2],
 }
 
+/// The lightweight locks of this process, which include the locks of buffers.
+#[derive(Default)]
+#[repr(C)]
+struct HeldLocks {
+    count: u32,
+    has_exclusive: bool,
+}
+
 unsafe extern "C" {
     static mut CritSectionCount: u32;
     static mut InterruptHoldoffCount: u32;
@@ -25,6 +37,11 @@ unsafe extern "C" {
     static mut QueryCancelPending: c_int;
     static mut TransactionTimeoutPending: c_int;
 
+    fn ForEachLWLockHeldByMe(
+        callback: extern "C" fn(Opaque, LockMode, &mut HeldLocks),
+        locks: &mut HeldLocks,
+    );
+    safe fn _exit(status: c_int) -> !;
     fn IsTransactionState() -> bool;
     safe fn ProcessInterrupts();
     fn ProcNumberGetProc(number: c_int) -> *const Process;
@@ -37,20 +54,53 @@ static mut CONTEXT: ErrorContext = ErrorContext::new(report_interrupt);
 
 /// Returns whether the current read must fail, because its statement is being cancelled.
 pub fn try_abandon_read() -> bool {
-    // SAFETY: the variables are private to this process. A commit or an abort, which holds off
-    // interrupts and has left the transaction state, must not fail.
-    unsafe {
-        if postgres::is_io_worker() {
-            return has_owner_aborted();
-        }
-        let is_abandoned =
-            is_interrupt_pending() && (IsTransactionState() || InterruptHoldoffCount == 0);
-        if is_abandoned {
-            HAS_ABANDONED_READ.store(true, Relaxed);
-            ErrorContext::push(&raw mut CONTEXT);
-        }
-        is_abandoned
+    if postgres::is_io_worker() {
+        return has_owner_aborted();
     }
+    let is_abandoned = is_interrupt_pending() && can_read_fail();
+    if is_abandoned {
+        HAS_ABANDONED_READ.store(true, Relaxed);
+        // SAFETY: the context is a static.
+        unsafe { ErrorContext::push(&raw mut CONTEXT) };
+    }
+    is_abandoned
+}
+
+/// Returns whether PostgreSQL can recover from a failure of the current read. It cannot in redo, in
+/// a commit or an abort, or wherever else more than shared locks hold off interrupts.
+pub fn can_read_fail() -> bool {
+    /// `smgrstartreadv` and `pgaio_io_stage` each hold off interrupts for the read itself.
+    const READ_HOLDOFF_COUNT: u32 = 2;
+    // These processes read only for scans, which change no page while they wait.
+    if postgres::is_io_worker() {
+        return true;
+    }
+    let locks = get_held_locks();
+    // SAFETY: the state is private to this process.
+    let (holdoff_count, is_in_transaction) =
+        unsafe { (InterruptHoldoffCount, IsTransactionState()) };
+    let max_holdoff_count = if is_in_transaction { READ_HOLDOFF_COUNT + locks.count } else { 0 };
+    !locks.has_exclusive && holdoff_count <= max_holdoff_count
+}
+
+/// Runs before PostgreSQL learns of `error` in a relation's file. Under an exclusive lock it ends
+/// the process as a crash, so that the postmaster stops the node and discards shared buffers.
+pub fn crash_if_page_is_locked(error: &std::io::Error) {
+    if get_held_locks().has_exclusive && !postgres::RecoveryInProgress() {
+        eprintln!("surgepage: stopping, because I/O failed during a change of a page: {error}");
+        _exit(2);
+    }
+}
+
+fn get_held_locks() -> HeldLocks {
+    extern "C" fn add_lock(_lock: Opaque, mode: LockMode, locks: &mut HeldLocks) {
+        locks.count += 1;
+        locks.has_exclusive |= matches!(mode, LockMode::Exclusive);
+    }
+    let mut locks = HeldLocks::default();
+    // SAFETY: the function passes `locks` to the callback, and a held lock has one of the two modes.
+    unsafe { ForEachLWLockHeldByMe(add_lock, &mut locks) };
+    locks
 }
 
 /// Returns whether the transaction for which this I/O worker reads has ended. A process waits for its
@@ -90,6 +140,7 @@ unsafe extern "C" fn report_interrupt(_argument: Opaque) {
             ProcessInterrupts();
             // A buffer lock holds off interrupts, but the error ends the statement anyway.
             if geterrcode() == ERRCODE_INTERNAL_ERROR {
+                (&raw mut QueryCancelPending).write_volatile(0);
                 postgres::errcode(ERRCODE_QUERY_CANCELED);
                 postgres::errmsg_internal(c"canceling statement during a page read".as_ptr());
             }

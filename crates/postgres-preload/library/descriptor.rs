@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::ffi::c_int;
+use std::io::Write;
 use std::mem::ManuallyDrop;
 use std::ops::Range;
 
@@ -40,12 +41,15 @@ pub enum OpenFile {
 pub struct Segment {
     pub file: SparseFile,
     pub first_page: BufferTag,
+    /// The path of the main fork's first segment, padded with zeros.
+    relation_path: [u8; 64],
 }
 
 impl Segment {
     /// Returns `None` if `path` is not such a segment file.
     pub fn from_path(descriptor: c_int, path: &str) -> Option<Self> {
-        let mut components = path.trim_start_matches("./").split('/');
+        let path = path.trim_start_matches("./");
+        let mut components = path.split('/');
         let (tablespace, database) = match components.next()? {
             "global" => (1664, "0"),
             "base" => (1663, components.next()?),
@@ -62,7 +66,15 @@ impl Segment {
         };
         let locator = Locator([tablespace, database.parse().ok()?, relation.parse().ok()?]);
         let block = segment_number.parse::<u32>().ok()?.checked_mul(SEGMENT_PAGES)?;
-        Some(Self { file: SparseFile(descriptor), first_page: BufferTag { locator, fork, block } })
+        let mut relation_path = [0; _];
+        write!(&mut relation_path[..], "{}/{relation}", path.rsplit_once('/')?.0).ok()?;
+        let first_page = BufferTag { locator, fork, block };
+        Some(Self { file: SparseFile(descriptor), first_page, relation_path })
+    }
+
+    /// Returns the path of the first segment of the relation's main fork.
+    pub fn get_relation_path(&self) -> &str {
+        str::from_utf8(&self.relation_path).expect("the path is UTF-8").trim_end_matches('\0')
     }
 
     pub fn get_page_key(&self, index: u64) -> PageKey {
@@ -77,12 +89,6 @@ impl Segment {
     pub fn compute_hash(&self) -> usize {
         postgres::BufTableHashCode(&self.first_page) as usize
     }
-}
-
-/// Returns whether `path` is a main fork whose relation has an init fork by now.
-pub fn is_unlogged(path: &str) -> bool {
-    let stem = path.rsplit_once('.').map_or(path, |(stem, _)| stem);
-    std::path::Path::new(&format!("{stem}_init")).exists()
 }
 
 impl OpenFile {

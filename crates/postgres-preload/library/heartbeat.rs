@@ -30,7 +30,9 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
         let redo_start = postgres::GetRedoRecPtr();
         let retained_start =
             wal_control::find_retained_start(replayed.max(shared.saved_position.load(SeqCst)));
-        let request = Request::Heartbeat { replayed, phase, redo_start, retained_start };
+        let read_position = shared.read_position.load(SeqCst);
+        let request =
+            Request::Heartbeat { replayed, phase, redo_start, retained_start, read_position };
         match send_request(request, &mut []) {
             Ok(xmin) if phase >= ServerPhase::TakingOver => {
                 reader_xmin::set_reader_xmin(xmin);

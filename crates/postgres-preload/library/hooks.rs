@@ -6,7 +6,8 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::{io, slice};
 
-use crate::descriptor::{OpenFile, Segment, get_open_file, is_unlogged, set_open_file};
+use crate::cancellation::crash_if_page_is_locked;
+use crate::descriptor::{OpenFile, Segment, get_open_file, set_open_file};
 use crate::libc::{self, IoVector, SparseFile};
 use crate::retention::PAGE_BYTES;
 use crate::{agent, cache, overlay, postgres, redo, slots, slru_history, unlogged, wal_history};
@@ -29,11 +30,16 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
     }
     if descriptor >= 0 {
         let mut file = OpenFile::from_path(descriptor, path);
+        if let Some(OpenFile::Relation(segment) | OpenFile::InitFork(segment)) = file
+            && flags & libc::O_CREAT != 0
+        {
+            unlogged::record_creation(&segment);
+        }
         if let Some(OpenFile::Relation(segment)) = file
             && flags & libc::O_CREAT != 0
         {
             overlay::exclude_removed_pages();
-            if postgres::RecoveryInProgress() && is_unlogged(path) {
+            if postgres::RecoveryInProgress() && unlogged::is_unlogged(path) {
                 file = Some(OpenFile::InitForkCopy(segment));
             }
         }
@@ -266,7 +272,9 @@ unsafe fn read_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) -> 
     });
     let result = get_first_index(vectors, offset)
         .and_then(|first_index| overlay::read_pages(segment, first_index, pages.collect()));
-    convert_result(result.map(|page_count| page_count * PAGE_BYTES))
+    convert_result(
+        result.inspect_err(crash_if_page_is_locked).map(|page_count| page_count * PAGE_BYTES),
+    )
 }
 
 /// # Safety
@@ -285,7 +293,7 @@ unsafe fn write_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) ->
             .zip(pages)
             .try_for_each(|(index, page)| overlay::write_page(segment, index, page))
     });
-    convert_result(result.map(|()| total_bytes))
+    convert_result(result.inspect_err(crash_if_page_is_locked).map(|()| total_bytes))
 }
 
 fn get_first_index(vectors: &[IoVector], offset: i64) -> io::Result<u64> {

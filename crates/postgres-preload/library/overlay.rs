@@ -16,17 +16,21 @@ use std::time::Duration;
 use crate::agent::send_request;
 use crate::backup::advance_min_recovery_point;
 use crate::cache::{self, Fill};
+use crate::cancellation::can_read_fail;
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
 use crate::message::{PAUSE_FILE_VARIABLE, Request};
 use crate::postgres::{self, BufferTag, LockMode};
 use crate::read_ahead;
 use crate::retention::{
-    BUILD_LSN, PAGE_BYTES, Page, Rule, find_retention_rule, get_page_lsn, is_page_new,
+    BUILD_LSN, PAGE_BYTES, Page, find_retention_rule, get_page_lsn, is_page_new,
 };
-use crate::server_state::RunningServer;
+use crate::server_state::{RunningServer, is_rule_enabled};
 use crate::shared::{get_shared_state, run_with_segment_lock};
+use crate::unlogged::{is_segment_unlogged, mark_unlogged_copy};
 use crate::visibility_map::is_fork_retained;
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[repr(align(8))]
 struct AlignedPage(Page);
@@ -97,6 +101,7 @@ pub fn append_pages<'a>(
     {
         std::thread::sleep(Duration::from_millis(10));
     }
+    mark_unlogged_copy(segment)?;
     extend_file(segment, get_offset(end_index))?;
     used_pages.try_for_each(|(index, page)| {
         write_page(segment, index, page).map(|()| log_late_extension(segment, index, page))
@@ -109,7 +114,8 @@ pub fn append_pages<'a>(
 pub fn log_late_extension(segment: &Segment, index: u64, page: &Page) {
     let lsn = get_page_lsn(page);
     if (BUILD_LSN + 1..=postgres::GetRedoRecPtr()).contains(&lsn)
-        && find_retention_rule(page, &RunningServer::default()) != Some(Rule::FakeLsn)
+        && (segment.first_page.fork == postgres::INIT_FORK
+            || !is_segment_unlogged(segment).unwrap_or(false))
     {
         let BufferTag { locator, fork, block } = segment.first_page;
         let AlignedPage(copy) = &mut AlignedPage(*page);
@@ -234,7 +240,14 @@ fn fetch_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> 
         return single_pages.try_for_each(|(index, page)| fetch_pages(segment, index, page));
     };
     let range = segment.get_page_range(indexes);
-    send_request(Request::ReadPages { range, position }, pages).map(drop)
+    loop {
+        match send_request(Request::ReadPages { range, position }, pages) {
+            Err(error) if error.kind() == io::ErrorKind::TimedOut && !can_read_fail() => {
+                std::thread::sleep(RETRY_DELAY);
+            }
+            result => return result.map(drop),
+        }
+    }
 }
 
 /// Requests the pages at `indexes` that are not cached, up to the first one that the file holds.
@@ -270,9 +283,14 @@ fn find_read_position(segment: &Segment, indexes: Range<u64>) -> Option<u64> {
     Some(if is_map { position.max(shared.map_read_position.load(SeqCst)) } else { position })
 }
 
+/// The retention rule that depends on the page's relation. A test can turn it off.
+#[derive(Debug)]
+struct UnloggedRelation;
+
 fn is_page_retained(segment: &Segment, page: &Page) -> bool {
     is_fork_retained(segment.first_page.fork)
         || find_retention_rule(page, &RunningServer::default()).is_some()
+        || (is_segment_unlogged(segment).unwrap_or(true) && is_rule_enabled(UnloggedRelation))
 }
 
 fn record_discard(segment: &Segment, index: u64, page: &Page) {

@@ -1,6 +1,6 @@
 //! Keeps a replaced primary from answering a query from its old state.
 //!
-//! A statement reads a relation only if the node was the primary less than [`PRIMARY_LEASE`] before
+//! A statement runs only if the node was the primary less than [`PRIMARY_LEASE`] before
 //! the statement began. A new primary waits that long before it accepts a connection.
 
 use std::cell::Cell;
@@ -24,6 +24,7 @@ type PermissionHook = unsafe extern "C" fn(Opaque, Opaque, bool) -> bool;
 
 unsafe extern "C" {
     static mut ExecutorCheckPerms_hook: Option<PermissionHook>;
+    static mut debug_query_string: Opaque;
     safe fn ProcessInterrupts();
     safe fn clock_gettime(clock: c_int, time: &mut [u64; 2]) -> c_int;
 }
@@ -44,15 +45,37 @@ pub fn install_lease_hook() {
 }
 
 unsafe extern "C" fn check_access(tables: Opaque, permissions: Opaque, is_reported: bool) -> bool {
-    if !permissions.is_null() && !postgres::RecoveryInProgress() {
-        while !confirm_lease() {
-            std::thread::sleep(PRIMARY_LEASE);
-            ProcessInterrupts();
-        }
-    }
+    wait_for_lease();
     let previous_hook = PREVIOUS_HOOK.get().copied().flatten();
     // SAFETY: the arguments are forwarded unchanged.
     previous_hook.is_none_or(|hook| unsafe { hook(tables, permissions, is_reported) })
+}
+
+/// Returns once the node may answer a statement. Even one that names no relation can read some,
+/// through a function.
+pub fn wait_for_lease() {
+    while !postgres::RecoveryInProgress() && !confirm_lease() {
+        std::thread::sleep(PRIMARY_LEASE);
+        ProcessInterrupts();
+    }
+}
+
+/// Runs before a utility statement with the node tag `tag`. A session can always end its
+/// transaction, and set the timeout that ends its wait.
+pub fn check_utility_statement(tag: c_int) {
+    /// `VariableSetStmt`, `VariableShowStmt` and `TransactionStmt`.
+    const EXEMPT_TAGS: [c_int; 3] = [158, 159, 225];
+    if !EXEMPT_TAGS.contains(&tag) {
+        wait_for_lease();
+    }
+}
+
+/// Runs before a function. A fast-path call has no statement.
+pub fn check_function_call() {
+    // SAFETY: the variable is private to this single-threaded process.
+    if unsafe { debug_query_string }.is_null() {
+        wait_for_lease();
+    }
 }
 
 fn confirm_lease() -> bool {

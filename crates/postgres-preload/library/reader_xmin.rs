@@ -5,6 +5,7 @@
 
 use std::ffi::c_int;
 use std::ptr::null_mut;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::postgres;
@@ -36,6 +37,7 @@ unsafe extern "C" {
     static MaxBackends: c_int;
     static max_prepared_xacts: c_int;
     static mut MyProc: *mut Process;
+    fn BackendPidGetProc(process_id: c_int) -> *const Process;
     fn InitProcessPhase2();
     fn pgstat_beinit();
     fn pgstat_bestart_initial();
@@ -64,15 +66,23 @@ pub fn register_process() {
     }
 }
 
-/// Releasing a slot overwrites the flags at the caller's index in the process array. The startup
-/// process and the checkpointer are not in the array and have index 0, which can be the heartbeat
-/// worker's. This gives them an unused index.
+/// Releasing a slot overwrites the flags at the caller's index in the process array, which for the
+/// startup process and the checkpointer can be the heartbeat worker's.
 pub fn protect_worker_flags() {
-    const CHECKPOINTER_BACKEND: c_int = 11;
-    // SAFETY: the array of flags also has room for auxiliary processes, and nothing else uses their
-    // index.
+    assign_unused_array_index();
+}
+
+/// Gives this process an unused index in the process array, unless it is in that array.
+///
+/// Auxiliary processes and workers without a database otherwise have the index of an unrelated
+/// backend, whose transaction `TransactionIdIsInProgress` skips as the caller's own.
+pub fn assign_unused_array_index() {
+    static IS_CHECKED: AtomicBool = AtomicBool::new(false);
+    // SAFETY: the arrays also have room for auxiliary processes, whose indexes nothing uses. Other
+    // processes change the index only while this one is in the array. Entering the array assigns a
+    // new index, and a process leaves it only when it exits.
     unsafe {
-        if postgres::is_startup_process() || postgres::MyBackendType == CHECKPOINTER_BACKEND {
+        if !IS_CHECKED.swap(true, SeqCst) && BackendPidGetProc(MyProcPid).is_null() {
             (*MyProc).array_index = MaxBackends + max_prepared_xacts;
         }
     }

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use crate::descriptor::has_seen_open;
 use crate::postgres::{self, List, Node, Opaque, PlannedStatement, UtilityFunction};
+use crate::primary_lease;
 use crate::report::{convert_text, raise_error};
 use crate::setting_check::get_setting;
 use crate::shared::get_catch_up_end;
@@ -93,6 +94,9 @@ unsafe extern "C" fn check_object_access(
     if let Some(refusal) = refusal {
         raise_error(format!("surgepage does not support {refusal}"));
     }
+    if access == OAT_FUNCTION_EXECUTE {
+        primary_lease::check_function_call();
+    }
     if let Some(Some(next_hook)) = NEXT_ACCESS_HOOK.get() {
         // SAFETY: the arguments are forwarded unchanged.
         unsafe { next_hook(access, class_id, object_id, sub_id, argument) };
@@ -116,6 +120,7 @@ unsafe extern "C" fn process_utility(
         if let Some(reason) = find_statement_refusal((*statement).utility_statement) {
             raise_error(reason);
         }
+        primary_lease::check_utility_statement((*(*statement).utility_statement).tag);
         next_function(
             statement,
             query,
@@ -140,7 +145,10 @@ unsafe fn find_statement_refusal(statement: *const Node) -> Option<String> {
     unsafe {
         let (subject, reason) = match (*statement).tag {
             CREATE_DATABASE => {
-                let strategy = postgres::defGetString(find_option(statement, "strategy")?);
+                let option = find_option(statement, "strategy")?;
+                // The third field is the value, which `DEFAULT` leaves null.
+                get_field::<Node>(option, 2).as_ref()?;
+                let strategy = postgres::defGetString(option);
                 convert_text(strategy).eq_ignore_ascii_case("file_copy").then_some(())?;
                 ("CREATE DATABASE with STRATEGY FILE_COPY", COPY_REASON)
             }

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crate::message::DISABLED_RULE_VARIABLE;
 use crate::postgres::{self, LockMode};
+use crate::reader_xmin::assign_unused_array_index;
 use crate::retention::{Rule, ServerState};
 use crate::shared::get_shared_state;
 
@@ -57,6 +58,7 @@ impl ServerState for RunningServer {
     }
 
     fn is_transaction_running(&self, xid: u32) -> bool {
+        assign_unused_array_index();
         let oldest_xid =
             *self.oldest_running_xid.get_or_init(|| postgres::GetOldestActiveTransactionId());
         // SAFETY: the variables are private to this process, and are restored. They bound the
@@ -100,5 +102,7 @@ pub fn is_rule_enabled(rule: impl std::fmt::Debug) -> bool {
     static DISABLED_RULE: LazyLock<Option<String>> =
         LazyLock::new(|| std::env::var(DISABLED_RULE_VARIABLE).ok());
     !cfg!(feature = "test-hooks")
-        || DISABLED_RULE.as_ref().is_none_or(|name| *name != format!("{rule:?}"))
+        || DISABLED_RULE
+            .as_ref()
+            .is_none_or(|names| names.split(',').all(|name| name != format!("{rule:?}")))
 }

@@ -9,8 +9,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use crate::descriptor::{Segment, is_unlogged};
+use crate::descriptor::Segment;
 use crate::overlay::sweep_next_page;
+use crate::unlogged::is_unlogged;
 use crate::worker::{is_shutdown_requested, run_worker_loop};
 use crate::{cache, postgres};
 

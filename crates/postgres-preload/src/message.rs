@@ -33,7 +33,7 @@ pub const MISSING_DATABASE_REASON: &str = "is not in the cluster, because STRATE
 /// The environment variable with the end of the WAL that the node replays before it opens.
 pub const CATCH_UP_END_VARIABLE: &str = "SURGEPAGE_CATCH_UP_END";
 
-/// The environment variable that names a retention or invalidation rule for a test to turn off.
+/// The environment variable that lists retention or invalidation rules for a test to turn off.
 pub const DISABLED_RULE_VARIABLE: &str = "SURGEPAGE_TEST_DISABLED_RULE";
 
 /// The environment variable that names a file. While a test keeps it in the data directory, bulk
@@ -48,6 +48,9 @@ pub const REQUEST_BYTES: usize = 64;
 
 /// A reply starts with a `u64` value. This value reports a failure, which the agent logs.
 pub const FAILURE: u64 = u64::MAX;
+
+/// This value reports that no page server has answered a read in time. A repetition can succeed.
+pub const UNAVAILABLE: u64 = FAILURE - 1;
 
 /// Consecutive pages of one fork.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,6 +143,8 @@ pub enum Request {
         redo_start: u64,
         /// The oldest position that recovery, a slot or `wal_keep_size` needs.
         retained_start: u64,
+        /// No later read has an earlier position. After a WAL switch it is before `replayed`.
+        read_position: u64,
     },
     /// Makes a change durable, if the node is the primary.
     SaveFiles {
@@ -182,8 +187,8 @@ impl Request {
             Self::FlushWal { recovery_end, written_end } => {
                 [2, recovery_end, written_end, 0, 0, 0, 0, 0]
             }
-            Self::Heartbeat { replayed, phase, redo_start, retained_start } => {
-                [3, replayed, phase as u64, redo_start, retained_start, 0, 0, 0]
+            Self::Heartbeat { replayed, phase, redo_start, retained_start, read_position } => {
+                [3, replayed, phase as u64, redo_start, retained_start, read_position, 0, 0]
             }
             Self::SaveFiles { change } => [4, change as u64, 0, 0, 0, 0, 0, 0],
             Self::FetchWalSegment { start } => [5, start, 0, 0, 0, 0, 0, 0],
@@ -222,10 +227,10 @@ impl Request {
             [2, recovery_end, written_end, ..] => {
                 Some(Self::FlushWal { recovery_end, written_end })
             }
-            [3, replayed, phase, redo_start, retained_start, ..] => {
+            [3, replayed, phase, redo_start, retained_start, read_position, ..] => {
                 use ServerPhase::{Primary, Standby, Starting, TakingOver};
                 let phase = *[Starting, Standby, TakingOver, Primary].get(phase as usize)?;
-                Some(Self::Heartbeat { replayed, phase, redo_start, retained_start })
+                Some(Self::Heartbeat { replayed, phase, redo_start, retained_start, read_position })
             }
             [4, change, ..] => {
                 let changes = [FileChange::Slot, FileChange::AlterSystem, FileChange::Edit];
@@ -261,6 +266,7 @@ mod tests {
                 phase: ServerPhase::TakingOver,
                 redo_start: 7,
                 retained_start: 8,
+                read_position: 9,
             },
             Request::FetchWalSegment { start: 9 },
             Request::FetchSlruSegments(SlruPath { directory_index: 1, segment: Some(0) }),

@@ -58,11 +58,12 @@ pub const RESTRICTED_SETTINGS: &[RestrictedSetting] = {
     const DIRECTORY: &str = "--dir determines it";
     const SOURCE: &str = "a node gets its WAL from the cluster";
     const TARGET: &str = "a node replays the whole log, or up to --lsn";
+    const WORKERS: &str = "the library runs two workers beside the logical replication launcher";
     &[
         restrict_setting("io_method", OneOf(&["worker", "sync"]), "reads must reach page servers"),
         restrict_setting("wal_level", OneOf(&["replica", "logical"]), "every page needs WAL"),
         restrict_setting("archive_mode", OneOf(&["off"]), ARCHIVE),
-        restrict_setting("max_worker_processes", AtLeast(2), "the library runs two workers"),
+        restrict_setting("max_worker_processes", AtLeast(3), WORKERS),
         restrict_setting("synchronous_standby_names", StandbyNames, "the cluster saves all WAL"),
         restrict_setting("fsync", Fixed("on"), COMMIT),
         restrict_setting("wal_sync_method", Fixed("fdatasync"), COMMIT),

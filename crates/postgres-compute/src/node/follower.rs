@@ -8,6 +8,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 
 use super::NodeContext;
+use super::listener::accept_connection;
 use crate::error::{ComputeError, Result};
 use crate::log_reader::LogReader;
 use crate::replication::sender::{Feedback, WalSender};
@@ -37,7 +38,7 @@ pub async fn serve_wal_receiver(
     feedback: watch::Sender<Feedback>,
 ) -> Result<()> {
     loop {
-        let (socket, _) = listener.accept().await?;
+        let socket = accept_connection(&listener).await;
         match serve_connection(socket, &context, local_end, &feedback).await {
             // PostgreSQL starts another receiver unless it is stopping.
             Ok(()) | Err(ComputeError::Io(_) | ComputeError::Protocol(_)) => {}

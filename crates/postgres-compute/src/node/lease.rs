@@ -50,7 +50,8 @@ impl ReaderLease {
             let result =
                 self.send_renewal(&context.client, Some(xmin).filter(|&xmin| xmin != 0)).await;
             // The lease trails replay by one renewal, for the reads that are in flight.
-            self.position = self.position.max(context.heartbeat.borrow().replayed.min(flushed));
+            self.position =
+                self.position.max(context.heartbeat.borrow().read_position.min(flushed));
             match result {
                 Err(ClientError::Service(ServiceError::TooOld { oldest_readable, .. }))
                     if oldest_readable > self.position

@@ -11,6 +11,7 @@ mod durable_files;
 mod flusher;
 mod follower;
 mod lease;
+mod listener;
 mod page_cache;
 mod page_service;
 mod polling;

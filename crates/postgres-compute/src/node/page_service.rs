@@ -14,7 +14,9 @@ use bytes::Bytes;
 use surgepage_client::{Client, ClientError, ReadOptions, ServiceError};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
-use surgepage_postgres_preload::message::{FAILURE, MAX_PENDING_READ_AHEADS, PageRange, Request};
+use surgepage_postgres_preload::message::{
+    FAILURE, MAX_PENDING_READ_AHEADS, PageRange, Request, UNAVAILABLE,
+};
 use surgepage_postgres_preload::polling::count_polling_threads;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -22,12 +24,13 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::MissedTickBehavior;
 
 use super::NodeContext;
+use super::listener::{ConnectionPermit, LibraryListener};
 use super::polling::poll_after_activity;
 use super::service::LibraryConnection;
-use crate::error::{Result, refuse};
+use crate::error::{ComputeError, Result, refuse};
 use crate::snapshot::run_blocking;
 
-/// How long a page read waits for the cluster before its query fails.
+/// How long a page read waits for the cluster before its query fails, or the library repeats it.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// A backend that waits for a read-ahead this long requests its page itself.
 const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,7 +52,7 @@ struct SharedState {
 /// Distributes the connections of `listener` over the threads, until one of those fails.
 pub async fn serve_pages(listener: UnixListener, context: Arc<NodeContext>) -> Result<()> {
     let state = SharedState { context, delayed_position: Arc::default() };
-    let mut threads = JoinSet::new();
+    let (listener, mut threads) = (LibraryListener::new(listener), JoinSet::new());
     let mut senders = Vec::new();
     let thread_count = match count_polling_threads() {
         0 => 1,
@@ -63,19 +66,19 @@ pub async fn serve_pages(listener: UnixListener, context: Arc<NodeContext>) -> R
     let (mut previous_saved, mut connection_count) = (Position(0), 0);
     loop {
         tokio::select! {
-                    connection = listener.accept() => {
-                        // `threads` reports a thread that has ended.
-                        let socket = connection?.0.into_std()?;
-        socket2::SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
-                        let _ = senders[connection_count % senders.len()].send(socket).await;
-                        connection_count += 1;
-                    }
-                    Some(result) = threads.join_next() => return result.map_err(std::io::Error::from)?,
-                    _ = timer.tick() => {
-                        state.delayed_position.store(previous_saved.0, Relaxed);
-                        previous_saved = state.context.flusher.get_saved_position().unwrap_or_default();
-                    }
-                }
+            (socket, permit) = listener.accept_connection() => {
+                let socket = socket.into_std()?;
+                socket2::SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
+                // `threads` reports a thread that has ended.
+                let _ = senders[connection_count % senders.len()].send((socket, permit)).await;
+                connection_count += 1;
+            }
+            Some(result) = threads.join_next() => return result.map_err(std::io::Error::from)?,
+            _ = timer.tick() => {
+                state.delayed_position.store(previous_saved.0, Relaxed);
+                previous_saved = state.context.flusher.get_saved_position().unwrap_or_default();
+            }
+        }
     }
 }
 
@@ -84,7 +87,7 @@ pub async fn serve_pages(listener: UnixListener, context: Arc<NodeContext>) -> R
 async fn spawn_thread(
     state: SharedState,
     threads: &mut JoinSet<Result<()>>,
-) -> Result<mpsc::Sender<net::UnixStream>> {
+) -> Result<mpsc::Sender<(net::UnixStream, ConnectionPermit)>> {
     let ((sender, sockets), (result_sender, result)) = (mpsc::channel(64), oneshot::channel());
     let (ready_sender, ready) = oneshot::channel();
     let run_thread = move || {
@@ -101,7 +104,7 @@ async fn spawn_thread(
 
 async fn accept_sockets(
     state: SharedState,
-    mut sockets: mpsc::Receiver<net::UnixStream>,
+    mut sockets: mpsc::Receiver<(net::UnixStream, ConnectionPermit)>,
     ready_sender: oneshot::Sender<()>,
 ) -> Result<()> {
     let client = state.context.client.create_sibling().with_timeout(READ_TIMEOUT);
@@ -112,8 +115,8 @@ async fn accept_sockets(
     tokio::task::spawn_local(
         async move { poll_after_activity(&poller.activity, POLL_DURATION).await },
     );
-    while let Some(socket) = sockets.recv().await {
-        let connection = LibraryConnection::new(UnixStream::from_std(socket)?);
+    while let Some((socket, permit)) = sockets.recv().await {
+        let connection = LibraryConnection::new(UnixStream::from_std(socket)?, permit);
         tokio::task::spawn_local(reader.clone().serve_connection(connection));
     }
     Ok(())
@@ -140,7 +143,11 @@ impl PageReader {
                 Ok(pages) => connection.send_reply(0, &list_contents(&pages)).await,
                 Err(error) => {
                     tracing::error!(?range, %error, "cannot read pages");
-                    connection.send_reply(FAILURE, &[]).await;
+                    let is_retryable =
+                        matches!(error, ComputeError::Client(error) if error.is_retryable());
+                    connection
+                        .send_reply(if is_retryable { UNAVAILABLE } else { FAILURE }, &[])
+                        .await;
                 }
             }
         }

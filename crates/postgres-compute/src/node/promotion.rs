@@ -55,7 +55,7 @@ pub struct Promoter {
 impl Promoter {
     pub async fn serve_requests(mut self, listener: UnixListener) -> Result<()> {
         loop {
-            let (mut socket, _) = listener.accept().await?;
+            let mut socket = super::listener::accept_connection(&listener).await;
             if socket.read_u8().await.is_ok() {
                 let result = self.promote_node().await.map_err(|error| error.to_string());
                 // The promotion stands even if its requester has gone.

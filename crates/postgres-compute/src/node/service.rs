@@ -13,6 +13,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 
+use super::listener::{ConnectionPermit, LibraryListener};
 use super::primary_lease::PrimaryLease;
 use super::{NodeContext, durable_files, wal_history, watch_reader_xmin};
 use crate::error::Result;
@@ -25,32 +26,44 @@ pub struct Heartbeat {
     pub phase: ServerPhase,
     pub redo_start: Position,
     pub retained_start: Position,
+    pub read_position: Position,
 }
 
 /// A connection from one of PostgreSQL's processes.
 pub struct LibraryConnection {
     socket: BufReader<UnixStream>,
+    permit: ConnectionPermit,
+    has_read_request: bool,
 }
 
 impl LibraryConnection {
-    pub fn new(socket: UnixStream) -> Self {
+    pub fn new(socket: UnixStream, permit: ConnectionPermit) -> Self {
         // A read that does not fill the buffer tells tokio that the socket is empty, which saves a
         // system call for each request.
-        Self { socket: BufReader::with_capacity(2 * REQUEST_BYTES, socket) }
+        let socket = BufReader::with_capacity(2 * REQUEST_BYTES, socket);
+        Self { socket, permit, has_read_request: false }
     }
 
-    /// Returns `None` if the process has ended or has sent an invalid request.
+    /// Returns `None` if the process has ended or has sent an invalid request, or if the connection
+    /// must be closed.
     pub async fn read_request(&mut self) -> Option<Request> {
+        if std::mem::replace(&mut self.has_read_request, true) && !self.permit.is_persistent() {
+            return None;
+        }
         receive_request(&mut self.socket).await
     }
 
     /// Handles `first_request` and all later ones, up to `max_count` at a time, and replies in order.
+    /// A connection that may not stay open is closed instead.
     pub async fn serve_pipelined_requests(
         self,
         first_request: Request,
         max_count: usize,
         handle_request: impl AsyncFn(Request) -> u64,
     ) {
+        if !self.permit.is_persistent() {
+            return;
+        }
         let (reader, mut writer) = tokio::io::split(self.socket);
         let later_requests = stream::unfold(reader, async |mut reader| {
             Some((receive_request(&mut reader).await?, reader))
@@ -95,11 +108,11 @@ struct Service {
 pub async fn serve_library(listener: UnixListener, context: Arc<NodeContext>) -> Result<()> {
     let (primary_lease, reader_xmin) = Default::default();
     let service = Arc::new(Service { context, primary_lease, reader_xmin });
-    let mut connections = JoinSet::new();
+    let (listener, mut connections) = (LibraryListener::new(listener), JoinSet::new());
     loop {
         tokio::select! {
-            connection = listener.accept() => {
-                let connection = LibraryConnection::new(connection?.0);
+            (socket, permit) = listener.accept_connection() => {
+                let connection = LibraryConnection::new(socket, permit);
                 connections.spawn(service.clone().serve_connection(connection));
             }
             Some(result) = connections.join_next() => result.map_err(std::io::Error::from)??,
@@ -115,13 +128,25 @@ impl Service {
                     let flusher = &self.context.flusher;
                     flusher.flush_wal(Position(recovery_end), Position(written_end)).await?.0
                 }
-                Request::Heartbeat { replayed, phase, redo_start, retained_start } => {
-                    let [replayed, redo_start, retained_start] =
-                        [replayed, redo_start, retained_start].map(Position);
+                Request::Heartbeat {
+                    replayed,
+                    phase,
+                    redo_start,
+                    retained_start,
+                    read_position,
+                } => {
+                    let [replayed, redo_start, retained_start, read_position] =
+                        [replayed, redo_start, retained_start, read_position].map(Position);
                     self.context.heartbeat.send_modify(|heartbeat| {
                         let count = heartbeat.count + 1;
-                        *heartbeat =
-                            Heartbeat { count, replayed, phase, redo_start, retained_start };
+                        *heartbeat = Heartbeat {
+                            count,
+                            replayed,
+                            phase,
+                            redo_start,
+                            retained_start,
+                            read_position,
+                        };
                     });
                     self.get_reader_xmin(phase).await
                 }

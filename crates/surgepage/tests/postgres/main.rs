@@ -2,6 +2,7 @@
 
 mod backup;
 mod cancellation;
+mod descriptor_limit;
 mod epochs;
 mod faults;
 mod harness;
@@ -12,7 +13,9 @@ mod metadata;
 mod page_cache;
 mod primary;
 mod promises;
+mod random_transactions;
 mod read_node;
+mod replaced_primary;
 mod retention;
 mod settings;
 mod stream;
@@ -20,6 +23,8 @@ mod stream_connection;
 mod stream_continuity;
 mod suites;
 mod takeover;
+mod unlogged_indexes;
 mod unsupported_wal;
 mod visibility_map;
 mod wal_consumers;
+mod wal_switch;

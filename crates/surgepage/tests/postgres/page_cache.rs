@@ -60,11 +60,13 @@ fn check_without_buffers(session: &mut Session, query: &str, expected: &str) -> 
 
 #[test]
 fn each_scenario_passes_at_every_size_and_fails_without_its_rule() -> Result<()> {
-    // Only evictions write pages, and nothing delays VACUUM.
-    const OPTIONS: [&str; 3] =
+    // Nothing delays VACUUM.
+    const WITH_BACKGROUND_WRITES: [&str; 2] =
+        ["-cbgwriter_delay=10ms", "-chot_standby_feedback=off"];
+    // A background write replaces a stale entry, and so could hide a missing rule.
+    const WITHOUT_BACKGROUND_WRITES: [&str; 3] =
         ["-ccheckpoint_timeout=1d", "-cbgwriter_lru_maxpages=0", "-chot_standby_feedback=off"];
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
-    let start_nodes = |size, rule| Nodes::start(&database, size, rule, &OPTIONS);
     let run_scenario = |nodes: &Nodes, run: RunScenario| {
         nodes.run_and_replay(
             "drop table if exists t; create extension if not exists pg_buffercache",
@@ -72,13 +74,25 @@ fn each_scenario_passes_at_every_size_and_fails_without_its_rule() -> Result<()>
         run(nodes)
     };
     for cache_size in [DEFAULT_SIZE, Some("32KiB"), Some("0")] {
-        let nodes = start_nodes(cache_size, "")?;
-        for (rule, run, _) in SCENARIOS {
-            run_scenario(&nodes, run).with_context(|| format!("{rule}, {cache_size:?}"))?;
-        }
+        let nodes = Nodes::start(&database, cache_size, "", &WITH_BACKGROUND_WRITES)?;
+        let run_scenarios = || {
+            SCENARIOS.into_iter().try_for_each(|(rule, run, _)| {
+                run_scenario(&nodes, run).with_context(|| format!("{rule}, {cache_size:?}"))
+            })
+        };
+        run_scenarios()?;
+        thread::scope(|scope| {
+            let scenarios = scope.spawn(run_scenarios);
+            while !scenarios.is_finished() {
+                nodes.primary.endpoint.run_sql("checkpoint")?;
+                nodes.read_node.endpoint.run_sql("checkpoint")?;
+            }
+            scenarios.join().unwrap().context("during checkpoints")
+        })?;
     }
     for (rule, run, expected_error) in SCENARIOS {
-        assert_error_contains(run_scenario(&start_nodes(DEFAULT_SIZE, rule)?, run), expected_error);
+        let nodes = Nodes::start(&database, DEFAULT_SIZE, rule, &WITHOUT_BACKGROUND_WRITES)?;
+        assert_error_contains(run_scenario(&nodes, run), expected_error);
     }
     for (size, expected_error) in [("1EB", " free"), ("512", "less than a page")] {
         assert_error_contains(database.start_node(&["--page-cache-size", size]), expected_error);
@@ -133,22 +147,21 @@ fn repeated_scan_needs_no_page_server_and_writes_no_wal() -> Result<()> {
     nodes.run_and_replay(
         "create extension pg_buffercache; create table t as select generate_series(1, 20000)",
     )?;
-    let mut sessions =
-        [Session::connect(&nodes.primary.endpoint)?, Session::connect(&nodes.read_node.endpoint)?];
-    let mut scan_table = || {
-        sessions
-            .iter_mut()
-            .try_for_each(|session| check_without_buffers(session, QUERY, "20000"))?;
-        sessions[0].run_sql(&format!("explain (analyze, wal) {QUERY}"))
+    let mut primary_session = Session::connect(&nodes.primary.endpoint)?;
+    let mut reader_session = Session::connect(&nodes.read_node.endpoint)?;
+    let mut scan_on_primary = || {
+        check_without_buffers(&mut primary_session, QUERY, "20000")?;
+        primary_session.run_sql(&format!("explain (analyze, wal) {QUERY}"))
     };
     // The first scan logs hint bits, and those records invalidate the read node's pages.
-    scan_table()?;
+    scan_on_primary()?;
     nodes.run_and_replay("")?;
-    scan_table()?;
+    check_without_buffers(&mut reader_session, QUERY, "20000")?;
     let mut servers = database.cluster.list_nodes();
     servers.retain(|node| matches!(node, NodeId::PageServer(_)));
     servers.iter().for_each(|&server| database.cluster.pause(server));
-    let plan = scan_table()?;
+    let plan = scan_on_primary()?;
+    check_without_buffers(&mut reader_session, QUERY, "20000")?;
     ensure!(plan.contains("read=") && !plan.contains("WAL:"), "{plan}");
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Evicts pages at the moments when WAL does not describe them. Each scenario must pass with every
 //! retention rule, and fail without its own.
 
+use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -11,7 +12,8 @@ use surgepage_postgres_process::Endpoint;
 use surgepage_protocol::NodeId;
 
 use crate::harness::{
-    Session, TIMEOUT, TestDatabase, WITHOUT_CACHE, assert_error_contains, wait_until_true,
+    Session, TIMEOUT, TestDatabase, WITHOUT_CACHE, assert_error_contains, wait_until,
+    wait_until_true,
 };
 
 struct Scenario<'a> {
@@ -25,14 +27,17 @@ struct Scenario<'a> {
 type RunScenario = fn(&mut Scenario) -> Result<()>;
 
 /// Each rule, a scenario that needs it, and the error without it.
-const SCENARIOS: [(&str, RunScenario, &str); 8] = [
-    ("NeverLogged", read_unlogged_table, "expected \"3\""),
-    ("FakeLsn", search_unlogged_gist_index, "zero page"),
+const SCENARIOS: [(&str, RunScenario, &str); 11] = [
+    ("NeverLogged", build_index_during_evictions, "cannot enlarge root tuple"),
+    ("NeverLogged,UnloggedRelation", read_unlogged_table, "expected \"3\""),
+    ("FakeLsn,UnloggedRelation", search_unlogged_gist_index, "zero page"),
     ("UnsavedWal", read_new_index_during_log_outage, "the read blocked"),
     ("Sequence", advance_sequence, "returned \"34\""),
     ("VacuumCycle", split_btree_during_vacuum, "expected \"0\""),
     ("CommandId", fetch_from_cursor_after_insert, "expected \"3\""),
     ("CommandId", fetch_from_cursor_after_update_of_locked_row, "expected \"1\""),
+    ("CommandId", fetch_from_cursor_after_checkpoint, "expected \"0\""),
+    ("CommandId", fetch_from_cursor_after_sweep, "expected \"0\""),
     ("SpeculativeToken", lose_upsert_race, "non-speculative tuple"),
 ];
 
@@ -48,7 +53,7 @@ fn each_scenario_passes_with_its_rule_and_fails_without_it() -> Result<()> {
         let mut command = database.create_command("start");
         command
             .env("SURGEPAGE_TEST_DISABLED_RULE", disabled_rule)
-            .arg("-cautovacuum=off")
+            .args(["-cautovacuum=off", "-cmax_worker_processes=3"])
             .args(options);
         NodeProcess::start(command, &database.installation)
     };
@@ -89,6 +94,17 @@ impl Scenario<'_> {
         )?;
         Ok(handle)
     }
+}
+
+fn build_index_during_evictions(scenario: &mut Scenario) -> Result<()> {
+    scenario.session.check_rows(
+        "create function evict_buffers(key text) returns text immutable language plpgsql as
+           'begin perform public.pg_buffercache_evict_relation(''public.i''); return key; end';
+         create table t as select generate_series(1, 3)::text key;
+         create index i on t using spgist (evict_buffers(key));
+         select count(*) from t where evict_buffers(key) > ''",
+        "3",
+    )
 }
 
 fn read_unlogged_table(scenario: &mut Scenario) -> Result<()> {
@@ -156,6 +172,45 @@ fn fetch_from_cursor_after_insert(scenario: &mut Scenario) -> Result<()> {
     )?;
     scenario.evict_relation("t")?;
     scenario.session.check_rows("fetch c", "3")
+}
+
+/// Leaves the scenario's session first in the process array, with a row that its cursor must not see
+/// and with a transaction that is older than a completed one.
+fn insert_after_cursor_in_only_session(scenario: &mut Scenario) -> Result<()> {
+    scenario.session.run_sql(
+        "begin; create table t (n int); declare c cursor for select count(*) from t;
+         insert into t values (1)",
+    )?;
+    scenario.endpoint.run_sql("select pg_current_xact_id()")?;
+    wait_until("the other sessions have ended", || {
+        scenario.session.run_sql("select pg_stat_clear_snapshot()")?;
+        let query = "select count(*) from pg_stat_activity where backend_type = 'client backend'";
+        Ok(scenario.session.run_sql(query)? == "1")
+    })
+}
+
+fn fetch_from_cursor_after_checkpoint(scenario: &mut Scenario) -> Result<()> {
+    insert_after_cursor_in_only_session(scenario)?;
+    scenario.session.run_sql("checkpoint")?;
+    scenario.evict_relation("t")?;
+    scenario.session.check_rows("fetch c", "0")
+}
+
+fn fetch_from_cursor_after_sweep(scenario: &mut Scenario) -> Result<()> {
+    insert_after_cursor_in_only_session(scenario)?;
+    scenario.evict_relation("t")?;
+    // A whole sweep lies between the first and the third removal of one page.
+    scenario.endpoint.run_sql("create table swept (n int)")?;
+    let path = scenario.endpoint.run_sql("select pg_relation_filepath('swept')")?;
+    let path = scenario.endpoint.socket_directory.join("data").join(path);
+    for _ in 0..3 {
+        scenario.endpoint.run_sql(
+            "begin; insert into swept values (1); insert into swept values (2);
+             select pg_buffercache_evict_relation('swept'); commit",
+        )?;
+        wait_until("the committed page is swept", || Ok(path.metadata()?.blocks() == 0))?;
+    }
+    scenario.session.check_rows("fetch c", "0")
 }
 
 /// The old version of the row has a multixact as its xmax, and is alone on its page.

@@ -69,7 +69,7 @@ fn unsupported_settings_are_refused_at_start_in_alter_system_and_at_reload() -> 
 
     for (option, expected) in [
         ("-crecovery_target_lsn=0/3000000", "does not support recovery_target_lsn"),
-        ("-cmax_worker_processes=1", "does not support max_worker_processes"),
+        ("-cmax_worker_processes=2", "does not support max_worker_processes"),
         ("-cListen-Addresses=*", "listen_addresses cannot be overridden"),
         ("-chba_file=missing.conf", "could not load"),
         ("-cunix_socket_directories=missing", "could not create"),
