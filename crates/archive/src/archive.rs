@@ -87,7 +87,8 @@ impl Archive {
             return Err(ArchiveError::Invalid(format!("there is already an archive at {url}")));
         }
         let identity = Identity { first_archived: Some(saved), ..archive.identity.clone() };
-        archive.create_identity(identity).await
+        archive.create_identity(identity.clone()).await?;
+        Self { identity, ..archive }.check_identity().await
     }
 
     /// Returns the id that distinguishes this archive from others with the same cluster id.
@@ -207,12 +208,11 @@ impl Archive {
 
     /// Returns the full names of the objects under `directory`, sorted. `""` lists them all.
     pub async fn list_objects(&self, directory: &str) -> Result<Vec<String>, ArchiveError> {
-        let objects = self.list_directory(&build_object_path(directory)?).await?;
-        let mut names: Vec<String> = (objects.iter())
-            .map(|object| object.location.as_ref()[OBJECT_DIRECTORY.len() + 1..].to_owned())
-            .collect();
-        names.sort();
-        Ok(names)
+        let paths = self.backend.list_descendants(&build_object_path(directory)?).await?;
+        Ok(paths
+            .iter()
+            .map(|path| path.as_ref()[OBJECT_DIRECTORY.len() + 1..].to_owned())
+            .collect())
     }
 
     /// Deletes an object from [`Self::put_object`], if it exists.
@@ -220,7 +220,7 @@ impl Archive {
         self.backend.delete(&build_object_path(name)?).await
     }
 
-    /// Returns the sorted objects under `path`.
+    /// Returns the sorted objects that are directly under `path`.
     pub(crate) async fn list_directory(
         &self,
         path: &Path,

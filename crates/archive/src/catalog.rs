@@ -59,18 +59,20 @@ impl Archive {
         shards: &ShardSet,
         position: Position,
     ) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
-        self.select_snapshots(shards, &self.list_snapshots(position).await?).await
+        // Retention may delete a manifest after the listing.
+        Ok(self.select_snapshots(shards, &self.list_snapshots(position).await?).await?.0)
     }
 
-    /// Returns, for each of `shards` that has one, the last of `names` that holds it.
+    /// Returns, for each of `shards` that has one, the last of `names` that holds it. It also
+    /// returns a name that it skipped because the manifest is missing, if there is one.
     pub(crate) async fn select_snapshots(
         &self,
         shards: &ShardSet,
         names: &[SnapshotName],
-    ) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
+    ) -> Result<(BTreeMap<ShardId, ShardSnapshot>, Option<SnapshotName>), ArchiveError> {
         let mut names = names.iter().copied().rev();
         let mut missing_shards = shards.0.clone();
-        let mut snapshots = BTreeMap::new();
+        let (mut snapshots, mut skipped_name) = (BTreeMap::new(), None);
         loop {
             let may_hold_missing_shard = |name: &SnapshotName| {
                 let next_missing = missing_shards.range(name.first_shard..).next();
@@ -79,12 +81,14 @@ impl Archive {
             let candidates = names.by_ref().filter(may_hold_missing_shard);
             let candidates: Vec<_> = candidates.take(MAX_SMALL_REQUESTS_IN_FLIGHT).collect();
             if candidates.is_empty() {
-                return Ok(snapshots);
+                return Ok((snapshots, skipped_name));
             }
             let paths: Vec<_> = candidates.iter().map(|name| name.to_path()).collect();
             let reads = paths.iter().map(|path| self.find_json::<Manifest>(path));
             for (name, manifest) in candidates.into_iter().zip(try_join_all(reads).await?) {
-                // Retention may have deleted the manifest since the listing.
+                if manifest.is_none() {
+                    skipped_name = Some(name);
+                }
                 for (shard, blocks) in manifest.unwrap_or_default().shards {
                     if missing_shards.remove(&shard) {
                         snapshots.insert(shard, ShardSnapshot { name, blocks });

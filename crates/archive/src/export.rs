@@ -1,7 +1,7 @@
 //! Writes every page at a position into a directory that [`crate::PageDirectory`] can import.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
@@ -15,9 +15,13 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 use uuid::Uuid;
 
 use crate::shard_tasks::run_shard_tasks;
-use crate::{Archive, ArchiveError, ReconstructOptions, StoredPage, TransferSummary};
+use crate::zero_pages::ZeroPages;
+use crate::{
+    Archive, ArchiveError, PageDirectory, ReconstructOptions, StoredPage, TransferSummary,
+};
 
 pub(crate) const PROGRESS_FILE: &str = "export.json";
+const STAGED_PROGRESS_FILE: &str = ".export.json";
 const FORMAT_VERSION: u32 = 2;
 
 /// How many shards are exported between two updates of the progress file.
@@ -57,12 +61,16 @@ pub(crate) struct ExportProgress {
     format_version: u32,
     cluster_id: Uuid,
     archive_id: Option<Uuid>,
+    /// A copy of an archive has the same id, but may have continued with other log.
+    archive_url: Option<String>,
     position: Position,
     pub shard_count: u32,
     /// The shards below this one are durable in the directory.
     pub exported_shard_count: u32,
     /// The pages of those shards. Format version 1 has no summaries.
     pub files: Option<FileSummaries>,
+    /// Without it, the files' holes are the unwritten pages.
+    pub zero_pages: Option<ZeroPages>,
 }
 
 impl ExportProgress {
@@ -71,10 +79,12 @@ impl ExportProgress {
             format_version: FORMAT_VERSION,
             cluster_id: archive.cluster_id,
             archive_id: archive.identity.archive_id,
+            archive_url: Some(archive.config.url.clone()),
             position,
             shard_count: archive.identity.shard_count,
             exported_shard_count: 0,
             files: Some(FileSummaries::new()),
+            zero_pages: Some(ZeroPages::default()),
         }
     }
 
@@ -92,11 +102,19 @@ impl ExportProgress {
     }
 
     /// Makes the exported pages durable, and then replaces the progress file.
-    fn store(&self, directory: &Path) -> io::Result<()> {
-        let staged_path = directory.join(format!(".{PROGRESS_FILE}"));
+    ///
+    /// `directory_file` must be older than the writes, or `syncfs` can miss their errors.
+    fn store(&self, directory: &Path, directory_file: &File) -> io::Result<()> {
+        let staged_path = directory.join(STAGED_PROGRESS_FILE);
         fs::write(&staged_path, serde_json::to_vec_pretty(self)?)?;
-        let directory_file = File::open(directory)?;
-        rustix::fs::syncfs(&directory_file)?;
+        rustix::fs::syncfs(directory_file)?;
+        if self.exported_shard_count == self.shard_count {
+            // On network and FUSE file systems, `syncfs` need not reach the server's disk.
+            for name in self.files.iter().flat_map(FileSummaries::keys) {
+                File::open(directory.join(name))?.sync_all()?;
+            }
+            File::open(&staged_path)?.sync_all()?;
+        }
         fs::rename(staged_path, directory.join(PROGRESS_FILE))?;
         directory_file.sync_all()
     }
@@ -117,20 +135,27 @@ pub async fn export_pages(
     directory: &Path,
     options: ReconstructOptions,
 ) -> Result<TransferSummary, ArchiveError> {
+    let to_error = ArchiveError::for_file(directory);
+    let directory_file = lock_directory(directory).map_err(&to_error)?;
+    let is_repeated = directory.join(PROGRESS_FILE).try_exists().map_err(&to_error)?;
     let mut progress = start_export(archive, position, directory).await?;
     let ExportProgress { position, shard_count, exported_shard_count, .. } = progress;
     let format = options.format.clone();
     let shards = ShardSet((exported_shard_count..shard_count).map(ShardId).collect());
     let reconstruction = Arc::new(archive.reconstruct_pages(&shards, position, options).await?);
-    progress.store(directory).map_err(ArchiveError::for_file(directory))?;
+    if exported_shard_count == 0 {
+        progress.store(directory, &directory_file).map_err(&to_error)?;
+    }
     let files = Arc::new(Mutex::new(progress.files.take().unwrap_or_default()));
+    let zero_pages = Arc::new(Mutex::new(progress.zero_pages.take().unwrap_or_default()));
     let mut page_count = 0;
     while progress.exported_shard_count < shard_count {
         let step_end = shard_count.min(progress.exported_shard_count + SHARDS_PER_STEP);
         let shards = ShardSet((progress.exported_shard_count..step_end).map(ShardId).collect());
         page_count += run_shard_tasks(shards, |queue| {
             let (reconstruction, format) = (reconstruction.clone(), format.clone());
-            let (directory, files) = (directory.to_owned(), files.clone());
+            let (directory, files, zero_pages) =
+                (directory.to_owned(), files.clone(), zero_pages.clone());
             async move {
                 let mut page_count = 0;
                 for shard in queue {
@@ -138,7 +163,7 @@ pub async fn export_pages(
                     while let Some(first_page) = next_page {
                         let pages;
                         (pages, next_page) = reconstruction.read_pages(shard, first_page).await?;
-                        write_pages(&directory, &*format, &pages, &files)?;
+                        write_pages(&directory, &*format, &pages, &files, &zero_pages)?;
                         page_count += pages.len() as u64;
                     }
                 }
@@ -148,9 +173,29 @@ pub async fn export_pages(
         .await?;
         progress.exported_shard_count = step_end;
         progress.files = Some(files.lock().expect("no task panics with the lock").clone());
-        progress.store(directory).map_err(ArchiveError::for_file(directory))?;
+        progress.zero_pages =
+            Some(zero_pages.lock().expect("no task panics with the lock").clone());
+        progress.store(directory, &directory_file).map_err(&to_error)?;
+    }
+    if is_repeated {
+        directory_file.sync_all().map_err(&to_error)?;
+        PageDirectory::list_and_verify(directory).map_err(|error| {
+            ArchiveError::Invalid(format!("{error}; export into a new directory"))
+        })?;
     }
     Ok(TransferSummary { position, page_count, resumed_shard_count: exported_shard_count })
+}
+
+/// Creates `directory` unless it exists, and keeps other exports out of it until the result is dropped.
+fn lock_directory(directory: &Path) -> io::Result<File> {
+    fs::create_dir_all(directory)?;
+    let file = File::open(directory)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            Err(io::Error::other("another export is writing to the output directory"))
+        }
+        result => Ok(result.map(|()| file)?),
+    }
 }
 
 async fn start_export(
@@ -159,21 +204,22 @@ async fn start_export(
     directory: &Path,
 ) -> Result<ExportProgress, ArchiveError> {
     let to_error = ArchiveError::for_file(directory);
-    fs::create_dir_all(directory).map_err(&to_error)?;
     if let Some(progress) = ExportProgress::load(directory).map_err(&to_error)? {
         if progress.archive_id.unwrap_or(progress.cluster_id) == archive.get_id()
+            && progress.archive_url.as_ref().is_none_or(|url| *url == archive.config.url)
             && position == progress.position
         {
-            // An export without summaries is written again.
+            // An export without a list of zero pages is written again.
             let restart = || ExportProgress::new(archive, progress.position);
-            return Ok(if progress.files.is_none() { restart() } else { progress });
+            return Ok(if progress.zero_pages.is_none() { restart() } else { progress });
         }
         return Err(to_error(io::Error::other(format!(
             "the output directory already holds an export of cluster {} at position {}",
             progress.cluster_id, progress.position
         ))));
     }
-    if fs::read_dir(directory).map_err(&to_error)?.next().is_some() {
+    let mut entries = fs::read_dir(directory).map_err(&to_error)?;
+    if !entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == STAGED_PROGRESS_FILE)) {
         return Err(to_error(io::Error::other("the output directory is not empty")));
     }
     Ok(ExportProgress::new(archive, position))
@@ -185,6 +231,7 @@ fn write_pages(
     format: &dyn RecordFormat,
     pages: &[StoredPage],
     files: &Mutex<FileSummaries>,
+    zero_pages: &Mutex<ZeroPages>,
 ) -> Result<(), ArchiveError> {
     let is_adjacent = |left: &StoredPage, right: &StoredPage| {
         left.page_id.file == right.page_id.file && left.page_id.block + 1 == right.page_id.block
@@ -198,6 +245,9 @@ fn write_pages(
                 ))
             })?;
             format.finish_page(*page_id, images.push_mut(*image));
+            if images.last() == Some(&[0; PAGE_SIZE]) {
+                zero_pages.lock().expect("no task panics with the lock").insert_page(*page_id);
+            }
         }
         let first_page = run[0].page_id;
         let path = directory.join(first_page.file.to_string());

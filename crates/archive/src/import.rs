@@ -10,6 +10,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::{PAGE_SIZE, Page, PageId};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
+use crate::paths::{MANIFEST_DIRECTORY, OWNER_DIRECTORY};
 use crate::shard_tasks::run_shard_tasks;
 use crate::{
     Archive, ArchiveError, MAX_BLOCK_PAGES, ReconstructOptions, Reconstruction, SnapshotWriter,
@@ -87,7 +88,12 @@ pub async fn restore_cluster(
     }
     let position = target.start_position;
     source.check_archived(position).await?;
-    let description = format!("cluster {} at position {position}", source.cluster_id);
+    let description = format!(
+        "cluster {} at position {position}, from the archive {} at {}",
+        source.cluster_id,
+        source.get_id(),
+        source.config.url
+    );
     let (archive, shards) = start_import(target, description).await?;
     if !shards.0.is_empty() {
         let format_directory = format!("{record_format}/");
@@ -109,8 +115,13 @@ async fn start_import(
     description: String,
 ) -> Result<(Archive, ShardSet), ArchiveError> {
     let archive = Archive::claim_prefix(config, Some(description.clone())).await?;
-    if archive.identity.import_source.as_ref() != Some(&description) {
-        let contents = archive.identity.import_source.as_deref();
+    let has_started = !archive.list_directory(&OWNER_DIRECTORY.into()).await?.is_empty()
+        || archive.find_last_segment_end().await? > config.start_position;
+    let is_complete = archive.is_import_complete().await?;
+    // Repeating the import is how a started cluster's lost completion mark is replaced.
+    let contents =
+        archive.identity.import_source.as_deref().filter(|_| !(has_started && is_complete));
+    if contents != Some(&description) {
         return Err(ArchiveError::Invalid(format!(
             "cannot load {description}: the archive at {} already holds {}; only a cluster that \
              has never started can be loaded through its archive; `import --online` loads a running one",
@@ -119,9 +130,6 @@ async fn start_import(
         )));
     }
     let mut shards = archive.list_shards();
-    if archive.is_import_complete().await? {
-        shards.0.clear();
-    }
     let snapshots = archive.find_snapshots(&shards, config.start_position).await?;
     shards.0.retain(|shard| !snapshots.contains_key(shard));
     Ok((archive, shards))
@@ -158,6 +166,8 @@ async fn finish_import(
         }
     })
     .await?;
+    // An earlier run may have crashed before its last manifest was durable.
+    archive.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
     archive.mark_import_complete().await?;
     Ok(TransferSummary { position, page_count, resumed_shard_count })
 }

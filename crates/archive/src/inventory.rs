@@ -1,6 +1,6 @@
 //! Reports which positions an archive can restore.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use surgepage_format::Position;
@@ -83,7 +83,12 @@ impl Archive {
         while low < high {
             let middle = low.midpoint(high);
             let mut objects = self.list_directory(&directories[middle]).await?;
-            objects.retain(|object| SystemTime::from(object.last_modified) <= time);
+            objects.retain(|object| {
+                // S3 rounds a modification time down to whole seconds.
+                let is_rounded = object.last_modified.timestamp_subsec_nanos() == 0;
+                SystemTime::from(object.last_modified) + Duration::from_secs(is_rounded.into())
+                    <= time
+            });
             match objects
                 .iter()
                 .filter_map(|object| SegmentRange::from_path(&object.location))

@@ -7,7 +7,7 @@
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
 //! | `log/DIRECTORY/END-START` | The batches from `START` to `END`. |
 //! | `log-start` | The position before which retention has deleted the log. |
-//! | `ages` | The running time since earlier ends of the log, for retention. |
+//! | `ages` | The running time since earlier ends of the log, and the last known pins. |
 //! | `pins/NAME` | A position after which retention keeps the log. |
 //! | `packs/ID/INDEX` | Page images of one snapshot. |
 //! | `manifests/END-START-FIRST-LAST-ID` | A snapshot's shards and their offsets in its packs. |
@@ -39,6 +39,7 @@ mod retention;
 mod shard_log;
 mod shard_tasks;
 mod snapshot;
+mod zero_pages;
 
 pub use archive::Archive;
 pub use backend::ReadCounters;
@@ -55,6 +56,7 @@ pub use page_directory::PageDirectory;
 pub use page_window::PageHistory;
 pub use reconstruct::Reconstruction;
 pub use reconstruct_options::ReconstructOptions;
+pub use retention::UnrecordedTime;
 pub use shard_log::compute_chunk_bytes;
 pub use shard_tasks::TransferSummary;
 pub use snapshot::{MAX_BLOCK_PAGES, SnapshotWriter, StoredPage};

@@ -5,7 +5,7 @@
 //! in parallel, so a crash can leave a gap. The archived log ends at the first gap, and no segment
 //! ends more than [`MAX_UPLOAD_SPAN_BYTES`] past it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::{Buf, BufMut, Bytes};
 use object_store::PutMode;
@@ -225,6 +225,35 @@ impl Archive {
         }
     }
 
+    /// Makes `segments` durable. Their uploader may have failed or crashed before it did.
+    pub async fn sync_segments(&self, segments: &[StoredSegment]) -> Result<(), ArchiveError> {
+        let indexes = segments.iter().map(|segment| segment.range.end.0 >> DIRECTORY_SHIFT);
+        for index in BTreeSet::from_iter(indexes) {
+            self.backend.sync_directory(&build_directory_path(index)).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks that `position` is archived, and is not inside a batch.
+    pub async fn check_batch_end(&self, position: Position) -> Result<(), ArchiveError> {
+        self.check_archived(position).await?;
+        let next_segments = self.list_next_segments(position).await?;
+        if position == self.read_log_start().await?
+            || next_segments.first().is_some_and(|next| next.range.start == position)
+        {
+            return Ok(());
+        }
+        let batches = self.read_batches(Position(position.0 - 1)).await?;
+        let (start, end) = (batches[0].start, batches[0].get_end());
+        if end != position {
+            return Err(ArchiveError::Invalid(format!(
+                "position {position} is inside an atomic batch: use position {start}, which \
+                 precedes the batch, or {end}, which includes it"
+            )));
+        }
+        Ok(())
+    }
+
     /// Returns consecutive batches from one segment. The first is the first that ends after `after`.
     pub async fn read_batches(&self, after: Position) -> Result<Vec<Batch>, ArchiveError> {
         let Some(&StoredSegment { range, .. }) = self.list_next_segments(after).await?.first()
@@ -264,11 +293,13 @@ impl Archive {
 
     /// Returns the directories of segments in log order.
     pub(crate) async fn list_log_directories(&self) -> Result<Vec<Path>, ArchiveError> {
-        self.backend.list_subdirectories(&LOG_DIRECTORY.into()).await
+        let mut directories = self.backend.list_subdirectories(&LOG_DIRECTORY.into()).await?;
+        directories.retain(|directory| parse_name_fields::<1>(directory).is_some());
+        Ok(directories)
     }
 
     /// Returns every segment that ends at or before `position`, sorted.
-    pub(crate) async fn list_segments_before(
+    pub async fn list_segments_before(
         &self,
         position: Position,
     ) -> Result<Vec<SegmentRange>, ArchiveError> {

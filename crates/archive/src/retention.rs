@@ -12,9 +12,11 @@ use object_store::PutMode;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+use uuid::Uuid;
 
-use crate::backend::STAGING_DIRECTORY;
+use crate::archive::parse_name_fields;
 use crate::log_segment::LOG_START_PATH;
+use crate::paths::MANIFEST_DIRECTORY;
 use crate::snapshot::{ABANDONED_AGE, PACK_DIRECTORY, build_pack_directory};
 use crate::{Archive, ArchiveError};
 
@@ -24,6 +26,30 @@ const SAMPLE_COUNT: u32 = 200;
 const PIN_DIRECTORY: &str = "pins";
 const AGES_PATH: &str = "ages";
 
+/// How many leaders' last additions of time are remembered.
+const MAX_ADDED_TIME_COUNT: usize = 8;
+
+/// Running time that the archive is not known to have recorded.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct UnrecordedTime {
+    /// It lets a pass recognize the time that a write with a lost reply has added.
+    id: Uuid,
+    /// The caller increases it.
+    pub elapsed: Duration,
+}
+
+impl From<Duration> for UnrecordedTime {
+    fn from(elapsed: Duration) -> Self {
+        Self { id: Uuid::new_v4(), elapsed }
+    }
+}
+
+impl Default for UnrecordedTime {
+    fn default() -> Self {
+        Duration::ZERO.into()
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct Ages {
     /// The newest end of the log that has been older than the retention.
@@ -32,10 +58,20 @@ struct Ages {
     log_ends: Vec<(Position, Duration)>,
     /// The ages of staged files, and of the newest pack of each snapshot without a manifest.
     unpublished_objects: BTreeMap<String, Duration>,
+    /// The latest times that the ages include, newest first.
+    #[serde(default)]
+    added_times: Vec<UnrecordedTime>,
+    /// The last known position of each pin. No holder deletes its pin, so a missing one is lost.
+    #[serde(default)]
+    pins: BTreeMap<String, Position>,
 }
 
 impl Ages {
-    fn advance_time(&mut self, elapsed: Duration, log_end: Position, retention: Duration) {
+    fn advance_time(&mut self, time: &UnrecordedTime, log_end: Position, retention: Duration) {
+        let added_times = self.added_times.extract_if(.., |added| added.id == time.id);
+        let elapsed = time.elapsed.saturating_sub(added_times.map(|added| added.elapsed).sum());
+        self.added_times.insert(0, time.clone());
+        self.added_times.truncate(MAX_ADDED_TIME_COUNT);
         let log_ages = self.log_ends.iter_mut().map(|(_, age)| age);
         log_ages.chain(self.unpublished_objects.values_mut()).for_each(|age| *age += elapsed);
         for (position, _) in self.log_ends.extract_if(.., |(_, age)| *age >= retention) {
@@ -64,21 +100,23 @@ impl Archive {
 
     /// Applies the retention. Positions from `protected` on stay restorable regardless.
     ///
-    /// `elapsed` is the running time that no call has recorded yet. It is reset once it is recorded.
+    /// `unrecorded_time` is reset once it is recorded.
     pub async fn delete_expired(
         &self,
-        elapsed: &mut Duration,
+        unrecorded_time: &mut UnrecordedTime,
         protected: Position,
     ) -> Result<(), ArchiveError> {
         self.check_identity().await?;
         let mut ages = self.read_ages().await?;
-        ages.advance_time(*elapsed, self.find_log_end().await?, self.config.retention);
+        self.read_pins(&mut ages.pins).await?;
+        ages.advance_time(unrecorded_time, self.find_log_end().await?, self.config.retention);
         self.delete_abandoned(&mut ages.unpublished_objects).await?;
         let write_result = self.write_json(&AGES_PATH.into(), &ages, PutMode::Overwrite).await;
         if write_result.is_ok() {
-            *elapsed = Duration::ZERO;
+            *unrecorded_time = UnrecordedTime::default();
         }
-        self.delete_before(protected.min(ages.retention_start)).await?;
+        let oldest = ages.pins.into_values().fold(ages.retention_start, Position::min);
+        self.delete_before(oldest.min(protected)).await?;
         self.delete_unneeded_chunks(protected).await.and(write_result)
     }
 
@@ -90,13 +128,27 @@ impl Archive {
         }
     }
 
-    /// Deletes what only positions before `oldest` and before every pin need.
-    async fn delete_before(&self, mut oldest: Position) -> Result<(), ArchiveError> {
+    async fn read_pins(&self, pins: &mut BTreeMap<String, Position>) -> Result<(), ArchiveError> {
         for pin in self.list_directory(&PIN_DIRECTORY.into()).await? {
-            oldest = oldest.min(self.find_json(&pin.location).await?.unwrap_or(oldest));
+            let object = pin.location.to_string();
+            match self.find_json(&pin.location).await? {
+                Some(position) => pins.insert(object, position),
+                None => return Err(ArchiveError::Missing { object }),
+            };
         }
+        Ok(())
+    }
+
+    /// Deletes what only positions before `oldest` need.
+    async fn delete_before(&self, oldest: Position) -> Result<(), ArchiveError> {
         let (shards, mut names) = (self.list_shards(), self.list_snapshots(oldest).await?);
-        let needed = self.select_snapshots(&shards, &names).await?;
+        let (needed, skipped_name) = self.select_snapshots(&shards, &names).await?;
+        if let Some(name) = skipped_name {
+            return Err(ArchiveError::Missing { object: name.to_path().to_string() });
+        }
+        if !needed.is_empty() {
+            self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
+        }
         let needed_names: BTreeSet<_> = needed.values().map(|snapshot| snapshot.name).collect();
         names.retain(|name| !needed_names.contains(name));
         self.delete_all(names.iter().map(|name| name.to_path()).collect()).await?;
@@ -105,10 +157,20 @@ impl Archive {
         self.delete_log_before(self.get_oldest_replay_start(&shards, &needed)).await
     }
 
+    /// One segment always shows where the log starts, so a later pass can repeat a failed write.
     async fn delete_log_before(&self, position: Position) -> Result<(), ArchiveError> {
-        let ranges = self.list_segments_before(position).await?;
-        let Some(last) = ranges.last() else { return Ok(()) };
-        let (path, log_start) = (LOG_START_PATH.into(), last.end.max(self.read_log_start().await?));
+        let mut ranges = self.list_segments_before(position).await?;
+        let expired_end = ranges.last().map(|last| last.end);
+        let next_start =
+            self.list_next_segments(position).await?.first().map(|next| next.range.start);
+        if next_start.is_none() {
+            ranges.pop();
+        }
+        let (path, stored_start) = (LOG_START_PATH.into(), self.read_log_start().await?);
+        let log_start = stored_start.max(expired_end.max(next_start).unwrap_or_default());
+        if ranges.is_empty() && log_start == stored_start {
+            return Ok(());
+        }
         let write_log_start = || self.write_json(&path, &log_start, PutMode::Overwrite);
         let is_written = write_log_start().await.is_ok();
         self.delete_all(ranges.iter().map(|range| range.to_path()).collect()).await?;
@@ -124,10 +186,12 @@ impl Archive {
         let names = self.list_snapshots(Position::MAX).await?;
         let published: BTreeSet<_> =
             names.iter().map(|name| build_pack_directory(name.id)).collect();
-        directories.retain(|directory| !published.contains(directory));
+        directories.retain(|directory| {
+            parse_name_fields::<1>(directory).is_some() && !published.contains(directory)
+        });
         let mut groups = self.list_directories(directories).await?;
-        let staged_objects = self.list_directory(&STAGING_DIRECTORY.into()).await?;
-        groups.extend(staged_objects.into_iter().map(|object| vec![object.location]));
+        let staged_objects = self.backend.list_staged_objects().await?;
+        groups.extend(staged_objects.into_iter().map(|path| vec![path]));
         let (old_ages, mut abandoned) = (std::mem::take(ages), Vec::new());
         for paths in groups {
             let Some(newest_path) = paths.last().map(Path::to_string) else { continue };

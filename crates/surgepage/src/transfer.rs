@@ -33,8 +33,21 @@ pub fn build_reconstruct_options(
 }
 
 /// Opens the archive once it holds `position`, which defaults to the end of the saved log. The
-/// cluster is contacted only if the archive does not hold `position` already.
+/// position must not split an atomic batch.
 pub async fn open_archive_at(
+    config: &ClusterConfig,
+    position: Option<Position>,
+) -> anyhow::Result<(Archive, Position)> {
+    let (archive, position) = wait_until_archived(config, position).await?;
+    // PostgreSQL's unit of atomicity is the WAL record, and its batches are arbitrary runs of them.
+    if config.record_format != "postgres" {
+        archive.check_batch_end(position).await?;
+    }
+    Ok((archive, position))
+}
+
+/// The cluster is contacted only if the archive does not hold `position` already.
+async fn wait_until_archived(
     config: &ClusterConfig,
     position: Option<Position>,
 ) -> anyhow::Result<(Archive, Position)> {

@@ -5,13 +5,18 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use object_store::PutMode;
+use object_store::path::Path as ObjectPath;
+use object_store::{ObjectMeta, PutMode};
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
 
 use crate::direct_write::write_direct;
 use crate::paths::IDENTITY_PATH;
 
 /// Holds objects while they are written.
 pub const STAGING_DIRECTORY: &str = "staging";
+
+/// The names of staged files start with it.
+pub const STAGED_FILE_PREFIX: &str = ".tmp";
 
 /// Nodes and PostgreSQL may run as different users of one group, so the umask does not apply.
 const FILE_MODE: u32 = 0o660;
@@ -21,8 +26,11 @@ const DIRECTORY_MODE: u32 = 0o2770;
 
 /// Creates the archive's directory and its ancestors, unless they exist.
 pub fn create_root(root: &Path) -> io::Result<()> {
+    let missing_count = root.ancestors().take_while(|path| !path.exists()).count();
     root.parent().map_or(Ok(()), fs::create_dir_all)?;
-    create_directory(root)
+    create_directory(root)?;
+    let root = root.canonicalize()?;
+    root.ancestors().skip(1).take(missing_count).try_for_each(|path| File::open(path)?.sync_all())
 }
 
 pub fn check_identity_file(root: &Path) -> io::Result<()> {
@@ -59,7 +67,7 @@ pub fn write_file(
     }
     let staging_directory = root.join(STAGING_DIRECTORY);
     create_subdirectory(root, &staging_directory)?;
-    let staged = tempfile::NamedTempFile::new_in(staging_directory)?;
+    let staged = tempfile::NamedTempFile::with_prefix_in(STAGED_FILE_PREFIX, staging_directory)?;
     staged.as_file().set_permissions(Permissions::from_mode(FILE_MODE))?;
     write_direct(staged.as_file(), 0, bytes)?;
     staged.as_file().set_len(bytes.len() as u64)?;
@@ -74,8 +82,53 @@ pub fn write_file(
         Err(failure) if failure.error.kind() == io::ErrorKind::AlreadyExists => false,
         result => result.map(|_| true)?,
     };
-    let mut directories = directory.ancestors().take_while(|ancestor| ancestor.starts_with(root));
-    directories.try_for_each(|directory| File::open(directory)?.sync_all())?;
+    sync_ancestors(root, directory)?;
     // After an unmount since the first check, the object is in the mount point's own file system.
     check_identity_file(root).map(|()| is_written)
+}
+
+fn sync_ancestors(root: &Path, directory: &Path) -> io::Result<()> {
+    let mut directories = directory.ancestors().take_while(|ancestor| ancestor.starts_with(root));
+    directories.try_for_each(|directory| File::open(directory)?.sync_all())
+}
+
+/// Makes the entries of `directory` durable, whoever wrote them.
+pub fn sync_directory(root: &Path, directory: &Path) -> io::Result<()> {
+    // After a failed sync, the next one can succeed without a write, unless something has changed.
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    let timestamps = Timestamps { last_access: now, last_modification: now };
+    rustix::fs::futimens(File::open(directory)?, &timestamps)?;
+    sync_ancestors(root, directory)
+}
+
+/// Returns the objects and the directories that are directly under `path` and sort after `offset`.
+/// Unlike the library's listing, it fails if it cannot inspect an entry.
+pub fn list_entries(
+    root: &Path,
+    path: &ObjectPath,
+    offset: Option<&ObjectPath>,
+) -> io::Result<(Vec<ObjectMeta>, Vec<ObjectPath>)> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    let (mut objects, mut directories) = (Vec::new(), Vec::new());
+    let entries = match fs::read_dir(root.join(path.as_ref())) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => None,
+        result => Some(result?),
+    };
+    for entry in entries.into_iter().flatten() {
+        let entry = entry?;
+        let location = ObjectPath::parse(format!("{path}/{}", entry.file_name().display())).ok();
+        let Some(location) = location.filter(|location| Some(location) > offset) else { continue };
+        let metadata = match fs::metadata(entry.path()) {
+            // It was deleted during the listing.
+            Err(error) if error.kind() == NotFound && !entry.path().is_symlink() => continue,
+            result => result?,
+        };
+        if metadata.is_dir() {
+            directories.push(location);
+        } else {
+            let (last_modified, size) = (metadata.modified()?.into(), metadata.len());
+            objects.push(ObjectMeta { location, last_modified, size, e_tag: None, version: None });
+        }
+    }
+    Ok((objects, directories))
 }

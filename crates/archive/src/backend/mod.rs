@@ -3,6 +3,7 @@
 //! No call blocks its thread, even if the file system of a directory archive hangs.
 
 mod directory;
+mod reply_check;
 mod s3;
 #[cfg(test)]
 mod tests;
@@ -25,7 +26,7 @@ use surgepage_protocol::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
 use crate::ArchiveError;
-use crate::paths::{LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY};
+use crate::paths::{IDENTITY_PATH, LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY};
 
 /// Enough parallel requests for 700 MB/s at 60 MB/s for each connection.
 pub const MAX_WRITES_IN_FLIGHT: usize = 12;
@@ -129,21 +130,28 @@ impl Backend {
             }
             deletion?;
         }
-        let list = |timeout| wait_for_reply(timeout, self.store.list_with_delimiter(None));
-        let directories = self.retry_request(STALL_TIMEOUT, list).await?.common_prefixes;
+        let directories = self.request_subdirectories(&Path::default()).await?;
         let names = [LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY];
         Ok(directories.iter().any(|directory| names.contains(&directory.as_ref())))
     }
 
     /// Returns the sorted directories that are directly under `path`.
     pub async fn list_subdirectories(&self, path: &Path) -> Result<Vec<Path>, ArchiveError> {
-        let list = |timeout| wait_for_reply(timeout, self.store.list_with_delimiter(Some(path)));
-        let mut directories = self.retry_request(STALL_TIMEOUT, list).await?.common_prefixes;
+        let mut directories = self.request_subdirectories(path).await?;
         directories.sort();
         self.check_mounted().await.map(|()| directories)
     }
 
-    /// Returns the sorted objects under `path`, or with `offset`, those that sort after it.
+    async fn request_subdirectories(&self, path: &Path) -> Result<Vec<Path>, ArchiveError> {
+        if let Some(root) = &self.directory {
+            return Ok(list_entries(root.clone(), path.clone(), None).await?.1);
+        }
+        let list = |timeout| wait_for_reply(timeout, self.store.list_with_delimiter(Some(path)));
+        Ok(self.retry_request(STALL_TIMEOUT, list).await?.common_prefixes)
+    }
+
+    /// Returns the sorted objects that are directly under `path`, or with `offset`, those that sort
+    /// after it. Deeper objects may belong to another archive.
     pub async fn list_objects(
         &self,
         path: &Path,
@@ -153,9 +161,55 @@ impl Backend {
             Some(offset) => collect_items(timeout, self.store.list_with_offset(Some(path), offset)),
             None => collect_items(timeout, self.store.list(Some(path))),
         };
-        let mut objects = self.retry_request(STALL_TIMEOUT, list).await?;
+        let mut objects = match &self.directory {
+            Some(root) => list_entries(root.clone(), path.clone(), offset.cloned()).await?.0,
+            None => self.retry_request(STALL_TIMEOUT, list).await?,
+        };
+        objects.retain(|object| object.location.parent().as_ref() == Some(path));
         objects.sort_by(|left, right| left.location.cmp(&right.location));
         self.check_mounted().await.map(|()| objects)
+    }
+
+    /// Returns the sorted paths of the objects at any depth under `path`.
+    pub async fn list_descendants(&self, path: &Path) -> Result<Vec<Path>, ArchiveError> {
+        let mut objects = Vec::new();
+        if let Some(root) = &self.directory {
+            let mut directories = vec![path.clone()];
+            while let Some(directory) = directories.pop() {
+                let (files, subdirectories) = list_entries(root.clone(), directory, None).await?;
+                objects.extend(files);
+                directories.extend(subdirectories);
+            }
+        } else {
+            let list = |timeout| collect_items(timeout, self.store.list(Some(path)));
+            objects = self.retry_request(STALL_TIMEOUT, list).await?;
+            // S3 tools write empty objects as directory markers.
+            objects.retain(|object| object.size > 0);
+        }
+        let mut paths: Vec<_> = objects.into_iter().map(|object| object.location).collect();
+        paths.sort();
+        self.check_mounted().await.map(|()| paths)
+    }
+
+    /// Returns the files that this archive's writers have left in [`STAGING_DIRECTORY`].
+    pub async fn list_staged_objects(&self) -> Result<Vec<Path>, ArchiveError> {
+        let is_staged = |name: &str| {
+            name.starts_with(directory::STAGED_FILE_PREFIX) || uuid::Uuid::try_parse(name).is_ok()
+        };
+        let objects = self.list_objects(&STAGING_DIRECTORY.into(), None).await?;
+        let paths = objects.into_iter().map(|object| object.location);
+        Ok(paths.filter(|path| path.filename().is_some_and(is_staged)).collect())
+    }
+
+    /// Makes the listed objects in the directory `path` durable. In a directory archive, an object
+    /// is visible before its writer has synced it, and stays so if that fails.
+    pub async fn sync_directory(&self, path: &Path) -> Result<(), ArchiveError> {
+        let Some(root) = self.directory.clone() else { return Ok(()) };
+        let directory = root.join(path.as_ref());
+        run_blocking(move || {
+            directory::sync_directory(&root, &directory).map_err(ArchiveError::for_file(&directory))
+        })
+        .await
     }
 
     /// Returns the object at `path`, or a non-empty `range` of it.
@@ -178,6 +232,7 @@ impl Backend {
             Ok(reply) if self.directory.is_some() => Ok(reply.bytes().await?),
             Ok(reply) => Ok(collect_items(timeout, reply.into_stream()).await?.concat().into()),
             Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {
+                self.confirm_absence(path, timeout).await?;
                 Err(ArchiveError::Missing { object: path.to_string() })
             }
             Err(error) => {
@@ -191,6 +246,26 @@ impl Backend {
                 Err(error)
             }
         }
+    }
+
+    /// Fails if S3 lists `path`, because a gateway can answer 404 for an object that exists.
+    async fn confirm_absence(&self, path: &Path, timeout: Duration) -> Result<(), ArchiveError> {
+        // Without an identity, the bucket may not exist yet. A conditional write protects it.
+        if self.directory.is_some() || path.as_ref() == IDENTITY_PATH {
+            return Ok(());
+        }
+        let mut offset = path.to_string();
+        offset.pop();
+        let mut objects = self.store.list_with_offset(path.parent().as_ref(), &offset.into());
+        while let Some(object) = wait_for_reply(timeout, objects.try_next()).await?
+            && object.location <= *path
+        {
+            if object.location == *path && object.size > 0 {
+                let source = format!("status 404 for the listed object {path}").into();
+                return Err(object_store::Error::Generic { store: "S3", source }.into());
+            }
+        }
+        Ok(())
     }
 
     /// Writes an object atomically and durably. It returns `false` if `mode` is
@@ -279,6 +354,18 @@ async fn collect_items<T>(
         items.push(item);
     }
     Ok(items)
+}
+
+async fn list_entries(
+    root: PathBuf,
+    path: Path,
+    offset: Option<Path>,
+) -> Result<(Vec<ObjectMeta>, Vec<Path>), ArchiveError> {
+    run_blocking(move || {
+        directory::list_entries(&root, &path, offset.as_ref())
+            .map_err(ArchiveError::for_file(&root.join(path.as_ref())))
+    })
+    .await
 }
 
 async fn run_blocking<T: Send + 'static>(

@@ -11,6 +11,7 @@ use object_store::{ClientOptions, RetryConfig};
 use serde::Deserialize;
 use surgepage_config::{ArchiveConfig, read_text};
 
+use super::reply_check::CheckingConnector;
 use crate::ArchiveError;
 
 #[derive(Deserialize)]
@@ -37,6 +38,7 @@ pub fn open_store(
         // The library limits a request's total time. `Backend` times and retries requests instead.
         .with_client_options(ClientOptions::new().with_timeout_disabled())
         .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() })
+        .with_http_connector(CheckingConnector)
         .with_endpoint(endpoint)
         .with_allow_http(endpoint.starts_with("http://"))
         // TLS already protects the payload.

@@ -42,7 +42,12 @@ async fn request_without_a_reply_is_retried_and_then_fails() {
 
 /// Opens a server that answers its requests with `statuses`.
 async fn open_mock_s3(statuses: &[&'static str]) -> anyhow::Result<Backend> {
-    let statuses = statuses.to_vec();
+    open_mock_s3_with_bodies(statuses.iter().map(|&status| (status, "body")).collect()).await
+}
+
+async fn open_mock_s3_with_bodies(
+    replies: Vec<(&'static str, &'static str)>,
+) -> anyhow::Result<Backend> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let credentials_file = tempfile::NamedTempFile::new()?;
     std::fs::write(&credentials_file, "access_key_id = 'id'\nsecret_access_key = 'secret'")?;
@@ -53,12 +58,13 @@ async fn open_mock_s3(statuses: &[&'static str]) -> anyhow::Result<Backend> {
         ..ArchiveConfig::default()
     };
     tokio::spawn(async move {
-        for status in statuses {
+        for (status, body) in replies {
             let (mut stream, _) = listener.accept().await?;
             let mut lines = BufReader::new(&mut stream).lines();
             while lines.next_line().await?.is_some_and(|line| !line.is_empty()) {}
             let reply = format!(
-                "HTTP/1.1 {status}\r\nconnection: close\r\netag: 1\r\ncontent-length: 4\r\n\r\nbody"
+                "HTTP/1.1 {status}\r\nconnection: close\r\netag: 1\r\ncontent-length: {}\r\n\r\n{body}",
+                body.len()
             );
             stream.write_all(reply.as_bytes()).await?;
         }
@@ -90,5 +96,38 @@ async fn store_that_ignores_conditional_writes_gets_no_archive() -> anyhow::Resu
     let error = backend.has_archive_directory().await.unwrap_err();
     assert!(error.to_string().contains("ignores If-None-Match"), "{error}");
     assert!(!Backend::new(InMemory::new(), None).has_archive_directory().await?);
+    Ok(())
+}
+
+const LISTING: &str = "<?xml version='1.0'?><ListBucketResult><Contents><Key>prefix/pins/a</Key>\
+    <Size>4</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>";
+
+#[tokio::test]
+async fn reply_that_is_no_complete_listing_is_retried() -> anyhow::Result<()> {
+    for body in [
+        "<Error><Code>InternalError</Code></Error>",
+        "<html></html>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+    ] {
+        let backend = open_mock_s3_with_bodies(vec![("200 OK", body), ("200 OK", LISTING)]).await?;
+        assert_eq!(backend.list_objects(&"pins".into(), None).await?.len(), 1, "{body}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn not_found_reply_for_a_listed_object_is_retried() -> anyhow::Result<()> {
+    let replies = vec![("404 Not Found", ""), ("200 OK", LISTING), ("200 OK", "body")];
+    let backend = open_mock_s3_with_bodies(replies.clone()).await?;
+    assert_eq!(backend.get(&"pins/a".into(), None).await?, "body");
+    let result = open_mock_s3_with_bodies(replies).await?.get(&"pins/b".into(), None).await;
+    assert!(matches!(result, Err(ArchiveError::Missing { .. })), "{result:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn conflict_reply_does_not_mean_that_the_object_exists() -> anyhow::Result<()> {
+    let backend = open_mock_s3(&["409 Conflict", "409 Conflict", "200 OK"]).await?;
+    assert!(backend.put(&"object".into(), Vec::new(), PutMode::Create).await?);
     Ok(())
 }

@@ -1,10 +1,12 @@
 //! Tests of the archive against an in-memory model, in a directory and on an S3 server.
 
 mod compatibility;
+mod export;
 mod fixture;
 mod log;
 mod ownership;
 mod pages;
+mod retention;
 mod s3;
 mod shard_log;
 mod transfer;

@@ -23,13 +23,13 @@ pub async fn fill_archive(fixture: &Fixture) -> Result<()> {
 
 /// Applies the retention twice, a month of running time apart.
 pub async fn expire_log(archive: &Archive, protected: Position) -> Result<(), ArchiveError> {
-    archive.delete_expired(&mut Duration::default(), protected).await?;
-    archive.delete_expired(&mut Duration::from_hours(30 * 24), protected).await
+    archive.delete_expired(&mut Duration::default().into(), protected).await?;
+    archive.delete_expired(&mut Duration::from_hours(30 * 24).into(), protected).await
 }
 
 pub async fn check_retention(fixture: &Fixture) -> Result<()> {
     let archive = &fixture.archive;
-    archive.delete_expired(&mut Duration::default(), Position::MAX).await?;
+    archive.delete_expired(&mut Duration::default().into(), Position::MAX).await?;
     fixture.assert_pages_match(50).await?;
 
     expire_log(archive, fixture.get_position(650)).await?;
@@ -79,7 +79,10 @@ async fn only_running_time_expires_objects() -> Result<()> {
     fs::remove_file(&fixture.list_files("manifests")[0])?;
     fill_archive(&fixture).await?;
     let run_for_hours = async |hour_count| {
-        fixture.archive.delete_expired(&mut Duration::from_hours(hour_count), Position::MAX).await
+        fixture
+            .archive
+            .delete_expired(&mut Duration::from_hours(hour_count).into(), Position::MAX)
+            .await
     };
     run_for_hours(0).await?;
     // A clock that jumps 8 days ahead sees these modification times.
@@ -193,11 +196,11 @@ async fn histories_are_exact_across_truncations_and_newer_snapshots() -> Result<
 async fn retention_frees_space_in_a_store_that_refuses_writes() -> Result<()> {
     let fixture = Fixture::create().await?;
     fill_archive(&fixture).await?;
-    fixture.archive.delete_expired(&mut Duration::default(), Position::MAX).await?;
+    fixture.archive.delete_expired(&mut Duration::default().into(), Position::MAX).await?;
     let staging_path = fixture.directory.path().join("archive/staging");
     fs::remove_dir(&staging_path)?;
     fs::write(&staging_path, [])?;
-    let mut elapsed = Duration::from_hours(30 * 24);
+    let mut elapsed = Duration::from_hours(30 * 24).into();
     assert_error(
         fixture.archive.delete_expired(&mut elapsed, Position::MAX).await,
         "Not a directory",

@@ -32,7 +32,7 @@ impl PageSource for FailingSource {
     }
 }
 
-fn build_target(fixture: &Fixture, start_position: Position) -> ClusterConfig {
+pub fn build_target(fixture: &Fixture, start_position: Position) -> ClusterConfig {
     build_config(
         ArchiveConfig::for_directory(&fixture.directory.path().join("target")),
         start_position,

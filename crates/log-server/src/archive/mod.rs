@@ -10,7 +10,7 @@ mod verify;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use surgepage_archive::SEGMENT_BYTES;
+use surgepage_archive::{SEGMENT_BYTES, UnrecordedTime};
 use surgepage_config::ArchiveConfig;
 use tokio::time::sleep;
 
@@ -66,18 +66,18 @@ async fn refresh_health(handle: &LogHandle) {
 /// Time is a count of ticks as the leader, so that neither a clock's jump nor a pause adds to it.
 async fn run_retention(handle: &LogHandle, retention: Duration) {
     let interval = (retention / 10).min(Duration::from_mins(10));
-    let (link, mut unrecorded_time) = (&handle.0.archive, Duration::ZERO);
+    let (link, mut unrecorded_time) = (&handle.0.archive, UnrecordedTime::default());
     loop {
         sleep(RETENTION_TICK).await;
         let status = handle.get_status();
         let verified = link.verified.borrow().clone();
         let Some((archive, _)) = verified.filter(|_| status.leader == Some(status.id)) else {
-            unrecorded_time = Duration::ZERO;
+            unrecorded_time = UnrecordedTime::default();
             update_health(handle, |health| health.retention_error = None);
             continue;
         };
-        unrecorded_time += RETENTION_TICK;
-        if unrecorded_time >= interval || link.health.borrow().retention_error.is_some() {
+        unrecorded_time.elapsed += RETENTION_TICK;
+        if unrecorded_time.elapsed >= interval || link.health.borrow().retention_error.is_some() {
             let result = archive.delete_expired(&mut unrecorded_time, status.horizon).await;
             let error = result.err().map(|error| error.to_string());
             update_health(handle, |health| health.retention_error = error);

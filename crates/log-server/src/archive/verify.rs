@@ -145,6 +145,7 @@ impl<'a> OwnedArchive<'a> {
             self.compare_segment(range).await?;
             self.handle.0.archive.record_step();
         }
+        self.archive.sync_segments(&segments).await?;
         self.archived = end;
         Ok(())
     }

@@ -118,3 +118,16 @@ async fn positions_above_the_signed_range_are_restored_exported_and_imported() {
     imported.start_and_wait().await;
     history.assert_copy_matches(&imported.connect(), start_position, history.end).await;
 }
+
+#[tokio::test]
+async fn restore_and_export_refuse_a_position_inside_a_batch() {
+    let (source, history) = start_with_history(50_000).await;
+    let directory = source.directory.path().join("output");
+    let position = (history.end.0 - 1).to_string();
+    for [command, option] in [["restore", "--dir"], ["export", "--output"]] {
+        source
+            .run_command(&[command, option, directory.to_str().unwrap(), "--position", &position])
+            .expect_error(1, &format!("or {}, which includes it", history.end));
+        assert!(!directory.exists());
+    }
+}

@@ -173,8 +173,9 @@ async fn pages_survive_export_import_and_restore() {
     let source = TestCluster::start_with(ClusterLayout::default(), shorten_intervals).await;
     let writer = source.connect().open_writer().await.unwrap();
     let mut history = PageHistory::new();
-    history.append_records(&writer, 4 << 20).await;
-    let (middle, middle_text) = (Position(2_500_000), "2500000");
+    history.append_records(&writer, 2_500_000).await;
+    let (middle, middle_text) = (history.end, &history.end.to_string());
+    history.append_records(&writer, (4 << 20) - 2_500_000).await;
     let export_directory = source.directory.path().join("export");
     let export_directory = export_directory.to_str().unwrap();
     (source.run_command(&["export", "--output", export_directory, "--position", "9999999"]))

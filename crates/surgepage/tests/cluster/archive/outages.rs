@@ -3,12 +3,17 @@
 use std::fs;
 use std::process::Command;
 
-use surgepage_client::Client;
+use surgepage_client::{Client, Position};
+use surgepage_config::ArchiveConfig;
+use surgepage_local_cluster::ClusterLayout;
 
 use super::{
-    PAGE_SERVERS, assert_restore_matches, start_with_history, wait_for_problem, wait_until_archived,
+    PAGE_SERVERS, assert_restore_matches, list_replicas, shorten_intervals, start_with_history,
+    wait_for_problem, wait_until_archived,
 };
-use crate::harness::wait_until;
+use crate::harness::{TestCluster, wait_until};
+use crate::page_history::PageHistory;
+use crate::page_server::exhaustion::mount_small_disk;
 
 async fn wait_until_problems_end(client: &Client) {
     let has_no_problem = async || client.get_cluster_status().await.problems.is_empty();
@@ -64,4 +69,31 @@ async fn uploads_and_snapshots_resume_when_the_archive_accepts_writes_again() {
     wait_until_problems_end(&client).await;
     assert!(cluster.directory.path().join("archive/manifests").exists());
     assert_restore_matches(&cluster, &history).await;
+}
+
+#[tokio::test]
+async fn segment_that_cannot_be_synced_does_not_count_as_archived() {
+    let Some(disk) = mount_small_disk() else { return };
+    let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        config.archive = Some(ArchiveConfig::for_directory(&disk.join("archive")));
+        shorten_intervals(config);
+    })
+    .await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    history.append_records(&client.open_writer().await.unwrap(), 50_000).await;
+    wait_until_archived(&client, history.end).await;
+    cluster.stop_all().await.unwrap();
+
+    // A file system does this when it cannot commit its journal.
+    let mount_status = Command::new("mount").args(["-o", "remount,bind,ro"]).arg(&disk).status();
+    assert!(mount_status.unwrap().success());
+    cluster.start_all().unwrap();
+    let archived = wait_until("the replica has checked the archive", async || {
+        let status = list_replicas(&client).await.pop()?.archive?;
+        let has_failed = status.error.is_some_and(|error| error.contains("Read-only"));
+        (has_failed || status.archived == history.end).then_some(status.archived)
+    })
+    .await;
+    assert_eq!(archived, Position(0));
 }

@@ -84,7 +84,7 @@ impl ArchiveScenario {
         let name = self.end.to_string();
         let contents = archive.get_object(&name).await?;
         assert_eq!(contents.ok_or_else(|| anyhow::anyhow!("get_object lacks {name}"))?, name);
-        Ok(archive.delete_expired(&mut Duration::default(), Position(0)).await?)
+        Ok(archive.delete_expired(&mut Duration::default().into(), Position(0)).await?)
     }
 }
 
@@ -141,7 +141,7 @@ impl Scenario for ArchiveScenario {
         self.append_records(100).await;
         let archive = Archive::open(self.cluster.get_config()).await.unwrap();
         wait_until("a snapshot has replaced the log", async || {
-            archive.delete_expired(&mut Duration::from_hours(23), self.end).await.unwrap();
+            archive.delete_expired(&mut Duration::from_hours(23).into(), self.end).await.unwrap();
             (archive.read_log_start().await.unwrap() == self.end).then_some(())
         })
         .await;

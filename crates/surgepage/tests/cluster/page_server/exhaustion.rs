@@ -15,7 +15,7 @@ const DISK_BYTES: u64 = 192 << 20;
 const MIN_HISTORY: Duration = Duration::from_millis(200);
 
 /// Returns a small file system. Outside a mount namespace, it runs the calling test in one instead.
-fn mount_small_disk() -> Option<PathBuf> {
+pub fn mount_small_disk() -> Option<PathBuf> {
     if let Some(path) = std::env::var_os(DISK_VARIABLE) {
         let mut command = Command::new("mount");
         command.args(["-t", "tmpfs", "-o", &format!("size={DISK_BYTES}"), "tmpfs"]).arg(&path);

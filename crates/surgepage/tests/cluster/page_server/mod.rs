@@ -4,7 +4,7 @@
 
 mod custom_format;
 mod disk_faults;
-mod exhaustion;
+pub mod exhaustion;
 mod lineage;
 mod log_sources;
 mod rebuilds;

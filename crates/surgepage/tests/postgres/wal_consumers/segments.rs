@@ -189,7 +189,7 @@ fn slot_keeps_wal_past_log_trimming_and_archive_retention() -> Result<()> {
         let pin = Position(redo_start.parse::<u64>()?);
         runtime.block_on(async {
             archive.set_log_pin("postgres", pin).await?;
-            archive.delete_expired(&mut Duration::from_hours(1), pin).await?;
+            archive.delete_expired(&mut Duration::from_hours(1).into(), pin).await?;
             let batches = archive.read_batches(config.start_position).await;
             anyhow::Ok(matches!(batches, Err(ArchiveError::Expired { .. })))
         })

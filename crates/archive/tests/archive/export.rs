@@ -1,0 +1,141 @@
+//! Exports, imports and restores that must be complete, and of one source and one position.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use surgepage_archive::{
+    Archive, ArchiveError, LogUploader, PageDirectory, SnapshotWriter, StoredPage, export_pages,
+    import_pages, restore_cluster,
+};
+use surgepage_config::{ArchiveConfig, ClusterConfig};
+use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_protocol::shard::ShardId;
+
+use crate::fixture::{Fixture, Pages, SHARD_COUNT, assert_error};
+use crate::transfer::build_target;
+
+async fn export_records(fixture: &Fixture, record_count: usize) -> Result<PathBuf, ArchiveError> {
+    let (directory, position) =
+        (fixture.directory.path().join("export"), fixture.get_position(record_count));
+    export_pages(&fixture.archive, position, &directory, fixture.build_options()).await?;
+    Ok(directory)
+}
+
+async fn create_with_log() -> Result<Fixture> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..90, 30).await?;
+    Ok(fixture)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_one_of_two_concurrent_exports_succeeds() -> Result<()> {
+    let fixture = create_with_log().await?;
+    let (first, second) = tokio::join!(export_records(&fixture, 30), export_records(&fixture, 90));
+    assert_error(second, "another export");
+    PageDirectory::open(&first?)?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_export_verifies_the_files_of_the_earlier_run() -> Result<()> {
+    let fixture = create_with_log().await?;
+    let directory = export_records(&fixture, 90).await?;
+    export_records(&fixture, 90).await?;
+    fs::remove_file(directory.join("1"))?;
+    assert_error(export_records(&fixture, 90).await, "is missing or empty");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_resumes_after_a_crash_in_its_first_sync() -> Result<()> {
+    let fixture = create_with_log().await?;
+    fs::create_dir(fixture.directory.path().join("export"))?;
+    fs::write(fixture.directory.path().join("export/.export.json"), "{")?;
+    assert!(PageDirectory::open(&export_records(&fixture, 90).await?)?.is_verified);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_does_not_depend_on_the_holes_of_a_copy() -> Result<()> {
+    for is_sparse in [false, true] {
+        let fixture = Fixture::create().await?;
+        let expected_pages: Pages = [(0, 1), (1, 0), (2, 0), (5, 2), (70, 0)]
+            .map(|(block, byte)| (PageId::new(1, block), Box::new([byte; PAGE_SIZE])))
+            .into();
+        let position = fixture.get_position(0);
+        let mut writer = SnapshotWriter::new(fixture.archive.clone(), position);
+        for (&page_id, image) in &expected_pages {
+            let page = StoredPage { page_id, image: Some(image.clone()) };
+            writer.write_pages(ShardId::for_page(page_id, SHARD_COUNT), position, &[page]).await?;
+        }
+        writer.publish(position).await?;
+        let directory = export_records(&fixture, 0).await?;
+        let contents = fs::read(directory.join("1"))?;
+        let file = File::create(directory.join("1"))?;
+        file.set_len(contents.len() as u64)?;
+        for (offset, page) in (0..).step_by(PAGE_SIZE).zip(contents.chunks(PAGE_SIZE)) {
+            if !is_sparse || page[0] != 0 {
+                file.write_all_at(page, offset)?;
+            }
+        }
+        let target = build_target(&fixture, Position(0));
+        import_pages(&target, Arc::new(PageDirectory::open(&directory)?)).await?;
+        let pages = fixture.read_pages(&Archive::open(&target).await?, Position(0)).await?;
+        assert!(pages == expected_pages, "{:?}", pages.keys());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_refuses_a_file_that_changes_after_its_verification() -> Result<()> {
+    let fixture = create_with_log().await?;
+    let directory = export_records(&fixture, 90).await?;
+    let file = File::options().write(true).open(directory.join("1"))?;
+    file.set_modified(SystemTime::UNIX_EPOCH)?;
+    let source = Arc::new(PageDirectory::open(&directory)?);
+    file.write_all_at(b"changed", 0)?;
+    assert_error(import_pages(&build_target(&fixture, Position(0)), source).await, "has changed");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_resumes_only_from_the_same_archive_into_an_unused_target() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    let target = build_target(&fixture, fixture.get_position(0));
+    let restore_from =
+        async |source| restore_cluster(source, &target, fixture.build_options()).await;
+    restore_from(&fixture.archive).await?;
+    let archive = Some(ArchiveConfig::for_directory(&fixture.directory.path().join("copy")));
+    let copy =
+        Archive::open_or_create(&ClusterConfig { archive, ..fixture.config.clone() }).await?;
+    let copy_result = restore_from(&copy).await;
+
+    let mut uploader = LogUploader::new(Archive::open(&target).await?, target.start_position);
+    let mut segment = uploader.start_segment();
+    segment.push_batch(b"batch");
+    uploader.submit_segment(segment).await?;
+    uploader.finish().await?;
+    let used_result = restore_from(&fixture.archive).await;
+    assert_eq!((copy_result.is_ok(), used_result.is_ok()), (false, false));
+    assert_error(copy_result, "already holds cluster");
+    assert_error(used_result, "already holds a started cluster");
+    Ok(())
+}
+
+#[tokio::test]
+async fn position_at_a_time_is_never_late_with_whole_second_timestamps() -> Result<()> {
+    let fixture = create_with_log().await?;
+    let build_time = |millis| SystemTime::UNIX_EPOCH + Duration::from_millis(millis);
+    for (path, millis) in fixture.list_files("log").iter().zip([10_000, 20_000, 30_500]) {
+        File::open(path)?.set_modified(build_time(millis))?;
+    }
+    for (millis, record_count) in [(20_000, 30), (20_900, 30), (21_000, 60), (30_501, 90)] {
+        let position = fixture.archive.find_position_at(build_time(millis)).await?;
+        assert_eq!(position, Some(fixture.get_position(record_count)), "{millis}");
+    }
+    Ok(())
+}
