@@ -286,25 +286,39 @@ impl Client {
         self.shared.log_service.knowledge.addresses.list_moved_replicas()
     }
 
-    /// Applies an operator's `request` on a node, from which the others then learn the address. It
-    /// is refused while the replica answers at its old address: two processes must never share an id.
-    pub async fn set_replica_address(
+    /// Adopts the newer ones of `replicas`, which another node has listed.
+    pub fn merge_moved_replicas(&self, replicas: &[MovedReplica]) {
+        self.shared.log_service.knowledge.addresses.merge_replicas(replicas)
+    }
+
+    /// Refuses an operator's `request` while the replica answers at its old address.
+    pub async fn check_replica_move(
         &self,
-        request: SetReplicaAddress,
+        request: &SetReplicaAddress,
     ) -> Result<(), ServiceError> {
-        let (SetReplicaAddress { replica, address }, log_service) =
-            (request, &self.shared.log_service);
+        let (replica, log_service) = (request.replica, &self.shared.log_service);
         let index = (log_service.find_replica_index(Endpoint::LogReplica(replica)))
             .ok_or_else(|| ServiceError::invalid(format!("no log replica has the id {replica}")))?;
         let target = &log_service.replicas[index].target;
         let old_address = target.get_address();
-        if old_address != address
+        if old_address != request.address
             && matches!(timeout(OLD_ADDRESS_TIMEOUT, target.connect()).await, Ok(Ok(_)))
         {
             return Err(ServiceError::invalid(format!(
                 "log replica {replica} still answers at {old_address}; stop it first"
             )));
         }
+        Ok(())
+    }
+
+    /// Applies an operator's `request` on a node, from which the others then learn the address.
+    pub async fn set_replica_address(
+        &self,
+        request: SetReplicaAddress,
+    ) -> Result<(), ServiceError> {
+        self.check_replica_move(&request).await?;
+        let (SetReplicaAddress { replica, address }, log_service) =
+            (request, &self.shared.log_service);
         tracing::info!(%replica, address, "a log replica's address changed");
         let result = log_service.knowledge.addresses.move_replica(replica, address).await;
         result.map_err(|error| {

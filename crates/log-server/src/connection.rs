@@ -15,9 +15,10 @@ use surgepage_protocol::control::leader_health::{
     ReportWriterPartition,
 };
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, FetchEntry, ForceTrust, GetLineage, GetMinimumLeaseTag,
-    GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion, OfferShardMap, OpenWriter,
-    ReleaseLease, SetReplicaAddress, Subscribe, Unsubscribe,
+    AcquireLease, CloseWriter, ComputeLogChecksum, FetchEntry, ForceTrust, GetLineage,
+    GetMinimumLeaseTag, GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion,
+    JoinRecovery, OfferShardMap, OpenWriter, ProbeReplicaMove, ReleaseLease, SetReplicaAddress,
+    Subscribe, Unsubscribe,
 };
 use surgepage_protocol::control::multiplexing::{AcknowledgeFrames, EnableMultiplexing};
 use surgepage_protocol::control::node::InjectFault;
@@ -260,6 +261,22 @@ impl Session {
                 let reply = peer::set_peer_address(handle, call.parse_params()?).await;
                 self.answer_call(request_id, call, |_: SetReplicaAddress| reply)
             }
+            ProbeReplicaMove::METHOD => {
+                let ProbeReplicaMove(request) = call.parse_params()?;
+                let refusal = handle.0.client.check_replica_move(&request).await.err();
+                self.answer_call(request_id, call, |_: ProbeReplicaMove| Ok(refusal))
+            }
+            ComputeLogChecksum::METHOD => {
+                self.answer_call(request_id, call, |ComputeLogChecksum { start, end }| {
+                    Ok(handle.inspect_replica(|replica| {
+                        replica.get_log().compute_batch_checksum(start, end)
+                    }))
+                })
+            }
+            JoinRecovery::METHOD => self.answer_call(request_id, call, |JoinRecovery {}| {
+                handle.step_replica(|driver| driver.replica.join_recovery());
+                Ok(())
+            }),
             GetLineage::METHOD => self.answer_call(request_id, call, |GetLineage {}| {
                 Ok(handle.inspect_replica(Replica::compute_end_lineage))
             }),

@@ -6,6 +6,7 @@ use std::sync::MutexGuard;
 use std::time::Duration;
 
 use surgepage_log::{HEALTH_PROBE_INTERVAL, LinkSample};
+use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::leader_health::{GetLeaderHealth, SegmentCounts};
 use surgepage_protocol::control::log::{GetReplicaStatus, SetReplicaAddress};
 use surgepage_protocol::control::problem::{Impact, Problem};
@@ -109,6 +110,12 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
             }
         }
         probe_incarnation(&mut connection).await?;
+        if incarnation.is_some() {
+            // A client's poll ends at the first majority, which may never include this peer.
+            let view = timeout(PROBE_TIMEOUT, connection.call(&GetLogView {}));
+            let view = view.await.map_err(std::io::Error::from)??;
+            handle.0.client.merge_moved_replicas(&view.moved_replicas);
+        }
         // A second process uses the peer's id. The address may be a name that has moved to it.
         let time =
             handle.inspect_replica(|replica| replica.peer_processes.find_rejection_time(peer));

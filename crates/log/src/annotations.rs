@@ -14,8 +14,9 @@ use surgepage_format::Position;
 use surgepage_protocol::control::clients::{ClientLimit, list_limit_names};
 use surgepage_protocol::control::holders::Holder;
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{DecodeError, LeaseId, WriterId};
+use surgepage_protocol::{DecodeError, LeaseId, ReplicaId, WriterId};
 
+use crate::DiskProof;
 use crate::shard_map::{COMPACT_MARKER, EncodedShardMap};
 
 /// A change to [`Annotations`]. A replica ignores a variant that it does not know.
@@ -26,6 +27,7 @@ pub(crate) enum Annotation {
     Writer(WriterId, Holder),
     Lease(LeaseId, String),
     ClientLimit(String, ClientLimit),
+    DiskProof(ReplicaId, DiskProof),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,6 +42,8 @@ pub(crate) struct Annotations {
     /// The caps that an operator has set, by name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub client_limits: BTreeMap<String, ClientLimit>,
+    /// The latest proof of each replica's disk.
+    pub disk_proofs: BTreeMap<ReplicaId, DiskProof>,
 }
 
 impl Annotations {
@@ -52,6 +56,7 @@ impl Annotations {
                 self.client_limits.remove(&name);
             }
             Annotation::ClientLimit(name, limit) => _ = self.client_limits.insert(name, limit),
+            Annotation::DiskProof(id, proof) => _ = self.disk_proofs.insert(id, proof),
         }
     }
 

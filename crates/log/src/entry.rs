@@ -21,8 +21,9 @@ use surgepage_format::{Position, compute_checksum};
 pub use surgepage_protocol::control::log::LogPoint;
 use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::lineage::Origin;
-use surgepage_protocol::{DecodeError, LeaseId, WriterId};
+use surgepage_protocol::{DecodeError, LeaseId, ReplicaId, WriterId};
 
+use crate::DiskProof;
 use crate::annotations::Annotation;
 use crate::shard_map::COMPACT_MARKER;
 use crate::shard_map::EncodedShardMap;
@@ -71,6 +72,9 @@ pub(crate) enum ControlCommand {
 
 impl ControlCommand {
     const NO_EFFECT: Self = Self::AdvanceHorizon(Position(0));
+
+    /// The encoding of [`Self::NO_EFFECT`].
+    const ANNOTATION_PREFIX: [u8; 2] = [4, 0];
 
     /// The variant index of [`Self::SetShardMap`], which the map's length and bytes follow.
     const SHARD_MAP_INDEX: u32 = 5;
@@ -206,6 +210,17 @@ impl Entry {
         self.iterate_commands().filter_map(|command| match command {
             Command::Batch(batch) => Some(batch),
             Command::Control(_) => None,
+        })
+    }
+
+    /// Iterates over the disk proofs that the entry records, each with the entry's index.
+    pub(crate) fn iterate_proofs(&self) -> impl Iterator<Item = (u64, ReplicaId, DiskProof)> {
+        self.iterate_commands().filter_map(|command| {
+            let Command::Control(bytes) = command else { return None };
+            match serde_json::from_slice(bytes.strip_prefix(&ControlCommand::ANNOTATION_PREFIX)?) {
+                Ok(Annotation::DiskProof(id, proof)) => Some((self.end.index, id, proof)),
+                _ => None,
+            }
         })
     }
 

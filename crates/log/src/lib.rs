@@ -22,7 +22,7 @@ pub mod storage;
 mod tests;
 
 pub use consensus::quorum::has_quorum;
-pub use consensus::{EntryRead, Message};
+pub use consensus::{DiskProof, EntryRead, Message};
 pub use handover::{HEALTH_PROBE_INTERVAL, HandoverCause, LinkSample, PartitionReporter};
 pub use local_log::LocalLog;
 pub use output::Output;

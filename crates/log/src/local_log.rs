@@ -5,11 +5,14 @@
 
 use std::collections::VecDeque;
 
-use crate::Limits;
+use surgepage_format::{Position, combine_checksums, compute_checksum};
+use surgepage_protocol::ReplicaId;
+
 use crate::entry::{Entry, LogPoint};
 use crate::fanout::LogProgress;
 use crate::state::LogState;
 use crate::storage::{ReadStart, RecoveredLog, SegmentStart, StorageWrite, VoteRecord};
+use crate::{DiskProof, Limits};
 
 /// What a [`StorageWrite`] in flight makes durable.
 struct PendingWrite {
@@ -28,6 +31,8 @@ pub struct LocalLog {
     commit: LogPoint,
     /// The state at `commit`. After a snapshot is installed, it is ahead until `commit` arrives.
     state: LogState,
+    /// The proofs that the entries after `commit` record, each with its entry's index.
+    uncommitted_proofs: Vec<(u64, ReplicaId, DiskProof)>,
     durable_index: u64,
     /// The space left in the current segment, or `None` if the next entry needs a new segment.
     segment_free_bytes: Option<usize>,
@@ -48,6 +53,7 @@ impl LocalLog {
             cached_bytes: recovered.entries.iter().map(Entry::get_byte_count).sum(),
             commit: recovered.commit,
             durable_index: recovered.get_end().index,
+            uncommitted_proofs: recovered.entries.iter().flat_map(Entry::iterate_proofs).collect(),
             entries: recovered.entries.into(),
             state: recovered.state,
             // Appending behind a torn write could make the rest of that write valid again.
@@ -103,6 +109,24 @@ impl LocalLog {
         self.read_cached(start, self.commit.index, max_bytes)
     }
 
+    /// Returns the CRC-32C of the batches from `start` to `end`, committed or not, if they are in memory.
+    pub fn compute_batch_checksum(&self, start: Position, end: Position) -> Option<u32> {
+        let (mut position, mut checksum) = (start, 0);
+        let entries =
+            self.entries.iter().filter(|entry| entry.end.position > start && entry.start < end);
+        for batch in entries.flat_map(Entry::iterate_batches) {
+            if batch.start == position && batch.get_end() <= end {
+                position = batch.get_end();
+                checksum = combine_checksums(
+                    checksum,
+                    compute_checksum(batch.records),
+                    batch.records.len(),
+                );
+            }
+        }
+        (position == end).then_some(checksum)
+    }
+
     pub(crate) fn read_cached(
         &self,
         start: ReadStart,
@@ -144,6 +168,22 @@ impl LocalLog {
             || self.find_entry(point.index).is_some_and(|entry| entry.end == point)
     }
 
+    /// Returns whether `point` is known to be no boundary of this log.
+    pub(crate) fn lacks_point(&self, point: LogPoint) -> bool {
+        if point.index >= self.cache_start.index {
+            return !self.contains_point(point);
+        }
+        let origin = self.state.get_lineage().find_origin(point.position);
+        origin.is_some_and(|origin| origin.term > point.term)
+    }
+
+    /// Returns the latest proof of the replica `id` in the whole log, committed or not.
+    pub(crate) fn get_latest_proof(&self, id: ReplicaId) -> DiskProof {
+        let committed_proof = self.state.get_annotations().disk_proofs.get(&id).copied();
+        let proofs = self.uncommitted_proofs.iter().filter(|(_, replica, _)| *replica == id);
+        proofs.map(|(.., proof)| *proof).chain(committed_proof).max().unwrap_or_default()
+    }
+
     pub(crate) fn find_entry(&self, index: u64) -> Option<&Entry> {
         self.entries.get(index.checked_sub(self.cache_start.index + 1)? as usize)
     }
@@ -170,6 +210,7 @@ impl LocalLog {
         self.segment_free_bytes =
             self.segment_free_bytes.map(|free_bytes| free_bytes.saturating_sub(byte_count));
         self.cached_bytes += byte_count;
+        self.uncommitted_proofs.extend(entry.iterate_proofs());
         self.entries.push_back(entry.clone());
         self.submit_write(StorageWrite::Entry(entry), byte_count);
     }
@@ -180,6 +221,7 @@ impl LocalLog {
         while let Some(entry) = self.entries.pop_back_if(|entry| entry.end.index > last_index) {
             self.cached_bytes -= entry.get_byte_count();
         }
+        self.uncommitted_proofs.retain(|(index, ..)| *index <= last_index);
         self.durable_index = self.durable_index.min(last_index);
         for write in &mut self.pending_writes {
             write.last_index = write.last_index.min(last_index);
@@ -261,6 +303,7 @@ impl LocalLog {
             self.state.apply_entry(entry);
             self.commit = entry.end;
         }
+        self.uncommitted_proofs.retain(|(proof_index, ..)| *proof_index > index);
         self.evict_entries();
     }
 

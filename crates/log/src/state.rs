@@ -224,6 +224,9 @@ impl LogState {
                 if !self.lineage.includes_epoch(origin.epoch) {
                     // Their acknowledged appends may be lost.
                     self.sessions.clear();
+                    // The state may come from a snapshot that is ahead of the surviving log.
+                    self.horizon = self.horizon.min(start);
+                    self.json.annotations.applied = self.json.annotations.applied.min(start);
                 }
                 let Annotations { writers, leases, .. } = &mut self.json.annotations;
                 writers.retain(|writer, _| self.sessions.contains_key(writer));

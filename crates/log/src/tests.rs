@@ -100,7 +100,7 @@ fn run_term(
     let (storage, recovered) = open_storage(disk).unwrap();
     let mut writer = storage.start_writer(&recovered, term).unwrap();
     let mut log = LocalLog::new(LIMITS, recovered);
-    log.save_vote(VoteRecord { term, voted_for: None, trust: DiskTrust::Proven });
+    log.save_vote(VoteRecord { term, trust: DiskTrust::Proven, ..VoteRecord::default() });
     log.truncate_entries(kept_count as u64);
     batches.iter().for_each(|records| log.append_entry(build_entry(term, log.get_end(), records)));
     let mut writes = Vec::new();
@@ -228,7 +228,7 @@ fn newer_format_version_is_refused() {
 fn new_epoch_is_applied_to_a_snapshot_that_is_ahead_of_the_log() {
     let mut state = LogState::new(Position(0));
     state.apply_control(ControlCommand::StartTerm(Position(0), Origin { epoch: 7, term: 1 }));
-    state.index = 100;
+    (state.index, state.horizon) = (100, Position(5000));
     let included_entry = build_entry(1, LogPoint::default(), b"record");
     state.apply_entry(&included_entry);
     assert_eq!(state.index, 100);
@@ -238,4 +238,5 @@ fn new_epoch_is_applied_to_a_snapshot_that_is_ahead_of_the_log() {
     builder.push_control(&ControlCommand::StartTerm(included_entry.end.position, origin));
     state.apply_entry(&builder.seal_entry());
     assert_eq!((state.index, state.get_lineage().get_epoch()), (2, 8));
+    assert_eq!(state.horizon, included_entry.end.position);
 }

@@ -13,6 +13,8 @@ pub enum PlantedBug {
     TrimEarly,
     /// A restarted replica trusts its disk without proof, as plain Raft does.
     TrustStaleDisk,
+    /// A replica's earlier disk still counts after another one has been proven.
+    CountReplacedDisk,
     /// A retried append is saved again.
     SkipDeduplication,
     /// An append is accepted although an earlier sequence number is missing.

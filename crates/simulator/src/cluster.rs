@@ -12,14 +12,14 @@ use surgepage_protocol::{ReplicaId, ServerId};
 
 use crate::Summary;
 use crate::environment::Environment;
-use crate::faults::{FaultInjector, cancel_disk_errors, heal_faults};
+use crate::faults::{FaultInjector, cancel_disk_errors, heal_faults, remove_previous_hosts};
 use crate::log::checker::LogChecker;
 use crate::log::health_probes::exchange_probes;
 use crate::log::lease_holder::LeaseHolder;
 use crate::log::repair::{check_stored_log, repair_damage, scrub_random_entries};
 use crate::log::replica::ReplicaMachine;
 use crate::log::writer::{SimulatedWriter, WRITER_COUNT};
-use crate::operator::forced_recovery::ForcedRecovery;
+use crate::operator::forced_recovery::{ForcedRecovery, lacks_quorum};
 use crate::operator::placement::propose_next_map;
 use crate::page_server::faults::{DataRisk, Fault};
 use crate::page_server::machine::ServerMachine;
@@ -42,6 +42,8 @@ pub struct Cluster {
     servers: Vec<ServerMachine>,
     reader: SimulatedReader,
     forced_recovery: ForcedRecovery,
+    /// The planned recovery, while another one runs.
+    postponed_recovery: Option<ForcedRecovery>,
     moves_shards: bool,
     pages: PageModel,
     log: LogChecker,
@@ -84,9 +86,10 @@ impl Cluster {
             } else {
                 ForcedRecovery::Finished
             },
+            postponed_recovery: None,
             moves_shards: world.random.bool(),
             log: LogChecker::new(world.config.start_position),
-            faults: FaultInjector::new(&mut world),
+            faults: FaultInjector::new(seed % 400 >= 300, &mut world),
             max_fault_interval_micros: [100_000, 400_000, 1_500_000][world.random.usize(..3)],
             server_fault_probability: [0.02, 0.15, 0.6][world.random.usize(..3)],
             // Only a long run writes enough for a store to compact its journal.
@@ -119,7 +122,9 @@ impl Cluster {
         if !self.forced_recovery.is_running() {
             self.forced_recovery = ForcedRecovery::Finished;
         }
+        self.postponed_recovery = None;
         heal_faults(&mut self.replicas, &mut self.world);
+        remove_previous_hosts(&mut self.replicas, &mut self.world);
         (self.world.network.loss_probability, self.world.network.anomaly_probability) = (0.0, 0.0);
         cancel_disk_errors(&self.replicas);
         self.run_until("the forced recovery ends", |cluster| !cluster.forced_recovery.is_running());
@@ -261,6 +266,13 @@ impl Cluster {
             log.archived = pages.saved;
         }
         scrub_random_entries(replicas, world);
+        if self.forced_recovery == ForcedRecovery::Finished {
+            self.forced_recovery = self.postponed_recovery.take().unwrap_or(self.forced_recovery);
+        }
+        if !self.forced_recovery.is_running() && lacks_quorum(replicas) {
+            self.postponed_recovery = Some(self.forced_recovery);
+            self.forced_recovery = ForcedRecovery::start_without_loss(replicas, world);
+        }
         let epoch = log.epoch;
         if let Some(surviving_end) = self.forced_recovery.run_step(replicas, servers, log, world) {
             let lost_pages = std::mem::replace(pages, PageModel::new(world.config.start_position));

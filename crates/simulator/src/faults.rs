@@ -65,22 +65,27 @@ pub struct FaultInjector {
     rotting_replica: Option<usize>,
     /// The replica that was last wiped or rolled back, until it has recovered.
     stale_replica: Option<usize>,
+    /// The one replica that moves between hosts. In a run with one, no other loses synced data.
+    moving_replica: Option<usize>,
     backups: Vec<(usize, Files)>,
 }
 
 impl FaultInjector {
-    pub fn new(world: &mut World) -> Self {
+    pub fn new(moves_replica: bool, world: &mut World) -> Self {
         let mut choices = Vec::new();
         for (index, (fault, _, weight)) in FAULTS.into_iter().enumerate() {
             if matches!(fault, Fault::Heal) || world.draw_bool(0.6) {
                 choices.extend(std::iter::repeat_n(index, weight));
             }
         }
+        let moves_replica = moves_replica && world.config.log_replicas.len() > 1;
         Self {
             choices,
             max_downtime_micros: [5_000, 300_000, 2_000_000][world.random.usize(..3)],
-            rotting_replica: world.draw_bool(0.25).then(|| world.draw_replica()),
+            rotting_replica: (world.draw_bool(0.25) && !moves_replica)
+                .then(|| world.draw_replica()),
             stale_replica: None,
+            moving_replica: moves_replica.then(|| world.draw_replica()),
             backups: Vec::new(),
         }
     }
@@ -91,11 +96,17 @@ impl FaultInjector {
     }
 
     pub fn inject_fault(&mut self, replicas: &mut [ReplicaMachine], world: &mut World) {
+        if let Some(index) = self.moving_replica.filter(|_| world.draw_bool(0.1)) {
+            world.write_trace(format_args!("replica {index} moves"));
+            world.count_occurrence("replica moved");
+            return replicas[index].move_to_other_host(self.max_downtime_micros, world);
+        }
         let get_replica = |index: usize| replicas[index].get_replica();
         let leader =
             (0..replicas.len()).find(|index| get_replica(*index).is_some_and(|r| r.is_leader()));
         self.stale_replica
             .take_if(|index| get_replica(*index).is_some_and(|r| r.check_proven().is_ok()));
+        self.stale_replica = self.moving_replica.or(self.stale_replica);
         if self.backups.len() == MAX_BACKUPS {
             self.backups.swap_remove(world.random.usize(..MAX_BACKUPS));
         }
@@ -198,6 +209,12 @@ pub fn heal_faults(replicas: &mut [ReplicaMachine], world: &mut World) {
         machine.max_write_micros = ReplicaMachine::NORMAL_WRITE_MICROS;
         machine.disk.lock_state().is_full = false;
     }
+}
+
+/// Turns off the hosts from which replicas have moved, and gives every replica the current addresses.
+pub fn remove_previous_hosts(replicas: &mut [ReplicaMachine], world: &mut World) {
+    world.network.outdated_routes.clear();
+    replicas.iter_mut().for_each(|machine| machine.previous_host = None);
 }
 
 /// Cancels the disk errors that have been injected but have not occurred.

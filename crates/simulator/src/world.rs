@@ -58,6 +58,8 @@ pub enum ReplicaEvent {
     StreamData,
     Disconnect(usize),
     Request(Address, RequestToken, Request),
+    /// An event of the host from which the replica has moved.
+    PreviousHost(Box<ReplicaEvent>),
 }
 
 #[derive(Default)]
@@ -68,6 +70,10 @@ pub struct Network {
     pub max_delay_micros: u64,
     /// The (sender, receiver) pairs whose packets are lost.
     pub blocked_links: BTreeSet<(Address, Address)>,
+    /// The (sender, receiver) pairs of replicas whose messages go to the receiver's previous host.
+    pub outdated_routes: BTreeSet<(usize, usize)>,
+    /// The last process of each replica that has moved, by its index and whether on the previous host.
+    pub incarnations: BTreeMap<(usize, bool), Option<u64>>,
     /// The added delay of every packet from a sender.
     pub link_delays: BTreeMap<Address, Duration>,
     /// The senders that lose one of [`PACKETS_PER_LOSS`] packets.

@@ -4,7 +4,7 @@ use surgepage_simulator::{run_seed, run_seeds};
 
 #[test]
 fn seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let summary = run_seeds(0..300).unwrap_or_else(|violation| panic!("{violation}"));
+    let summary = run_seeds(0..400).unwrap_or_else(|violation| panic!("{violation}"));
     for name in [
         "catch-up from disk",
         "exit on a disk error",
@@ -20,6 +20,7 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "lease checked past the history",
         "pushback",
         "repaired entry",
+        "replica moved",
         "snapshot sent",
         "intervals copied from a peer",
         "page loaded from the archive",
@@ -67,6 +68,7 @@ fn planted_bugs_are_detected() {
         PlantedBug::ServeUncommittedLog,
         PlantedBug::TrimEarly,
         PlantedBug::TrustStaleDisk,
+        PlantedBug::CountReplacedDisk,
         PlantedBug::SkipDeduplication,
         PlantedBug::AcceptSequenceGap,
         PlantedBug::VoteForShorterLog,
@@ -87,7 +89,9 @@ fn planted_bugs_are_detected() {
         PlantedBug::ForgetLostReplies,
     ] {
         // These seeds pass without a planted bug, as the test above shows.
-        let violation = (0..300).into_par_iter().find_map_any(|seed| {
+        // Replicas move only in the last hundred.
+        let seeds = if bug == PlantedBug::CountReplacedDisk { 300..400 } else { 0..300 };
+        let violation = seeds.into_par_iter().find_map_any(|seed| {
             set_planted_bug(Some(bug));
             let result = run_seed(seed, false);
             set_planted_bug(None);

@@ -115,14 +115,12 @@ impl Consensus {
     fn cast_vote(&mut self, term: u64, candidate: ReplicaId, candidate_end: LogPoint) {
         // The voters of a new cluster's first leader have lost nothing, although their disks are empty.
         let trust = match self.vote.trust {
-            DiskTrust::Stale
-                if !self.was_damaged && candidate_end.position == self.start_position =>
-            {
+            DiskTrust::Stale if !self.was_damaged && candidate_end.index == 0 => {
                 DiskTrust::Unproven
             }
             trust => trust,
         };
-        self.save_vote(VoteRecord { term, voted_for: Some(candidate), trust });
+        self.save_vote(VoteRecord { term, voted_for: Some(candidate), trust, ..self.vote });
         // An election takes two syncs, so with slow disks it needs a longer timeout.
         let backoff = 1 << self.vote_count.min(MAX_BACKOFF_EXPONENT);
         self.vote_count += 1;
@@ -172,6 +170,12 @@ impl Consensus {
         if !election.is_pre_vote && stale_count > self.peer_ids.len() / 2 {
             return;
         }
-        if election.is_pre_vote { self.start_election(false) } else { self.become_leader() }
+        if election.is_pre_vote {
+            return self.start_election(false);
+        }
+        let voters = election.voters.values().copied();
+        self.has_proven_voters =
+            self.has_quorum(voters.filter(|trust| *trust == DiskTrust::Proven));
+        self.become_leader()
     }
 }

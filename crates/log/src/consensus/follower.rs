@@ -93,11 +93,17 @@ impl Consensus {
             None => self.send_rejection(leader, &replicate),
         }
         self.role = Role::Follower(follower);
+        self.check_replacement(self.log.get_latest_proof(self.id));
     }
 
-    /// Returns the index up to which the log now equals the leader's, or `None` if there is a gap.
+    /// Returns the index up to which the log now equals the leader's, or `None` if there is a gap,
+    /// or if the leader has lost an entry that is committed here.
     fn accept_entries(&mut self, replicate: &mut Replicate) -> Option<u64> {
-        let previous = replicate.previous;
+        let (previous, commit) = (replicate.previous, self.log.get_commit());
+        let mut points = replicate.entries.iter().map(|entry| entry.end).chain([previous]);
+        if points.any(|point| point.index <= commit.index && point.term > commit.term) {
+            return None;
+        }
         if previous.index > self.log.get_commit().index && !self.log.contains_point(previous) {
             self.log.install_snapshot(previous, *replicate.snapshot.take()?);
         }

@@ -7,8 +7,8 @@ use surgepage_protocol::control::log::DiskTrust;
 
 use super::message::{Body, Replicate};
 use super::peer::{EntryRead, Notification, Peer};
-use super::{Consensus, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
-use crate::entry::Entry;
+use super::{Consensus, DiskProof, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
+use crate::entry::{Entry, LogPoint};
 use crate::storage::{ReadError, ReadStart};
 
 /// How long a leader that has resigned leaves the election to the others.
@@ -88,6 +88,34 @@ impl Consensus {
         leader.peers.iter().filter_map(Peer::get_proof).any(|(_, index)| index > last_index)
     }
 
+    /// Returns the proofs that the next entry must record: those that it gives, and those that a
+    /// forced recovery or a leader of an earlier release has given.
+    pub fn list_unrecorded_proofs(&self) -> Vec<(ReplicaId, DiskProof)> {
+        let Role::Leader(leader) = &self.role else { return Vec::new() };
+        let select_proof = |trust, stated_proof, index, incarnation| match trust {
+            DiskTrust::Proven => stated_proof,
+            _ => DiskProof { term: self.vote.term, index, incarnation },
+        };
+        let own_proof =
+            select_proof(self.vote.trust, self.vote.proof, leader.first_index, self.incarnation);
+        let peer_proofs = leader.peers.iter().filter_map(|peer| {
+            Some((
+                peer.id,
+                select_proof(peer.trust, peer.stated_proof?, peer.proof_index, peer.incarnation?),
+            ))
+        });
+        let proofs = peer_proofs.chain([(self.id, own_proof)]);
+        proofs.filter(|(id, proof)| *proof > self.log.get_latest_proof(*id)).collect()
+    }
+
+    /// Returns a live follower with a committed entry that this leader lacks, and that entry's end.
+    pub fn find_conflicting_follower(&self) -> Option<(ReplicaId, LogPoint)> {
+        let Role::Leader(leader) = &self.role else { return None };
+        leader
+            .iterate_live_peers(self.now)
+            .find_map(|peer| Some((peer.id, peer.conflicting_commit?)))
+    }
+
     /// Returns whether the leader, and enough followers for a majority, have room for records.
     pub fn has_quorum_with_space(&self) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
@@ -140,23 +168,31 @@ impl Consensus {
         sender: ReplicaId,
         incarnation: u64,
         trust: DiskTrust,
+        proof: Option<DiskProof>,
         body: &Body,
     ) {
         let Role::Leader(leader) = &mut self.role else { return };
         let leader_end = self.log.get_end();
         let peer = leader.find_peer(sender);
-        if peer.incarnation != Some(incarnation) {
+        let is_replaced = peer.trust == DiskTrust::Proven
+            && trust == DiskTrust::Stale
+            && proof == peer.stated_proof;
+        if peer.incarnation != Some(incarnation) || is_replaced {
             // The restarted follower's disk may lack what it acknowledged before.
             peer.incarnation = Some(incarnation);
             (peer.durable_index, peer.notification) = (0, Notification::default());
             peer.proof_index = leader_end.index + 1;
         }
-        (peer.trust, peer.last_reply_time) = (trust, self.now);
+        (peer.trust, peer.stated_proof, peer.last_reply_time) = (trust, proof, self.now);
+        peer.conflicting_commit = None;
         match *body {
             Body::Acknowledge { durable_index, has_space } if durable_index <= leader_end.index => {
                 peer.has_space = has_space;
                 peer.durable_index = peer.durable_index.max(durable_index);
                 peer.stream.release_window(peer.durable_index);
+            }
+            Body::Reject { commit, .. } if self.log.lacks_point(commit) => {
+                peer.conflicting_commit = Some(commit)
             }
             Body::Reject { stream_id, log_end, commit } if stream_id == peer.stream.id => {
                 let is_matching =

@@ -1,4 +1,5 @@
-//! The messages between replicas. The encoding is the postcard fields and then any entries.
+//! The messages between replicas. The encoding is the postcard fields and then the entries or
+//! the proofs. Earlier releases neither send nor read the proofs.
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
@@ -6,6 +7,7 @@ use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::{DecodeError, ReplicaId};
 
+use super::proof::MessageProofs;
 use crate::entry::{Entry, LogPoint};
 use crate::state::LogState;
 
@@ -22,6 +24,9 @@ pub struct Message {
     pub(crate) term: u64,
     pub(crate) trust: DiskTrust,
     pub(crate) body: Body,
+    /// `None` with [`Body::Replicate`].
+    #[serde(skip)]
+    pub(crate) proofs: Option<MessageProofs>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,7 +82,9 @@ impl Message {
             let checksum = compute_checksum(&bytes);
             (bytes.into(), checksum)
         };
-        let mut parts = vec![add_checksum(crate::encode_postcard(self))];
+        let mut fields = crate::encode_postcard(self);
+        fields.extend(self.proofs.iter().flat_map(crate::encode_postcard));
+        let mut parts = vec![add_checksum(fields)];
         if let Body::Replicate(replicate) = &self.body {
             for entry in &replicate.entries {
                 parts.push(add_checksum(entry.checksum.to_le_bytes().into()));
@@ -94,8 +101,10 @@ impl Message {
 
     /// Decodes a message, and checks that its entries are contiguous.
     pub fn decode(mut input: Bytes) -> Result<Self, DecodeError> {
-        let (mut message, remainder) = postcard::take_from_bytes::<Self>(&input)
-            .map_err(|error| DecodeError(format!("a replication message is invalid: {error}")))?;
+        let convert_error =
+            |error| DecodeError(format!("a replication message is invalid: {error}"));
+        let (mut message, remainder) =
+            postcard::take_from_bytes::<Self>(&input).map_err(convert_error)?;
         input.advance(input.len() - remainder.len());
         if let Body::Replicate(replicate) = &mut message.body {
             let (mut previous, is_small) = (replicate.previous, input.len() < MIN_SHARED_BYTES);
@@ -116,6 +125,8 @@ impl Message {
                 previous = entry.end;
                 replicate.entries.push(entry);
             }
+        } else if !input.is_empty() {
+            message.proofs = Some(postcard::from_bytes(&input).map_err(convert_error)?);
         }
         Ok(message)
     }

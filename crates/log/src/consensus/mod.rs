@@ -8,6 +8,7 @@ mod follower;
 mod leader;
 mod message;
 mod peer;
+mod proof;
 pub mod quorum;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,8 @@ use self::leader::Leader;
 use self::message::Body;
 pub use self::message::Message;
 pub use self::peer::EntryRead;
+pub use self::proof::DiskProof;
+use self::proof::MessageProofs;
 use crate::local_log::LocalLog;
 use crate::storage::{RecoveredLog, VoteRecord};
 use crate::{Limits, Output};
@@ -58,7 +61,6 @@ enum Role {
 pub(crate) struct Consensus {
     pub id: ReplicaId,
     pub peer_ids: Vec<ReplicaId>,
-    start_position: Position,
     limits: Limits,
     pub incarnation: u64,
     /// The process that sent each peer's last message.
@@ -75,6 +77,8 @@ pub(crate) struct Consensus {
     pub has_space: bool,
     /// Whether the process is about to exit, and so must not become the leader.
     pub is_stopping: bool,
+    /// Whether a majority of proven disks voted in the last election that this replica won.
+    pub has_proven_voters: bool,
     now: Duration,
     election_deadline: Duration,
     /// How many votes this replica has cast since it last knew a leader.
@@ -103,7 +107,6 @@ impl Consensus {
         let mut consensus = Self {
             id,
             peer_ids: replica_ids.filter(|peer_id| *peer_id != id).collect(),
-            start_position: config.start_position,
             limits,
             incarnation: seed,
             peer_incarnations: BTreeMap::new(),
@@ -115,6 +118,7 @@ impl Consensus {
             trim_position: config.start_position,
             has_space: true,
             is_stopping: false,
+            has_proven_voters: false,
             now: Duration::ZERO,
             election_deadline: Duration::ZERO,
             vote_count: 0,
@@ -125,6 +129,7 @@ impl Consensus {
             outbox: Vec::new(),
         };
         consensus.log.advance_commit(commit_index);
+        consensus.check_replacement(consensus.log.get_latest_proof(id));
         consensus.schedule_election(Duration::ZERO, ELECTION_JITTER);
         consensus
     }
@@ -176,11 +181,15 @@ impl Consensus {
     }
 
     pub fn handle_message(&mut self, message: Message) {
-        let Message { sender, incarnation, term, trust, body } = message;
+        let Message { sender, incarnation, term, trust, body, proofs } = message;
         if !self.peer_ids.contains(&sender) {
             return;
         }
         self.peer_incarnations.insert(sender, incarnation);
+        let MessageProofs { sender: sender_proof, receiver: own_proof } =
+            proofs.unwrap_or_default();
+        let trust = self.assess_trust(sender, trust, sender_proof);
+        self.check_replacement(own_proof);
         if term > self.vote.term {
             self.save_vote(VoteRecord { term, voted_for: None, ..self.vote });
             self.become_leaderless();
@@ -203,16 +212,24 @@ impl Consensus {
             Body::Replicate(replicate) => self.handle_replicate(sender, replicate),
             Body::StartElection => self.start_election(false),
             Body::Acknowledge { .. } | Body::Reject { .. } => {
-                self.handle_follower_reply(sender, incarnation, trust, &body)
+                let proof = proofs.map(|proofs| proofs.sender);
+                self.handle_follower_reply(sender, incarnation, trust, proof, &body)
             }
         }
     }
 
+    /// Moves to a term whose leader begins a new epoch, which this replica then accepts.
+    pub fn join_recovery(&mut self) {
+        let term = self.vote.term + TERMS_PER_EPOCH;
+        self.save_vote(VoteRecord { term, voted_for: None, ..self.vote });
+        self.become_leaderless();
+    }
+
     /// Declares this replica's disk current, on an operator's word.
     pub fn force_trust(&mut self) {
-        let term = self.vote.term + TERMS_PER_EPOCH;
-        self.save_vote(VoteRecord { term, voted_for: None, trust: DiskTrust::Proven });
-        self.become_leaderless();
+        self.join_recovery();
+        let proof = DiskProof { term: self.vote.term, index: 0, incarnation: self.incarnation };
+        self.save_vote(VoteRecord { trust: DiskTrust::Proven, proof, ..self.vote });
     }
 
     /// Counts votes and advances the commit index, after messages or completed writes.
@@ -263,10 +280,10 @@ impl Consensus {
         }
     }
 
-    /// Becomes proven if the entry at `proof_index` is both committed and durable here.
-    fn check_proof(&mut self, proof_index: u64) {
-        if self.log.get_stable_index() >= proof_index {
-            self.save_vote(VoteRecord { trust: DiskTrust::Proven, ..self.vote });
+    /// Ends an election or a leadership, in which the replica has counted its own support.
+    fn end_own_candidacy(&mut self) {
+        if !matches!(self.role, Role::Follower(_)) {
+            self.become_leaderless();
         }
     }
 
@@ -275,7 +292,7 @@ impl Consensus {
     }
 
     fn is_log_empty(&self) -> bool {
-        self.log.get_end().position == self.start_position
+        self.log.get_end().index == 0
     }
 
     fn send_message(&mut self, receiver: ReplicaId, body: Body) {
@@ -283,10 +300,15 @@ impl Consensus {
         const MAX_OUTBOX_MESSAGES: usize = 1024;
         if self.outbox.len() < MAX_OUTBOX_MESSAGES {
             // A message that leaves at once claims no proof that is not durable.
-            let VoteRecord { term, trust, .. } =
+            let VoteRecord { term, trust, proof, .. } =
                 if self.is_ballot_durable() { self.log.get_durable_vote() } else { self.vote };
             let (sender, incarnation) = (self.id, self.incarnation);
-            self.outbox.push((receiver, Message { sender, incarnation, term, trust, body }));
+            let proofs = (!matches!(body, Body::Replicate(_))).then(|| MessageProofs {
+                sender: proof,
+                receiver: self.log.get_latest_proof(receiver),
+            });
+            self.outbox
+                .push((receiver, Message { sender, incarnation, term, trust, body, proofs }));
         }
     }
 

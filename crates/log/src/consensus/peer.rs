@@ -6,6 +6,7 @@ use std::time::Duration;
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
 
+use super::DiskProof;
 use crate::entry::{Entry, LogPoint};
 use crate::local_log::LocalLog;
 use crate::storage::ReadStart;
@@ -28,6 +29,10 @@ pub(super) struct Peer {
     /// The process that sent the last reply. The other fields describe that process only.
     pub incarnation: Option<u64>,
     pub trust: DiskTrust,
+    /// The proof of its disk. Earlier releases state none.
+    pub stated_proof: Option<DiskProof>,
+    /// The end of its committed log, if the leader's log lacks that entry.
+    pub conflicting_commit: Option<LogPoint>,
     /// The first index that was created after `incarnation` became known.
     pub proof_index: u64,
     pub has_space: bool,
@@ -45,6 +50,8 @@ impl Peer {
             id,
             incarnation: None,
             trust: DiskTrust::Stale,
+            stated_proof: None,
+            conflicting_commit: None,
             proof_index: 0,
             has_space: true,
             last_reply_time: now,

@@ -20,7 +20,7 @@ use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::Entry;
 use crate::handover::{HandoverCause, HandoverPolicy, LeaderObserver};
 use crate::output::Output;
-use crate::service::{LeaderService, SavedHistory};
+use crate::service::{LeaderService, SavedHistory, find_follower_conflict};
 use crate::storage::{ReadError, RecoveredLog};
 use crate::{
     EncodedShardMap, EntryRead, Limits, LocalLog, Message, PeerProcesses, Reply, Request,
@@ -238,6 +238,12 @@ impl Replica {
         Ok(())
     }
 
+    /// Lets this replica follow the epoch that a forced recovery is about to begin.
+    pub fn join_recovery(&mut self) {
+        self.consensus.join_recovery();
+        self.update_service();
+    }
+
     /// Declares this replica's disk current without proof, which can lose saved records.
     pub fn force_trust(&mut self) {
         self.consensus.force_trust();
@@ -276,19 +282,17 @@ impl Replica {
         let unknown_origin = origin.filter(|origin| !lineage.contains_history(start, *origin));
         match (lineage.get_newest_origin(), unknown_origin) {
             (Some(_), None) => Ok(lineage.clone()),
-            // Saved records never differ within an epoch.
+            // The replicas' current disks may still return.
             (Some(newest), Some(origin))
-                if origin.epoch == newest.epoch && origin.term <= newest.term =>
+                if origin.epoch == newest.epoch && start > self.get_log().get_commit().position =>
             {
-                Ok(lineage.clone())
+                Err(ServiceError::unavailable(format!(
+                    "this replica has not saved position {start}"
+                )))
             }
-            (Some(newest), Some(origin)) if is_settled && origin.epoch != newest.epoch => {
-                Err(ServiceError::Fenced {
-                    reason: format!(
-                        "the subscriber's records up to {start} are not part of this log"
-                    ),
-                })
-            }
+            (Some(_), Some(_)) if is_settled => Err(ServiceError::Fenced {
+                reason: format!("the subscriber's records up to {start} are not part of this log"),
+            }),
             _ => Err(ServiceError::unavailable("this replica does not know the newest term yet")),
         }
     }
@@ -385,6 +389,7 @@ impl Replica {
         if let Some(service) = &self.service {
             problems.extend(service.list_problems(self.consensus.get_time()));
             problems.extend(self.list_follower_problems());
+            problems.extend(find_follower_conflict(&self.consensus));
         }
         problems
     }

@@ -4,6 +4,7 @@ mod admission;
 mod clients;
 mod commit_latency;
 mod group_commit;
+mod lost_log;
 mod overrides;
 mod problems;
 mod proposer;
@@ -36,6 +37,8 @@ use surgepage_protocol::shard::ShardMap;
 
 use self::admission::AppendAdmission;
 use self::clients::ClientReports;
+use self::lost_log::FIRST_REPORT_TIMEOUT;
+pub(crate) use self::lost_log::find_follower_conflict;
 use self::overrides::OverrideTimer;
 use self::proposer::Proposer;
 use self::rejected_reports::RejectedReports;
@@ -80,6 +83,8 @@ pub(crate) struct LeaderService {
     diverged_workers: RejectedReports,
     /// Until this entry commits, `diverged_workers` may just be following a newer leader.
     divergence_proof_index: Option<u64>,
+    /// Until then, clients get no position unless every worker has reported.
+    first_report_deadline: Option<Duration>,
     /// The workers of superseded processes, and those whose records are from a lost log.
     ignored_workers: RejectedReports,
 }
@@ -129,7 +134,9 @@ impl LeaderService {
         let (log_end, bound) = (proposer.get_log_end(), config.max_apply_lag.as_u64());
         let limiter = WriteLimiter::new(now, applied..log_end, bound, map.topology.clone());
         let shares = WriterShares::new(now, &proposer.state);
+        let may_lack_records = !consensus.has_proven_voters && proposer.state.last_writer.0 > 0;
         Self {
+            first_report_deadline: may_lack_records.then_some(now + FIRST_REPORT_TIMEOUT),
             term: consensus.get_vote().term,
             epoch,
             config,
@@ -178,11 +185,15 @@ impl LeaderService {
             let reason = format!("{MAX_WAITING_REPLIES} requests await a commit");
             return Some(Err(ServiceError::Unavailable { reason }));
         }
+        if matches!(
+            request,
+            Request::Append(_) | Request::GetSavedPosition | Request::OpenWriter(_)
+        ) && let Err(error) = self.check_log_end(consensus)
+        {
+            return Some(Err(error));
+        }
         let reply = match request {
             Request::Append(append) => {
-                if let Some(problem) = self.diverged_workers.iterate_problems().next() {
-                    return Some(Err(ServiceError::unavailable(&problem.cause)));
-                }
                 if self.proposer.state.find_open_exclusive_writer() == Some(append.writer) {
                     self.sessions.record_activity(append.writer);
                 }

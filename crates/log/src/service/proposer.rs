@@ -10,6 +10,7 @@ use surgepage_format::Position;
 
 use super::commit_latency::CommitLatency;
 use super::group_commit::GroupCommit;
+use crate::annotations::Annotation;
 use crate::consensus::Consensus;
 use crate::entry::{Batch, ControlCommand, EntryBuilder};
 use crate::state::LogState;
@@ -103,6 +104,9 @@ impl Proposer {
     }
 
     fn seal_entry(&mut self, consensus: &mut Consensus) {
+        for (id, proof) in consensus.list_unrecorded_proofs() {
+            self.propose_control(ControlCommand::Annotate(Annotation::DiskProof(id, proof)));
+        }
         self.group_commit.record_seal(consensus.get_time());
         let (index, byte_count) = (self.builder.end.index, self.builder.get_byte_count() as u64);
         self.commit_latency.record_seal(consensus.get_time(), index, byte_count);

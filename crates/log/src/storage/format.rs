@@ -14,6 +14,7 @@ use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
 
 use super::{BLOCK_BYTES, LogDisk, LogFile, StorageError};
+use crate::DiskProof;
 use crate::entry::{Entry, LogPoint};
 
 /// The version of every stored format of the log.
@@ -77,6 +78,9 @@ pub struct VoteRecord {
     pub voted_for: Option<ReplicaId>,
     /// What it knows about its disk. Only [`DiskTrust::Stale`] is believed without the mark.
     pub trust: DiskTrust,
+    /// What has made the disk proven. Only the mark stores it.
+    #[serde(skip)]
+    pub proof: DiskProof,
 }
 
 /// The contents of the vote file.
@@ -101,6 +105,8 @@ pub(super) struct HighWaterMark {
     /// The salt of the newest segment, or 0 if there is none.
     pub segment_salt: u64,
     pub last_index: u64,
+    /// [`VoteRecord::proof`].
+    pub proof: DiskProof,
 }
 
 impl MetadataRecord for HighWaterMark {

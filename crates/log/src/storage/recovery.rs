@@ -105,6 +105,13 @@ impl LogStorage {
             (None, DiskTrust::Stale) => DiskTrust::Stale,
             (None, _) => DiskTrust::Unproven,
         };
+        recovered.vote.proof = mark.map(|mark| mark.proof).unwrap_or_default();
+        // Without the vote file, only the log shows which terms have been used.
+        let snapshot_origin = recovered.state.get_lineage().get_newest_origin().unwrap_or_default();
+        let log_term = recovered.get_end().term.max(snapshot_origin.term);
+        if log_term > recovered.vote.term {
+            (recovered.vote.term, recovered.vote.voted_for) = (log_term, None);
+        }
         let is_empty = vote_file.is_none() && recovered.segment_start.is_none();
         let earlier_damage = vote_file.and_then(|file| file.damage);
         recovered.damage =
@@ -207,7 +214,7 @@ impl LogStorage {
         self.recycle_retired_files()?;
         self.disk.allocate_file(LogFile::Vote, FILE_HEADER_BYTES)?;
         let (vote, last_index) = (recovered.vote, recovered.get_end().index);
-        let mark = HighWaterMark { vote, segment_salt, last_index };
+        let mark = HighWaterMark { vote, segment_salt, last_index, proof: vote.proof };
         let damage =
             recovered.damage.filter(|damage| !matches!(damage, LogDamage::MissingStart { .. }));
         let mut writer = SegmentWriter::new(self.clone(), mark, damage, seed);

@@ -85,7 +85,7 @@ impl SegmentWriter {
     }
 
     fn write_vote(&mut self, vote: VoteRecord) -> io::Result<()> {
-        self.mark.vote = vote;
+        (self.mark.vote, self.mark.proof) = (vote, vote.proof);
         self.damage.take_if(|_| vote.trust != DiskTrust::Stale);
         let newest_segment = (self.storage.lock_catalog().segments.back())
             .map(|newest| (newest.file, newest.record.get_version()));

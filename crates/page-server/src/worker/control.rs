@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use surgepage_disk::get_process_usage;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::discovery::{GetLogView, LogView};
-use surgepage_protocol::control::log::SetReplicaAddress;
+use surgepage_protocol::control::log::{ProbeReplicaMove, SetReplicaAddress};
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::page_server::{GetServerStatus, GetStoredShardMap, ServerStatus};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
@@ -61,6 +61,12 @@ pub(super) async fn answer_control_request(
         }
         SetReplicaAddress::METHOD => {
             responder.respond(|request| server.client.set_replica_address(request)).await
+        }
+        ProbeReplicaMove::METHOD => {
+            let find_refusal = async |ProbeReplicaMove(request)| {
+                Ok(server.client.check_replica_move(&request).await.err())
+            };
+            responder.respond(find_refusal).await
         }
         InjectFault::METHOD => {
             responder.respond(async |request| inject_fault(&server.config, request)).await

@@ -16,7 +16,7 @@ use super::statistics::LatencyHistogram;
 use super::{ControlRequest, define_method};
 use crate::lineage::{Lineage, Origin};
 use crate::shard::{ShardMap, ShardMapDelta, ShardMapId, ShardSet};
-use crate::{LeaseId, ReplicaId, ServerId, WriterId};
+use crate::{LeaseId, ReplicaId, ServerId, ServiceError, WriterId};
 
 /// Opens a writer session.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -124,6 +124,17 @@ define_method!(Unsubscribe, "unsubscribe", Reader, ());
 pub struct GetLineage {}
 define_method!(GetLineage, "get_lineage", Admin, Lineage);
 
+/// Asks any replica for the CRC-32C of its batches in a range that it does not know to be saved. The
+/// reply is `None` unless it holds whole batches with exactly that range in memory.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ComputeLogChecksum {
+    /// The end of the log before the first batch.
+    pub start: Position,
+    /// The end of the last batch.
+    pub end: Position,
+}
+define_method!(ComputeLogChecksum, "compute_log_checksum", Admin, Option<u32>);
+
 /// Keeps a position and every later one readable.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AcquireLease {
@@ -183,6 +194,12 @@ pub struct SetReplicaAddress {
 }
 define_method!(SetReplicaAddress, "set_replica_address", Admin, ());
 
+/// Gets the refusal that [`SetReplicaAddress`] would get, and changes nothing. Earlier releases
+/// refuse the method as invalid.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeReplicaMove(pub SetReplicaAddress);
+define_method!(ProbeReplicaMove, "probe_replica_move", Admin, Option<ServiceError>);
+
 /// Gives a replica the shard map from which the next epoch continues, unless the log has a newer
 /// one. The map of a surviving log may name copies that have since been dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,6 +208,11 @@ pub struct OfferShardMap {
     pub map: ShardMap,
 }
 define_method!(OfferShardMap, "offer_shard_map", Admin, ());
+
+/// Lets a replica follow the epoch that [`ForceTrust`] on other replicas begins.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct JoinRecovery {}
+define_method!(JoinRecovery, "join_recovery", Admin, ());
 
 /// Makes a replica trust its disk without proof. It can lose saved records.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

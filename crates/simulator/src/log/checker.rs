@@ -18,7 +18,8 @@ pub struct LogChecker {
     committed_entries: Vec<Entry>,
     /// Every entry that any leader has created, by term and index, with its predecessor's term.
     created_entries: BTreeMap<(u64, u64), (Entry, u64)>,
-    last_terms: BTreeMap<ReplicaId, u64>,
+    /// The term of the last entry of each process.
+    last_terms: BTreeMap<Option<u64>, u64>,
     leaders: BTreeMap<u64, ReplicaId>,
     last_sequences: BTreeMap<WriterId, u64>,
     /// The largest horizon and trim position that any replica has had.
@@ -56,10 +57,11 @@ impl LogChecker {
     /// Forgets the committed entries that the surviving log, which ends at `log_end`, lacks.
     pub fn end_epoch(&mut self, log_end: LogPoint) {
         let LogPoint { mut term, mut index, .. } = log_end;
-        while self
-            .committed_entries
-            .get(index as usize - 1)
-            .is_none_or(|entry| entry.end.term != term)
+        while index > 0
+            && self
+                .committed_entries
+                .get(index as usize - 1)
+                .is_none_or(|entry| entry.end.term != term)
         {
             (term, index) = (self.created_entries[&(term, index)].1, index - 1);
         }
@@ -90,7 +92,8 @@ impl LogChecker {
     /// Checks a replica after one step, which produced `output`.
     pub fn observe_replica(&mut self, replica: &Replica, output: &Output, world: &mut World) {
         let status = replica.get_status();
-        let mut previous_term = self.last_terms.insert(status.id, status.last_term).unwrap_or(0);
+        let mut previous_term =
+            self.last_terms.insert(status.incarnation, status.last_term).unwrap_or(0);
         if replica.is_leader() {
             let leader = self.leaders.entry(status.term).or_insert_with(|| {
                 world.write_trace(format_args!("replica {} leads term {}", status.id, status.term));

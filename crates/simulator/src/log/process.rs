@@ -54,7 +54,7 @@ impl Process {
 
     pub(super) fn apply_event(&mut self, event: ReplicaEvent, world: &mut World) -> io::Result<()> {
         match event {
-            ReplicaEvent::Start | ReplicaEvent::StreamData => {}
+            ReplicaEvent::Start | ReplicaEvent::StreamData | ReplicaEvent::PreviousHost(_) => {}
             ReplicaEvent::Tick => {
                 if let Some(cause) = self.replica.handle_tick() {
                     world.count_occurrence(get_counter_name(cause));

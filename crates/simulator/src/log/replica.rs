@@ -25,6 +25,14 @@ pub struct ReplicaMachine {
     pub max_write_micros: u64,
     /// How fast its clock runs.
     clock_rate: f64,
+    /// The host from which the replica has moved. Its process may still run.
+    pub previous_host: Option<Box<Self>>,
+    is_previous_host: bool,
+}
+
+fn address_event(index: usize, is_previous_host: bool, event: ReplicaEvent) -> Event {
+    let event = if is_previous_host { ReplicaEvent::PreviousHost(event.into()) } else { event };
+    Event::Replica(index, event)
 }
 
 impl ReplicaMachine {
@@ -41,17 +49,55 @@ impl ReplicaMachine {
             paused_until: Duration::ZERO,
             max_write_micros: Self::NORMAL_WRITE_MICROS,
             clock_rate: 0.7 + 0.6 * world.random.f64(),
+            previous_host: None,
+            is_previous_host: false,
         }
+    }
+
+    /// Starts the replica on another host: with an empty disk, with a copy of its disk, or with the
+    /// previous host's disk and mark. The old process keeps running, and some peers keep its address.
+    pub fn move_to_other_host(&mut self, max_downtime_micros: u64, world: &mut World) {
+        let disk = match self.previous_host.take() {
+            Some(host) if world.random.bool() => host.disk,
+            _ => {
+                let disk = Arc::<SimulatedDisk>::default();
+                if world.random.bool() {
+                    disk.lock_state().files = self.disk.lock_state().files.clone();
+                    disk.lock_state().was_damaged = self.disk.lock_state().was_damaged;
+                }
+                disk
+            }
+        };
+        self.previous_host = Some(Box::new(Self {
+            disk: std::mem::replace(&mut self.disk, disk),
+            process: self
+                .process
+                .take()
+                .map(|process| Process { is_write_scheduled: false, ..process }),
+            subscribers: Vec::new(),
+            previous_host: None,
+            is_previous_host: true,
+            ..*self
+        }));
+        for peer in 0..world.config.log_replicas.len() {
+            world.network.outdated_routes.remove(&(peer, self.index));
+            if world.draw_bool(0.4) {
+                world.network.outdated_routes.insert((peer, self.index));
+            }
+        }
+        world.network.incarnations.entry((self.index, false)).or_default();
+        self.crash_process(max_downtime_micros, world);
+    }
+
+    fn address_own_event(&self, event: ReplicaEvent) -> Event {
+        address_event(self.index, self.is_previous_host, event)
     }
 
     /// Ends the process, and starts it again within `max_downtime_micros`.
     pub fn crash_process(&mut self, max_downtime_micros: u64, world: &mut World) {
         self.process = None;
         self.subscribers.clear();
-        world.schedule_within(
-            0..max_downtime_micros,
-            Event::Replica(self.index, ReplicaEvent::Start),
-        );
+        world.schedule_within(0..max_downtime_micros, self.address_own_event(ReplicaEvent::Start));
         for peer in (0..world.config.log_replicas.len()).filter(|peer| *peer != self.index) {
             if world.random.bool() {
                 let event = Event::Replica(peer, ReplicaEvent::Disconnect(self.index));
@@ -66,11 +112,20 @@ impl ReplicaMachine {
         world: &mut World,
         checker: &mut LogChecker,
     ) {
+        if let ReplicaEvent::PreviousHost(event) = event {
+            if let Some(host) = &mut self.previous_host {
+                host.handle_event(*event, world, checker);
+            }
+            return;
+        }
         if world.now < self.paused_until {
             return world
-                .schedule_event(self.paused_until - world.now, Event::Replica(self.index, event));
+                .schedule_event(self.paused_until - world.now, self.address_own_event(event));
         }
-        if matches!(event, ReplicaEvent::Tick) {
+        if matches!(event, ReplicaEvent::Tick) && !self.is_previous_host {
+            if let Some(host) = &mut self.previous_host {
+                host.handle_event(ReplicaEvent::Tick, world, checker);
+            }
             world.schedule_event(TICK_INTERVAL, Event::Replica(self.index, ReplicaEvent::Tick));
         }
         let result = match (&mut self.process, event) {
@@ -96,7 +151,9 @@ impl ReplicaMachine {
             return self.crash_process(500_000, world);
         }
         self.dispatch_output(world, checker);
-        self.feed_subscribers(world, checker);
+        if !self.is_previous_host {
+            self.feed_subscribers(world, checker);
+        }
     }
 
     pub fn get_replica(&self) -> Option<&Replica> {
@@ -144,11 +201,21 @@ impl ReplicaMachine {
         let (address, mut output) = (Address::Replica(self.index), Output::default());
         process.replica.poll_output(&mut output);
         checker.observe_replica(&process.replica, &output, world);
-        for (peer, message) in output.messages {
-            let (peer, mut bytes) = (peer.0 as usize, BytesMut::new());
+        if world.network.incarnations.contains_key(&(self.index, false)) {
+            let incarnation = process.replica.get_status().incarnation;
+            world.network.incarnations.insert((self.index, self.is_previous_host), incarnation);
+        }
+        let address_own_event = |event| address_event(self.index, self.is_previous_host, event);
+        for (peer_id, message) in output.messages {
+            let (peer, mut bytes) = (peer_id.0 as usize, BytesMut::new());
             message.encode(&mut bytes);
-            let event = Event::Replica(
+            let is_outdated = world.network.outdated_routes.contains(&(self.index, peer));
+            if let Some(&incarnation) = world.network.incarnations.get(&(peer, is_outdated)) {
+                process.replica.peer_processes.set_incarnation(peer_id, incarnation);
+            }
+            let event = address_event(
                 peer,
+                is_outdated,
                 ReplicaEvent::Message(process.replica.get_epoch(), bytes.freeze()),
             );
             world.send_packet(address, Address::Replica(peer), event);
@@ -158,16 +225,14 @@ impl ReplicaMachine {
             world.send_packet(address, client, Event::Reply(client, token, reply));
         }
         for read in output.reads {
-            world.schedule_within(0..2000, Event::Replica(self.index, ReplicaEvent::Read(read)));
+            world.schedule_within(0..2000, address_own_event(ReplicaEvent::Read(read)));
         }
         process.queued_writes.extend(output.writes);
         if !process.queued_writes.is_empty()
             && !std::mem::replace(&mut process.is_write_scheduled, true)
         {
-            world.schedule_within(
-                50..self.max_write_micros,
-                Event::Replica(self.index, ReplicaEvent::Write),
-            );
+            world
+                .schedule_within(50..self.max_write_micros, address_own_event(ReplicaEvent::Write));
         }
     }
 }

@@ -1,4 +1,7 @@
 //! Loses all log disks but one that is behind, and then does what `log force-recover` does.
+//!
+//! The command is also needed when one disk is stale and too many others are unproven. It must then
+//! lose nothing.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -8,7 +11,7 @@ use surgepage_log::has_quorum;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::control::page_server::WorkerStatus;
 
-use crate::faults::{cancel_disk_errors, heal_faults};
+use crate::faults::{cancel_disk_errors, heal_faults, remove_previous_hosts};
 use crate::log::checker::LogChecker;
 use crate::log::replica::ReplicaMachine;
 use crate::page_server::machine::ServerMachine;
@@ -25,15 +28,38 @@ pub enum ForcedRecovery {
     },
     /// The operator acts after this time.
     Wiped(Duration),
+    /// The replicas lack a quorum, but no saved record is lost. The operator acts after this time.
+    Unproven(Duration),
     /// The wiped replicas copy the log.
     Recovering,
     Finished,
 }
 
+/// Returns whether every replica runs, and together they are no quorum.
+pub fn lacks_quorum(replicas: &[ReplicaMachine]) -> bool {
+    let statuses = replicas.iter().map(|machine| Some(machine.get_replica()?.get_status()));
+    statuses.collect::<Option<Vec<_>>>().is_some_and(|statuses| {
+        let is_log_empty = statuses.iter().all(|status| status.last_index == 0);
+        !has_quorum(statuses.iter().map(|status| status.disk_trust), replicas.len(), is_log_empty)
+    })
+}
+
+/// Ends the faults, and returns when the packets from before that have arrived.
+fn prepare_recovery(replicas: &mut [ReplicaMachine], world: &mut World) -> Duration {
+    heal_faults(replicas, world);
+    cancel_disk_errors(replicas);
+    remove_previous_hosts(replicas, world);
+    world.now + MAX_PACKET_DELAY
+}
+
 impl ForcedRecovery {
+    pub fn start_without_loss(replicas: &mut [ReplicaMachine], world: &mut World) -> Self {
+        Self::Unproven(prepare_recovery(replicas, world))
+    }
+
     /// Returns whether the log service has no redundancy for other faults, and the archive stands still.
     pub fn is_running(self) -> bool {
-        matches!(self, Self::Diverging { .. } | Self::Wiped(_) | Self::Recovering)
+        !matches!(self, Self::Planned(_) | Self::Finished)
     }
 
     /// Takes the next step if it is due. If that ends the log's epoch, it returns the log's end.
@@ -67,12 +93,16 @@ impl ForcedRecovery {
                 {
                     wipe_replica(machine, world);
                 }
-                heal_faults(replicas, world);
-                cancel_disk_errors(replicas);
-                *self = Self::Wiped(world.now + MAX_PACKET_DELAY);
+                *self = Self::Wiped(prepare_recovery(replicas, world));
             }
-            Self::Wiped(time) if world.now >= time => {
+            Self::Unproven(_) if !lacks_quorum(replicas) => *self = Self::Finished,
+            Self::Wiped(time) | Self::Unproven(time) if world.now >= time => {
+                let commit = log.get_commit();
                 let surviving_end = force_recovery(replicas, servers, log, world)?;
+                assert!(
+                    matches!(self, Self::Wiped(_)) || log.get_commit() == commit,
+                    "P1: a majority of disks is intact, but the longest log lacks {commit:?}"
+                );
                 *self = Self::Recovering;
                 return Some(surviving_end);
             }
@@ -145,6 +175,7 @@ fn force_recovery(
             replica.offer_shard_map((**map).clone()).expect("the map is this cluster's");
         }
     }
+    replicas.iter_mut().for_each(|replica| replica.join_recovery());
     let mut trust_levels: Vec<_> =
         replicas.iter().map(|replica| replica.get_status().disk_trust).collect();
     for (index, replica) in replicas.iter_mut().enumerate() {

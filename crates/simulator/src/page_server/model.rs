@@ -53,7 +53,9 @@ impl PageModel {
 
     /// Checks the `page` that a reader in `epoch` got for `page_id` at `position`.
     pub fn check_page(&self, page_id: PageId, position: Position, epoch: u64, page: Option<&[u8]>) {
-        let lost_epoch = self.lost_epoch.as_ref().filter(|lost| {
+        let mut lost_epochs =
+            std::iter::successors(self.lost_epoch.as_ref(), |lost| lost.pages.lost_epoch.as_ref());
+        let lost_epoch = lost_epochs.find(|lost| {
             lost.epoch == epoch && !(lost.pages.saved + 1..=lost.surviving_end).contains(&position)
         });
         let model = lost_epoch.map_or(self, |lost| &lost.pages);

@@ -1,27 +1,25 @@
 //! `surgepage log force-recover`.
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use serde_json::json;
-use surgepage_archive::Archive;
-use surgepage_client::{Client, ClusterStatus, NodeStatus};
-use surgepage_config::ClusterConfig;
+use surgepage_client::{ClientError, ClusterStatus, NodeStatus};
 use surgepage_format::Position;
 use surgepage_log::has_quorum;
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::{
-    DiskTrust, ForceTrust, GetLineage, OfferShardMap, ReplicaStatus,
+    DiskTrust, ForceTrust, GetLineage, JoinRecovery, OfferShardMap, ReplicaStatus,
 };
-use surgepage_protocol::control::page_server::{GetServerStatus, GetStoredShardMap, ServerStatus};
-use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
-use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{NodeId, WorkerId};
+use surgepage_protocol::lineage::ANY_EPOCH;
 
+use super::recovery_checks::{check_archive, check_page_servers};
 use crate::arguments::{ClientArguments, OutputArguments};
 
-/// Continue from the longest surviving log, after a majority of log disks is lost
+/// Continue from the longest surviving log, when too few log disks are known to be current
 ///
 /// Saved records that the survivors never received are gone for good. Every log replica and page
 /// server must be running, on an empty directory if its disk is lost. The command is refused if the
-/// log can recover unaided, or if a page server or the archive holds log that the survivors lack.
+/// log can recover unaided, or if a page server or the archive holds log that the survivors lack. It
+/// asks you to empty such a page server only if its shards can be rebuilt.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage log force-recover --cluster cluster.toml \
                         --accept-loss-after 52428800")]
@@ -51,8 +49,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             replica.log_end
         );
     }
-    check_archive(client.get_config(), log_end).await?;
-    let newest_map = check_page_servers(&client, log_end, &lineage).await?;
+    let can_rebuild = check_archive(&client, replicas[0]).await?;
+    let newest_map = check_page_servers(&client, replicas[0], &lineage, can_rebuild).await?;
     ensure!(
         arguments.accept_loss_after == Some(log_end),
         "log replica {survivor} has the longest log, and any record saved after its end is lost; to \
@@ -62,6 +60,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let offer = OfferShardMap { map };
         for replica in &replicas {
             client.call_replica(replica.id, &offer).await?;
+        }
+    }
+    for replica in &replicas {
+        match client.call_replica(replica.id, &JoinRecovery {}).await {
+            // An earlier release joins only through the messages of the election.
+            Err(ClientError::Service(ServiceError::Invalid { .. })) => {}
+            result => result?,
         }
     }
     // Just enough replicas become trusted for one quorum, so that quorum includes the survivor.
@@ -92,73 +97,4 @@ fn rank_replicas(status: &ClusterStatus) -> anyhow::Result<Vec<&ReplicaStatus>> 
     );
     replicas.sort_by_key(|replica| std::cmp::Reverse((replica.last_term, replica.last_index)));
     Ok(replicas)
-}
-
-/// Refuses to reuse positions that hold other records in the archive.
-async fn check_archive(config: &ClusterConfig, log_end: Position) -> anyhow::Result<()> {
-    if config.archive.is_some() {
-        let archived = Archive::open(config).await?.find_log_end().await?;
-        ensure!(
-            archived <= log_end,
-            "the archive's log ends at {archived}, after the surviving log's end {log_end}; use \
-             `surgepage restore` instead"
-        );
-    }
-    Ok(())
-}
-
-/// Checks every page server, and returns the newest shard map that one of them has followed.
-///
-/// It asks the servers of `cluster.toml`, since the surviving log may not name the newest ones. Only
-/// a server that is not in that map may be down.
-async fn check_page_servers(
-    client: &Client,
-    log_end: Position,
-    lineage: &Lineage,
-) -> anyhow::Result<Option<ShardMap>> {
-    let (mut maps, mut failures) = (Vec::new(), Vec::new());
-    for server in &client.get_config().page_servers {
-        let worker = WorkerId { server: server.id, index: 0 };
-        match client.call_worker(worker, &GetServerStatus {}).await {
-            Ok(status) => {
-                check_received_log(&status, log_end, lineage)?;
-                maps.extend(client.call_worker(worker, &GetStoredShardMap {}).await?);
-            }
-            Err(error) => failures.push((server.id, error)),
-        }
-    }
-    let newest_map = maps.into_iter().max_by_key(|map| map.version);
-    for (id, error) in failures {
-        let is_removed = newest_map.as_ref().is_some_and(|map| map.find_server(id).is_none());
-        ensure!(is_removed, "page server {id} must be running: {error}");
-        eprintln!("page server {id} does not answer, and is not in the shard map; ignoring it");
-    }
-    for server in newest_map.iter().flat_map(|map| &map.servers) {
-        let node = client.get_config().find_node(NodeId::PageServer(server.id));
-        node.map_err(|error| anyhow!("{error}, which is in the shard map"))?;
-    }
-    Ok(newest_map)
-}
-
-/// Refuses to reuse positions that hold other records on a page server.
-fn check_received_log(
-    ServerStatus { id, workers, .. }: &ServerStatus,
-    log_end: Position,
-    lineage: &Lineage,
-) -> anyhow::Result<()> {
-    let received = workers.iter().map(|worker| worker.received).max().unwrap_or_default();
-    ensure!(
-        received <= log_end,
-        "page server {id} has received position {received}, after the surviving log's end \
-         {log_end}; restart it on an empty data directory first"
-    );
-    ensure!(
-        workers.iter().all(|worker| {
-            (worker.received_origin)
-                .is_none_or(|origin| lineage.contains_history(worker.received, origin))
-        }),
-        "page server {id} has received records that differ from the end of the surviving log; \
-         restart it on an empty data directory first"
-    );
-    Ok(())
 }

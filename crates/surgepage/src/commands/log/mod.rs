@@ -2,6 +2,7 @@
 
 mod dump;
 mod force_recover;
+mod recovery_checks;
 mod replace_replica;
 
 /// Print the log, or replace lost log replicas

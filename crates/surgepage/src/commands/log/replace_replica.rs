@@ -1,10 +1,10 @@
 //! `surgepage log replace-replica`.
 
 use anyhow::{Context, ensure};
-use surgepage_client::Endpoint;
+use surgepage_client::{Client, ClientError, Endpoint};
 use surgepage_protocol::control::discovery::MAX_POLL_INTERVAL;
-use surgepage_protocol::control::log::SetReplicaAddress;
-use surgepage_protocol::{NodeId, ReplicaId, WorkerId};
+use surgepage_protocol::control::log::{ProbeReplicaMove, SetReplicaAddress};
+use surgepage_protocol::{NodeId, ReplicaId, ServiceError, WorkerId};
 
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::exit_status::UsageError;
@@ -12,7 +12,8 @@ use crate::exit_status::UsageError;
 /// Give a lost log replica a new address. Running nodes and clients learn it from the cluster
 ///
 /// First put the new address into this cluster.toml. Afterwards, start the replica there with an
-/// empty data directory. The command is refused while the old machine still answers.
+/// empty data directory or its own disk. While the old machine still answers, the command is refused
+/// and changes nothing.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage log replace-replica --cluster cluster.toml --id 2")]
 pub struct Arguments {
@@ -37,20 +38,56 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let workers = config.page_servers.iter().map(|node| WorkerId { server: node.id, index: 0 });
         endpoints.extend(workers.map(Endpoint::Worker));
     }
-    let mut accepted_count = 0;
-    for endpoint in endpoints {
+    let mut is_accepted = false;
+    for endpoint in probe_move(&client, endpoints, &request).await? {
         match client.call_endpoint(endpoint, &request).await {
-            Ok(()) => accepted_count += 1,
-            Err(error) if error.is_retryable() => {
-                eprintln!("{endpoint} can learn the address only from another node: {error}")
+            Ok(()) => is_accepted = true,
+            Err(error) if is_accepted || error.is_retryable() => {
+                report_missed_node(endpoint, &error)
             }
             Err(error) => return Err(error).context(format!("{endpoint} refuses the address")),
         }
     }
-    ensure!(accepted_count > 0, "no node answered, so log replica {replica} keeps its address");
+    ensure!(
+        is_accepted,
+        "no node confirmed the address, but one may have stored it; repeat the command"
+    );
     // Everyone polls during this time, so no later move cuts anyone off from the log.
     tokio::time::sleep(MAX_POLL_INTERVAL * 3 / 2).await;
     arguments.output.print(&request, |request| {
         format!("Nodes and clients now connect to log replica {replica} at {}.", request.address)
     })
+}
+
+/// Fails if one of `endpoints` would refuse `request`. Returns those that answer, in the order in
+/// which to send it: an address that one node has stored spreads, so only the first may refuse.
+async fn probe_move(
+    client: &Client,
+    endpoints: Vec<Endpoint>,
+    request: &SetReplicaAddress,
+) -> anyhow::Result<Vec<Endpoint>> {
+    let mut reachable_endpoints = Vec::new();
+    for endpoint in endpoints {
+        let context = format!("{endpoint} refuses the address");
+        match client.call_endpoint(endpoint, &ProbeReplicaMove(request.clone())).await {
+            Ok(None) => reachable_endpoints.push(endpoint),
+            Ok(Some(refusal)) => return Err(refusal).context(context),
+            // An earlier release checks only when it stores.
+            Err(ClientError::Service(ServiceError::Invalid { .. })) => {
+                reachable_endpoints.insert(0, endpoint)
+            }
+            Err(error) if error.is_retryable() => report_missed_node(endpoint, &error),
+            Err(error) => return Err(error).context(context),
+        }
+    }
+    ensure!(
+        !reachable_endpoints.is_empty(),
+        "no node answered, so log replica {} keeps its address",
+        request.replica
+    );
+    Ok(reachable_endpoints)
+}
+
+fn report_missed_node(endpoint: Endpoint, error: &ClientError) {
+    eprintln!("{endpoint} can learn the address only from another node: {error}");
 }

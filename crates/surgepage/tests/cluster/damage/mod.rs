@@ -4,7 +4,7 @@
 //! `SURGEPAGE_DAMAGE_CASE` selects the cases whose name contains it, such as `vote: Empty`.
 
 mod archive;
-mod backup;
+pub mod backup;
 mod log_replica;
 mod page_server;
 

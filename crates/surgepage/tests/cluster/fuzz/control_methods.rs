@@ -48,7 +48,11 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         }
         "open_relay" => json!({"replica": 1}),
         "fetch_entry" => json!({"index": 1}),
-        "set_replica_address" => json!({"replica": 1, "address": server.address}),
+        "compute_log_checksum" => json!({"start": 0, "end": 1}),
+        "join_recovery" => json!({}),
+        "probe_replica_move" | "set_replica_address" => {
+            json!({"replica": 1, "address": server.address})
+        }
         "offer_shard_map" => json!({"map": map}),
         "inject_fault" => json!({"fault": {"slow_disk": {"delay_micros": 1}}, "duration": "1s"}),
         "get_file_size" => {

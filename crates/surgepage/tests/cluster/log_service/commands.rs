@@ -174,7 +174,7 @@ pub async fn force_recovery(cluster: &LogCluster, log_end: Position) -> CommandO
 }
 
 /// Leaves a batch in the log of one replica only. Returns that replica, and every node is stopped.
-async fn append_uncommitted_batch(cluster: &LogCluster, records: &[u8]) -> ReplicaId {
+pub async fn append_uncommitted_batch(cluster: &LogCluster, records: &[u8]) -> ReplicaId {
     // An attempt fails if the leader notices the loss of its followers before the batch arrives.
     loop {
         cluster.start_and_wait().await;

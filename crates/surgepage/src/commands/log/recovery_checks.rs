@@ -1,0 +1,147 @@
+//! Compares the surviving log with the archive and the page servers, before a forced recovery.
+
+use std::collections::BTreeMap;
+
+use anyhow::{anyhow, bail, ensure};
+use surgepage_archive::{Archive, ArchiveError};
+use surgepage_client::Client;
+use surgepage_format::{Position, compute_checksum};
+use surgepage_protocol::control::log::{ComputeLogChecksum, ReplicaStatus};
+use surgepage_protocol::control::page_server::{GetServerStatus, GetStoredShardMap, ServerStatus};
+use surgepage_protocol::lineage::Lineage;
+use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::{NodeId, WorkerId};
+
+/// Refuses to reuse positions that hold other records in the archive. Returns whether the archive
+/// and the log of `survivor` can rebuild every shard.
+pub async fn check_archive(client: &Client, survivor: &ReplicaStatus) -> anyhow::Result<bool> {
+    let (config, log_end) = (client.get_config(), survivor.log_end);
+    if config.archive.is_none() {
+        return Ok(survivor.trimmed <= config.start_position);
+    }
+    let archive = match Archive::open(config).await {
+        Err(ArchiveError::NotCreated { .. }) => {
+            eprintln!(
+                "there is no archive to compare with the surviving log; if it is only unmounted, \
+                 mount it first, and if it is lost, run `archive create` after the recovery"
+            );
+            return Ok(false);
+        }
+        result => result?,
+    };
+    let archived = archive.find_last_segment_end().await?;
+    ensure!(
+        archived <= log_end,
+        "the archive's log ends at {archived}, after the surviving log's end {log_end}; use \
+         `surgepage restore` instead"
+    );
+    let mut start = survivor.saved.max(archive.read_log_start().await?);
+    for range in archive.list_segments_before(Position::MAX).await? {
+        let end = range.end;
+        if end <= start {
+            continue;
+        }
+        start = start.max(range.start);
+        let batches = archive.read_segment(range).await?;
+        let batches = batches.into_iter().filter(|batch| batch.get_end() > start);
+        let checksum = compute_checksum(&Vec::from_iter(batches.map(|batch| batch.bytes)).concat());
+        ensure!(
+            client.call_replica(survivor.id, &ComputeLogChecksum { start, end }).await?
+                == Some(checksum),
+            "the archive's log differs from the surviving log between {start} and {end}; use \
+             `surgepage restore` instead"
+        );
+        start = end;
+    }
+    let range = archive.find_restorable_range().await?;
+    Ok(range.oldest.is_some() && range.newest >= survivor.trimmed)
+}
+
+/// Checks every page server, and returns the newest shard map that one of them has followed.
+/// `can_rebuild` is the result of [`check_archive`].
+///
+/// It asks the servers of `cluster.toml`, since the surviving log may not name the newest ones. Only
+/// a server that is not in that map may be down.
+pub async fn check_page_servers(
+    client: &Client,
+    survivor: &ReplicaStatus,
+    lineage: &Lineage,
+    can_rebuild: bool,
+) -> anyhow::Result<Option<ShardMap>> {
+    let (mut maps, mut failures) = (Vec::new(), Vec::new());
+    let (mut conflicts, mut matching_servers) = (Vec::new(), Vec::new());
+    for server in &client.get_config().page_servers {
+        let worker = WorkerId { server: server.id, index: 0 };
+        match client.call_worker(worker, &GetServerStatus {}).await {
+            Ok(status) => {
+                match find_conflict(&status, survivor.log_end, lineage) {
+                    Some(conflict) => conflicts.push(conflict),
+                    None => matching_servers.push(status),
+                }
+                maps.extend(client.call_worker(worker, &GetStoredShardMap {}).await?);
+            }
+            Err(error) => failures.push((server.id, error)),
+        }
+    }
+    let newest_map = maps.into_iter().max_by_key(|map| map.version);
+    for (id, error) in failures {
+        let is_removed = newest_map.as_ref().is_some_and(|map| map.find_server(id).is_none());
+        ensure!(is_removed, "page server {id} must be running: {error}");
+        eprintln!("page server {id} does not answer, and is not in the shard map; ignoring it");
+    }
+    for server in newest_map.iter().flat_map(|map| &map.servers) {
+        let node = client.get_config().find_node(NodeId::PageServer(server.id));
+        node.map_err(|error| anyhow!("{error}, which is in the shard map"))?;
+    }
+    let Some(conflict) = conflicts.first() else { return Ok(newest_map) };
+    ensure!(
+        can_rebuild
+            || newest_map.is_some_and(|map| has_every_shard(
+                &matching_servers,
+                &map,
+                survivor.trimmed
+            )),
+        "{conflict}, and no archive, log or other copy can rebuild every shard; keep the page \
+         servers' files, which are the last copies, and put back a lost log disk or the archive"
+    );
+    bail!("{conflict}; restart it on an empty data directory first")
+}
+
+/// Describes the records of a page server that the log with `lineage`, which ends at `log_end`, lacks.
+fn find_conflict(
+    ServerStatus { id, workers, .. }: &ServerStatus,
+    log_end: Position,
+    lineage: &Lineage,
+) -> Option<String> {
+    let received = workers.iter().map(|worker| worker.received).max().unwrap_or_default();
+    if received > log_end {
+        return Some(format!(
+            "page server {id} has received position {received}, after the surviving log's end \
+             {log_end}"
+        ));
+    }
+    let is_prefix = workers.iter().all(|worker| {
+        (worker.received_origin)
+            .is_none_or(|origin| lineage.contains_history(worker.received, origin))
+    });
+    (!is_prefix).then(|| {
+        format!("page server {id} has records that differ from the end of the surviving log")
+    })
+}
+
+/// Returns whether `servers` hold a complete copy of every shard of `map`, which the log after
+/// `trimmed` can continue.
+fn has_every_shard(servers: &[ServerStatus], map: &ShardMap, trimmed: Position) -> bool {
+    let mut shard_counts = BTreeMap::<WorkerId, u32>::new();
+    for worker in map.shards.iter().flat_map(|copies| copies.serving.iter().chain(&copies.loading))
+    {
+        *shard_counts.entry(*worker).or_default() += 1;
+    }
+    let is_complete = |worker: &WorkerId| {
+        let server = servers.iter().find(|server| server.id == worker.server);
+        server.and_then(|server| server.workers.get(usize::from(worker.index))).is_some_and(
+            |status| status.received >= trimmed && status.ready_shard_count >= shard_counts[worker],
+        )
+    };
+    map.shards.iter().all(|copies| copies.serving.iter().any(is_complete))
+}

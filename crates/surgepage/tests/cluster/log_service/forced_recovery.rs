@@ -1,0 +1,116 @@
+//! What `log force-recover` checks first, and the epoch that it begins.
+
+use std::fs;
+use std::time::Duration;
+
+use surgepage_archive::{Archive, SegmentBuilder};
+use surgepage_client::{PageId, Position};
+use surgepage_local_cluster::ClusterLayout;
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::log::GetSavedPosition;
+
+use super::commands::{append_uncommitted_batch, force_recovery};
+use super::membership::append_text;
+use super::{LogCluster, append_megabytes};
+use crate::harness::{TestCluster, encode_write, wait_until};
+
+async fn start_with_archive() -> LogCluster {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        config.archive.as_mut().unwrap().upload_interval = Duration::from_secs(3600)
+    })
+    .await;
+    LogCluster { client: cluster.connect(), cluster }
+}
+
+fn wipe_other_replicas(cluster: &LogCluster, survivor: ReplicaId) {
+    cluster.list_replicas().into_iter().for_each(|id| cluster.kill_replica(id));
+    let others = cluster.list_replicas().into_iter().filter(|id| *id != survivor);
+    others.for_each(|id| cluster.wipe_replica(id));
+}
+
+/// Returns the one replica that keeps its disk, which holds the whole saved log.
+async fn lose_two_disks(cluster: &LogCluster) -> ReplicaId {
+    cluster.wait_for_all_replicas().await;
+    let [_, follower, survivor] = cluster.find_roles().await;
+    cluster.kill_replica(follower);
+    cluster.connect().get_saved_position().await.unwrap();
+    wipe_other_replicas(cluster, survivor);
+    survivor
+}
+
+async fn archive_batch(cluster: &LogCluster, start: Position, text: &[u8]) {
+    let mut segment = SegmentBuilder::new(start);
+    segment.push_batch(&encode_write(PageId::new(1, 0), 0, text));
+    Archive::open(cluster.get_config()).await.unwrap().replace_segment(segment).await.unwrap();
+}
+
+#[tokio::test]
+async fn survivor_without_its_vote_file_begins_a_new_epoch() {
+    let cluster = LogCluster::start().await;
+    for _ in 0..2 {
+        let end = append_text(&cluster, b"saved").await.end;
+        let get_epoch =
+            async || cluster.connect().call_leader(&GetSavedPosition {}).await.unwrap().epoch;
+        let epoch = get_epoch().await;
+        let survivor = lose_two_disks(&cluster).await;
+        fs::remove_file(cluster.get_data_directory(survivor).join("vote")).unwrap();
+        force_recovery(&cluster, end).await.expect_success();
+        assert_ne!(get_epoch().await, epoch);
+    }
+}
+
+#[tokio::test]
+async fn operator_is_not_told_to_erase_the_last_copies() {
+    let cluster = LogCluster::start().await;
+    cluster.start_and_wait().await;
+    append_megabytes(&cluster.client.open_writer().await.unwrap(), 70).await;
+    let [.., survivor] = cluster.find_roles::<3>().await;
+    cluster.wait_for_status(survivor, "has trimmed", |status| status.trimmed.0 > 0).await;
+    cluster.kill_replica(survivor);
+    let batch = append_text(&cluster, b"lost").await;
+    wait_until("every worker has the batch", async || {
+        let servers = cluster.client.get_cluster_status().await.page_servers.into_iter();
+        let statuses: Vec<_> = servers.map(|server| server.status).collect::<Option<_>>()?;
+        let mut workers = statuses.iter().flat_map(|status| &status.workers);
+        workers.all(|worker| worker.received == batch.end).then_some(())
+    })
+    .await;
+    wipe_other_replicas(&cluster, survivor);
+    force_recovery(&cluster, batch.start).await.expect_error(1, "keep the page servers' files");
+}
+
+#[tokio::test]
+async fn archive_with_another_batch_than_the_survivor_is_refused() {
+    let cluster = start_with_archive().await;
+    let records = encode_write(PageId::new(1, 0), 0, b"tail");
+    let end = Position(records.len() as u64);
+    wipe_other_replicas(&cluster, append_uncommitted_batch(&cluster, &records).await);
+    archive_batch(&cluster, Position(0), b"lost").await;
+    force_recovery(&cluster, end).await.expect_error(1, "differs from the surviving log");
+    archive_batch(&cluster, Position(0), b"tail").await;
+    force_recovery(&cluster, end).await.expect_success();
+}
+
+#[tokio::test]
+async fn archived_log_after_an_upload_gap_is_refused() {
+    let cluster = start_with_archive().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    lose_two_disks(&cluster).await;
+    archive_batch(&cluster, end + 100, b"lost").await;
+    force_recovery(&cluster, end).await.expect_error(1, "use `surgepage restore` instead");
+}
+
+#[tokio::test]
+async fn log_recovers_without_its_lost_archive() {
+    let cluster = start_with_archive().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    lose_two_disks(&cluster).await;
+    cluster.kill_all();
+    let directory = cluster.directory.path().join("archive");
+    fs::remove_dir_all(&directory).unwrap();
+    fs::create_dir(directory).unwrap();
+    force_recovery(&cluster, end).await.expect_success();
+    cluster.run_command(&["archive", "create"]).expect_success();
+    let page = cluster.connect().get_page(PageId::new(1, 0), end).await.unwrap();
+    assert!(page.unwrap().starts_with(b"saved"));
+}
