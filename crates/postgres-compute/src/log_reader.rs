@@ -1,5 +1,5 @@
 //! Reads saved WAL: from the log service, from the archive where the log is trimmed, or from the
-//! import's objects before the start of the log.
+//! objects that an import or a primary has stored for the WAL before the archived log.
 
 use std::collections::VecDeque;
 
@@ -102,27 +102,53 @@ impl LogReader {
 
     /// Waits for the WAL from the current position to the end of a batch. It is cancel-safe.
     pub async fn read_wal(&mut self) -> Result<Bytes> {
-        let Batch { start, bytes } = self.read_batch().await?;
-        let end = start + bytes.len() as u64;
+        let position = self.position;
+        let Batch { start, bytes } = self.read_encoded_batch().await?;
+        let offset = position.bytes_since(start);
+        Ok(decode_part(start, &bytes).map_or(bytes, Bytes::from).slice(offset as usize..))
+    }
+
+    /// Like [`Self::read_wal`], but returns the whole batch as the log stores it.
+    pub async fn read_encoded_batch(&mut self) -> Result<Batch> {
+        let batch = self.read_batch().await?;
+        let (start, end) = (batch.start, batch.get_end());
         if !(start..end).contains(&self.position) {
             refuse!("the log has no WAL at {}: it continues at {}", Lsn(self.position), Lsn(start));
         }
-        let offset = std::mem::replace(&mut self.position, end).bytes_since(start);
-        self.record_end = find_incomplete_record(start, &bytes).unwrap_or(end);
-        Ok(decode_part(start, &bytes).map_or(bytes, Bytes::from).slice(offset as usize..))
+        self.position = end;
+        self.record_end = find_incomplete_record(start, &batch.bytes).unwrap_or(end);
+        Ok(batch)
+    }
+
+    async fn load_archived_batches(&mut self) -> Result<()> {
+        let result = if self.position < self.store.log_start {
+            self.store.load_initial_wal(self.position).await.map(|batch| vec![batch])
+        } else {
+            self.store.get_archive().read_batches(self.position).await.map_err(ComputeError::from)
+        };
+        self.archived_batches = match result {
+            Err(ComputeError::Archive(ArchiveError::Expired { .. })) => {
+                self.store.load_recovery_wal(self.position).await?.into()
+            }
+            result => result?.into(),
+        };
+        if self.archived_batches.iter().all(|batch| batch.get_end() <= self.position) {
+            refuse!("the archive has no WAL at {}", Lsn(self.position));
+        }
+        Ok(())
     }
 
     async fn read_batch(&mut self) -> Result<Batch> {
         loop {
-            if let Some(batch) = self.archived_batches.pop_front() {
-                return Ok(batch);
+            while let Some(batch) = self.archived_batches.pop_front() {
+                if batch.get_end() > self.position {
+                    return Ok(batch);
+                }
             }
-            if self.position < self.store.log_start {
-                return self.store.load_initial_wal(self.position).await;
-            }
-            let Some(client) = &self.client else {
-                self.archived_batches =
-                    self.store.archive.read_batches(self.position).await?.into();
+            let Some(client) =
+                self.client.as_ref().filter(|_| self.position >= self.store.log_start)
+            else {
+                self.load_archived_batches().await?;
                 continue;
             };
             let subscription =
@@ -131,8 +157,7 @@ impl LogReader {
                 Ok(batch) => return Ok(Batch { start: batch.start, bytes: batch.records }),
                 Err(ClientError::Service(ServiceError::TooOld { .. })) => {
                     self.subscription = None;
-                    self.archived_batches =
-                        self.store.archive.read_batches(self.position).await?.into();
+                    self.load_archived_batches().await?;
                 }
                 Err(error) if error.is_retryable() => tracing::warn!(%error, "cannot read the log"),
                 Err(error) => return Err(error.into()),

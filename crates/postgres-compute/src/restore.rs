@@ -4,15 +4,18 @@ use surgepage_archive::ArchiveError;
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalCutter};
+use tempfile::TempDir;
 
 use crate::error::{ComputeError, Result, refuse};
 use crate::log_reader::LogReader;
-use crate::snapshot::{MetadataStore, Snapshot};
+use crate::snapshot::{LocalObjects, MetadataStore, Snapshot, is_damage};
 
 /// What a compute node needs to start on a restored cluster.
 pub struct RestoredDatabase {
     source: MetadataStore,
     snapshot: Snapshot,
+    /// Holds the snapshot's chunks, which a running source may delete while the pages are copied.
+    chunk_directory: TempDir,
 }
 
 impl RestoredDatabase {
@@ -23,14 +26,28 @@ impl RestoredDatabase {
             return Ok(None);
         }
         let source = MetadataStore::open(source).await?;
-        let snapshot = source.load_snapshot(position).await?;
+        let chunk_directory = TempDir::new()?;
+        let objects = LocalObjects { directory: chunk_directory.path().to_owned() };
+        let snapshot = loop {
+            let positions = source.list_consistent_positions().await?;
+            let mut snapshot = source.load_snapshot(position).await?;
+            source.update_user_files(&mut snapshot, position).await?;
+            // These belong to the source's primary.
+            (snapshot.state_version, snapshot.shutdown) = (None, None);
+            match objects.download_chunks(&source, &snapshot.list_file_sets()).await {
+                Err(error)
+                    if is_damage(&error)
+                        && !source.list_consistent_positions().await?.starts_with(&positions) => {}
+                result => break result.map(|()| snapshot)?,
+            }
+        };
         let mut log = LogReader::new(None, &source, snapshot.redo_start);
         while log.read_records_until(position, snapshot.identity).await?.is_some() {}
         let end = log.get_record_end();
         if end != position {
             refuse!("position {position} is inside a WAL record: use {end} (LSN {})", Lsn(end));
         }
-        Ok(Some(Self { source, snapshot }))
+        Ok(Some(Self { source, snapshot, chunk_directory }))
     }
 
     /// Returns the first position from `start` on that [`Self::prepare`] accepts, if it is archived.
@@ -42,10 +59,20 @@ impl RestoredDatabase {
             return Ok(Some(start));
         }
         let source = MetadataStore::open(source).await?;
-        let Some(oldest) = source.find_oldest_position().await? else { return Ok(None) };
-        let start = start.max(oldest);
+        for consistent in source.list_consistent_positions().await? {
+            match Self::find_record_end(&source, start.max(consistent)).await {
+                // The snapshot's checkpoint precedes the archive.
+                Err(ComputeError::Archive(ArchiveError::Expired { .. })) => {}
+                result => return result,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the first end of a record from `start` on that recovery from a snapshot reaches.
+    async fn find_record_end(source: &MetadataStore, start: Position) -> Result<Option<Position>> {
         let snapshot = source.load_snapshot(start).await?;
-        let mut log = LogReader::new(None, &source, snapshot.redo_start);
+        let mut log = LogReader::new(None, source, snapshot.redo_start);
         let mut cutter = WalCutter::new(snapshot.identity, snapshot.redo_start);
         while cutter.get_position() < start {
             let (batch_start, wal) =
@@ -67,7 +94,7 @@ impl RestoredDatabase {
     }
 
     /// Writes the snapshot and its WAL to the archive of `target`, whose pages are restored.
-    pub async fn upload(mut self, target: &ClusterConfig) -> Result<()> {
+    pub async fn upload(self, target: &ClusterConfig) -> Result<()> {
         let (store, position) = (MetadataStore::open(target).await?, target.start_position);
         let redo_start = self.snapshot.redo_start;
         let segment_start = self.snapshot.identity.get_segment_start(redo_start);
@@ -82,7 +109,8 @@ impl RestoredDatabase {
             store.store_initial_wal(start, wal).await?;
         }
         store.delete_inherited_objects().await?;
-        self.snapshot.copy_to_cluster(&self.source, &store).await?;
+        let objects = LocalObjects { directory: self.chunk_directory.path().to_owned() };
+        objects.upload_chunks(&store, &self.snapshot.list_file_sets()).await?;
         store.publish_initial_snapshot(self.snapshot).await
     }
 }

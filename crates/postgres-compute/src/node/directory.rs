@@ -13,6 +13,9 @@ use crate::snapshot::{FileKind, classify_path, get_segment_cache_directory};
 
 pub const DATA_DIRECTORY_NAME: &str = "data";
 
+/// Holds a primary's durable copy of its metadata.
+pub const METADATA_DIRECTORY_NAME: &str = "metadata";
+
 /// Marks the directory as disposable, and is locked while its agent runs.
 const LOCK_FILE_NAME: &str = "compute-node.lock";
 
@@ -30,7 +33,7 @@ pub struct NodeDirectory {
 }
 
 impl NodeDirectory {
-    /// Locks `path` and gives it a data directory with only the previous run's logs and user files.
+    /// Creates and locks `path`.
     pub fn create(path: &Path, account: &Account) -> Result<Self> {
         fs::create_dir_all(path).with_path(path)?;
         let path = path.canonicalize().with_path(path)?;
@@ -55,9 +58,14 @@ impl NodeDirectory {
             }
         }
         let data_directory = path.join(DATA_DIRECTORY_NAME);
-        replace_data_directory(&data_directory).with_path(&data_directory)?;
-        start_removal(path.join(OBSOLETE_DIRECTORY_NAME));
         Ok(Self { path, data_directory, account: account.clone(), _lock_file: lock_file })
+    }
+
+    /// Starts a data directory with only the previous run's logs and user files.
+    pub fn reset_data_directory(&self) -> Result<()> {
+        replace_data_directory(&self.data_directory).with_path(&self.data_directory)?;
+        start_removal(self.path.join(OBSOLETE_DIRECTORY_NAME));
+        Ok(())
     }
 
     /// Listens at `name` in the data directory.

@@ -14,15 +14,16 @@ use surgepage_postgres_preload::message::{AUTO_CONFIGURATION_PATH, FAILURE, File
 use surgepage_postgres_preload::slot_state::SlotState;
 use tokio::sync::{Mutex, watch};
 
-use super::NodeContext;
 use super::configuration_check::{ConfigurationChecker, is_configuration_file};
 use super::postmaster::Launcher;
 use super::slot_limits::check_slots;
 use super::user_files::UserFiles;
+use super::{NodeContext, archive_watcher};
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{
     Contents, DurableState, FileKind, FileSet, FileVersion, MetadataStore, PIECE_BYTES, PrimaryId,
-    ProtectedChunks, Snapshot, StateVersion, compute_digests, list_chunks, list_node_files,
+    ProtectedChunks, Snapshot, StateVersion, compute_digests, list_changed_paths, list_chunks,
+    list_node_files,
 };
 
 /// How often configuration files are checked for edits.
@@ -31,6 +32,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long PostgreSQL waits for the archive before its statement fails.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often a file that keeps changing, such as a log, enters the history without a reload.
+const HISTORY_INTERVAL: Duration = Duration::from_mins(10);
 
 pub struct DurableFiles {
     user_files: UserFiles,
@@ -50,6 +53,27 @@ struct PublishedState {
     attempted_sequence: u64,
     /// The local user files from which `state` resulted, including invalid edits.
     checked_digests: BTreeMap<String, u64>,
+    /// When a change of each file last caused an entry in the history, if that was recent.
+    history_times: BTreeMap<String, Instant>,
+    /// Whether `state` has a change that the history lacks.
+    has_unrecorded_change: bool,
+}
+
+impl PublishedState {
+    /// Returns whether a restore must see the change to `user_files` from now on.
+    fn needs_history_entry(&mut self, user_files: &FileSet) -> bool {
+        self.history_times.retain(|_, time| time.elapsed() < HISTORY_INTERVAL);
+        let mut is_needed = self.attempted_sequence != self.version.sequence;
+        for path in list_changed_paths(&self.state.user_files, user_files) {
+            if is_configuration_file(&path) || !self.history_times.contains_key(&path) {
+                self.history_times.insert(path, Instant::now());
+                is_needed = true;
+            } else {
+                self.has_unrecorded_change = true;
+            }
+        }
+        is_needed
+    }
 }
 
 impl DurableFiles {
@@ -87,10 +111,12 @@ pub async fn load_state(store: &MetadataStore, snapshot: &Snapshot) -> Result<Du
 /// directory. Returns the end of its WAL.
 pub async fn take_over(context: &NodeContext) -> Result<Position> {
     let NodeContext { store, data_directory, durable_files, .. } = context;
+    archive_watcher::confirm_archive(context).await?;
     let mut published = durable_files.published.lock().await;
     // A state that the node cannot use is refused before the fence.
     let state = load_state(store, &store.load_snapshot(Position::MAX).await?).await?;
     check_slots(context, &state.replication_files).await?;
+    context.metadata_backup.prepare_takeover().await?;
     let predecessor = store.find_last_primary().await?;
     let (log_end, writer) = context.flusher.open_writer(context).await?;
     let primary = store.register_primary(predecessor, writer).await?;
@@ -104,7 +130,7 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     state.saved_position = log_end;
     // From here on, no unacknowledged change of the previous primary can take effect.
     let version = StateVersion { primary, sequence: 0 };
-    store.store_state(version, state.clone()).await?;
+    store_state(context, version, &state, true).await?;
     durable_files.user_files.merge_cluster_files(store, &state.user_files).await?;
     store.download_files(data_directory, &state.replication_files).await?;
     for name in state.replication_files.keys() {
@@ -112,9 +138,17 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
         durable_files.user_files.account.take_ownership(&path).with_path(&path)?;
     }
     let checked_digests = compute_digests(&state.user_files);
-    *published = Some(PublishedState { state, version, attempted_sequence: 0, checked_digests });
+    let history_times = BTreeMap::new();
+    *published = Some(PublishedState {
+        state,
+        version,
+        attempted_sequence: 0,
+        checked_digests,
+        history_times,
+        has_unrecorded_change: false,
+    });
     drop(published);
-    save_files(context, FileChange::Edit, None).await.map(|()| log_end)
+    save_files(context, None, None).await.map(|()| log_end)
 }
 
 /// Fails unless the node is the last primary that has registered in the archive.
@@ -127,7 +161,8 @@ pub async fn check_registration(context: &NodeContext) -> Result<()> {
 
 /// Answers the library's request to make `change` durable.
 pub async fn handle_request(context: &NodeContext, change: FileChange) -> u64 {
-    let result = tokio::time::timeout(REQUEST_TIMEOUT, save_files(context, change, None)).await;
+    let result =
+        tokio::time::timeout(REQUEST_TIMEOUT, save_files(context, Some(change), None)).await;
     let Err(error) = result.unwrap_or_else(|error| Err(std::io::Error::from(error).into())) else {
         return 0;
     };
@@ -149,7 +184,7 @@ pub async fn save_edits(context: Arc<NodeContext>) -> Result<()> {
             .map(|file| (FileVersion::from_metadata(&file.metadata), file.path))
             .collect();
         if versions != saved_versions || save_time.elapsed() >= SAVE_INTERVAL {
-            if let Err(error) = save_files(&context, FileChange::Edit, None).await {
+            if let Err(error) = save_files(&context, None, None).await {
                 tracing::warn!(%error, "cannot save edited files in the archive");
             }
             (saved_versions, save_time) = (versions, Instant::now());
@@ -166,7 +201,7 @@ pub async fn save_all_files(context: &NodeContext, snapshot: &mut Snapshot) -> R
     let mut files = list_node_files(data_directory, FileKind::User).await?;
     files.retain(|file| file.length > Some(PIECE_BYTES));
     let large_files = store.upload_files(data_directory, &files, &previous_files).await?;
-    save_files(context, FileChange::Edit, Some(&large_files)).await?;
+    save_files(context, None, Some(&large_files)).await?;
     let (version, user_files) = get_published_files(context).await?;
     (snapshot.state_version, snapshot.user_files) = (Some(version), user_files);
     Ok(())
@@ -180,7 +215,7 @@ pub async fn list_protected_chunks(context: &NodeContext) -> Result<ProtectedChu
     };
     let archived_state = context.store.load_state(Some(*version)).await?;
     let chunks = (archived_state.iter().chain([state]))
-        .flat_map(|state| [&state.user_files, &state.replication_files])
+        .flat_map(DurableState::list_file_sets)
         .flat_map(list_chunks)
         .collect();
     let next_chunk = context.store.get_next_chunk();
@@ -194,10 +229,26 @@ async fn get_published_files(context: &NodeContext) -> Result<(StateVersion, Fil
     }
 }
 
-/// With `large_files`, the state is written even if it is unchanged, which repairs a damaged one.
+/// Writes `state` to the archive and the local copy, and its user files to the history if requested.
+async fn store_state(
+    context: &NodeContext,
+    version: StateVersion,
+    state: &DurableState,
+    records_history: bool,
+) -> Result<()> {
+    let store = &context.store;
+    store.store_state(version, state.clone()).await?;
+    if records_history {
+        store.record_user_files(state.saved_position, version, state.user_files.clone()).await?;
+    }
+    context.metadata_backup.save_state(version, state).await
+}
+
+/// `change` is what PostgreSQL waits for, if anything. With `large_files`, the state is written
+/// even if it is unchanged, which repairs a damaged one and replaces its lost chunks.
 async fn save_files(
     context: &NodeContext,
-    change: FileChange,
+    change: Option<FileChange>,
     large_files: Option<&FileSet>,
 ) -> Result<()> {
     let NodeContext { store, durable_files, .. } = context;
@@ -206,11 +257,21 @@ async fn save_files(
     let Some(published) = &mut *published else { return Ok(()) };
     let mut state = published.state.clone();
     let mut checked_digests = published.checked_digests.clone();
-    if change != FileChange::Slot {
-        let edited = upload_user_files(context, &state.user_files, large_files).await?;
+    let mut reusable = state.clone();
+    if large_files.is_some() {
+        store.retain_complete_files(&mut reusable.user_files).await?;
+        store.retain_complete_files(&mut reusable.replication_files).await?;
+    }
+    if change != Some(FileChange::Slot) {
+        let edited = upload_user_files(context, &reusable.user_files, large_files).await?;
         checked_digests = compute_digests(&edited);
+        for (path, contents) in &mut state.user_files {
+            if checked_digests.get(path) == Some(&contents.compute_digest()) {
+                *contents = edited[path].clone();
+            }
+        }
         if let Some(contents) = edited.get(AUTO_CONFIGURATION_PATH)
-            && change == FileChange::AlterSystem
+            && change == Some(FileChange::AlterSystem)
         {
             state.user_files.insert(AUTO_CONFIGURATION_PATH.to_owned(), contents.clone());
         }
@@ -223,19 +284,22 @@ async fn save_files(
     // Until the end of recovery, a promotion is still recreating the slots.
     if context.flusher.get_saved_position().is_some() {
         state.replication_files =
-            upload_replication_files(context, &state.replication_files).await?;
+            upload_replication_files(context, &reusable.replication_files).await?;
     }
     let [digests, published_digests] = [&state, &published.state]
         .map(|state| [&state.user_files, &state.replication_files].map(compute_digests));
+    let records_history = published.needs_history_entry(&state.user_files)
+        || (published.has_unrecorded_change && change == Some(FileChange::Edit));
     if digests != published_digests
-        || published.attempted_sequence != published.version.sequence
+        || records_history
         || large_files.is_some()
-        || change == FileChange::AlterSystem
+        || change == Some(FileChange::AlterSystem)
     {
         state.saved_position = context.flusher.get_saved_position().unwrap_or(state.saved_position);
         published.attempted_sequence += 1;
         let version = StateVersion { sequence: published.attempted_sequence, ..published.version };
-        store.store_state(version, state.clone()).await?;
+        store_state(context, version, &state, records_history).await?;
+        published.has_unrecorded_change &= !records_history;
         durable_files.user_files.write_baseline(&state.user_files).await?;
         (published.state, published.version) = (state, version);
         let [new, old] = [digests, published_digests].map(|[user_digests, _]| {

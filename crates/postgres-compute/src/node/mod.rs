@@ -2,8 +2,9 @@
 //! connects the preloaded library to the cluster.
 //!
 //! A data directory serves one run. Only logs, the user's files and SLRU segments with the
-//! archived checksum carry over to the next.
+//! archived checksum carry over to the next. A primary keeps a durable copy of its metadata beside it.
 
+mod archive_watcher;
 mod catch_up;
 mod configuration_check;
 mod directory;
@@ -12,6 +13,7 @@ mod flusher;
 mod follower;
 mod lease;
 mod listener;
+mod metadata_backup;
 mod page_cache;
 mod page_service;
 mod polling;
@@ -45,11 +47,13 @@ use surgepage_postgres_process::Installation;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 
+use self::archive_watcher::ArchiveWatcher;
 use self::catch_up::WalDownload;
 use self::directory::NodeDirectory;
 use self::durable_files::DurableFiles;
 use self::flusher::WalFlusher;
 use self::lease::ReaderLease;
+use self::metadata_backup::MetadataBackup;
 use self::postmaster::{Launcher, Postmaster};
 use self::progress::{StartStep, monitor_start};
 use self::publisher::Publisher;
@@ -90,6 +94,10 @@ pub struct NodeOptions {
     pub page_cache_size: Option<ByteSize>,
     /// How long the start may take. Without it, the start fails only if it stalls.
     pub timeout: Option<Duration>,
+    /// The cluster's configuration file, from which the running node learns a new archive's URL.
+    pub config_path: Option<PathBuf>,
+    /// Whether a new archive may get the metadata in `directory` although a later primary has run.
+    pub accepts_outdated_metadata: bool,
 }
 
 /// What the agent's tasks share.
@@ -102,6 +110,10 @@ struct NodeContext {
     flusher: WalFlusher,
     durable_files: DurableFiles,
     publisher: Mutex<Publisher>,
+    archive_watcher: ArchiveWatcher,
+    metadata_backup: MetadataBackup,
+    /// The start of the WAL that the archive's snapshots need, once the primary has listed them.
+    snapshot_wal_start: watch::Sender<Option<Position>>,
     slot_limits: OnceLock<SlotLimits>,
     slru_history: SlruHistory,
     heartbeat: watch::Sender<Heartbeat>,
@@ -158,6 +170,13 @@ impl ComputeNode {
             Role::FixedPosition(position) => position,
             _ => client.get_saved_position().await?,
         };
+        let metadata_backup = MetadataBackup::open(&client, &store, &directory.path).await?;
+        metadata_backup
+            .populate_empty_archive(&directory, options.accepts_outdated_metadata)
+            .await?;
+        // The previous run's files stay unless the archive can replace them.
+        durable_files::load_state(&store, &store.load_snapshot(position).await?).await?;
+        directory.reset_data_directory()?;
         let snapshot = durable_files::restore_files(&store, &user_files, position).await?;
         // Bad options are refused before the current primary is fenced.
         let library_listener = directory.bind_socket(SOCKET_NAME)?;
@@ -170,6 +189,7 @@ impl ComputeNode {
         let (flusher, heartbeat, restored_wal_phase) = Default::default();
         let identity = snapshot.identity;
         let slru_history = SlruHistory::new(&store, &data_directory, &snapshot.files);
+        let publisher = Publisher::new(&snapshot.files, store.get_archive().get_id()).into();
         let context = Arc::new(NodeContext {
             client,
             store,
@@ -178,7 +198,10 @@ impl ComputeNode {
             page_cache: page_cache.clone(),
             flusher,
             durable_files: DurableFiles::new(user_files, launcher.clone())?,
-            publisher: Publisher::new(&snapshot.files).into(),
+            publisher,
+            archive_watcher: ArchiveWatcher::new(config, options.config_path.clone()),
+            metadata_backup,
+            snapshot_wal_start: watch::Sender::new(None),
             slot_limits: OnceLock::new(),
             slru_history,
             heartbeat,
@@ -204,6 +227,8 @@ impl ComputeNode {
         let _ = context.slot_limits.set(SlotLimits::new(&settings)?);
         tasks.spawn(catch_up::restore_free_space_maps(context.clone()));
         if options.role == Role::Primary {
+            progress.send_replace(StartStep::RestoringFiles);
+            context.slru_history.restore_before_takeover().await?;
             progress.send_replace(StartStep::Fencing);
         }
         let target = find_catch_up_target(&context, options.role).await?;
@@ -252,6 +277,8 @@ impl ComputeNode {
         tasks.spawn(promoter.serve_requests(promotion_listener));
         tasks.spawn(durable_files::save_edits(context.clone()));
         tasks.spawn(publisher::publish_checkpoints(context.clone()));
+        tasks.spawn(archive_watcher::watch_archive(context.clone()));
+        tasks.spawn(metadata_backup::copy_saved_wal(context.clone()));
         tasks.spawn(flusher::poll_during_flushes(context.clone()));
         tasks.spawn(flusher::detect_other_writer(context.clone()));
         tasks.spawn(wal_history::restore_retained_segments(context.clone()));

@@ -39,6 +39,7 @@ pub async fn prepare_promotion(
     capacity_settings: [u32; 5],
 ) -> Result<PendingPromotion> {
     check_server(&context.data_directory, capacity_settings)?;
+    context.slru_history.restore_before_takeover().await?;
     let mut target = find_replay_target(context).await?;
     let promotion = PendingPromotion(context.data_directory.join(PENDING_PROMOTION_PATH));
     std::fs::File::create_new(&promotion.0).with_path(&promotion.0)?;

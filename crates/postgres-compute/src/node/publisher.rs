@@ -7,12 +7,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use surgepage_archive::ArchiveError;
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
+use uuid::Uuid;
 
 use super::{NodeContext, durable_files};
 use crate::control_file::ControlFile;
-use crate::error::Result;
+use crate::error::{Result, refuse};
 use crate::snapshot::{
     ChunkReferences, FileKind, FileSet, ShutdownFiles, Snapshot, list_node_files,
 };
@@ -30,6 +32,8 @@ pub struct Publisher {
     has_inherited_files: bool,
     free_space_maps: FileSet,
     chunk_references: ChunkReferences,
+    /// The archive that the other fields describe.
+    archive_id: Uuid,
 }
 
 pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
@@ -43,7 +47,9 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
         let checkpoint = control_file.get_checkpoint();
         let is_primary =
             context.flusher.get_saved_position().is_some() && control_file.is_in_production();
-        let version = Some((checkpoint, context.durable_files.get_configuration_version()));
+        let configuration_version = context.durable_files.get_configuration_version();
+        let version =
+            Some((checkpoint, configuration_version, context.store.get_archive().get_id()));
         if !is_primary || version == published_version {
             continue;
         }
@@ -91,8 +97,9 @@ pub async fn publish_shutdown_checkpoint(context: &NodeContext) -> Result<()> {
 
 impl Publisher {
     /// Takes the `restored_files` of the snapshot from which the node started.
-    pub fn new(restored_files: &FileSet) -> Self {
+    pub fn new(restored_files: &FileSet, archive_id: Uuid) -> Self {
         Self {
+            archive_id,
             previous_files: select_reusable_files(restored_files),
             has_inherited_files: true,
             ..Self::default()
@@ -113,7 +120,7 @@ impl Publisher {
             .await
             .map_err(io::Error::other)?;
         let saved = context.flusher.get_saved_position().expect("the node is the primary");
-        context.store.publish_snapshot(snapshot, saved).await
+        self.store_snapshot(context, snapshot, saved).await
     }
 
     async fn publish_shutdown_snapshot(
@@ -126,7 +133,38 @@ impl Publisher {
         let mut snapshot = self.capture_snapshot(context, control_file.clone()).await?;
         snapshot.shutdown =
             Some(ShutdownFiles::capture(store, data_directory, control_file, saved, false).await?);
-        store.publish_snapshot(snapshot, saved).await
+        self.store_snapshot(context, snapshot, saved).await
+    }
+
+    async fn store_snapshot(
+        &self,
+        context: &NodeContext,
+        snapshot: Snapshot,
+        consistent: Position,
+    ) -> Result<()> {
+        let archive = context.store.get_archive();
+        archive.check_identity().await?;
+        if archive.get_id() != self.archive_id {
+            let reason = "the archive was replaced while the snapshot's chunks were uploaded";
+            return Err(ArchiveError::Invalid(reason.to_owned()).into());
+        }
+        context.store.publish_snapshot(snapshot.clone(), consistent).await?;
+        context.metadata_backup.save_snapshot(&snapshot, consistent).await
+    }
+
+    /// Prepares the first snapshot in an archive that has replaced the previous one.
+    async fn adopt_new_archive(&mut self, context: &NodeContext) -> Result<()> {
+        let archive_id = context.store.get_archive().get_id();
+        if archive_id != self.archive_id {
+            // The new archive has no registration yet that would fence this node.
+            if !context.flusher.confirm_sole_writer(&context.client).await? {
+                refuse!("the writer is fenced: another primary has written the log");
+            }
+            context.metadata_backup.publish_wal_and_state().await?;
+            context.store.pin_snapshot_wal(context.store.log_start).await?;
+            *self = Self { archive_id, ..Self::default() };
+        }
+        Ok(())
     }
 
     async fn capture_snapshot(
@@ -135,7 +173,7 @@ impl Publisher {
         control_file: ControlFile,
     ) -> Result<Snapshot> {
         let NodeContext { store, data_directory, .. } = context;
-        context.slru_history.restore_all_segments().await?;
+        self.adopt_new_archive(context).await?;
         if self.has_inherited_files {
             // The previous primary may still be deleting the chunks of older snapshots.
             let newest_files = store.load_snapshot(Position::MAX).await?.files;
@@ -172,10 +210,12 @@ impl Publisher {
 
     async fn delete_unneeded_objects(&mut self, context: &NodeContext) -> Result<()> {
         let protected = durable_files::list_protected_chunks(context).await?;
-        context
+        let wal_start = context
             .store
             .delete_unneeded_objects(&mut self.chunk_references, protected, context.identity)
-            .await
+            .await?;
+        context.snapshot_wal_start.send_replace(Some(wal_start));
+        context.store.pin_snapshot_wal(wal_start).await
     }
 }
 

@@ -1,11 +1,12 @@
 //! Restores the old SLRU segments that the start has left out.
 //!
 //! Such a file is either absent or complete. The agent restores them in the background, and at once
-//! when PostgreSQL or a snapshot needs one. Each is restored once, before PostgreSQL can change or
+//! when PostgreSQL or a takeover needs one. Each is restored once, before PostgreSQL can change or
 //! remove it.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
@@ -24,6 +25,7 @@ use crate::snapshot::{
 
 const CONCURRENT_SEGMENT_COUNT: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct DeferredSegment {
     path: String,
@@ -63,7 +65,22 @@ impl SlruHistory {
         }
     }
 
-    pub async fn restore_all_segments(&self) -> Result<()> {
+    /// Restores every segment, so that no damaged one ends the node after it has fenced the primary.
+    pub async fn restore_before_takeover(&self) -> Result<()> {
+        let count_restored =
+            || self.segments.values().filter(|segment| segment.restoration.initialized()).count();
+        let mut restoration = pin!(self.restore_all_segments());
+        loop {
+            let restored_count = count_restored();
+            match tokio::time::timeout(STALL_TIMEOUT, &mut restoration).await {
+                Ok(result) => return result,
+                Err(_) if count_restored() > restored_count => {}
+                Err(_) => refuse!("the archive has returned no SLRU segment for {STALL_TIMEOUT:?}"),
+            }
+        }
+    }
+
+    async fn restore_all_segments(&self) -> Result<()> {
         self.restore_segments(|_| true).await
     }
 

@@ -4,14 +4,14 @@
 //! the background, and fetches any old segment at once when PostgreSQL tries to open it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
 use surgepage_postgres_preload::message::{FAILURE, ServerPhase, WAL_START_PATH};
 
-use super::NodeContext;
+use super::{NodeContext, durable_files};
 use crate::error::{Result, WithPath};
 use crate::log_reader::LogReader;
 use crate::snapshot::{create_complete_file, run_blocking};
@@ -21,6 +21,7 @@ use crate::wal_directory::WalDirectory;
 const MAX_AWAITED_BYTES: u64 = 1 << 30;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const PIN_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PIN_REWRITE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Writes the WAL from the start of the segment of `redo_start` up to that position.
 ///
@@ -122,18 +123,34 @@ async fn restore_segment(
     run_blocking(move || create_complete_file(&path, &directory, &wal, None).with_path(&path)).await
 }
 
-/// Keeps the WAL that the primary retains in the archive, beyond the archive's own retention.
+/// Keeps the WAL that the primary retains and that snapshots need in the archive, beyond the
+/// archive's own retention. Unchanged pins are written again, which replaces a lost one.
 pub async fn pin_retained_wal(context: Arc<NodeContext>) -> Result<()> {
-    let mut pinned_start = None;
+    let retention = context.client.get_config().archive.as_ref().map(|archive| archive.retention);
+    let rewrite_interval = MAX_PIN_REWRITE_INTERVAL.min(retention.unwrap_or_default() / 4);
+    let (mut pinned_starts, mut write_time) = (None, Instant::now());
     loop {
         tokio::time::sleep(PIN_INTERVAL).await;
         let heartbeat = *context.heartbeat.borrow();
         let start = context.identity.get_segment_start(heartbeat.retained_start);
-        if heartbeat.phase == ServerPhase::Primary && pinned_start != Some(start) {
-            match context.store.archive.set_log_pin("postgres-wal", start).await {
-                Ok(()) => pinned_start = Some(start),
-                Err(error) => tracing::warn!(%error, "cannot pin the retained WAL in the archive"),
+        let snapshot_start = *context.snapshot_wal_start.borrow();
+        let starts = Some((start, snapshot_start));
+        if heartbeat.phase != ServerPhase::Primary
+            || (pinned_starts == starts && write_time.elapsed() < rewrite_interval)
+        {
+            continue;
+        }
+        let write_pins = async {
+            durable_files::check_registration(&context).await?;
+            context.store.get_archive().set_log_pin("postgres-wal", start).await?;
+            match snapshot_start {
+                Some(start) => context.store.pin_snapshot_wal(start).await,
+                None => Ok(()),
             }
+        };
+        match write_pins.await {
+            Ok(()) => (pinned_starts, write_time) = (starts, Instant::now()),
+            Err(error) => tracing::warn!(%error, "cannot pin the retained WAL in the archive"),
         }
     }
 }

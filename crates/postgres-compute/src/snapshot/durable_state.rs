@@ -21,8 +21,8 @@ const STATE_DIRECTORY: &str = "state";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PrimaryId {
     /// Increases when writer ids go back, as they can when the log is rebuilt from the archive.
-    generation: u64,
-    writer: u64,
+    pub(super) generation: u64,
+    pub writer: u64,
 }
 
 impl PrimaryId {
@@ -38,7 +38,7 @@ pub struct StateVersion {
 }
 
 impl StateVersion {
-    fn to_object_name(self) -> String {
+    pub(super) fn to_object_name(self) -> String {
         format_name(STATE_DIRECTORY, &[self.primary.generation, self.primary.writer, self.sequence])
     }
 }
@@ -50,6 +50,12 @@ pub struct DurableState {
     pub user_files: FileSet,
     /// Replication slots and their decoding snapshots.
     pub replication_files: FileSet,
+}
+
+impl DurableState {
+    pub fn list_file_sets(&self) -> [&FileSet; 2] {
+        [&self.user_files, &self.replication_files]
+    }
 }
 
 impl Manifest for DurableState {}

@@ -1,6 +1,6 @@
 //! Describes archived files. A file is a list of pieces, each inline or in a chunk object.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::Metadata;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -127,6 +127,13 @@ pub type FileSet = BTreeMap<String, Contents>;
 /// Returns the result of [`Contents::compute_digest`] for each of `files`.
 pub fn compute_digests(files: &FileSet) -> BTreeMap<String, u64> {
     files.iter().map(|(path, contents)| (path.clone(), contents.compute_digest())).collect()
+}
+
+/// Returns the paths that only one of the sets has, or whose digests differ.
+pub fn list_changed_paths(old: &FileSet, new: &FileSet) -> BTreeSet<String> {
+    let find_digest = |files: &FileSet, path| files.get(path).map(Contents::compute_digest);
+    let paths = old.keys().chain(new.keys());
+    paths.filter(|path| find_digest(old, *path) != find_digest(new, *path)).cloned().collect()
 }
 
 pub fn list_chunks(files: &FileSet) -> impl Iterator<Item = ChunkId> {

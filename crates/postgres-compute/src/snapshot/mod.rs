@@ -9,11 +9,15 @@ mod download;
 mod durable_state;
 mod file_set;
 mod listing;
+mod local_copy;
+mod local_objects;
 mod objects;
+mod recovery_wal;
 mod retention;
 mod shutdown;
 mod store;
 mod upload;
+mod user_file_history;
 mod version_1;
 
 use std::fs;
@@ -22,10 +26,13 @@ use std::path::Path;
 pub use deferred::get_segment_cache_directory;
 pub use download::{create_complete_file, create_relation_files};
 pub use durable_state::{DurableState, PrimaryId, StateVersion};
-use file_set::{CONCURRENT_PIECE_COUNT, PieceLocation, compress_bytes};
-pub use file_set::{Contents, FileSet, FileVersion, PIECE_BYTES, compute_digests, list_chunks};
-use futures_util::{StreamExt, TryStreamExt, stream};
+pub use file_set::{
+    Contents, FileSet, FileVersion, PIECE_BYTES, compute_digests, list_changed_paths, list_chunks,
+};
 pub use listing::{FileKind, ListedFile, classify_path, list_files, list_node_files};
+pub use local_copy::{LocalCopy, LocalState};
+pub use local_objects::LocalObjects;
+pub use recovery_wal::LocalWal;
 pub use retention::{ChunkReferences, ProtectedChunks};
 use serde::{Deserialize, Serialize};
 pub use shutdown::ShutdownFiles;
@@ -39,7 +46,7 @@ use crate::control_file::{CONTROL_FILE_PATH, ControlFile, has_valid_trailing_crc
 use crate::error::{Result, WithPath};
 use crate::wal_directory::WalDirectory;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Snapshot {
     pub identity: WalIdentity,
     /// Where recovery starts.
@@ -77,25 +84,9 @@ impl Snapshot {
         Ok(Self { identity, redo_start, wal_headers, files, user_files, state_version, shutdown })
     }
 
-    /// Copies the chunks from `source` to `target`, and drops what belongs to the source's primary.
-    pub async fn copy_to_cluster(
-        &mut self,
-        source: &MetadataStore,
-        target: &MetadataStore,
-    ) -> Result<()> {
-        (self.state_version, self.shutdown) = (None, None);
-        let mut copies = Vec::new();
-        for contents in self.files.values_mut().chain(self.user_files.values_mut()) {
-            let Contents::File { pieces, .. } = contents else { continue };
-            for piece in pieces {
-                copies.extend(matches!(piece.location, PieceLocation::Chunk(_)).then_some(async {
-                    let compressed = compress_bytes(&source.load_piece(piece).await?)?;
-                    piece.location = PieceLocation::Chunk(target.store_chunk(compressed).await?);
-                    Ok(())
-                }));
-            }
-        }
-        stream::iter(copies).buffer_unordered(CONCURRENT_PIECE_COUNT).try_collect().await
+    pub fn list_file_sets(&self) -> Vec<&FileSet> {
+        let shutdown_files = self.shutdown.iter().map(|shutdown| &shutdown.files);
+        [&self.files, &self.user_files].into_iter().chain(shutdown_files).collect()
     }
 
     /// Adds the database's files to `data_directory`, except for sparse relation files, old SLRU

@@ -32,17 +32,19 @@ pub trait Manifest: Serialize + DeserializeOwned + Send + 'static {
 
 impl MetadataStore {
     pub(super) async fn store_manifest(&self, name: &str, value: impl Manifest) -> Result<()> {
-        let named_value = (self.add_prefix(name), value);
-        let encode_value = move || {
-            let encoded = postcard::to_stdvec(&named_value).map_err(io::Error::other)?;
-            Ok([&[FORMAT_VERSION], &compress_bytes(&encoded)?[..]].concat())
-        };
-        self.store_copies(name, run_blocking(encode_value).await?.into()).await
+        let full_name = self.add_prefix(name);
+        let bytes = run_blocking(move || Ok(encode_manifest(&full_name, &value)?)).await?;
+        self.store_copies(name, bytes).await
     }
 
     pub(super) async fn load_manifest<T: Manifest>(&self, name: &str) -> Result<Option<T>> {
         let full_name = self.add_prefix(name);
         self.load_copy(name, move |bytes| decode_manifest(&full_name, bytes)).await
+    }
+
+    /// Like [`Self::load_manifest`], for an object whose absence is a failure.
+    pub(super) async fn load_listed_manifest<T: Manifest>(&self, name: &str) -> Result<T> {
+        self.load_manifest(name).await?.ok_or_else(|| self.create_missing_error(name))
     }
 
     pub(super) async fn store_chunk(&self, compressed: Bytes) -> Result<ChunkId> {
@@ -54,13 +56,7 @@ impl MetadataStore {
     /// Returns the uncompressed bytes of `piece`.
     pub(super) async fn load_piece(&self, piece: &Piece) -> Result<Vec<u8>> {
         let checksum = piece.checksum;
-        let decode_piece = move |compressed: &[u8]| {
-            let bytes = decompress_piece(compressed)?;
-            if compute_checksum(&bytes) != checksum {
-                return Err(io::Error::other("it has the contents of another chunk"));
-            }
-            Ok(bytes)
-        };
+        let decode_piece = move |compressed: &[u8]| decode_piece(compressed, checksum);
         match &piece.location {
             PieceLocation::Inline(compressed) => Ok(decode_piece(compressed)?),
             PieceLocation::Chunk(id) => {
@@ -76,13 +72,8 @@ impl MetadataStore {
         &self,
         directory: &str,
     ) -> Result<Vec<[u64; N]>> {
-        let parse_name = |name: &String| {
-            let fields = name.trim_end_matches(COPY_SUFFIX).rsplit('/').next()?.split('-');
-            let fields = fields.map(|field| u64::from_str_radix(field, 16).ok());
-            fields.collect::<Option<Vec<_>>>()?.try_into().ok()
-        };
-        let names = self.archive.list_objects(&self.add_prefix(directory)).await?;
-        let mut names: Vec<_> = names.iter().filter_map(parse_name).collect();
+        let names = self.get_archive().list_objects(&self.add_prefix(directory)).await?;
+        let mut names: Vec<_> = names.iter().filter_map(|name| parse_name_fields(name)).collect();
         names.sort_unstable();
         Ok(names)
     }
@@ -97,17 +88,23 @@ impl MetadataStore {
         Ok(names)
     }
 
+    pub(super) async fn has_copy(&self, name: &str) -> Result<bool> {
+        Ok(self.load_copy(name, |_| Ok(())).await?.is_some())
+    }
+
     pub(super) async fn delete_copies(&self, name: &str) -> Result<()> {
         let [first, second] = self.list_copy_names(name);
-        tokio::try_join!(self.archive.delete_object(&first), self.archive.delete_object(&second))?;
+        let archive = self.get_archive();
+        tokio::try_join!(archive.delete_object(&first), archive.delete_object(&second))?;
         Ok(())
     }
 
     pub(super) async fn store_copies(&self, name: &str, bytes: Bytes) -> Result<()> {
         let [first, second] = self.list_copy_names(name);
+        let archive = self.get_archive();
         tokio::try_join!(
-            self.archive.put_object(&first, bytes.clone()),
-            self.archive.put_object(&second, bytes)
+            archive.put_object(&first, bytes.clone()),
+            archive.put_object(&second, bytes)
         )?;
         Ok(())
     }
@@ -126,7 +123,7 @@ impl MetadataStore {
         let mut first_damage = None;
         for object in self.list_copy_names(name) {
             let decode = decode.clone();
-            let result = match self.archive.get_object(&object).await {
+            let result = match self.get_archive().get_object(&object).await {
                 Ok(None) => continue,
                 Ok(Some(bytes)) => {
                     run_blocking(move || Ok(decode(&bytes).map(|value| (value, bytes)))).await?
@@ -140,7 +137,7 @@ impl MetadataStore {
                     if let Some((object, reason)) = first_damage {
                         // A read node may lack the permission to write.
                         let name: &String = &object;
-                        let is_repaired = self.archive.put_object(name, bytes).await.is_ok();
+                        let is_repaired = self.get_archive().put_object(name, bytes).await.is_ok();
                         tracing::warn!(%object, %reason, is_repaired, "used an object's second copy");
                     }
                     return Ok(Some(value));
@@ -166,12 +163,33 @@ impl MetadataStore {
     }
 }
 
+/// Parses the last component of `name` as `N` hexadecimal fields.
+pub fn parse_name_fields<const N: usize>(name: &str) -> Option<[u64; N]> {
+    let fields = name.trim_end_matches(COPY_SUFFIX).rsplit('/').next()?.split('-');
+    let fields = fields.map(|field| u64::from_str_radix(field, 16).ok());
+    fields.collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
 pub fn format_chunk_name(id: ChunkId) -> String {
     format_name(CHUNK_DIRECTORY, &[id.uploader, id.sequence])
 }
 
 pub fn decode_postcard<T: DeserializeOwned>(encoded: &[u8]) -> io::Result<T> {
     postcard::from_bytes(encoded).map_err(io::Error::other)
+}
+
+/// Returns the bytes of a piece, which must have `checksum`.
+pub fn decode_piece(compressed: &[u8], checksum: u64) -> io::Result<Vec<u8>> {
+    let bytes = decompress_piece(compressed)?;
+    if compute_checksum(&bytes) != checksum {
+        return Err(io::Error::other("it has the contents of another chunk"));
+    }
+    Ok(bytes)
+}
+
+pub fn encode_manifest(name: &str, value: &impl Manifest) -> io::Result<Bytes> {
+    let encoded = postcard::to_stdvec(&(name, value)).map_err(io::Error::other)?;
+    Ok([&[FORMAT_VERSION], &compress_bytes(&encoded)?[..]].concat().into())
 }
 
 pub fn decode_manifest<T: Manifest>(name: &str, bytes: &[u8]) -> io::Result<T> {

@@ -2,6 +2,8 @@
 //!
 //! A primary decides what to delete, then checks that it is not replaced, and then deletes. A new
 //! primary reuses only chunks of the newest snapshot and state, which its predecessor never deletes.
+//!
+//! A manifest that cannot be read may refer to any chunk, and replaces no other snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,17 +13,18 @@ use surgepage_postgres::WalIdentity;
 
 use super::durable_state::PrimaryId;
 use super::file_set::{CONCURRENT_PIECE_COUNT, ChunkId, FileSet, list_chunks};
-use super::objects::{CHUNK_DIRECTORY, format_chunk_name};
-use super::store::{SnapshotName, is_damage};
+use super::objects::{CHUNK_DIRECTORY, Manifest, format_chunk_name};
+use super::store::{FREE_SPACE_NAME, SnapshotName, is_damage};
+use super::user_file_history::HistoryEntry;
 use super::{MetadataStore, Snapshot};
-use crate::error::Result;
+use crate::error::{Result, refuse};
 
 /// How many of the newest snapshots are kept. Of older ones, the first of each hour is kept.
 const RECENT_SNAPSHOT_COUNT: usize = 16;
 
-/// The chunks of each snapshot that has been read, since snapshots never change.
+/// The chunks of each snapshot and history entry that has been read, since those never change.
 #[derive(Default)]
-pub struct ChunkReferences(BTreeMap<SnapshotName, Vec<ChunkId>>);
+pub struct ChunkReferences(BTreeMap<String, Vec<ChunkId>>);
 
 /// The chunks that a primary's durable state needs.
 pub struct ProtectedChunks {
@@ -33,58 +36,132 @@ pub struct ProtectedChunks {
 
 impl MetadataStore {
     /// Runs after a snapshot of a running primary, which makes all shutdown files obsolete.
+    /// Returns the argument for [`Self::pin_snapshot_wal`].
     pub async fn delete_unneeded_objects(
         &self,
         references: &mut ChunkReferences,
         protected: ProtectedChunks,
         identity: WalIdentity,
-    ) -> Result<()> {
+    ) -> Result<Position> {
         let ProtectedChunks { primary, chunks: mut needed_chunks, next_chunk } = protected;
-        let retention_start = self.archive.find_retention_start().await?;
-        let mut names = self.list_snapshots().await?;
-        let unneeded_names = remove_unneeded_names(&mut names, retention_start);
-        references.0.retain(|name, _| names.binary_search(name).is_ok());
-        for name in &names {
-            if !references.0.contains_key(name) {
-                let snapshot: Option<Snapshot> =
-                    ignore_damage(self.load_manifest(&name.to_object_name()).await)?;
-                let sets = snapshot.iter().flat_map(|value| [&value.files, &value.user_files]);
-                references.0.insert(*name, sets.flat_map(list_chunks).collect());
-            }
+        let retention_start = self.get_archive().find_retention_start().await?;
+        let list_manifests =
+            async || tokio::try_join!(self.list_snapshots(), self.list_history_entries());
+        let (mut names, mut entries) = list_manifests().await?;
+        self.update_references(references, &names, &entries).await?;
+        let free_space_maps: Option<FileSet> =
+            self.load_undamaged_manifest(FREE_SPACE_NAME).await?;
+        let chunks = self.list_names(CHUNK_DIRECTORY).await?;
+        let mut unneeded_objects = self.list_expired_recovery_wal().await?;
+        if list_manifests().await? != (names.clone(), entries.clone()) {
+            refuse!("two listings of the metadata snapshots differ");
         }
-        needed_chunks.extend(references.0.values().flatten());
-        needed_chunks.extend(list_chunks(&ignore_damage(self.load_free_space_maps().await)?));
-        let mut unneeded_objects: Vec<_> =
-            unneeded_names.into_iter().map(SnapshotName::to_object_name).collect();
-        let snapshot_count = unneeded_objects.len();
-        for [uploader, sequence] in self.list_names(CHUNK_DIRECTORY).await? {
-            let id = ChunkId { uploader, sequence };
-            if !needed_chunks.contains(&id) && (uploader != next_chunk.uploader || id < next_chunk)
-            {
-                unneeded_objects.push(format_chunk_name(id));
+
+        let is_readable = |name: &SnapshotName| references.0.contains_key(&name.to_object_name());
+        let mut readable_names: Vec<_> = names.iter().copied().filter(is_readable).collect();
+        let mut unneeded_names = remove_unneeded_names(&mut names.clone(), retention_start);
+        unneeded_names.retain(|name| !is_readable(name));
+        unneeded_names.extend(remove_unneeded_names(&mut readable_names, retention_start));
+        names.retain(|name| !unneeded_names.contains(name));
+        let Some(oldest_redo_start) = names.iter().map(|name| name.redo_start).min() else {
+            refuse!("the listing of the metadata snapshots is empty");
+        };
+        unneeded_objects.extend(unneeded_names.into_iter().map(SnapshotName::to_object_name));
+        let expired_count = entries.partition_point(|entry| entry.position <= names[0].consistent);
+        let expired_entries = entries.drain(..expired_count.saturating_sub(1));
+        unneeded_objects.extend(expired_entries.map(HistoryEntry::to_object_name));
+
+        let retained_chunks: Option<Vec<_>> =
+            list_object_names(&names, &entries).map(|name| references.0.get(&name)).collect();
+        let mut unneeded_chunks = Vec::new();
+        if let (Some(retained_chunks), Some(maps)) = (retained_chunks, free_space_maps) {
+            needed_chunks.extend(retained_chunks.into_iter().flatten());
+            needed_chunks.extend(list_chunks(&maps));
+            for [uploader, sequence] in chunks {
+                let id = ChunkId { uploader, sequence };
+                if !needed_chunks.contains(&id)
+                    && (uploader != next_chunk.uploader || id < next_chunk)
+                {
+                    unneeded_chunks.push(format_chunk_name(id));
+                }
             }
         }
         self.check_primary(primary).await?;
-        let unneeded_chunks = unneeded_objects.split_off(snapshot_count);
+        references.0.retain(|name, _| !unneeded_objects.contains(name));
         self.delete_objects(unneeded_objects).await?;
-        self.pin_log(&names, identity).await?;
-        self.delete_objects(unneeded_chunks).await
+        self.delete_objects(unneeded_chunks).await?;
+        Ok(identity.get_segment_start(oldest_redo_start))
     }
 
-    /// Deletes the snapshots past `log_end`. A forced recovery of the log has lost their WAL.
+    /// Makes `references` hold the readable ones of `names` and `entries`. Fails if the listing has
+    /// omitted a manifest that an earlier call read.
+    async fn update_references(
+        &self,
+        references: &mut ChunkReferences,
+        names: &[SnapshotName],
+        entries: &[HistoryEntry],
+    ) -> Result<()> {
+        let listed_names: BTreeSet<_> = list_object_names(names, entries).collect();
+        let known_names: BTreeSet<_> = references.0.keys().cloned().collect();
+        let omitted_names = &known_names - &listed_names;
+        for name in &omitted_names {
+            if !self.has_copy(name).await? {
+                references.0.remove(name);
+            }
+        }
+        if let Some(name) = omitted_names.first() {
+            refuse!("the listing of the archive omits {name}");
+        }
+        for name in names.iter().copied().map(SnapshotName::to_object_name) {
+            if !known_names.contains(&name)
+                && let Some(snapshot) = self.load_undamaged_manifest::<Snapshot>(&name).await?
+            {
+                let chunks = list_chunks(&snapshot.files).chain(list_chunks(&snapshot.user_files));
+                references.0.insert(name, chunks.collect());
+            }
+        }
+        for name in entries.iter().copied().map(HistoryEntry::to_object_name) {
+            if !known_names.contains(&name)
+                && let Some(files) = self.load_undamaged_manifest::<FileSet>(&name).await?
+            {
+                references.0.insert(name, list_chunks(&files).collect());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if `name` has no usable copy.
+    async fn load_undamaged_manifest<T: Manifest>(&self, name: &str) -> Result<Option<T>> {
+        match self.load_manifest(name).await {
+            Err(error) if is_damage(&error) => {
+                tracing::warn!(%error, "no chunk is deleted while a manifest is damaged");
+                Ok(None)
+            }
+            Ok(None) if name != FREE_SPACE_NAME => Err(self.create_missing_error(name)),
+            result => result,
+        }
+    }
+
+    /// Deletes the snapshots and the history past `log_end`. A forced recovery of the log has lost
+    /// their WAL.
     pub async fn delete_orphaned_snapshots(
         &self,
         primary: PrimaryId,
         log_end: Position,
     ) -> Result<()> {
-        let mut names = self.list_snapshots().await?;
+        let (mut names, mut entries) =
+            tokio::try_join!(self.list_snapshots(), self.list_history_entries())?;
         names.retain(|name| name.consistent > log_end);
+        entries.retain(|entry| entry.position > log_end);
         self.check_primary(primary).await?;
-        self.delete_objects(names.into_iter().map(SnapshotName::to_object_name).collect()).await
+        self.delete_objects(list_object_names(&names, &entries).collect()).await
     }
 
     /// Removes those of `files` that lack a good copy of a chunk, so that they are uploaded again.
     pub async fn retain_complete_files(&self, files: &mut FileSet) -> Result<()> {
+        if list_chunks(files).next().is_none() {
+            return Ok(());
+        }
         let copies = self.list_copies::<2>(CHUNK_DIRECTORY).await?;
         let pairs = copies.windows(2).filter(|pair| pair[0] == pair[1]);
         let complete_chunks: BTreeSet<_> = pairs.map(|pair| pair[0]).collect();
@@ -98,18 +175,9 @@ impl MetadataStore {
         Ok(())
     }
 
-    /// Keeps the WAL segments that recovery from any of `names` replays.
-    pub(super) async fn pin_log(
-        &self,
-        names: &[SnapshotName],
-        identity: WalIdentity,
-    ) -> Result<()> {
-        if let Some(oldest_redo_start) = names.iter().map(|name| name.redo_start).min() {
-            self.archive
-                .set_log_pin("postgres", identity.get_segment_start(oldest_redo_start))
-                .await?;
-        }
-        Ok(())
+    /// Keeps the WAL from `start` on, which recovery from the oldest snapshot replays.
+    pub async fn pin_snapshot_wal(&self, start: Position) -> Result<()> {
+        Ok(self.get_archive().set_log_pin("postgres", start).await?)
     }
 
     async fn delete_objects(&self, names: Vec<String>) -> Result<()> {
@@ -121,9 +189,12 @@ impl MetadataStore {
     }
 }
 
-/// Treats a damaged manifest as an empty one, since nothing can use its chunks.
-fn ignore_damage<T: Default>(result: Result<T>) -> Result<T> {
-    result.or_else(|error| if is_damage(&error) { Ok(T::default()) } else { Err(error) })
+fn list_object_names(
+    names: &[SnapshotName],
+    entries: &[HistoryEntry],
+) -> impl Iterator<Item = String> {
+    let snapshot_names = names.iter().copied().map(SnapshotName::to_object_name);
+    snapshot_names.chain(entries.iter().copied().map(HistoryEntry::to_object_name))
 }
 
 /// Removes and returns those of the sorted `names` that no start or restore needs. The last

@@ -21,11 +21,11 @@ use super::{MetadataStore, get_fork, run_blocking};
 use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
 use crate::error::{Result, WithPath, refuse};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ShutdownFiles {
     /// The end of the shutdown checkpoint's record.
     log_end: Position,
-    files: FileSet,
+    pub(super) files: FileSet,
 }
 
 impl ShutdownFiles {

@@ -9,13 +9,15 @@
 //! | `chunks/UPLOADER-SEQUENCE` | A piece of a file that the objects above refer to. |
 //! | `damaged/UPLOADER-SEQUENCE` | Empty. A running node found no usable copy of that chunk. |
 //! | `initial-wal/START` | WAL that the first snapshot needs from before the start of the log. |
+//! | `recovery-wal/START-END` | WAL that snapshots and slots need from before `archive create`. |
+//! | `user-files/POSITION-GENERATION-WRITER-SEQUENCE` | The user's files from `POSITION` on. |
 //!
 //! The cluster id keeps a restored cluster from using snapshots of its source's future.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, RwLock};
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -38,7 +40,7 @@ pub fn format_name(directory: &str, fields: &[u64]) -> String {
     format!("{directory}/{}", fields.join("-"))
 }
 
-const FREE_SPACE_NAME: &str = "free-space";
+pub(super) const FREE_SPACE_NAME: &str = "free-space";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SnapshotName {
@@ -58,7 +60,8 @@ impl SnapshotName {
 
 #[derive(Clone)]
 pub struct MetadataStore {
-    pub archive: Archive,
+    /// Shared by all clones, so that they move to a new archive together.
+    archive: Arc<RwLock<Archive>>,
     /// The cluster's `start_position`.
     pub log_start: Position,
     pub(super) prefix: String,
@@ -77,12 +80,20 @@ impl MetadataStore {
         }
         let archive = Archive::open(config).await?;
         Ok(Self {
-            archive,
+            archive: Arc::new(archive.into()),
             log_start: config.start_position,
             prefix: format!("postgres/{}", config.cluster_id),
             uploader: uuid::Uuid::new_v4().as_u64_pair().1,
             next_chunk_sequence: Arc::default(),
         })
+    }
+
+    pub fn get_archive(&self) -> Archive {
+        self.archive.read().expect("no holder of the lock panics").clone()
+    }
+
+    pub fn replace_archive(&self, archive: Archive) {
+        *self.archive.write().expect("no holder of the lock panics") = archive;
     }
 
     /// Returns the newest readable snapshot from which recovery can stop at `position`.
@@ -114,6 +125,9 @@ impl MetadataStore {
             }
             match result {
                 Ok(Some(snapshot)) => return Ok(snapshot),
+                Ok(None) if self.list_snapshots().await?.contains(name) => {
+                    return Err(self.create_missing_error(&name.to_object_name()));
+                }
                 // The primary has deleted it since.
                 Ok(None) => {}
                 Err(error) if is_damage(&error) => {
@@ -130,15 +144,16 @@ impl MetadataStore {
             }
             (None, None) => refuse!(
                 "the cluster has no PostgreSQL database, because the archive has no object in \
-                 {}/snapshots: run `surgepage postgres import`",
+                 {}/snapshots: after `archive create`, start a primary in the directory of the last \
+                 one; for a new cluster, run `surgepage postgres import`",
                 self.prefix
             ),
         }
     }
 
-    /// Returns the first position at which recovery from any snapshot can stop.
-    pub async fn find_oldest_position(&self) -> Result<Option<Position>> {
-        Ok(self.list_snapshots().await?.first().map(|name| name.consistent))
+    /// Returns the first position at which recovery from each snapshot can stop, in order.
+    pub async fn list_consistent_positions(&self) -> Result<Vec<Position>> {
+        Ok(self.list_snapshots().await?.iter().map(|name| name.consistent).collect())
     }
 
     /// Stores `snapshot`, for which the WAL up to `consistent` is saved.
@@ -150,9 +165,8 @@ impl MetadataStore {
 
     /// Stores the snapshot of an import or a restore, which is consistent at the start of the log.
     pub async fn publish_initial_snapshot(&self, snapshot: Snapshot) -> Result<()> {
-        let identity = snapshot.identity;
-        self.publish_snapshot(snapshot, self.log_start).await?;
-        self.pin_log(&self.list_snapshots().await?, identity).await
+        self.pin_snapshot_wal(snapshot.identity.get_segment_start(snapshot.redo_start)).await?;
+        self.publish_snapshot(snapshot, self.log_start).await
     }
 
     /// Archives the free space maps among `files`, and returns them.
@@ -196,9 +210,9 @@ impl MetadataStore {
 
     /// Deletes the objects of other clusters that a restore has copied.
     pub async fn delete_inherited_objects(&self) -> Result<()> {
-        for name in self.archive.list_objects("postgres").await? {
+        for name in self.get_archive().list_objects("postgres").await? {
             if !name.starts_with(&self.prefix) {
-                self.archive.delete_object(&name).await?;
+                self.get_archive().delete_object(&name).await?;
             }
         }
         Ok(())

@@ -22,7 +22,8 @@ use crate::arguments::{ClusterArguments, OutputArguments};
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
-    /// A directory for disposable files: new, empty, or that of a node that has ended
+    /// The node's directory: new, empty, or that of a node that has ended. Only the loss of the
+    /// archive makes the last primary's directory necessary
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
     /// Run a read-only node that follows the log
@@ -47,6 +48,10 @@ pub struct Arguments {
     /// How long the start may take; by default it fails after a minute without progress
     #[arg(long, value_name = "DURATION")]
     timeout: Option<humantime::Duration>,
+    /// Give a new archive the metadata in DIR although a later primary may have run. Every commit
+    /// stays, but replication slots and later changes of the configuration are lost
+    #[arg(long)]
+    accept_outdated_metadata: bool,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -63,6 +68,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         settings,
         page_cache_size,
         timeout,
+        accept_outdated_metadata,
         output,
     } = arguments;
     let (role, role_name) = match (lsn, read_node) {
@@ -79,6 +85,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         settings,
         page_cache_size,
         timeout,
+        config_path: Some(cluster.path.clone()),
+        accepts_outdated_metadata: accept_outdated_metadata,
     };
     let (config, installation) = (cluster.load_config()?, Installation::find()?);
     let mut wait_for_signal = super::catch_stop_signals()?;

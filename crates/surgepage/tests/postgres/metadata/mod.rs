@@ -2,7 +2,10 @@
 
 mod configuration;
 mod damage;
+mod new_archive;
+mod object_retention;
 mod random_ddl;
+mod restored_files;
 mod shutdown;
 mod slru_segments;
 mod snapshots;
@@ -10,13 +13,17 @@ mod snapshots;
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
+use surgepage_format::Position;
+use surgepage_local_cluster::LocalCluster;
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres::Lsn;
+use surgepage_postgres_process::run_command;
 
-use crate::harness::{TestDatabase, wait_until};
+use crate::harness::{BINARY, TIMEOUT, TestDatabase, wait_until};
 
 fn shut_down_node(node: &mut NodeProcess) -> Result<()> {
     node.send_signal(Signal::SIGTERM);
@@ -49,12 +56,65 @@ fn append_line(node: &NodeProcess, name: &str, line: &str) -> Result<()> {
 
 /// Returns the sorted files of PostgreSQL's objects in `directory`, with their second copies.
 fn list_objects(database: &TestDatabase, directory: &str) -> Result<Vec<PathBuf>> {
-    let config = database.cluster.get_config();
-    let url = &config.archive.as_ref().context("the cluster has no archive")?.url;
-    let root = url.trim_start_matches("file://");
-    let entries =
-        fs::read_dir(format!("{root}/objects/postgres/{}/{directory}", config.cluster_id));
+    let prefix = format!("objects/postgres/{}", database.cluster.get_config().cluster_id);
+    let entries = fs::read_dir(get_archive_directory(database).join(prefix).join(directory));
     let mut paths = entries?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
     paths.sort();
     Ok(paths)
+}
+
+/// Returns the directory of the cluster's first archive.
+fn get_archive_directory(database: &TestDatabase) -> PathBuf {
+    let archive = database.cluster.get_config().archive.as_ref().expect("an archive exists");
+    archive.url.trim_start_matches("file://").into()
+}
+
+/// Writes `length` incompressible bytes to `name` in the data directory, and returns them.
+fn write_random_file(node: &NodeProcess, name: &str, length: usize) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; length];
+    fastrand::fill(&mut bytes);
+    fs::write(node.get_data_directory().join(name), &bytes)?;
+    Ok(bytes)
+}
+
+fn run_cluster_command(database: &TestDatabase, arguments: &[&str]) -> Result<String> {
+    let mut command = Command::new(BINARY);
+    command.args(arguments).arg("--cluster").arg(database.cluster.get_config_path());
+    Ok(run_command(&mut command)?)
+}
+
+/// Runs `script`, saves one WAL record, and returns that record's end.
+fn save_record_after(primary: &NodeProcess, script: &str) -> Result<Position> {
+    let script = format!("{script}; select pg_logical_emit_message(false, '', '', true) - '0/0'");
+    Ok(Position(primary.endpoint.run_sql(&script)?.lines().last().unwrap_or_default().parse()?))
+}
+
+/// Restores `position` once it is archived, and passes the new cluster's primary to `check_node`.
+fn check_restored_primary(
+    database: &TestDatabase,
+    position: Position,
+    check_node: impl FnOnce(&NodeProcess) -> Result<()>,
+) -> Result<()> {
+    wait_until_restorable(database, position)?;
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().to_str().context("the path is not UTF-8")?;
+    run_cluster_command(
+        database,
+        &["restore", "--position", &position.to_string(), "--dir", path],
+    )?;
+    let mut cluster = LocalCluster::open(BINARY.as_ref(), directory.path())?;
+    cluster.reserve_ports();
+    cluster.start_all()?;
+    database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
+    let mut command = Command::new(BINARY);
+    command.args(["postgres", "start", "--cluster"]).arg(cluster.get_config_path());
+    check_node(&NodeProcess::start(command, &database.installation)?)
+}
+
+fn wait_until_restorable(database: &TestDatabase, position: Position) -> Result<()> {
+    wait_until("the position is restorable", || {
+        let output = run_cluster_command(database, &["archive", "range", "--json"])?;
+        let range: serde_json::Value = serde_json::from_str(&output)?;
+        Ok(!range["oldest"].is_null() && range["newest"].as_u64() >= Some(position.0))
+    })
 }

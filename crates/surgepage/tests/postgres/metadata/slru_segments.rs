@@ -7,7 +7,7 @@ use anyhow::Result;
 use nix::sys::signal::Signal;
 use surgepage_local_postgres::NodeProcess;
 
-use super::{list_objects, publish_snapshot, shut_down_node};
+use super::{list_objects, promote_node, publish_snapshot, shut_down_node};
 use crate::harness::{TestDatabase, wait_until, wait_until_true};
 
 const MEMBERS_DIRECTORY: &str = "pg_multixact/members";
@@ -78,15 +78,16 @@ impl Drop for UnreachableObject {
 }
 
 #[test]
-fn queries_backups_and_snapshots_wait_for_an_old_segment() -> Result<()> {
+fn queries_backups_and_promotions_wait_for_an_old_segment() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let (primary, expected) = create_multixacts(&database)?;
     let chunks = isolate_first_chunk(&database, &primary)?;
     let segments = read_segments(&primary.get_data_directory())?;
     drop(primary);
     let outage = UnreachableObject::new(&chunks[0])?;
-    let mut primary = database.start_node(&[])?;
-    let endpoint = &primary.endpoint;
+    let read_node = database.start_node(&["--read-node"])?;
+    let mut successor = database.start_node(&["--read-node"])?;
+    let endpoint = &read_node.endpoint;
     thread::scope(|scope| {
         let outage = outage;
         let query = scope.spawn(|| endpoint.run_sql(MEMBERS_QUERY));
@@ -95,17 +96,20 @@ fn queries_backups_and_snapshots_wait_for_an_old_segment() -> Result<()> {
             endpoint,
             "select phase ~ 'estimating|streaming' from pg_stat_progress_basebackup",
         )?;
+        let promotion = scope.spawn(|| promote_node(&database, &successor));
         wait_until("the fetch is retried", || {
-            Ok(primary.read_log().matches("retrying").count() > 1)
+            Ok([&read_node, &successor]
+                .iter()
+                .all(|node| node.read_log().matches("retrying").count() > 1))
         })?;
-        assert!(!query.is_finished() && !backup.is_finished());
-        assert!(!primary.read_log().contains("published a metadata snapshot"));
+        assert!(!query.is_finished() && !backup.is_finished() && !promotion.is_finished());
+        assert!(!successor.read_log().contains("published a metadata snapshot"));
         drop(outage);
         assert_eq!(query.join().unwrap()?, expected);
         assert!(read_segments(&backup.join().unwrap()?.data_directory)? == segments);
-        anyhow::Ok(())
+        promotion.join().unwrap()
     })?;
-    shut_down_node(&mut primary)?;
+    shut_down_node(&mut successor)?;
     shut_down_node(&mut database.start_node(&[])?)?;
     assert_eq!(database.start_node(&["--read-node"])?.endpoint.run_sql(MEMBERS_QUERY)?, expected);
     Ok(())
@@ -181,5 +185,16 @@ fn lost_old_segment_ends_the_node_and_the_next_uses_an_older_snapshot() -> Resul
     chunks.iter().try_for_each(fs::remove_file)?;
     check_node_failure(&database, &[])?;
     assert_eq!(database.start_node(&[])?.endpoint.run_sql(MEMBERS_QUERY)?, expected);
+    Ok(())
+}
+
+#[test]
+fn lost_old_segment_fails_a_start_before_it_fences_the_primary() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let (primary, _) = create_multixacts(&database)?;
+    let chunks = isolate_first_chunk(&database, &primary)?;
+    chunks.iter().try_for_each(|path| fs::write(path, "damaged"))?;
+    check_node_failure(&database, &[])?;
+    primary.endpoint.run_sql("insert into t values (2)")?;
     Ok(())
 }

@@ -1,0 +1,127 @@
+//! A primary's durable copy of what a start needs from the archive, for use if the archive is lost.
+//!
+//! | Path | Content |
+//! |---|---|
+//! | `snapshot/` | The last snapshot and its chunks. |
+//! | `state/` | The durable state and its chunks. |
+//! | `state/current` | The primary's writer id. It is absent if the archive may have had a later state. |
+//! | `recovery-wal/` | The saved WAL that the snapshot and the slots need. |
+//!
+//! Chunks are written before their manifest, and deleted after it is replaced.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+use tokio::sync::Mutex;
+
+use super::objects::Manifest;
+use super::{DurableState, LocalObjects, LocalWal, MetadataStore, Snapshot, StateVersion};
+use crate::error::Result;
+
+const MANIFEST_NAME: &str = "manifest";
+const CURRENT_MARKER_NAME: &str = "current";
+
+#[derive(Serialize, Deserialize)]
+pub struct LocalSnapshot {
+    pub snapshot: Snapshot,
+    /// The first position at which recovery from `snapshot` may stop.
+    pub consistent: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LocalState {
+    pub version: StateVersion,
+    pub state: DurableState,
+}
+
+impl Manifest for LocalSnapshot {}
+impl Manifest for LocalState {}
+impl Manifest for u64 {}
+
+pub struct LocalCopy {
+    pub directory: PathBuf,
+    snapshot_objects: LocalObjects,
+    state_objects: LocalObjects,
+    pub wal: Mutex<LocalWal>,
+}
+
+impl LocalCopy {
+    pub async fn open(directory: &Path) -> Result<Self> {
+        Ok(Self {
+            directory: directory.to_owned(),
+            snapshot_objects: LocalObjects { directory: directory.join("snapshot") },
+            state_objects: LocalObjects { directory: directory.join("state") },
+            wal: LocalWal::open(LocalObjects { directory: directory.to_owned() }).await?.into(),
+        })
+    }
+
+    /// Replaces the snapshot with `snapshot`, whose chunks are in `store`.
+    pub async fn save_snapshot(
+        &self,
+        store: &MetadataStore,
+        snapshot: &Snapshot,
+        consistent: Position,
+    ) -> Result<()> {
+        let (objects, file_sets) = (&self.snapshot_objects, snapshot.list_file_sets());
+        objects.download_chunks(store, &file_sets).await?;
+        let manifest = LocalSnapshot { snapshot: snapshot.clone(), consistent };
+        objects.write_manifest(MANIFEST_NAME, manifest).await?;
+        objects.retain_chunks(&file_sets).await
+    }
+
+    /// Replaces the state with `state`, whose chunks are in `store`.
+    pub async fn save_state(
+        &self,
+        store: &MetadataStore,
+        version: StateVersion,
+        state: &DurableState,
+    ) -> Result<()> {
+        let (objects, file_sets) = (&self.state_objects, state.list_file_sets());
+        objects.download_chunks(store, &file_sets).await?;
+        objects.write_manifest(MANIFEST_NAME, LocalState { version, state: state.clone() }).await?;
+        if self.read_writer_id().await.ok().flatten() != Some(version.primary.writer) {
+            self.set_writer_id(Some(version.primary.writer)).await?;
+        }
+        objects.retain_chunks(&file_sets).await
+    }
+
+    /// Records that the state is current for as long as `writer_id` is the log's writer.
+    pub async fn set_writer_id(&self, writer_id: Option<u64>) -> Result<()> {
+        match writer_id {
+            Some(id) => self.state_objects.write_manifest(CURRENT_MARKER_NAME, id).await,
+            None => self.state_objects.delete_objects(vec![CURRENT_MARKER_NAME.to_owned()]).await,
+        }
+    }
+
+    pub async fn read_writer_id(&self) -> Result<Option<u64>> {
+        self.state_objects.read_manifest(CURRENT_MARKER_NAME).await
+    }
+
+    pub async fn read_snapshot(&self) -> Result<Option<LocalSnapshot>> {
+        self.snapshot_objects.read_manifest(MANIFEST_NAME).await
+    }
+
+    pub async fn read_state(&self) -> Result<Option<LocalState>> {
+        self.state_objects.read_manifest(MANIFEST_NAME).await
+    }
+
+    /// Writes the result of [`Self::read_state`] to `store`, where any later state overrides it.
+    pub async fn publish_state(&self, store: &MetadataStore, local: LocalState) -> Result<()> {
+        self.state_objects.upload_chunks(store, &local.state.list_file_sets()).await?;
+        store.store_manifest(&local.version.to_object_name(), local.state).await
+    }
+
+    /// Writes the result of [`Self::read_snapshot`] to `store`.
+    pub async fn publish_snapshot(
+        &self,
+        store: &MetadataStore,
+        local: LocalSnapshot,
+    ) -> Result<()> {
+        self.snapshot_objects.upload_chunks(store, &local.snapshot.list_file_sets()).await?;
+        store
+            .pin_snapshot_wal(local.snapshot.identity.get_segment_start(local.snapshot.redo_start))
+            .await?;
+        store.publish_snapshot(local.snapshot, local.consistent).await
+    }
+}

@@ -1,0 +1,145 @@
+//! WAL outside the archived log: a primary's local copy, and the part of it that a new archive gets.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use surgepage_archive::{ArchiveError, Batch};
+use surgepage_format::Position;
+
+use super::objects::{Manifest, parse_name_fields};
+use super::store::format_name;
+use super::{LocalObjects, MetadataStore};
+use crate::error::{Result, refuse};
+
+const WAL_DIRECTORY: &str = "recovery-wal";
+/// A shorter local file is rewritten with the WAL that follows it, which bounds the file count.
+const MIN_FILE_BYTES: u64 = 256 << 10;
+const OBJECT_BYTES: u64 = 16 << 20;
+
+/// Batches of the log with their starts, without a gap. They may overlap.
+#[derive(Default, Serialize, Deserialize)]
+struct WalBatches(Vec<(Position, Bytes)>);
+
+impl Manifest for WalBatches {}
+
+impl WalBatches {
+    fn get_range(&self) -> [u64; 2] {
+        let ends = self.0.iter().map(|(start, bytes)| start.0 + bytes.len() as u64);
+        [self.0.first().map_or(0, |(start, _)| start.0), ends.max().unwrap_or(0)]
+    }
+}
+
+pub struct LocalWal {
+    objects: LocalObjects,
+    /// The start and the end of each file.
+    ranges: BTreeSet<[u64; 2]>,
+}
+
+impl LocalWal {
+    pub(super) async fn open(objects: LocalObjects) -> Result<Self> {
+        let (names, temporary_names): (Vec<_>, Vec<_>) =
+            (objects.list_names(WAL_DIRECTORY).await?)
+                .into_iter()
+                .partition(|name| parse_name_fields::<2>(name).is_some());
+        objects.delete_objects(temporary_names).await?;
+        let ranges = names.iter().filter_map(|name| parse_name_fields(name)).collect();
+        Ok(Self { objects, ranges })
+    }
+
+    /// Returns the first part of `range` that the copy lacks.
+    pub fn find_gap(&self, mut range: Range<Position>) -> Option<Range<Position>> {
+        for &[start, end] in &self.ranges {
+            if start > range.start.0 {
+                range.end = range.end.min(Position(start));
+                break;
+            }
+            range.start = range.start.max(Position(end));
+        }
+        (!range.is_empty()).then_some(range)
+    }
+
+    /// Durably adds consecutive `batches`.
+    pub async fn add_batches(&mut self, batches: Vec<Batch>) -> Result<()> {
+        let Some(first_start) = batches.first().map(|batch| batch.start.0) else { return Ok(()) };
+        let (mut file, mut replaced_range) = (WalBatches::default(), None);
+        if let Some(&[start, end]) = self.ranges.last()
+            && end == first_start
+            && end - start < MIN_FILE_BYTES
+            && let Ok(previous) = self.read_file([start, end]).await
+        {
+            (file, replaced_range) = (previous, Some([start, end]));
+        }
+        file.0.extend(batches.into_iter().map(|batch| (batch.start, batch.bytes)));
+        let range = file.get_range();
+        self.objects.write_manifest(&format_name(WAL_DIRECTORY, &range), file).await?;
+        self.ranges.insert(range);
+        self.delete_files(|range| Some(*range) == replaced_range).await
+    }
+
+    /// Deletes the files that end at or before `position`.
+    pub async fn trim_before(&mut self, position: Position) -> Result<()> {
+        self.delete_files(|&[_, end]| end <= position.0).await
+    }
+
+    /// Copies the files that start before `position` to `store`.
+    pub async fn publish_before(&self, store: &MetadataStore, position: Position) -> Result<()> {
+        let mut ranges = self.ranges.range(..[position.0, 0]).peekable();
+        let mut object = WalBatches::default();
+        while let Some(&range) = ranges.next() {
+            object.0.extend(self.read_file(range).await?.0);
+            let [start, end] = object.get_range();
+            if end - start >= OBJECT_BYTES || ranges.peek().is_none_or(|next| next[0] > end) {
+                let name = format_name(WAL_DIRECTORY, &[start, end]);
+                store.store_manifest(&name, std::mem::take(&mut object)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_file(&self, range: [u64; 2]) -> Result<WalBatches> {
+        let name = format_name(WAL_DIRECTORY, &range);
+        match self.objects.read_manifest(&name).await? {
+            Some(batches) => Ok(batches),
+            None => refuse!("{} is missing", self.objects.directory.join(name).display()),
+        }
+    }
+
+    async fn delete_files(&mut self, is_selected: impl FnMut(&[u64; 2]) -> bool) -> Result<()> {
+        let ranges = self.ranges.extract_if(.., is_selected);
+        let names = ranges.map(|range| format_name(WAL_DIRECTORY, &range)).collect();
+        self.objects.delete_objects(names).await
+    }
+
+    /// Forgets the files that another program has deleted, so that they are copied again.
+    pub async fn rescan_files(&mut self) -> Result<()> {
+        *self = Self::open(LocalObjects { directory: self.objects.directory.clone() }).await?;
+        Ok(())
+    }
+}
+
+impl MetadataStore {
+    /// Returns batches from before the archive's log, one of which contains `position`.
+    pub async fn load_recovery_wal(&self, position: Position) -> Result<Vec<Batch>> {
+        let ranges = self.list_names(WAL_DIRECTORY).await?;
+        let Some(range) = ranges.iter().find(|&&[start, end]| (start..end).contains(&position.0))
+        else {
+            return Err(ArchiveError::Expired { requested: position }.into());
+        };
+        let batches: WalBatches =
+            self.load_listed_manifest(&format_name(WAL_DIRECTORY, range)).await?;
+        Ok(batches.0.into_iter().map(|(start, bytes)| Batch { start, bytes }).collect())
+    }
+
+    /// Returns the names of the objects once log after them has expired, which pins prevent.
+    pub(super) async fn list_expired_recovery_wal(&self) -> Result<Vec<String>> {
+        let ranges = self.list_names(WAL_DIRECTORY).await?;
+        match ranges.iter().map(|&[_, end]| end).max() {
+            Some(end) if end < self.get_archive().read_log_start().await?.0 => {
+                Ok(ranges.iter().map(|range| format_name(WAL_DIRECTORY, range)).collect())
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+}

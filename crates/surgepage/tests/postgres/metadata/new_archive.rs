@@ -1,0 +1,171 @@
+//! The database outlasts the loss or the replacement of its archive.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Result;
+use nix::sys::signal::Signal;
+use surgepage_config::ClusterConfig;
+use surgepage_local_cluster::NodeId;
+use surgepage_local_postgres::NodeProcess;
+
+use super::{
+    check_restored_primary, get_archive_directory, promote_node, publish_snapshot,
+    run_cluster_command, save_record_after, shut_down_node, wait_until_restorable,
+    write_random_file,
+};
+use crate::harness::{TIMEOUT, TestDatabase, assert_error_contains, wait_until};
+
+fn shorten_upload_interval(config: &mut ClusterConfig) {
+    config.archive.as_mut().unwrap().upload_interval = Duration::from_millis(200);
+}
+
+fn restart_nodes(database: &TestDatabase, are_replicas: bool) -> Result<()> {
+    let cluster = &database.cluster;
+    for node in cluster.list_nodes() {
+        if matches!(node, NodeId::LogReplica(_)) == are_replicas {
+            database.runtime.block_on(cluster.stop(node))?;
+            cluster.start(node)?;
+        }
+    }
+    Ok(())
+}
+
+fn lose_archive(database: &TestDatabase) -> Result<()> {
+    let path = get_archive_directory(database);
+    Ok(fs::rename(&path, path.with_extension(fastrand::u64(..).to_string()))?)
+}
+
+fn create_archive(database: &TestDatabase) -> Result<()> {
+    wait_until("the archive is created", || {
+        Ok(run_cluster_command(database, &["archive", "create"]).is_ok())
+    })?;
+    restart_nodes(database, false)
+}
+
+/// Changes the URL in the cluster's configuration file, and starts an archive there.
+fn move_archive(database: &TestDatabase) -> Result<()> {
+    let (path, old_url) = (database.cluster.get_config_path(), get_archive_directory(database));
+    let old_url = old_url.display().to_string();
+    fs::write(&path, fs::read_to_string(&path)?.replace(&old_url, &format!("{old_url}-new")))?;
+    restart_nodes(database, true)?;
+    create_archive(database)?;
+    Ok(database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?)
+}
+
+#[test]
+fn stopped_primary_gives_a_new_archive_its_files_and_unlogged_tables() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    let expected = write_random_file(&primary, "root.crt", 200_000)?;
+    primary.endpoint.run_sql(
+        "create unlogged table t as select generate_series(1, 50000); alter system set jit = off",
+    )?;
+    shut_down_node(&mut primary)?;
+    lose_archive(&database)?;
+    assert!(primary.restart(database.create_command("start")).is_err());
+    create_archive(&database)?;
+    let refusal = database.start_node(&[]);
+    primary.restart(database.create_command("start"))?;
+    assert_error_contains(refusal, "in the directory of the last one");
+    shut_down_node(&mut primary)?;
+    let primary = database.start_node(&[])?;
+    assert_eq!(primary.endpoint.run_sql("select count(*) from t; show jit")?, "50000\noff");
+    assert!(fs::read(primary.get_data_directory().join("root.crt"))? == expected);
+    Ok(())
+}
+
+#[test]
+fn crashed_primary_has_the_wal_that_the_log_has_trimmed() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let options = ["-cwal_level=logical", "-ccheckpoint_timeout=1h", "-cmax_wal_size=10GB"];
+    let mut primary = database.start_node(&options)?;
+    let script =
+        "create table t (n int); select pg_create_logical_replication_slot('s', 'test_decoding');
+                  insert into t values (1)";
+    let position = save_record_after(&primary, script)?;
+    let client = database.cluster.create_client()?;
+    let message = "select pg_logical_emit_message(false, '', repeat('x', 4000000), true)";
+    wait_until("every replica has trimmed the first row", || {
+        primary.endpoint.run_sql(&format!("{message}; select pg_sleep(0.1)"))?;
+        let replicas = database.runtime.block_on(client.get_cluster_status()).log_replicas;
+        Ok(replicas
+            .iter()
+            .all(|node| node.status.as_ref().is_some_and(|log| log.trimmed > position)))
+    })?;
+    primary.endpoint.run_sql("insert into t values (2)")?;
+    primary.send_signal(Signal::SIGKILL);
+    lose_archive(&database)?;
+    create_archive(&database)?;
+    let mut command = database.create_command("start");
+    command.args(options);
+    primary.restart(command)?;
+    publish_snapshot(&primary)?;
+    let script = "table t; select count(*) from pg_logical_slot_get_changes('s', null, null)
+                  where data like 'table%'";
+    assert_eq!(database.start_node(&options)?.endpoint.run_sql(script)?, "1\n2\n2");
+    Ok(())
+}
+
+#[test]
+fn earlier_primary_keeps_its_files_and_starts_only_with_accepted_loss() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let mut first = database.start_node(&[])?;
+    shut_down_node(&mut first)?;
+    let script = "create table t as select 7; alter system set jit = off";
+    database.start_node(&[])?.endpoint.run_sql(script)?;
+    lose_archive(&database)?;
+    create_archive(&database)?;
+    let refusal = first.restart(database.create_command("start"));
+    assert!(first.get_data_directory().join("global/pg_control").exists());
+    assert_error_contains(refusal, "may be older than the last primary's");
+    let mut command = database.create_command("start");
+    command.arg("--accept-outdated-metadata");
+    first.restart(command)?;
+    assert_eq!(first.endpoint.run_sql("table t")?, "7");
+    Ok(())
+}
+
+#[test]
+fn running_nodes_fill_and_use_the_replacement_of_a_lost_archive() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let primary = database.start_node(&["-ccheckpoint_timeout=1h"])?;
+    let read_node = database.start_node(&["--read-node"])?;
+    let expected = write_random_file(&primary, "root.crt", 200_000)?;
+    publish_snapshot(&primary)?;
+    lose_archive(&database)?;
+    // The only checkpoint that the new archive gets precedes it.
+    primary.endpoint.run_sql("checkpoint; create table t as select 7")?;
+    create_archive(&database)?;
+    wait_until_restorable(&database, save_record_after(&primary, "")?)?;
+    let check_node = |node: &NodeProcess| {
+        assert_eq!(node.endpoint.run_sql("table t")?, "7");
+        assert!(fs::read(node.get_data_directory().join("root.crt"))? == expected);
+        Ok(())
+    };
+    check_restored_primary(&database, save_record_after(&primary, "")?, check_node)?;
+    drop(primary);
+    promote_node(&database, &read_node)?;
+    check_node(&read_node)
+}
+
+#[test]
+fn running_nodes_follow_a_new_url_and_one_with_the_old_url_cannot_take_over() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let read_node = database.start_node(&["--read-node"])?;
+    let old_config_path = database.cluster.get_config_path().with_file_name("old.toml");
+    fs::copy(database.cluster.get_config_path(), &old_config_path)?;
+    move_archive(&database)?;
+    wait_until_restorable(&database, save_record_after(&primary, "create table t as select 7")?)?;
+    primary.endpoint.run_sql("alter system set jit = off")?;
+    drop(primary);
+    let mut command = std::process::Command::new(crate::harness::BINARY);
+    command.args(["postgres", "start", "--cluster"]).arg(old_config_path);
+    let refusal = NodeProcess::start(command, &database.installation);
+    assert_error_contains(refusal, "but the log replicas use");
+    lose_archive(&database)?;
+    promote_node(&database, &read_node)?;
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t; show jit")?, "7\noff");
+    Ok(())
+}
