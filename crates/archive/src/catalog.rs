@@ -15,6 +15,8 @@ use crate::{Archive, ArchiveError};
 pub(crate) struct ShardSnapshot {
     pub name: SnapshotName,
     pub blocks: Vec<BlockLocation>,
+    /// Whether its writer has verified that it lacks no page.
+    pub is_verified: bool,
 }
 
 impl Archive {
@@ -60,15 +62,16 @@ impl Archive {
         position: Position,
     ) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
         // Retention may delete a manifest after the listing.
-        Ok(self.select_snapshots(shards, &self.list_snapshots(position).await?).await?.0)
+        Ok(self.select_snapshots(shards, &self.list_snapshots(position).await?, |_| true).await?.0)
     }
 
-    /// Returns, for each of `shards` that has one, the last of `names` that holds it. It also
-    /// returns a name that it skipped because the manifest is missing, if there is one.
+    /// Returns, for each of `shards` that has one, the last of `names` that holds it and satisfies
+    /// `predicate`. It also returns a name that it skipped because the manifest is missing, if any.
     pub(crate) async fn select_snapshots(
         &self,
         shards: &ShardSet,
         names: &[SnapshotName],
+        predicate: fn(&ShardSnapshot) -> bool,
     ) -> Result<(BTreeMap<ShardId, ShardSnapshot>, Option<SnapshotName>), ArchiveError> {
         let mut names = names.iter().copied().rev();
         let mut missing_shards = shards.0.clone();
@@ -89,9 +92,15 @@ impl Archive {
                 if manifest.is_none() {
                     skipped_name = Some(name);
                 }
-                for (shard, blocks) in manifest.unwrap_or_default().shards {
-                    if missing_shards.remove(&shard) {
-                        snapshots.insert(shard, ShardSnapshot { name, blocks });
+                let manifest = manifest.unwrap_or_default();
+                // An import does not list the pages of a page server.
+                let is_verified = manifest.is_verified
+                    || (self.identity.import_source.is_some()
+                        && name.end == self.identity.start_position);
+                for (shard, blocks) in manifest.shards {
+                    let snapshot = ShardSnapshot { name, blocks, is_verified };
+                    if predicate(&snapshot) && missing_shards.remove(&shard) {
+                        snapshots.insert(shard, snapshot);
                     }
                 }
             }

@@ -39,6 +39,7 @@ mod retention;
 mod shard_log;
 mod shard_tasks;
 mod snapshot;
+mod unverified_snapshots;
 mod zero_pages;
 
 pub use archive::Archive;

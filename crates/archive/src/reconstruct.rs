@@ -51,7 +51,8 @@ impl Archive {
         let (history_start, position) = positions.into_inner();
         let archive = self.clone().with_long_retries();
         archive.check_archived(history_start).await?;
-        let snapshots = archive.find_snapshots(shards, history_start).await?;
+        let mut snapshots = archive.find_snapshots(shards, history_start).await?;
+        archive.replace_unverified_snapshots(&mut snapshots, history_start).await?;
         let log_start = self.get_oldest_replay_start(shards, &snapshots);
         // Only a database that started empty can do without a snapshot.
         if !self.identity.starts_empty() && snapshots.len() < shards.0.len()

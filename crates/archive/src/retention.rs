@@ -142,14 +142,16 @@ impl Archive {
     /// Deletes what only positions before `oldest` need.
     async fn delete_before(&self, oldest: Position) -> Result<(), ArchiveError> {
         let (shards, mut names) = (self.list_shards(), self.list_snapshots(oldest).await?);
-        let (needed, skipped_name) = self.select_snapshots(&shards, &names).await?;
+        let (mut needed, skipped_name) = self.select_snapshots(&shards, &names, |_| true).await?;
         if let Some(name) = skipped_name {
             return Err(ArchiveError::Missing { object: name.to_path().to_string() });
         }
         if !needed.is_empty() {
             self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
         }
-        let needed_names: BTreeSet<_> = needed.values().map(|snapshot| snapshot.name).collect();
+        let mut needed_names: BTreeSet<_> = needed.values().map(|snapshot| snapshot.name).collect();
+        self.replace_unverified_snapshots(&mut needed, oldest).await?;
+        needed_names.extend(needed.values().map(|snapshot| snapshot.name));
         names.retain(|name| !needed_names.contains(name));
         self.delete_all(names.iter().map(|name| name.to_path()).collect()).await?;
         self.delete_directories(names.iter().map(|name| build_pack_directory(name.id)).collect())

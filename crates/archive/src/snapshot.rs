@@ -84,6 +84,9 @@ impl SnapshotName {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub shards: BTreeMap<ShardId, Vec<BlockLocation>>,
+    /// Whether the writer has verified its page lists. Without that, shards may lack pages.
+    #[serde(default)]
+    pub is_verified: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,7 +124,7 @@ impl SnapshotWriter {
             archive: archive.with_long_retries(),
             id,
             start,
-            manifest: Manifest::default(),
+            manifest: Manifest { is_verified: true, ..Manifest::default() },
             renewed_at: SystemTime::now(),
             pack: Vec::new(),
             pack_index: 0,

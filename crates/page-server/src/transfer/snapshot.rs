@@ -3,13 +3,14 @@
 //! A snapshot only shortens a rebuild, since the archived log holds every record. So it is due only
 //! once the log since the last one is as large as the database, and it yields to all other work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use surgepage_archive::{SnapshotWriter, StoredPage};
+use surgepage_archive::{Archive, SnapshotWriter, StoredPage};
 use surgepage_format::{PAGE_SIZE, Position, mix_bits};
 use surgepage_protocol::WorkerId;
+use surgepage_protocol::page_listing::PageListing;
 use surgepage_protocol::shard::{ShardId, ShardMap, ShardSet};
 use surgepage_worker::SnapshotPages;
 use tokio::time::sleep;
@@ -41,6 +42,8 @@ struct Snapshotter {
     has_old_pages: bool,
     /// The start of each shard's newest known snapshot.
     replay_starts: BTreeMap<ShardId, Position>,
+    /// The shards that are known to depend on no unverified snapshot.
+    verified_shards: BTreeSet<ShardId>,
 }
 
 pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandle) {
@@ -53,6 +56,7 @@ pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandl
         min_distance_bytes,
         has_old_pages,
         replay_starts: BTreeMap::new(),
+        verified_shards: BTreeSet::new(),
     };
     let mut has_failed = false;
     loop {
@@ -82,6 +86,7 @@ fn compute_first_interval(map: &ShardMap, worker: WorkerId, interval_bytes: u64)
 impl Snapshotter {
     async fn run_pass(&mut self) -> Result<(), TransferError> {
         let map = self.server.cluster.shard_map.borrow().clone();
+        self.retake_unverified_snapshots(&map).await?;
         let shards = self.list_due_shards(&map).await;
         if shards.is_empty() {
             return Ok(());
@@ -90,7 +95,36 @@ impl Snapshotter {
         let archive = open_archive(&self.server).await?;
         self.replay_starts
             .extend(archive.find_replay_starts(&ShardSet(shards.into_iter().collect())).await?);
-        let mut shards = self.list_due_shards(&map).await.into_iter().peekable();
+        let shards = self.list_due_shards(&map).await;
+        self.write_snapshots(&archive, &map, shards).await
+    }
+
+    /// Writes the snapshots that an earlier release may have left incomplete. The first copy does so.
+    async fn retake_unverified_snapshots(&mut self, map: &ShardMap) -> Result<(), TransferError> {
+        let shards = (0..).map(ShardId).zip(&map.shards).filter(|(shard, copies)| {
+            copies.serving.first() == Some(&self.worker.id) && !self.verified_shards.contains(shard)
+        });
+        let shards = ShardSet(shards.map(|(shard, _)| shard).collect());
+        if shards.0.is_empty() {
+            return Ok(());
+        }
+        let status = self.worker.get_status().await;
+        if status.is_serving && status.stored_page_count > 0 {
+            let archive = open_archive(&self.server).await?;
+            let unverified_shards = archive.list_unverified_shards(&shards).await?;
+            self.write_snapshots(&archive, map, unverified_shards).await?;
+            self.verified_shards.extend(shards.0);
+        }
+        Ok(())
+    }
+
+    async fn write_snapshots(
+        &mut self,
+        archive: &Archive,
+        map: &ShardMap,
+        shards: Vec<ShardId>,
+    ) -> Result<(), TransferError> {
+        let mut shards = shards.into_iter().peekable();
         let first_copies =
             map.shards.iter().filter(|copies| copies.serving.first() == Some(&self.worker.id));
         let log_share = first_copies.count() as f64 / map.shards.len() as f64;
@@ -104,7 +138,7 @@ impl Snapshotter {
             }
             let end = self.worker.get_received_position().await;
             // A visible snapshot never holds a record that the archived log lacks.
-            wait_until_archived(&self.server, &archive, end).await?;
+            wait_until_archived(&self.server, archive, end).await?;
             report_stall(&self.server, writer.publish(end)).await?;
             let shard_count = written_shards.len();
             tracing::info!(worker = self.worker.id.index, shard_count, %start, %end, "wrote a snapshot");
@@ -152,11 +186,11 @@ impl Snapshotter {
         shard: ShardId,
         log_share: f64,
     ) -> Result<(), TransferError> {
-        let mut next_cursor = Some(0);
-        while let Some(cursor) = next_cursor {
+        let mut listing = PageListing::default();
+        while let Some(cursor) = listing.get_next_cursor() {
             let (position, list) = self.worker.list_pages(shard, cursor).await?;
             writer.write_pages(shard, position, &[]).await?;
-            for page_ids in list.iter_pages().collect::<Vec<_>>().chunks(PAGES_PER_READ) {
+            for page_ids in listing.add_part(list).chunks(PAGES_PER_READ) {
                 self.wait_for_budget(page_ids.len(), log_share).await;
                 let SnapshotPages { position, pages } =
                     self.worker.read_snapshot_pages(page_ids).await?;
@@ -166,7 +200,6 @@ impl Snapshotter {
                     .collect();
                 report_stall(&self.server, writer.write_pages(shard, position, &pages)).await?;
             }
-            next_cursor = list.next_cursor;
         }
         Ok(())
     }

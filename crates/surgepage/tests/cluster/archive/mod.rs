@@ -3,6 +3,7 @@
 mod commands;
 mod outages;
 mod ownership;
+mod unverified_snapshots;
 
 use std::fs;
 use std::time::Duration;

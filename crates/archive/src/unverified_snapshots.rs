@@ -1,0 +1,85 @@
+//! Snapshots of earlier releases may lack pages, so they are used only where nothing else has the shard.
+
+use std::collections::BTreeMap;
+
+use surgepage_format::Position;
+use surgepage_protocol::shard::{ShardId, ShardSet};
+
+use crate::catalog::ShardSnapshot;
+use crate::{Archive, ArchiveError};
+
+type Snapshots = BTreeMap<ShardId, ShardSnapshot>;
+
+fn filter_unverified_shards(snapshots: &Snapshots) -> ShardSet {
+    let entries = snapshots.iter().filter(|(_, snapshot)| !snapshot.is_verified);
+    ShardSet(entries.map(|(shard, _)| *shard).collect())
+}
+
+impl Archive {
+    /// Returns those of `shards` that have an unverified snapshot, and no verified one as new.
+    pub async fn list_unverified_shards(
+        &self,
+        shards: &ShardSet,
+    ) -> Result<Vec<ShardId>, ArchiveError> {
+        let newest = self.find_snapshots(shards, Position::MAX).await?;
+        let shards = filter_unverified_shards(&newest);
+        let verified = self.find_verified_snapshots(&shards, Position::MAX).await?;
+        let needs_snapshot = |shard: &ShardId| {
+            verified
+                .get(shard)
+                .is_none_or(|snapshot| snapshot.name.start < newest[shard].name.start)
+        };
+        Ok(shards.0.into_iter().filter(needs_snapshot).collect())
+    }
+
+    /// Replaces each unverified one of `snapshots` with an older verified one, or with the empty
+    /// start of the database, if the archive has all the log from there to `position`.
+    pub(crate) async fn replace_unverified_snapshots(
+        &self,
+        snapshots: &mut Snapshots,
+        position: Position,
+    ) -> Result<(), ArchiveError> {
+        let shards = filter_unverified_shards(snapshots);
+        if shards.0.is_empty() {
+            return Ok(());
+        }
+        let mut verified = self.find_verified_snapshots(&shards, position).await?;
+        let log_start = self.find_contiguous_log_start(position).await?;
+        for shard in shards.0 {
+            let snapshot = verified.remove(&shard);
+            if (snapshot.is_some() || self.identity.starts_empty())
+                && self.get_replay_start(snapshot.as_ref()) >= log_start
+            {
+                snapshots.remove(&shard);
+                snapshots.extend(snapshot.map(|snapshot| (shard, snapshot)));
+            }
+        }
+        Ok(())
+    }
+
+    async fn find_verified_snapshots(
+        &self,
+        shards: &ShardSet,
+        position: Position,
+    ) -> Result<Snapshots, ArchiveError> {
+        let names = self.list_snapshots(position).await?;
+        match self.select_snapshots(shards, &names, |snapshot| snapshot.is_verified).await? {
+            (snapshots, None) => Ok(snapshots),
+            (_, Some(name)) => Err(ArchiveError::Missing { object: name.to_path().to_string() }),
+        }
+    }
+
+    /// Returns the oldest position from which the archived log has no gap up to `position`.
+    async fn find_contiguous_log_start(
+        &self,
+        position: Position,
+    ) -> Result<Position, ArchiveError> {
+        let mut start = position;
+        for range in self.list_segments_before(Position::MAX).await?.into_iter().rev() {
+            if range.end >= start {
+                start = start.min(range.start);
+            }
+        }
+        Ok(start.max(self.read_log_start().await?))
+    }
+}

@@ -1,0 +1,70 @@
+//! Snapshots of earlier releases, which may lack pages.
+
+use std::path::PathBuf;
+
+use surgepage_archive::SnapshotWriter;
+use surgepage_format::compute_checksum;
+use surgepage_protocol::shard::ShardId;
+
+use super::*;
+
+fn list_objects(cluster: &TestCluster, directory: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.directory.path().join("archive").join(directory));
+    entries.unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Starts a cluster whose only snapshot is at the end of the log, is unverified and has no page.
+async fn start_with_incomplete_snapshot() -> (TestCluster, PageHistory) {
+    let layout = ClusterLayout { log_replica_count: 1, page_server_count: 1, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, shorten_intervals).await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    let writer = client.open_writer().await.unwrap();
+    for _ in 0..2 {
+        history.append_records(&writer, 50_000).await;
+        wait_until_archived(&client, history.end).await;
+    }
+    let archive = Archive::open(cluster.get_config()).await.unwrap();
+    let mut snapshot = SnapshotWriter::new(archive, history.end);
+    for shard in (0..cluster.get_config().shard_count).map(ShardId) {
+        snapshot.write_pages(shard, history.end, &[]).await.unwrap();
+    }
+    snapshot.publish(history.end).await.unwrap();
+
+    let path = list_objects(&cluster, "manifests").remove(0);
+    let mut object = fs::read(&path).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&object.split_off(32)).unwrap();
+    object.extend(serde_json::json!({ "shards": manifest["shards"] }).to_string().bytes());
+    let name = format!("manifests/{}", path.file_name().unwrap().display());
+    let checksum = compute_checksum(&object[16..]) ^ compute_checksum(name.as_bytes());
+    object[12..16].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(path, object).unwrap();
+    (cluster, history)
+}
+
+#[tokio::test]
+async fn log_before_an_unverified_snapshot_is_retained_and_preferred() {
+    let (cluster, history) = start_with_incomplete_snapshot().await;
+    cluster.kill_all();
+    let mut config = cluster.get_config().clone();
+    config.archive.as_mut().unwrap().retention = Duration::from_secs(1);
+    let archive = Archive::open(&config).await.unwrap();
+    for _ in 0..3 {
+        archive.delete_expired(&mut Duration::from_secs(2).into(), Position::MAX).await.unwrap();
+    }
+    assert_eq!(archive.find_retention_start().await.unwrap(), history.end);
+    assert_restore_matches(&cluster, &history).await;
+}
+
+#[tokio::test]
+async fn unverified_snapshot_is_taken_again_by_a_server_that_starts_empty() {
+    let (cluster, history) = start_with_incomplete_snapshot().await;
+    cluster.wipe(PAGE_SERVERS[0]).unwrap();
+    cluster.start_and_wait().await;
+    wait_until("a second snapshot is published", async || {
+        (list_objects(&cluster, "manifests").len() > 1).then_some(())
+    })
+    .await;
+    cluster.kill_all();
+    fs::remove_file(list_objects(&cluster, "log/000000000").into_iter().min().unwrap()).unwrap();
+    assert_restore_matches(&cluster, &history).await;
+}
