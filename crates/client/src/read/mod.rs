@@ -212,7 +212,7 @@ impl<'a> Read<'a> {
                         .first()
                         .filter(|_| !has_waited)
                         .map(|copy| copy.retry_budget.clone());
-                    last_error = error.or(last_error);
+                    last_error = error.map(convert_partial_failure).or(last_error);
                     let _ = timeout_at(
                         self.get_deadline(),
                         self.wait_for_retry(backoff.take_delay(), retry_budget.as_deref()),
@@ -274,5 +274,16 @@ impl<'a> Read<'a> {
         if let Some(budget) = budget {
             budget.acquire_token().await;
         }
+    }
+}
+
+/// Makes one copy's `error` retryable if it only means that the read needs another copy.
+fn convert_partial_failure(error: ClientError) -> ClientError {
+    match error {
+        ClientError::Service(ServiceError::Corrupt { reason }) => ServiceError::unavailable(
+            format!("one copy is corrupt, and another is unavailable: {reason}"),
+        )
+        .into(),
+        error => error,
     }
 }

@@ -263,3 +263,19 @@ async fn difference_in_pressure_moves_that_share_of_reads_to_the_other_copy() {
         assert!(expected.contains(&moved_count), "{pressures:?}: {moved_count}");
     }
 }
+
+#[tokio::test]
+async fn corrupt_error_is_retryable_while_the_other_copy_is_silent_or_unavailable() {
+    for is_silent in [false, true] {
+        let mut cluster = MockCluster::start().await;
+        let client = cluster.client.with_timeout(Duration::from_secs(1));
+        let handle_request = |request: Request| match request.get_server() {
+            0 => request.send_pages(|_| Some(create_corrupt_error())),
+            _ if is_silent => {}
+            _ => request.send_pages(|_| Some(ServiceError::unavailable("it is starting"))),
+        };
+        let error =
+            cluster.run_with(find_answering_server(&client), handle_request).await.unwrap_err();
+        assert!(error.is_retryable(), "{error}");
+    }
+}
