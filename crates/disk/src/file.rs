@@ -1,6 +1,6 @@
 //! An open file and its blocking operations.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
@@ -87,6 +87,19 @@ impl DiskFile {
         open_file().map(|file| Self(Arc::new(file))).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display()))
         })
+    }
+
+    /// Locks the file exclusively until this handle is closed and its last request has ended. It
+    /// blocks, so it waits for a killed process's writes, which outlive that process in io_uring.
+    pub fn acquire_lock(&self) -> io::Result<()> {
+        match self.0.file.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                let path = self.get_path().display();
+                tracing::warn!(%path, "waiting for the lock of a file with another process's writes");
+                self.0.file.lock()
+            }
+            result => Ok(result?),
+        }
     }
 
     /// Returns the path with which the file was opened.

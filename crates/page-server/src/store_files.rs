@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -107,6 +107,16 @@ pub(crate) fn read_store(
     Store::open(config, format, &mut StoreDirectory::open(path, true)?)
 }
 
+/// Returns the directory to which the store at `path` is moved if it is corrupt.
+pub(crate) fn get_corrupt_store_path(path: &Path) -> PathBuf {
+    path.with_extension("corrupt")
+}
+
+/// Deletes the directory `corrupt_path`, unless the operator has done so.
+pub(crate) fn delete_corrupt_store(corrupt_path: &Path) -> io::Result<()> {
+    if fs::exists(corrupt_path)? { fs::remove_dir_all(corrupt_path) } else { Ok(()) }
+}
+
 /// Opens or creates the store at `path` for writing. A corrupt one is renamed and replaced by an
 /// empty one, which the shard loader then fills. The third value is the reason for that.
 pub(crate) fn open_store(
@@ -119,6 +129,7 @@ pub(crate) fn open_store(
         sync_directory(&path.join(".."))?;
         let files = StoreFile::ALL.iter().map(|file| DiskFile::open(&path.join(file.get_name())));
         let files = StoreFiles(files.collect::<io::Result<_>>()?);
+        files.0.iter().try_for_each(DiskFile::acquire_lock)?;
         files.get_file(StoreFile::Manifest).run_operation(Operation::Sync, 0, &mut [])?;
         let store = Store::open(config, format.clone(), &mut StoreDirectory::open(path, false)?)?;
         for path in StoreFile::OBSOLETE.map(|file| path.join(file.get_name())) {
@@ -130,15 +141,16 @@ pub(crate) fn open_store(
     };
     match open_or_create(None) {
         Err(OpenError::Corrupt(reason)) => {
-            let corrupt_path = path.with_extension("corrupt");
+            let mut corrupt_path = get_corrupt_store_path(path);
+            // An earlier corrupt store may hold pages that its successor had not loaded yet.
+            while fs::exists(&corrupt_path)? {
+                corrupt_path.push("next");
+            }
             tracing::error!(
                 reason,
                 moved_to = %corrupt_path.display(),
                 "the store is corrupt and will be rebuilt; delete its old files afterwards"
             );
-            if fs::exists(&corrupt_path)? {
-                fs::remove_dir_all(&corrupt_path)?;
-            }
             fs::rename(path, corrupt_path)?;
             open_or_create(Some(reason))
         }

@@ -1,12 +1,15 @@
 //! The typed errors that a node returns.
 
 use serde::{Deserialize, Serialize};
-use surgepage_format::Position;
+use surgepage_format::{PageId, Position};
 
 use crate::{LeaseId, ReplicaId};
 
 /// Starts the reason of a worker that refuses a read for overload. Version 1 has no code for that.
 const OVERLOAD_PREFIX: &str = "the worker is overloaded";
+
+/// Starts the reason of a worker whose disk fails to read a page.
+const UNREADABLE_PREFIX: &str = "the disk failed a read";
 
 /// A node's refusal of a request. It is the JSON body of an error frame, tagged by `code`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -73,6 +76,16 @@ impl ServiceError {
     /// Returns whether [`Self::overloaded`] created the error.
     pub fn is_overload(&self) -> bool {
         matches!(self, Self::Unavailable { reason } if reason.starts_with(OVERLOAD_PREFIX))
+    }
+
+    /// Creates the [`Self::Unavailable`] of a worker whose disk has failed to read a page.
+    pub fn unreadable_page(page_id: PageId) -> Self {
+        Self::Unavailable { reason: format!("{UNREADABLE_PREFIX} of page {page_id}") }
+    }
+
+    /// Returns whether [`Self::unreadable_page`] created the error.
+    pub fn is_unreadable_page(&self) -> bool {
+        matches!(self, Self::Unavailable { reason } if reason.starts_with(UNREADABLE_PREFIX))
     }
 
     /// Returns whether the same request can succeed later.

@@ -55,6 +55,8 @@ pub enum ReadError {
     ShardLoading,
     #[error("stored data of the page failed its checksum")]
     Damaged,
+    #[error("the disk failed to read stored data of the page")]
+    Unreadable,
     #[error("a record of the page failed in redo")]
     RedoFailed,
 }

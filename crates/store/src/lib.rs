@@ -13,11 +13,13 @@
 //! 2. [`Store::start_read`], and [`Store::run_read_step`] until it returns `false`;
 //! 3. for one quantum: [`Store::run_urgent_step`], [`Store::run_maintenance_step`] and, within the
 //!    replay budget, [`Store::run_oldest_step`];
-//! 4. [`Store::start_commit`] periodically, and [`Store::poll_io`] until it returns `None`.
+//! 4. [`Store::start_commit`] and [`Store::resume_suspended_replay`] periodically, and
+//!    [`Store::poll_io`] until it returns `None`.
 
 mod absent_ranges;
 mod backlog;
 mod catalog;
+mod checksum;
 mod config;
 mod error;
 mod ingest;

@@ -3,9 +3,10 @@
 //! A reconstruction copies what is in memory and issues all its disk reads when it starts. So it
 //! waits for one round trip at most, and no later change to the page affects it.
 
-use surgepage_format::{PAGE_SIZE, PageId, Position, compute_checksum};
+use surgepage_format::{PAGE_SIZE, PageId, Position};
 
 use crate::catalog::{ActivePage, Catalog, Ordinal, Version};
+use crate::checksum::verify_content_checksum;
 use crate::location::{Content, Run};
 use crate::pages::Pages;
 use crate::record::{Record, get_first_position, iter_records, split_records};
@@ -16,8 +17,19 @@ pub(crate) const MAX_RUNS_PER_READ: usize = 8;
 
 const MAX_COST_NANOS_PER_STEP: u32 = 80_000;
 
-/// How often a page is loaded again after a failed checksum, before it is called damaged.
+/// How often a page is loaded again after a [`LoadFailure`], before it is reported for repair.
 pub(crate) const MAX_RETRY_COUNT: u8 = 2;
+
+/// Why a load gave no data.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LoadFailure {
+    ChecksumMismatch,
+    /// The stored bytes may be intact.
+    ReadError,
+}
+
+/// The buffer of a disk read and the offset of one load in it, or `None` if the read failed.
+pub(crate) type LoadedData<'a> = Option<(&'a mut AlignedBuffer, usize)>;
 
 /// A state of a page, in memory or not.
 pub(crate) enum PageData {
@@ -30,6 +42,8 @@ pub(crate) enum PageData {
 pub(crate) struct Plan {
     pub ordinal: Ordinal,
     pub target: Position,
+    /// Whether each load gets its own disk request, so that no other page's sector can fail it.
+    pub isolates_loads: bool,
     /// The position of the state to start from.
     start: Position,
     /// That state, or `None` if it is the cached one.
@@ -63,6 +77,7 @@ impl Plan {
         let mut plan = Self {
             ordinal,
             target,
+            isolates_loads: false,
             start: cached_position.unwrap_or(base.position),
             base: cached_position.is_none().then_some(base.content),
             run_indexes: [0; 2],
@@ -132,8 +147,8 @@ pub(crate) struct Reconstruction {
     records: Vec<u8>,
     applied_bytes: usize,
     missing_load_count: u32,
-    /// Whether a load failed its checksum. The reconstruction is then useless.
-    pub has_failed_load: bool,
+    /// With a failure, the reconstruction is useless.
+    pub load_failure: Option<LoadFailure>,
 }
 
 impl Reconstruction {
@@ -146,7 +161,7 @@ impl Reconstruction {
             records: Vec::new(),
             applied_bytes: 0,
             missing_load_count: 0,
-            has_failed_load: false,
+            load_failure: None,
         }
     }
 
@@ -163,7 +178,7 @@ impl Reconstruction {
             length: PAGE_SIZE as u32,
             checksum: 0,
             output_offset: 0,
-            is_alone: false,
+            is_alone: plan.isolates_loads,
         };
         if plan.base.is_none() {
             let image =
@@ -231,29 +246,41 @@ impl Reconstruction {
         &self.records[self.applied_bytes..]
     }
 
-    /// Takes the data of `load`, which starts at `offset` in `buffer`. It may keep a buffer that
-    /// holds nothing else.
+    /// Takes the `data` of `load`, and returns its checksum if it is intact. It may keep a buffer
+    /// that holds nothing else.
     pub fn complete_load(
         &mut self,
         pages: &mut Pages,
         load: &Load,
-        buffer: &mut AlignedBuffer,
-        offset: usize,
-    ) {
+        data: LoadedData<'_>,
+    ) -> Option<u32> {
+        let result = self.accept_data(pages, load, data);
+        self.load_failure = self.load_failure.or(result.err());
+        self.missing_load_count -= 1;
+        if !self.is_waiting_for_disk() && self.load_failure.is_none() {
+            self.trim_records();
+        }
+        result.ok()
+    }
+
+    fn accept_data(
+        &mut self,
+        pages: &mut Pages,
+        load: &Load,
+        data: LoadedData<'_>,
+    ) -> Result<u32, LoadFailure> {
+        let (buffer, offset) = data.ok_or(LoadFailure::ReadError)?;
         let bytes = &buffer[offset..][..load.length as usize];
-        if compute_checksum(bytes) != load.checksum {
-            self.has_failed_load = true;
-        } else if load.file == StoreFile::Runs {
+        let checksum =
+            verify_content_checksum(bytes, load.checksum).ok_or(LoadFailure::ChecksumMismatch)?;
+        if load.file == StoreFile::Runs {
             self.records[load.output_offset..][..bytes.len()].copy_from_slice(bytes);
         } else if load.is_alone {
             self.data = PageData::Loaded(std::mem::take(buffer));
         } else {
             self.data = PageData::Loaded(pages.storage.io.copy_to_buffer(bytes));
         }
-        self.missing_load_count -= 1;
-        if !self.is_waiting_for_disk() && !self.has_failed_load {
-            self.trim_records();
-        }
+        Ok(checksum)
     }
 
     /// Applies records for one step. Returns their count and their cost.

@@ -6,13 +6,14 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use surgepage_format::{PAGE_SIZE, Position, RecordFormat, compute_checksum};
+use surgepage_format::{PAGE_SIZE, Position, RecordFormat};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
 use crate::backlog::Backlog;
 use crate::catalog::{
     Catalog, Ordinal, PageChange, QueueState, ShardState, StripeDirectory, SweepPoint, Update,
 };
+use crate::checksum::verify_content_checksum;
 use crate::location::Run;
 use crate::maintenance::StagedHistories;
 use crate::memory::PageCache;
@@ -140,7 +141,7 @@ fn check_last_writes(manifest: &Manifest, disk: &mut dyn BlockingIo) -> Result<(
             run.get_offset() - start as u64,
             start + run.get_length(),
         )?;
-        if compute_checksum(&bytes[start..][..run.get_length()]) != run.checksum {
+        if verify_content_checksum(&bytes[start..][..run.get_length()], run.checksum).is_none() {
             return Err(OpenError::from_mismatch(StoreFile::Runs));
         }
     }

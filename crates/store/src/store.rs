@@ -77,11 +77,10 @@ impl Store {
     pub fn complete_io(&mut self, tag: IoTag, buffer: IoBuffer, is_successful: bool) {
         let pages = &mut self.pages;
         let mut buffer = pages.storage.io.finish_request(tag, buffer);
-        if !is_successful {
-            assert_eq!(tag.kind, IoKind::Read, "a failed write or sync cannot be completed");
-            // Zeros fail the checksum that every read is subject to.
-            buffer.fill(0);
-        }
+        assert!(
+            is_successful || tag.kind == IoKind::Read,
+            "a failed write or sync cannot be completed"
+        );
         match tag.kind {
             IoKind::Read => pages.counters.disk_read_bytes += buffer.len() as u64,
             IoKind::Write => pages.counters.disk_written_bytes += buffer.len() as u64,
@@ -92,7 +91,8 @@ impl Store {
                 let loads = pages.storage.io.take_loads(group_id);
                 let start = loads[0].offset - loads[0].offset % BLOCK_BYTES as u64;
                 for load in &loads {
-                    let data = (&mut buffer, (load.offset - start) as usize);
+                    let data =
+                        is_successful.then_some((&mut buffer, (load.offset - start) as usize));
                     match load.owner {
                         LoadOwner::Read(read_id) => {
                             self.reads.complete_load(pages, read_id, load, data)
@@ -237,7 +237,21 @@ impl Store {
         self.reads.record_bytes
     }
 
-    /// Takes a page whose stored data failed its checksum. [`Self::install_page`] repairs it.
+    /// Returns the position just before the version from which the page is read at `position`, if
+    /// that position is retained.
+    pub fn find_previous_interval_end(
+        &self,
+        page_id: PageId,
+        position: Position,
+    ) -> Option<Position> {
+        let pages = &self.pages;
+        let page = pages.catalog.table.get_active(pages.directory.find_page(page_id)?)?;
+        let start = page.find_base(position)?.0.position;
+        (start > readability::get_oldest_readable(pages, pages.get_shard(page_id)))
+            .then(|| Position(start.0 - 1))
+    }
+
+    /// Takes a page whose stored data is damaged or unreadable. [`Self::install_page`] repairs it.
     pub fn poll_damaged_page(&mut self) -> Option<PageId> {
         self.pages.damaged_pages.pop_first()
     }
@@ -269,6 +283,11 @@ impl Store {
     /// A task that has started holds the applied position back until further steps finish it.
     pub fn run_oldest_step(&mut self, max_position: Position) -> bool {
         self.replay.run_oldest_step(&mut self.pages, max_position)
+    }
+
+    /// Retries the replay that disk read errors have suspended. Its records stay pending meanwhile.
+    pub fn resume_suspended_replay(&mut self) {
+        self.replay.resume_suspended_tasks(&mut self.pages);
     }
 
     /// Returns the position up to which every record of the ready shards is in a version. The next
@@ -397,11 +416,11 @@ impl Store {
         self.ingest.shard_set_digest = self.list_shards().compute_digest();
     }
 
-    /// Replaces a page's history up to `position` with `interval`, which ends there. Call it only
+    /// Replaces a part of a page's history with `interval`, which ends at `position`. Call it only
     /// while [`Self::can_ingest`]. In a ready shard this is a repair.
     ///
     /// Returns the position at which the interval for [`Self::prepend_interval`] must end, if one is
-    /// needed. Until it is installed, reads up to that position fail.
+    /// needed. A repair keeps the page's own history up to that position.
     pub fn install_page(
         &mut self,
         page_id: PageId,
@@ -411,8 +430,8 @@ impl Store {
         transfer::install_page(&mut self.pages, &self.ingest, (page_id, position), interval)
     }
 
-    /// Extends an installed page's history backwards by `interval`, which ends at `position`. That
-    /// is the result of the page's previous installation. Its own result has the same meaning.
+    /// Installs an older `interval`, which ends at `position`: the result of the page's previous
+    /// installation or of [`Self::find_previous_interval_end`]. Its own result is the next such end.
     pub fn prepend_interval(
         &mut self,
         page_id: PageId,

@@ -2,6 +2,10 @@
 //!
 //! Each installed interval becomes a version, and its records become runs that end at the next
 //! version. They are never pending, so the applied position does not go back.
+//!
+//! A repair replaces only the positions that an interval covers, so it may stop after any interval.
+
+use std::ops::Range;
 
 use surgepage_format::{FileId, PageId, Position, Truncation};
 use surgepage_protocol::control::page_server::{PageList, StripePages};
@@ -10,9 +14,9 @@ use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
 use crate::catalog::{Ordinal, PageChange, ShardStripe, Update, Version, list_ordinals};
 use crate::ingest::Ingest;
-use crate::location::Content;
+use crate::location::{Content, Run};
 use crate::maintenance::finish_shard_sweep;
-use crate::pages::Pages;
+use crate::pages::{Merge, Pages};
 use crate::readability::get_oldest_readable;
 use crate::record::Record;
 use crate::storage::{ImageLifetime, RunLifetime};
@@ -108,7 +112,7 @@ pub(crate) fn install_page(
     let is_damaged = |version: &Version| version.content == Content::DAMAGED;
     let damaged_position = find_newest_version(pages, ordinal, is_damaged)
         .map_or(Position(0), |version| version.position);
-    // An unfinished repair has removed the records before the page's oldest version.
+    // The page lacks the records before its oldest version.
     let page = pages.catalog.table.get_active(ordinal);
     let history_start = page.map_or(Position(0), |page| page.get_oldest_version().position);
     let oldest_accepted = history_start.max(damaged_position);
@@ -118,8 +122,9 @@ pub(crate) fn install_page(
     let later_truncations = ingest.truncations.iter().rev().take_while(|entry| entry.0 > position);
     let removals = later_truncations.filter(|entry| entry.1.removes_page(page_id));
     let removal_position = removals.fold(Position::MAX, |_, entry| entry.0);
+    let (start, boundary_run) = split_history(pages, ordinal, interval.start);
     if interval.get_record_bytes() == 0 && interval.start >= damaged_position {
-        install_last_state(pages, ordinal, removal_position, interval);
+        install_last_state(pages, ordinal, start..removal_position, interval);
     } else {
         let mut last = PageInterval::new(interval.start, false, interval.content.clone());
         for (position, payload) in interval.iter_records() {
@@ -128,9 +133,10 @@ pub(crate) fn install_page(
         }
         // A marker that was copied from a peer can be later than the page's last change.
         last.start = last.start.max(damaged_position);
-        install_last_state(pages, ordinal, removal_position, &last);
+        install_last_state(pages, ordinal, start..removal_position, &last);
         prepend_version(pages, ordinal, last.start, interval);
     }
+    boundary_run.inspect(|run| pages.change_page(ordinal, PageChange::PrependRun(*run)));
     Ok(get_previous_end(pages, interval))
 }
 
@@ -145,17 +151,43 @@ pub(crate) fn prepend_interval(
     }
     let is_adjacent = |ordinal: &Ordinal| {
         let page = pages.catalog.table.get_active(*ordinal);
-        page.is_some_and(|page| page.get_oldest_version().position == position + 1)
+        let base = page.and_then(|page| page.find_base(position + 1));
+        base.is_some_and(|(version, _)| version.position == position + 1)
     };
     let ordinal = (pages.directory.find_page(page_id).filter(is_adjacent))
         .ok_or(InstallError::NotAdjacent { position })?;
+    let (start, boundary_run) = split_history(pages, ordinal, interval.start);
+    pages.change_page(ordinal, PageChange::RemoveInterval { start, end: position + 1 });
     prepend_version(pages, ordinal, position + 1, interval);
+    boundary_run.inspect(|run| pages.change_page(ordinal, PageChange::PrependRun(*run)));
     let previous_end = get_previous_end(pages, interval);
     if previous_end.is_none() {
-        // Reads during a repair have reported the missing history, which must not repeat it.
+        // Reads during a repair have reported the damage again, which must not repeat it.
         pages.damaged_pages.remove(&page_id);
     }
     Ok(previous_end)
+}
+
+/// Prepares to install an interval that begins at `start`. Returns the position from which it
+/// replaces the page's history, and a new reference to the run that the kept history shares with
+/// the replaced one. That run ends at `start`, and reads ignore its later records.
+fn split_history(pages: &mut Pages, ordinal: Ordinal, start: Position) -> (Position, Option<Run>) {
+    // The versions of a page in a shard that is loading lack their base.
+    if start <= pages.horizon || !pages.can_replay(ordinal) {
+        return (Position(0), None);
+    }
+    let page = pages.catalog.table.get_active(ordinal);
+    if page.is_some_and(|page| page.latest.position < start) {
+        pages.flush_buffer(ordinal, Merge::All, RunLifetime::UntilHorizon);
+    }
+    let boundary_run = pages.catalog.table.get_active(ordinal).and_then(|page| {
+        let last_kept = Position(start.0 - 1);
+        let next_version = page.find_base(last_kept)?.1.unwrap_or(Position::MAX);
+        let run = page.get_runs_between(last_kept, next_version).first()?;
+        (run.end > start).then_some(Run { end: start, ..*run })
+    });
+    boundary_run.inspect(|run| pages.storage.runs.add_reference(run.get_offset()));
+    (start, boundary_run)
 }
 
 fn get_previous_end(pages: &Pages, interval: &PageInterval) -> Option<Position> {
@@ -170,24 +202,36 @@ fn find_newest_version(
     pages.catalog.table.get_active(ordinal)?.list_versions().copied().rfind(predicate)
 }
 
-/// Installs `state`, an interval without records. The next truncation of the page is at `end`.
-fn install_last_state(pages: &mut Pages, ordinal: Ordinal, end: Position, state: &PageInterval) {
+/// Installs `state`, an interval without records, in place of the history from `start`. The next
+/// truncation of the page is at `end`.
+fn install_last_state(
+    pages: &mut Pages,
+    ordinal: Ordinal,
+    Range { start, end }: Range<Position>,
+    state: &PageInterval,
+) {
     let is_removal = |version: &Version| version.position == end;
     if end == Position::MAX || find_newest_version(pages, ordinal, is_removal).is_some() {
-        replace_history(pages, ordinal, state.start.max(pages.horizon), &state.content);
+        replace_history(pages, ordinal, start, state.start.max(pages.horizon), &state.content);
         raise_file_size(pages, ordinal, end, state);
     } else {
         // The truncation left no version, because the store did not have the page.
-        replace_history(pages, ordinal, end, &PageContent::Absent);
+        replace_history(pages, ordinal, start, end, &PageContent::Absent);
         prepend_version(pages, ordinal, end, state);
     }
 }
 
-/// Replaces the page's versions and records up to `position` with one version.
-fn replace_history(pages: &mut Pages, ordinal: Ordinal, position: Position, content: &PageContent) {
+/// Replaces the page's versions and records from `start` to `position` with one version.
+fn replace_history(
+    pages: &mut Pages,
+    ordinal: Ordinal,
+    start: Position,
+    position: Position,
+    content: &PageContent,
+) {
     pages.remove_from_cache(ordinal);
     let version = Version { position, content: write_content(pages, content) };
-    pages.change_page(ordinal, PageChange::ReplaceHistory(version));
+    pages.change_page(ordinal, PageChange::ReplaceHistoryFrom { start, version });
     let page = pages.catalog.table.activate_page(ordinal);
     if !page.has_pending_records() {
         pages.backlog.dequeue_page(page);

@@ -65,6 +65,10 @@ impl Assignment {
         self.durable_shards.len() as u32
     }
 
+    pub fn get_durable_shards(&self) -> &BTreeSet<ShardId> {
+        &self.durable_shards
+    }
+
     pub fn set_shards(&mut self, shards: AssignedShards) {
         self.shards = shards;
         self.update_counts();

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::rc::Rc;
 
 use surgepage_controller::transfer::EndLoad;
@@ -72,6 +73,10 @@ pub enum Call {
     GetPeerLoad(WorkerId),
     /// Asks how far the archive holds this cluster's log, for [`CallReply::ArchiveEnd`].
     FindArchiveEnd,
+    /// Checks that the archive can restore every shard at its end, for [`CallReply::Done`].
+    CheckArchiveRestorable,
+    /// Deletes the directory of a corrupt store if it exists, for [`CallReply::Done`].
+    DeleteCorruptStore(PathBuf),
     /// Waits until the archive holds `range`, and reconstructs that history of `shards`, for
     /// [`CallReply::Done`].
     StartReconstruction { shards: ShardSet, range: RangeInclusive<Position> },

@@ -1,9 +1,9 @@
-//! Reads every stored page from disk once a day, so that bit rot is found while the other copy is
-//! still intact. The store reports damage, and the repairer replaces the page.
+//! Reads every retained version from disk once a day, so that bit rot is found while the other copy
+//! is still intact. The store reports damage, and the repairer replaces the page.
 
 use std::time::{Duration, Instant};
 
-use surgepage_format::PageId;
+use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::Store;
 
@@ -27,6 +27,8 @@ pub(crate) struct Scrubber {
     /// The cursor of the current shard's next listing.
     cursor: u32,
     listed_pages: Vec<PageId>,
+    /// The page and the position of the last read.
+    last_read: Option<(PageId, Position)>,
     pass_start: Instant,
     next_read_time: Instant,
     pub scrubbed_count: u64,
@@ -40,6 +42,7 @@ impl Scrubber {
             finished_shard_count: 0,
             cursor: 0,
             listed_pages: Vec::new(),
+            last_read: None,
             pass_start: now,
             next_read_time: now,
             scrubbed_count: 0,
@@ -47,18 +50,33 @@ impl Scrubber {
     }
 
     pub fn start_due_reads(&mut self, store: &mut Store, reads: &mut InternalReads, now: Instant) {
-        let page_count = store.get_usage().stored_page_count as f64;
+        let usage = store.get_usage();
+        let max_image_count =
+            usage.disk_bytes.saturating_sub(usage.reusable_disk_bytes) / PAGE_SIZE as u64;
+        let page_count = usage.stored_page_count.max(max_image_count) as f64;
         let pages_per_second = (page_count / PASS_DURATION.as_secs_f64()).max(MIN_PAGES_PER_SECOND);
         for _ in reads.get_scrub_read_count()..MAX_READS_IN_FLIGHT {
             if now < self.next_read_time {
                 return;
             }
-            let Some(page_id) = self.find_next_page(store, now) else { break };
-            reads.start_scrub_read(store, page_id);
-            self.scrubbed_count += 1;
+            self.last_read = self.find_next_read(store, now);
+            let Some((page_id, position)) = self.last_read else { break };
+            reads.start_scrub_read(store, page_id, position);
             self.next_read_time += Duration::from_secs_f64(1.0 / pages_per_second);
         }
         self.next_read_time = self.next_read_time.max(now);
+    }
+
+    /// A read at the last position before each version covers the previous version and its records.
+    fn find_next_read(&mut self, store: &Store, now: Instant) -> Option<(PageId, Position)> {
+        if let Some((page_id, position)) = self.last_read
+            && let Some(end) = store.find_previous_interval_end(page_id, position)
+        {
+            return Some((page_id, end));
+        }
+        let page_id = self.find_next_page(store, now)?;
+        self.scrubbed_count += 1;
+        Some((page_id, store.get_positions().received))
     }
 
     fn find_next_page(&mut self, store: &Store, now: Instant) -> Option<PageId> {

@@ -1,6 +1,6 @@
 //! Carries a store's requests to the disk queue, and decides which disk errors are fatal.
 //!
-//! A failed read counts as damage, which is repaired. A write to a full disk is retried until
+//! A failed read is retried, and its page is repaired. A write to a full disk is retried until
 //! there is room. Any other failed write, and any failed sync, stops the server.
 
 use std::io::{self, ErrorKind};
@@ -14,6 +14,11 @@ use crate::disk_latency::DiskLatencyMonitor;
 use crate::host::Host;
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How long a failed read is reported as a problem.
+const READ_FAILURE_REPORT_DURATION: Duration = Duration::from_secs(5);
 
 /// How long one call may punch holes, and the pause after a pass over all files.
 const PUNCH_QUANTUM: Duration = Duration::from_millis(2);
@@ -39,6 +44,8 @@ pub(crate) struct StoreIo<H> {
     /// The writes that found the disk full. The store bounds its unfinished writes.
     refused_writes: Vec<IoRequest>,
     last_refusal: Option<Instant>,
+    last_read_failure: Option<(Instant, io::Error)>,
+    next_read_retry_time: Instant,
     /// The index in [`StoreFile::ALL`] and the offset at which punching continues.
     punch_cursor: (usize, u64),
     next_punch_time: Instant,
@@ -55,6 +62,8 @@ impl<H: Host> StoreIo<H> {
             latency: DiskLatencyMonitor::new(now),
             refused_writes: Vec::new(),
             last_refusal: None,
+            last_read_failure: None,
+            next_read_retry_time: now,
             punch_cursor: (0, 0),
             next_punch_time: now,
             failure: None,
@@ -117,6 +126,7 @@ impl<H: Host> StoreIo<H> {
             (IoKind::Read, _) => {
                 tracing::warn!(worker, file, request.offset, %error, "a disk read failed");
                 store.complete_io(request.tag, request.buffer, false);
+                self.last_read_failure = Some((self.host.read_clock(), error));
             }
             (IoKind::Write, ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
                 if self.refused_writes.is_empty()
@@ -148,6 +158,19 @@ impl<H: Host> StoreIo<H> {
                     Err(error) => tracing::warn!(?file, %error, "cannot free disk space"),
                 }
             }
+        }
+    }
+
+    /// Returns the error of a read that failed in the last seconds.
+    pub fn get_recent_read_error(&self) -> Option<&io::Error> {
+        let (time, error) = self.last_read_failure.as_ref()?;
+        (self.host.read_clock() - *time < READ_FAILURE_REPORT_DURATION).then_some(error)
+    }
+
+    pub fn retry_failed_reads(&mut self, store: &mut Store, now: Instant) {
+        if now >= self.next_read_retry_time {
+            self.next_read_retry_time = now + READ_RETRY_INTERVAL;
+            store.resume_suspended_replay();
         }
     }
 

@@ -35,7 +35,8 @@ pub(crate) struct WorkerReports {
     /// Each worker's latest report, with its arrival time. It has no limits, so a copy is cheap.
     pub latest: BTreeMap<WorkerId, (Duration, ReportProgress)>,
     /// The arrival times and checkpoints of `latest`, in id order, for a scan that commits wait for.
-    checkpoints: Vec<(WorkerId, (Duration, Position))>,
+    /// The flag tells whether the worker durably holds every shard of which it is a serving copy.
+    checkpoints: Vec<(WorkerId, (Duration, Position, bool))>,
     /// The workers whose latest report has a scarce resource.
     short_workers: BTreeSet<WorkerId>,
     /// The problems of slow servers, each with the time at which it was last found.
@@ -73,7 +74,9 @@ impl WorkerReports {
             Some(_) => self.short_workers.insert(worker),
             None => self.short_workers.remove(&worker),
         };
-        let checkpoint = (worker, (now, report.checkpointed));
+        let has_shards =
+            report.is_serving || (report.shard_map_version > 0 && report.loading_shard_count == 0);
+        let checkpoint = (worker, (now, report.checkpointed, has_shards));
         match self.checkpoints.binary_search_by_key(&worker, |entry| entry.0) {
             Ok(index) => self.checkpoints[index] = checkpoint,
             Err(index) => self.checkpoints.insert(index, checkpoint),
@@ -128,11 +131,50 @@ impl WorkerReports {
         let positions = self.topology.get_workers().iter().filter_map(|worker| {
             while entries.next_if(|(id, _)| id < worker).is_some() {}
             let entry = entries.next_if(|(id, _)| id == worker);
-            let (time, checkpointed) =
-                entry.map_or((self.start_time, Position(0)), |entry| entry.1);
+            let (time, checkpointed, has_shards) =
+                entry.map_or((self.start_time, Position(0), false), |entry| entry.1);
+            // An empty store skips to the end of the log before it loads its shards.
+            let checkpointed = if has_shards || has_archive { checkpointed } else { Position(0) };
             (!has_archive || now - time < SILENCE_TIMEOUT).then_some(checkpointed)
         });
         if PlantedBug::TrimEarly.is_active() { positions.max() } else { positions.min() }
             .unwrap_or(Position::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_protocol::shard::{ShardCopies, ShardMap};
+
+    use super::*;
+
+    #[test]
+    fn log_without_an_archive_is_not_trimmed_behind_a_copy_that_is_loading() {
+        let workers = [0, 1].map(|id| WorkerId { server: ServerId(id), index: 0 });
+        let copies = ShardCopies { serving: workers.into(), ..ShardCopies::default() };
+        let map = ShardMap { version: 1, shards: vec![copies], ..ShardMap::default() };
+        let topology = ServingTopology::from(&map);
+        let mut reports = WorkerReports { topology, is_redundant: true, ..Default::default() };
+        let (now, checkpointed) = (Duration::ZERO, Position(1000));
+        let report = ReportProgress { is_serving: true, checkpointed, ..Default::default() };
+        reports.add_report(now, ReportProgress { worker: workers[0], ..report.clone() });
+        for (is_serving, shard_map_version, loading_shard_count, expected) in [
+            (false, 0, 0, Position(0)),
+            (false, 1, 1, Position(0)),
+            // It catches up with the log, or it loads shards that other workers still serve.
+            (false, 1, 0, checkpointed),
+            (true, 1, 1, checkpointed),
+        ] {
+            let worker = workers[1];
+            let report = ReportProgress {
+                worker,
+                is_serving,
+                shard_map_version,
+                loading_shard_count,
+                ..report.clone()
+            };
+            reports.add_report(now, report);
+            assert_eq!(reports.compute_trim_position(now, false), expected);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use surgepage_archive::Archive;
+use surgepage_archive::{Archive, ArchiveError};
 use surgepage_format::Position;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::problem::{Impact, Problem};
@@ -40,6 +40,20 @@ pub(super) async fn find_verified_end(
     archive: &Archive,
 ) -> Result<Position, TransferError> {
     Ok(archive.get_verified_end(&server.client.call_leader(&GetReplicaStatus {}).await?)?)
+}
+
+/// Checks that the archive can restore every shard at the end of this cluster's archived log.
+pub(super) async fn check_archive_restorable(server: &Server) -> Result<(), TransferError> {
+    let archive = open_archive(server).await?;
+    let end = find_verified_end(server, &archive).await?;
+    let range = archive.find_restorable_range().await?;
+    match range.oldest {
+        None => Err(ArchiveError::NoSnapshot { requested: end }.into()),
+        Some(_) if range.newest < end => {
+            Err(ArchiveError::MissingLog { after: range.newest }.into())
+        }
+        Some(_) => Ok(()),
+    }
 }
 
 pub(super) async fn wait_until_archived(

@@ -15,7 +15,7 @@ use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use super::TransferError;
-use super::archive_access::{find_verified_end, open_archive};
+use super::archive_access::{check_archive_restorable, find_verified_end, open_archive};
 use super::peer::Peer;
 use super::reconstruction::ReconstructionHandle;
 use crate::server::Server;
@@ -100,6 +100,9 @@ impl CallRunner {
             Call::FindArchiveEnd => CallReply::ArchiveEnd(
                 find_verified_end(server, &open_archive(server).await?).await?,
             ),
+            Call::CheckArchiveRestorable => {
+                CallReply::Done(check_archive_restorable(server).await?)
+            }
             call => unreachable!("{call:?} is dispatched elsewhere"),
         })
     }

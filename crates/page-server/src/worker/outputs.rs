@@ -12,6 +12,7 @@ use tokio::task::{spawn_blocking, spawn_local};
 use super::cell::WorkerCell;
 use super::lineage_file::save_lineage;
 use super::log_sources::LogSources;
+use crate::store_files::delete_corrupt_store;
 use crate::transfer::TransferRequest;
 
 /// A progress report is retried only this long, because a fresh one is worth more.
@@ -46,6 +47,10 @@ impl OutputDispatcher {
             Output::Call(id, Call::SaveLineage(lineage)) => {
                 let (server, index) = (self.cell.server.clone(), self.cell.id.index);
                 let task = spawn_blocking(move || save_lineage(&server, index, &lineage));
+                self.spawn_call::<io::Error>(id, async move { task.await?.map(CallReply::Done) });
+            }
+            Output::Call(id, Call::DeleteCorruptStore(path)) => {
+                let task = spawn_blocking(move || delete_corrupt_store(&path));
                 self.spawn_call::<io::Error>(id, async move { task.await?.map(CallReply::Done) });
             }
             Output::Call(id, call) => drop(self.transfers.send(TransferRequest::Call(id, call))),

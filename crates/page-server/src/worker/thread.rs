@@ -22,7 +22,7 @@ use super::scheduler::run_scheduler;
 use crate::ServerError;
 use crate::layout::get_store_path;
 use crate::server::Server;
-use crate::store_files::open_store;
+use crate::store_files::{get_corrupt_store_path, open_store};
 use crate::transfer::TransferRequest;
 
 /// Starts the worker of `mailbox`. It runs until the process ends, or sends `failures` its error.
@@ -71,7 +71,7 @@ fn open_worker(server: &Arc<Server>, id: WorkerId) -> Result<Worker<MachineHost>
         checksum_seed: fastrand::u32(..),
         ..StoreConfig::new(config.shard_count, config.start_position, server.memory.store_bytes)
     };
-    let start = Instant::now();
+    let (start, corrupt_path) = (Instant::now(), get_corrupt_store_path(&path));
     let (mut store, files, rebuild_reason) = open_store(&path, store_config, &server.format)
         .map_err(|error| ServerError::Open { path, error })?;
     let positions = store.get_positions();
@@ -88,5 +88,7 @@ fn open_worker(server: &Arc<Server>, id: WorkerId) -> Result<Worker<MachineHost>
         seed: fastrand::u64(..),
     };
     let host = MachineHost::new(server.clone(), files)?;
-    Ok(Worker::new(settings, OpenedStore { store, lineage, rebuild_reason }, host)?)
+    let corrupt_store_path = corrupt_path.try_exists()?.then_some(corrupt_path);
+    let opened = OpenedStore { store, lineage, rebuild_reason, corrupt_store_path };
+    Ok(Worker::new(settings, opened, host)?)
 }

@@ -162,6 +162,7 @@ impl CallRunner {
                 CallReply::Intervals(peer_replies.iter().zip(ids).map(parse_interval).collect())
             }
             Call::GetPeerLoad(_) => CallReply::PeerLoad(Default::default()),
+            Call::CheckArchiveRestorable | Call::DeleteCorruptStore(_) => CallReply::Done(()),
             Call::FindArchiveEnd => CallReply::ArchiveEnd(environment.log.archived),
             Call::StartReconstruction { range, .. } if *range.end() > environment.log.archived => {
                 return None;

@@ -239,6 +239,11 @@ impl ServerMachine {
         if self.data_risk == DataRisk::None {
             self.checker.check_restart(&store);
         }
-        OpenedStore { store, lineage: lineage.expect("every commit has an origin"), rebuild_reason }
+        OpenedStore {
+            store,
+            lineage: lineage.expect("every commit has an origin"),
+            rebuild_reason,
+            corrupt_store_path: None,
+        }
     }
 }

@@ -326,8 +326,14 @@ impl Catalog {
             PageChange::ReplaceHistory(_)
                 | PageChange::PrependVersion(_)
                 | PageChange::PrependRun(_)
+                | PageChange::ReplaceHistoryFrom { .. }
+                | PageChange::RemoveInterval { .. }
+                | PageChange::SetChecksum(_)
         ) {
             self.staged_positions.remove(&ordinal);
+        }
+        if let PageChange::SetChecksum(content) = change {
+            return self.table.set_checksum(ordinal, content);
         }
         self.unpack_page(ordinal);
         let page = self.table.activate_page(ordinal);
@@ -344,19 +350,19 @@ impl Catalog {
                 page.runs.push(run);
             }
             PageChange::ReplaceHistory(version) => {
-                let Version { position, .. } = version;
-                let count = page.older_versions.partition_point(|old| old.position <= position);
-                if page.latest.position <= position {
-                    self.add_version(ordinal, version, position + 1, true);
-                }
-                let page = self.table.activate_page(ordinal);
-                page.remove_history(count, position, &mut self.retired);
-                if page.latest.position > position {
-                    page.older_versions.insert(0, version);
-                }
+                self.replace_history(ordinal, Position(0), version)
             }
-            PageChange::PrependVersion(version) => page.older_versions.insert(0, version),
-            PageChange::PrependRun(run) => page.runs.insert(0, run),
+            PageChange::ReplaceHistoryFrom { start, version } => {
+                self.replace_history(ordinal, start, version)
+            }
+            PageChange::RemoveInterval { start, end } => {
+                page.remove_interval(start..end, end, &mut self.retired)
+            }
+            PageChange::PrependVersion(version) => page.insert_older_version(version),
+            PageChange::PrependRun(run) => {
+                page.runs.insert(page.runs.partition_point(|other| other.end < run.end), run)
+            }
+            PageChange::SetChecksum(_) => unreachable!("it activates no page"),
             PageChange::Restore { latest, oldest_pending, newest, cost_nanos } => {
                 (page.latest.position, page.newest) = (latest, newest);
                 (page.oldest_pending, page.pending_cost_nanos) = (oldest_pending, cost_nanos);
@@ -368,6 +374,18 @@ impl Catalog {
         self.totals.replace_page(old_totals, new_totals);
         let count = self.table.get_pending_count_mut(ordinal);
         *count = *count + new_totals.pending_count as u8 - old_totals.pending_count as u8;
+    }
+
+    fn replace_history(&mut self, ordinal: Ordinal, start: Position, version: Version) {
+        let (position, latest) = (version.position, self.table.activate_page(ordinal).latest);
+        if latest.position <= position {
+            self.add_version(ordinal, version, position + 1, latest.position >= start);
+        }
+        let page = self.table.activate_page(ordinal);
+        page.remove_interval(start..position + 1, position, &mut self.retired);
+        if latest.position > position {
+            page.insert_older_version(version);
+        }
     }
 
     fn add_version(

@@ -1,5 +1,7 @@
 //! What the catalog knows about one page.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use surgepage_format::Position;
@@ -142,6 +144,30 @@ impl ActivePage {
         self.remove_history(expired_count, start, retired);
     }
 
+    pub fn insert_older_version(&mut self, version: Version) {
+        self.older_versions.insert(self.count_older_versions_before(version.position), version);
+    }
+
+    fn count_older_versions_before(&self, position: Position) -> usize {
+        self.older_versions.partition_point(|version| version.position < position)
+    }
+
+    /// Removes the older versions at `positions`, and the runs after their start up to `run_end`.
+    pub fn remove_interval(
+        &mut self,
+        positions: Range<Position>,
+        run_end: Position,
+        retired: &mut RetiredSpace,
+    ) {
+        let Range { start, end } = positions;
+        let versions =
+            self.count_older_versions_before(start)..self.count_older_versions_before(end);
+        let runs = self.count_runs_up_to(start)..self.count_runs_up_to(run_end);
+        self.remove_entries(versions, runs, retired);
+        // The runs that replace these may lack the record at the next version's position.
+        self.is_latest_derived = false;
+    }
+
     /// Removes the first `version_count` older versions, and the runs up to `position`.
     pub fn remove_history(
         &mut self,
@@ -149,9 +175,17 @@ impl ActivePage {
         position: Position,
         retired: &mut RetiredSpace,
     ) {
-        self.older_versions.drain(..version_count).for_each(|old| retired.add_image(old.content));
-        let run_count = self.count_runs_up_to(position);
-        self.runs.drain(..run_count).for_each(|run| retired.add_run(run));
+        self.remove_entries(0..version_count, 0..self.count_runs_up_to(position), retired);
+    }
+
+    fn remove_entries(
+        &mut self,
+        version_indexes: Range<usize>,
+        run_indexes: Range<usize>,
+        retired: &mut RetiredSpace,
+    ) {
+        self.older_versions.drain(version_indexes).for_each(|old| retired.add_image(old.content));
+        self.runs.drain(run_indexes).for_each(|run| retired.add_run(run));
         if self.older_versions.is_empty() {
             self.older_versions.shrink_to_fit();
             self.runs.shrink_to_fit();

@@ -190,6 +190,18 @@ impl PageTable {
         }
     }
 
+    /// Gives `content`'s checksum to the page's version in the same slot, if it has one.
+    pub fn set_checksum(&mut self, ordinal: Ordinal, content: Content) {
+        if let Some(page) = self.get_active_mut(ordinal) {
+            let mut versions = page.older_versions.iter_mut().chain([&mut page.latest]);
+            if let Some(version) = versions.rfind(|version| version.content.slot == content.slot) {
+                version.content = content;
+            }
+        } else if self.entries[ordinal].content.slot == content.slot {
+            self.entries[ordinal].content = content;
+        }
+    }
+
     /// Returns a position that no pending record of the page precedes, if it has any.
     #[inline]
     pub fn get_oldest_pending(&self, ordinal: Ordinal) -> Option<Position> {

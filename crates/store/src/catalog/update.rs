@@ -6,7 +6,7 @@ use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::ShardId;
 
 use super::{Ordinal, RangeDrop, ShardState, Version};
-use crate::location::Run;
+use crate::location::{Content, Run};
 
 /// A `file` is the number of a `FileId`, whose own encoding is text.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -88,7 +88,9 @@ pub(crate) enum PageChange {
     },
     /// Replaces the versions and the records up to the version's position.
     ReplaceHistory(Version),
+    /// Inserts an older version, before the first one that does not precede it.
     PrependVersion(Version),
+    /// Inserts a run in the same way.
     PrependRun(Run),
     /// Follows a stripe's snapshot for each active page, and precedes its older versions and runs.
     Restore {
@@ -99,6 +101,18 @@ pub(crate) enum PageChange {
     },
     RestoreVersion(Version),
     RestoreRun(Run),
+    /// Like [`Self::ReplaceHistory`], but keeps the versions before `start` and the runs up to it.
+    ReplaceHistoryFrom {
+        start: Position,
+        version: Version,
+    },
+    /// Removes the older versions in `start..end`, and the runs that end after `start` and up to `end`.
+    RemoveInterval {
+        start: Position,
+        end: Position,
+    },
+    /// Replaces the checksum of the page's image in the same slot.
+    SetChecksum(Content),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -7,22 +7,24 @@ use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
 use slotmap::SlotMap;
-use surgepage_format::{PageId, Position};
+use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::planted_bug::PlantedBug;
 
 use self::interval::build_interval;
 pub(crate) use self::request::OpenRead;
 pub use self::request::{ReadKind, ReadReply, ReadRequest, WaitCause};
 use crate::ReadError;
-use crate::catalog::Ordinal;
+use crate::catalog::{Ordinal, PageChange};
 use crate::location::Content;
 use crate::memory::Admission;
 use crate::pages::Pages;
 use crate::prefetch::BATCH_PAGES;
 use crate::readability::{check_position, check_readable, check_shard};
-use crate::reconstruction::{MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction};
+use crate::reconstruction::{
+    LoadFailure, LoadedData, MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction,
+};
 use crate::replay::Replay;
-use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, ReadId};
+use crate::storage::{IoPriority, Load, LoadOwner, ReadId, StoreFile};
 
 /// While running reads hold more records than this, a read of a page with records waits.
 const MAX_RECORD_BYTES: usize = 2 << 20;
@@ -33,7 +35,7 @@ pub(crate) struct Reads {
     runnable_ids: VecDeque<ReadId>,
     /// The reads that wait for others to free their records.
     deferred_reads: VecDeque<OpenRead>,
-    /// The reads that start again, because their data failed its checksum.
+    /// The reads that start again, because their data failed to load.
     failed_reads: Vec<OpenRead>,
     /// The memory of the records of `running_reads`.
     pub record_bytes: usize,
@@ -97,7 +99,7 @@ impl Reads {
         if PlantedBug::ServeNewerCachedPage.is_active() {
             cached_position = cached_position.min(Some(position));
         }
-        let Some(plan) = Plan::new(&pages.catalog, ordinal, position, cached_position) else {
+        let Some(mut plan) = Plan::new(&pages.catalog, ordinal, position, cached_position) else {
             // A repair restores no history before the horizon.
             if let Err(error) = check_position(pages, position) {
                 return reply(read.build_reply(Err(error)));
@@ -115,7 +117,11 @@ impl Reads {
                 read.build_reply(Ok(Some(pages.cache.use_page(handle, &pages.catalog.arena)))),
             );
         }
+        plan.isolates_loads = read.failure_count > 0;
         let needs_replay = is_behind_long_chain(pages, &plan);
+        if needs_replay && read.failure_count > MAX_RETRY_COUNT {
+            return reply(read.build_reply(Err(ReadError::Unreadable)));
+        }
         if needs_replay || (self.record_bytes > MAX_RECORD_BYTES && plan.needs_records()) {
             read.wait_cause.get_or_insert(WaitCause::Chain);
             *pages.awaited_positions.entry(position).or_default() += 1;
@@ -169,10 +175,18 @@ impl Reads {
         pages: &mut Pages,
         read_id: ReadId,
         load: &Load,
-        (buffer, offset): (&mut AlignedBuffer, usize),
+        data: LoadedData<'_>,
     ) {
-        let (_, state) = &mut self.running_reads[read_id];
-        state.complete_load(pages, load, buffer, offset);
+        let (read, state) = &mut self.running_reads[read_id];
+        // The scrub replaces the CRC of an image that an earlier format version wrote.
+        if let Some(checksum) = state.complete_load(pages, load, data)
+            && checksum != load.checksum
+            && (read.request.kind, load.file) == (ReadKind::Scrub, StoreFile::Images)
+            && let Some(ordinal) = pages.directory.find_page(read.request.page_id)
+        {
+            let slot = (load.offset / PAGE_SIZE as u64) as u32;
+            pages.change_page(ordinal, PageChange::SetChecksum(Content { slot, checksum }));
+        }
         if !state.is_waiting_for_disk() {
             self.runnable_ids.push_back(read_id);
         }
@@ -185,7 +199,7 @@ impl Reads {
         reply: impl FnOnce(ReadReply<'_>),
     ) {
         let (read, state) = &mut self.running_reads[read_id];
-        if !state.has_failed_load && read.request.kind != ReadKind::History {
+        if state.load_failure.is_none() && read.request.kind != ReadKind::History {
             pages.counters.read_cost_nanos += state.apply_records(pages, read.request.page_id).1;
             if !state.get_unapplied_records().is_empty() {
                 return self.runnable_ids.push_back(read_id);
@@ -194,10 +208,14 @@ impl Reads {
         let (mut read, mut state) =
             self.running_reads.remove(read_id).expect("the read is running");
         self.record_bytes -= state.get_record_bytes();
-        if state.has_failed_load {
+        if let Some(failure) = state.load_failure {
             read.failure_count += 1;
             if read.failure_count <= MAX_RETRY_COUNT {
                 return self.failed_reads.push(read);
+            }
+            if failure == LoadFailure::ReadError {
+                pages.report_damaged_page(read.request.page_id);
+                return reply(read.build_reply(Err(ReadError::Unreadable)));
             }
             pages.counters.checksum_failures += 1;
             state = Reconstruction::from_marker(Content::DAMAGED, state.target);

@@ -57,7 +57,7 @@ pub struct ReadReply<'a> {
 pub(crate) struct OpenRead {
     pub request: ReadRequest,
     pub wait_cause: Option<WaitCause>,
-    /// How often its data has failed a checksum.
+    /// How often its data has failed to load.
     pub failure_count: u8,
 }
 

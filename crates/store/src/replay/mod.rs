@@ -3,7 +3,7 @@
 
 mod task;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
@@ -16,7 +16,8 @@ use self::task::{MIN_DENSE_STRIPE_PAGES, ReplayTask};
 use crate::catalog::{ActivePage, Ordinal, ShardState, Urgency, list_ordinals};
 use crate::pages::Pages;
 use crate::read::OpenRead;
-use crate::storage::{AlignedBuffer, Load};
+use crate::reconstruction::{LoadedData, MAX_RETRY_COUNT};
+use crate::storage::Load;
 
 /// The most running tasks for each [`ReplayCause`], so that no cause can starve another.
 const MAX_TASK_COUNTS: [usize; 3] = [32, 64, 128];
@@ -157,6 +158,7 @@ impl Replay {
             (pages.catalog.table.activate_page(ordinal), get_queue_index(task));
         task.end = task.end.max(page.newest);
         pages.backlog.dequeue_page(page);
+        needs_start |= task.is_suspended && read.is_some();
         task.waiting_reads.extend(read);
         if cause == ReplayCause::LongChain {
             page.urgency = page.urgency.max(1);
@@ -171,15 +173,22 @@ impl Replay {
         }
     }
 
+    pub fn resume_suspended_tasks(&mut self, pages: &mut Pages) {
+        let tasks = self.tasks.iter().filter(|(_, task)| task.is_suspended);
+        for ordinal in BTreeSet::from_iter(tasks.map(|(ordinal, _)| *ordinal)) {
+            self.start_version(pages, ordinal);
+        }
+    }
+
     pub fn complete_load(
         &mut self,
         pages: &mut Pages,
         (ordinal, attempt): (Ordinal, u32),
         load: &Load,
-        (buffer, offset): (&mut AlignedBuffer, usize),
+        data: LoadedData<'_>,
     ) {
         if let Some(task) = self.tasks.get_mut(&ordinal).filter(|task| task.attempt == attempt) {
-            task.state.complete_load(pages, load, buffer, offset);
+            task.state.complete_load(pages, load, data);
             if !task.state.is_waiting_for_disk() {
                 self.runnable_tasks[get_queue_index(task)].push_back(ordinal);
             }
@@ -262,11 +271,18 @@ impl Replay {
     fn continue_first_task(&mut self, pages: &mut Pages, queue_index: usize) -> bool {
         while let Some(ordinal) = self.runnable_tasks[queue_index].pop_front() {
             let task = self.tasks.get_mut(&ordinal);
-            let Some(task) = task.filter(|task| !task.state.is_waiting_for_disk()) else {
+            let Some(task) =
+                task.filter(|task| !task.state.is_waiting_for_disk() && !task.is_suspended)
+            else {
                 continue;
             };
             let earlier_record_count = pages.counters.records_replayed;
             let needs_start = task.continue_version(pages, ordinal);
+            if task.is_suspended {
+                let (reads, failure_count) = (task.waiting_reads.drain(..), MAX_RETRY_COUNT + 1);
+                self.released_reads.extend(reads.map(|read| OpenRead { failure_count, ..read }));
+                return true;
+            }
             let queue_index = get_queue_index(task);
             if task.is_urgent {
                 let page_id = pages.catalog.table.get_page_id(ordinal);

@@ -7,7 +7,9 @@ use crate::location::Content;
 use crate::memory::Admission;
 use crate::pages::{Merge, Pages};
 use crate::read::OpenRead;
-use crate::reconstruction::{MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction};
+use crate::reconstruction::{
+    LoadFailure, MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction,
+};
 use crate::record::iter_records;
 use crate::storage::{ImageLifetime, IoPriority, LoadOwner, RunLifetime};
 
@@ -38,6 +40,8 @@ pub(super) struct ReplayTask {
     /// Identifies the loads of `state`.
     pub attempt: u32,
     failure_count: u8,
+    /// Whether a disk read keeps failing. Only [`Self::start_version`] continues the task.
+    pub is_suspended: bool,
     /// That of the next version.
     lifetime: ImageLifetime,
     pub waiting_reads: Vec<OpenRead>,
@@ -53,6 +57,7 @@ impl ReplayTask {
             state: Reconstruction::from_marker(Content::ABSENT, Position(0)),
             attempt: 0,
             failure_count: 0,
+            is_suspended: false,
             lifetime: ImageLifetime::Long,
             waiting_reads: Vec::new(),
         }
@@ -60,6 +65,7 @@ impl ReplayTask {
 
     /// Starts on the page's next version. Returns `false` if the task has nothing left to do.
     pub fn start_version(&mut self, pages: &mut Pages, ordinal: Ordinal, attempt: u32) -> bool {
+        self.is_suspended = false;
         pages.apply_truncations(ordinal);
         let Some(page) = pages.catalog.table.get_pending_mut(ordinal) else { return false };
         if page.oldest_pending > self.end {
@@ -82,7 +88,8 @@ impl ReplayTask {
         let cached_position =
             pages.cache.get_position(pages.catalog.table.get_cache_handle(ordinal));
         let plan = Plan::new(&pages.catalog, ordinal, target, cached_position);
-        let plan = plan.expect("the latest version precedes the target");
+        let mut plan = plan.expect("the latest version precedes the target");
+        plan.isolates_loads = self.failure_count > 0;
         let priority = if self.is_urgent { IoPriority::Foreground } else { IoPriority::Background };
         let state =
             Reconstruction::start(pages, &plan, LoadOwner::Replay { ordinal, attempt }, priority);
@@ -96,10 +103,15 @@ impl ReplayTask {
         if !pages.catalog.table.get_active(ordinal).is_some_and(|page| page.is_replaying) {
             return true;
         }
-        if self.state.has_failed_load {
+        if let Some(failure) = self.state.load_failure {
             self.failure_count += 1;
             if self.failure_count <= MAX_RETRY_COUNT {
                 return true;
+            }
+            if failure == LoadFailure::ReadError {
+                (self.is_suspended, self.failure_count) = (true, 1);
+                pages.report_damaged_page(pages.catalog.table.get_page_id(ordinal));
+                return false;
             }
             pages.counters.checksum_failures += 1;
             self.state = Reconstruction::from_marker(Content::DAMAGED, self.state.target);

@@ -3,9 +3,10 @@
 
 use std::ops::Range;
 
-use surgepage_format::{PAGE_SIZE, Page, compute_checksum};
+use surgepage_format::{PAGE_SIZE, Page};
 
 use super::{AlignedBuffer, ImageLifetime, IoQueue, SlotAllocator, StoreFile, TRANSFER_BYTES};
+use crate::checksum::compute_content_checksum;
 use crate::location::Content;
 
 pub(crate) fn get_slot_offset(slot: u32) -> u64 {
@@ -66,7 +67,7 @@ impl ImageWriter {
         if slot + 1 == stream.slots.end {
             stream.flush_buffer(io);
         }
-        Content { slot, checksum: compute_checksum(image) }
+        Content { slot, checksum: compute_content_checksum(image) }
     }
 
     pub fn flush_images(&mut self, io: &mut IoQueue) {

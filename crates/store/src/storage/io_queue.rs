@@ -45,7 +45,7 @@ pub(crate) struct Load {
     pub checksum: u32,
     /// Where a run belongs among its owner's records.
     pub output_offset: usize,
-    /// Whether the load has its request to itself. The queue sets it.
+    /// Whether the load has its request to itself. If the owner has not set it, the queue decides.
     pub is_alone: bool,
 }
 
@@ -223,6 +223,7 @@ impl IoQueue {
             let mut group = SmallVec::from_buf([first]);
             while let Some(load) = loads.next_if(|load| {
                 (load.priority, load.file) == (first.priority, first.file)
+                    && !(first.is_alone || load.is_alone)
                     && load.offset <= end + MAX_GAP_BYTES
                     && get_end(load) <= start + TRANSFER_BYTES as u64
             }) {

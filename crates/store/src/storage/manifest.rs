@@ -15,8 +15,8 @@ use crate::config::StoreOwner;
 use crate::location::Run;
 use crate::{OpenError, StoreConfig};
 
-/// The version of all of a store's files.
-const FORMAT_VERSION: u32 = 2;
+/// The version of all of a store's files. Those of version 2 are valid in it.
+const FORMAT_VERSION: u32 = 3;
 
 pub(crate) const MANIFEST_FILE_BYTES: usize = 4 * BLOCK_BYTES;
 
@@ -120,7 +120,7 @@ impl<'a> StoredManifest<'a> {
             candidates.push((sequence, version, fields));
         }
         match candidates.into_iter().max() {
-            Some((_, FORMAT_VERSION, fields)) => {
+            Some((_, 2.., fields)) => {
                 Ok(Self::Current(postcard::from_bytes(fields).map_err(to_error)?))
             }
             Some((_, _, fields)) => Ok(Self::Obsolete(fields)),

@@ -3,10 +3,11 @@
 //! The file has no framing: the catalog holds each run's location and checksum. A segment is free
 //! once no run is left in it.
 
-use surgepage_format::{Position, compute_checksum};
+use surgepage_format::Position;
 
 use super::segments::SegmentAllocator;
 use super::{AlignedBuffer, BLOCK_BYTES, IoQueue, StoreFile, TRANSFER_BYTES};
+use crate::checksum::compute_content_checksum;
 use crate::location::{LENGTH_BITS, Run};
 
 /// What ends a run's use. Runs that end together share segments.
@@ -80,7 +81,7 @@ impl RunWriter {
         *self.uncommitted_run.insert(Run {
             end,
             location,
-            checksum: compute_checksum(records),
+            checksum: compute_content_checksum(records),
             cost_nanos,
         })
     }

@@ -62,6 +62,10 @@ pub struct Harness {
     pub random: Rng,
     /// How many of the next disk reads fail.
     pub failing_read_count: u32,
+    /// Whether those reads return zeros instead of an error.
+    pub is_read_failure_silent: bool,
+    /// Every read that includes this offset of the image file fails.
+    pub unreadable_image_offset: Option<u64>,
     unfinished_requests: Vec<IoRequest>,
 }
 
@@ -84,6 +88,8 @@ impl Harness {
             replies: Replies::default(),
             random: Rng::with_seed(seed),
             failing_read_count: 0,
+            is_read_failure_silent: false,
+            unreadable_image_offset: None,
             unfinished_requests: Vec::new(),
         };
         harness.commit();
@@ -133,7 +139,14 @@ impl Harness {
         self.disk.execute_request(&mut request);
         let has_failed = request.kind == IoKind::Read && self.failing_read_count > 0;
         self.failing_read_count -= u32::from(has_failed);
-        self.store.complete_io(request.tag, request.buffer, !has_failed);
+        let range = request.offset..request.offset + request.buffer.len() as u64;
+        let is_unreadable = (request.kind, request.file) == (IoKind::Read, StoreFile::Images)
+            && self.unreadable_image_offset.is_some_and(|offset| range.contains(&offset));
+        if has_failed {
+            request.buffer.fill(0);
+        }
+        let has_error = is_unreadable || (has_failed && !self.is_read_failure_silent);
+        self.store.complete_io(request.tag, request.buffer, !has_error);
         true
     }
 
@@ -167,6 +180,7 @@ impl Harness {
 
     pub fn apply_everything(&mut self) {
         self.ingest_frame(usize::MAX);
+        self.store.resume_suspended_replay();
         self.run_until_idle(Position::MAX);
         self.commit();
         assert_eq!(self.store.get_positions().applied, self.log.end);

@@ -2,7 +2,7 @@
 
 mod partial_transfers;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,20 +38,19 @@ struct RandomRun {
     missing_pages: BTreeMap<ShardId, Vec<PageId>>,
     /// The end of the next interval of each page whose history is incomplete.
     missing_intervals: BTreeMap<PageId, Position>,
-    /// The pages whose repair has left their history incomplete for a while.
-    partly_repaired_pages: BTreeSet<PageId>,
 }
 
 impl RandomRun {
     fn new(seed: u64, block_counts: [u32; 4]) -> Self {
+        let mut harness = Harness::new(seed, [1 << 20, 3 << 20, 64 << 20][(seed % 3) as usize]);
+        harness.is_read_failure_silent = true;
         Self {
-            harness: Harness::new(seed, [1 << 20, 3 << 20, 64 << 20][(seed % 3) as usize]),
+            harness,
             phase: Phase::default(),
             has_read_errors: seed % 5 == 4,
             block_count: block_counts[(seed % 4) as usize],
             missing_pages: BTreeMap::new(),
             missing_intervals: BTreeMap::new(),
-            partly_repaired_pages: BTreeSet::new(),
         }
     }
 
@@ -254,7 +253,10 @@ impl RandomRun {
             80..120 if phase.has_short_history => harness.horizon = harness.log.end,
             510..900 if phase.has_slow_reads => {}
             1005..1200 if phase.has_slow_maintenance => {}
-            25..50 => _ = harness.store.start_commit(),
+            25..50 => {
+                harness.store.start_commit();
+                harness.store.resume_suspended_replay();
+            }
             50..150 => _ = self.continue_loading(),
             150..250 => self.append_records(),
             250..350 => harness.ingest_frame(1000),
@@ -283,9 +285,8 @@ impl RandomRun {
                     request.position < self.harness.store.get_positions().horizon
                 }
                 ReadError::ShardAbsent => state == ShardState::Absent,
-                ReadError::Damaged => {
-                    self.has_read_errors || self.partly_repaired_pages.contains(&request.page_id)
-                }
+                ReadError::Damaged => self.has_read_errors && self.harness.is_read_failure_silent,
+                ReadError::Unreadable => !self.harness.is_read_failure_silent,
                 _ => false,
             };
             assert!(is_expected, "{request:?} failed: {error}");
@@ -294,7 +295,10 @@ impl RandomRun {
 }
 
 fn run_seed(seed: u64) {
-    let mut run = RandomRun::new(seed, [20, 100, 300, 1000]);
+    check_run(RandomRun::new(seed, [20, 100, 300, 1000]));
+}
+
+fn check_run(mut run: RandomRun) {
     for _ in 0..10 {
         run.start_phase();
         (0..3000).for_each(|_| run.run_action());
@@ -302,12 +306,14 @@ fn run_seed(seed: u64) {
     run.harness.failing_read_count = 0;
     run.harness.ingest_frame(usize::MAX);
     run.harness.run_until_idle(Position(0));
+    run.harness.store.resume_suspended_replay();
+    run.harness.run_until_idle(Position(0));
     assert!(run.harness.store.can_ingest(), "an idle store refuses input");
     run.check_errors();
     while run.continue_loading() {
         run.harness.run_until_idle(run.harness.store.get_replayed_position());
     }
-    if run.has_read_errors {
+    if run.has_read_errors && run.harness.is_read_failure_silent {
         run.repair_damaged_pages();
     }
     let mut harness = run.harness;
@@ -358,6 +364,15 @@ fn check_for_leaks(harness: &mut Harness) {
 #[test]
 fn random_histories_match_the_model() {
     run_seeds(run_seed);
+}
+
+#[test]
+fn random_histories_with_read_errors_damage_no_page() {
+    run_seeds(|seed| {
+        let mut run = RandomRun::new(seed, [20, 100, 300, 1000]);
+        (run.has_read_errors, run.harness.is_read_failure_silent) = (true, false);
+        check_run(run);
+    });
 }
 
 fn run_seeds(run_seed: fn(u64)) {

@@ -6,12 +6,13 @@ use surgepage_format::native::Operation;
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
+use surgepage_protocol::shard::ShardId;
 use surgepage_store::{
     IngestError, InstallError, OpenError, ReadError, ReadKind, Store, StoreConfig, StoreCounters,
     StoreFile,
 };
 
-use crate::harness::Harness;
+use crate::harness::{Harness, SHARD_COUNT};
 use crate::model::{FAILING_KEY, TestFormat};
 
 const PAGE: PageId = PageId::new(1, 7);
@@ -244,6 +245,17 @@ fn a_slow_read_survives_the_expiry_of_its_base_image() {
     assert_eq!(harness.replies.checked_count, 1);
 }
 
+/// Leaves [`PAGE`] with only its newest version, as the copy of a damaged history does. Returns the
+/// end of the first missing interval.
+fn reload_without_history(harness: &mut Harness) -> Position {
+    let (shard, end) = (ShardId::for_page(PAGE, SHARD_COUNT), harness.log.end);
+    harness.store.drop_shards([shard]);
+    harness.store.add_shards([shard]);
+    let result = harness.store.install_page(PAGE, end, &harness.log.get_interval(PAGE, end, 0));
+    harness.store.finish_loading(shard, Position(0));
+    result.unwrap().unwrap()
+}
+
 #[test]
 fn only_an_unfinished_repair_is_reported_again() {
     let mut harness = Harness::new(1, 64 << 20);
@@ -251,9 +263,7 @@ fn only_an_unfinished_repair_is_reported_again() {
     let old_position = harness.log.end;
     harness.append_insert(PAGE);
     harness.apply_everything();
-    let end = harness.log.end;
-    let interval = harness.log.get_interval(PAGE, end, 0);
-    let previous_end = harness.store.install_page(PAGE, end, &interval).unwrap().unwrap();
+    let previous_end = reload_without_history(&mut harness);
     assert_eq!(harness.read_page(PAGE, old_position), Err(ReadError::Damaged));
     assert_eq!(harness.store.poll_damaged_page(), Some(PAGE));
 
@@ -272,8 +282,8 @@ fn an_older_state_is_refused_until_an_unfinished_repair_reaches_it() {
         harness.log.end
     });
     harness.apply_everything();
-    let [newest, oldest] = [third, first].map(|end| harness.log.get_interval(PAGE, end, 0));
-    harness.store.install_page(PAGE, third, &newest).unwrap();
+    reload_without_history(&mut harness);
+    let oldest = harness.log.get_interval(PAGE, first, 0);
     let result = harness.store.install_page(PAGE, first, &oldest);
     assert_eq!(harness.read_page(PAGE, second), Err(ReadError::Damaged));
     assert_eq!(result, Err(InstallError::TooOld { oldest_accepted: third }));

@@ -1,6 +1,6 @@
 //! The reads that the server starts for itself: scrubs and snapshots.
 
-use surgepage_format::PageId;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::ServiceError;
 use surgepage_store::{ReadError, ReadKind, ReadReply, ReadRequest, Store};
 
@@ -21,12 +21,11 @@ impl InternalReads {
         self.scrub_read_count
     }
 
-    /// Starts a read whose only purpose is to verify the page's stored data.
-    pub fn start_scrub_read(&mut self, store: &mut Store, page_id: PageId) {
+    /// Starts a read whose only purpose is to verify the page's stored data at `position`.
+    pub fn start_scrub_read(&mut self, store: &mut Store, page_id: PageId, position: Position) {
         self.scrub_read_count += 1;
-        store.start_read(build_request(store, page_id, ReadKind::Scrub), |_| {
-            self.scrub_read_count -= 1
-        });
+        let request = ReadRequest { position, ..build_request(store, page_id, ReadKind::Scrub) };
+        store.start_read(request, |_| self.scrub_read_count -= 1);
     }
 
     /// Reads `page_ids` at the received position, for one [`Output::SnapshotPages`].

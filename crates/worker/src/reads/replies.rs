@@ -159,6 +159,7 @@ fn convert_page_error(
         ReadError::Damaged | ReadError::RedoFailed => {
             ServiceError::Corrupt { reason: format!("page {}: {error}", request.page_id) }
         }
+        ReadError::Unreadable => ServiceError::unreadable_page(request.page_id),
         error => convert_read_error(error, request.position, horizon),
     }
 }
@@ -178,6 +179,7 @@ pub(super) fn convert_read_error(
         ReadError::TooOld { oldest_readable } => {
             ServiceError::TooOld { requested, oldest_readable }
         }
+        ReadError::Unreadable => ServiceError::unavailable(error),
         ReadError::ShardAbsent | ReadError::ShardLoading => {
             ServiceError::unavailable("the worker has not loaded the shard")
         }

@@ -31,11 +31,23 @@ enum Wait {
     Intervals(Vec<IntervalId>, PendingCall<IntervalReplies>),
 }
 
+/// What a copier does with an interval that is damaged or unreadable on the peer.
+#[derive(Clone, Copy, Default)]
+enum DamagePolicy {
+    #[default]
+    FailCopy,
+    /// An unreadable interval still fails the copy, since it may be intact.
+    MarkAsDamaged,
+    /// The copy fails only after the page's other intervals are installed.
+    KeepLocalInterval,
+}
+
 #[derive(Default)]
 pub(super) struct PageCopier {
     peer: WorkerId,
-    /// Whether a page that is damaged on the peer is marked as damaged, instead of failing the copy.
-    copies_damage: bool,
+    damage_policy: DamagePolicy,
+    /// A page with an interval that [`DamagePolicy::KeepLocalInterval`] has skipped.
+    skipped_page: Option<PageId>,
     /// The shards that lack newest intervals, in the order of their copy.
     unlisted_shards: VecDeque<ShardId>,
     /// That of the first unlisted shard.
@@ -63,11 +75,14 @@ impl PageCopier {
     /// Creates a copier of `shards`, which are loading.
     pub fn for_shards(peer: WorkerId, shards: &[ShardId], copies_damage: bool) -> Self {
         let unlisted_shards = shards.iter().copied().collect();
-        Self { peer, copies_damage, unlisted_shards, ..Self::default() }
+        let damage_policy =
+            if copies_damage { DamagePolicy::MarkAsDamaged } else { DamagePolicy::FailCopy };
+        Self { peer, damage_policy, unlisted_shards, ..Self::default() }
     }
 
     pub fn for_page(peer: WorkerId, page_id: PageId) -> Self {
-        Self { peer, listed_pages: [page_id].into(), ..Self::default() }
+        let damage_policy = DamagePolicy::KeepLocalInterval;
+        Self { peer, damage_policy, listed_pages: [page_id].into(), ..Self::default() }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -108,7 +123,7 @@ impl PageCopier {
                     return Ok(Progress::Blocked);
                 };
                 for (id, reply) in std::mem::take(ids).into_iter().zip(replies) {
-                    self.accept_reply(id, reply)?;
+                    self.accept_reply(id, reply, &state.store)?;
                 }
                 let sizes =
                     self.received_intervals.iter().map(|(_, interval)| interval.get_record_bytes());
@@ -116,7 +131,10 @@ impl PageCopier {
                 self.wait = None;
             }
             None if self.received_intervals.is_empty() => {
-                return Ok(self.plan_next_request(state, pacer, now));
+                return match (self.plan_next_request(state, pacer, now), self.skipped_page) {
+                    (Progress::Finished, Some(page_id)) => Err(TransferError::DamagedPage(page_id)),
+                    (progress, _) => Ok(progress),
+                };
             }
             None if context.can_install_pages => self.install_interval(&mut state.store)?,
             None => return Ok(Progress::Blocked),
@@ -183,6 +201,7 @@ impl PageCopier {
         &mut self,
         id: IntervalId,
         reply: Result<PageInterval, ServiceError>,
+        store: &Store,
     ) -> Result<(), TransferError> {
         match reply {
             Ok(interval) => {
@@ -194,14 +213,24 @@ impl PageCopier {
             Err(ServiceError::TooOld { .. }) if !self.is_copying_newest => {
                 self.complete_from = self.complete_from.max(id.end + 1)
             }
-            Err(ServiceError::Corrupt { .. }) => {
-                tracing::error!(page_id = %id.page_id, position = %id.end, "the peer's copy of a page is damaged");
-                if !self.copies_damage {
-                    return Err(TransferError::DamagedPage(id.page_id));
-                }
-                if self.is_copying_newest {
-                    let marker = PageInterval::new(id.end, false, PageContent::Damaged);
-                    self.received_intervals.push_back((id, marker));
+            Err(error)
+                if matches!(error, ServiceError::Corrupt { .. }) || error.is_unreadable_page() =>
+            {
+                let IntervalId { page_id, end } = id;
+                tracing::error!(%page_id, position = %end, %error, "the peer's copy of a page is damaged");
+                match self.damage_policy {
+                    DamagePolicy::KeepLocalInterval => {
+                        self.skipped_page = Some(page_id);
+                        let previous_end = store.find_previous_interval_end(page_id, end);
+                        self.missing_intervals
+                            .extend(previous_end.map(|end| IntervalId { page_id, end }));
+                    }
+                    DamagePolicy::MarkAsDamaged if !error.is_unreadable_page() => {
+                        let marker = PageInterval::new(end, false, PageContent::Damaged);
+                        self.received_intervals
+                            .extend(self.is_copying_newest.then_some((id, marker)));
+                    }
+                    _ => return Err(TransferError::DamagedPage(page_id)),
                 }
             }
             Err(error) => return Err(error.into()),

@@ -12,14 +12,14 @@ use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::backoff::Backoff;
 use surgepage_protocol::control::log::ReplicaStatus;
-use surgepage_protocol::control::page_server::{ListPages, PageList};
-use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::control::page_server::PageList;
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::ShardState;
 
 use super::archive_load::ArchiveLoad;
 use super::batch::{BatchCopy, COPIERS_PER_BATCH};
+use super::source_check::start_peer_check;
 use super::step::{Progress, StepContext, TransferError};
 use crate::commits::CommitTicket;
 use crate::log_state::lacks_origin;
@@ -37,6 +37,17 @@ const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A deferral is reported until batches have been admitted for this long.
 const DEFERRAL_REPORT_DURATION: Duration = Duration::from_secs(4);
+
+/// A serving worker starts no load from the first disk usage on, and cancels one at the second, so
+/// that new shards do not stop its writers.
+pub(super) const MAX_ADMISSION_DISK_USAGE: f64 = 0.98;
+const MAX_LOAD_DISK_USAGE: f64 = 0.99;
+
+/// How long a serving worker waits after it has cancelled a load for lack of disk space.
+const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The cause of a deferral for lack of disk space.
+pub(crate) const DISK_SPACE: &str = "disk space";
 
 enum Phase {
     /// The store has exactly the assigned shards.
@@ -80,7 +91,10 @@ pub(crate) struct ShardLoader {
     damaged_copies: BTreeSet<(ShardId, WorkerId)>,
     /// Since when shards are missing, and how many were at that time.
     shortfall: Option<(Instant, u32)>,
-    /// Why the last load from the archive failed, while shards are missing.
+    /// The disk usage at which the current load is cancelled.
+    max_disk_usage: f64,
+    disk_full_retry_time: Instant,
+    /// Why the last load from the archive failed, or found no source, while shards are missing.
     pub archive_failure: Option<String>,
 }
 
@@ -102,14 +116,28 @@ impl ShardLoader {
             peer_outage_start: None,
             damaged_copies: BTreeSet::new(),
             shortfall: None,
+            max_disk_usage: 1.0,
+            disk_full_retry_time: now,
             archive_failure: None,
         }
     }
 
-    pub fn handle_new_map(&mut self) {
+    /// Cancels a load of shards that the worker no longer holds.
+    pub fn handle_new_map(&mut self, state: &mut SharedState) {
         self.failed_peers.clear();
+        let held = &state.assignment.shards.held;
+        let is_obsolete = |shard: &ShardId| {
+            !held.contains(shard)
+                && matches!(
+                    state.store.get_shard_state(*shard),
+                    ShardState::Loading { .. } | ShardState::Backfilling { .. }
+                )
+        };
         if matches!(self.phase, Phase::Idle) {
             self.phase = Phase::Planning;
+        } else if self.shards.iter().any(is_obsolete) {
+            self.copied_shards.retain(|(shard, _)| held.contains(shard));
+            self.finish_load(state);
         }
     }
 
@@ -174,6 +202,18 @@ impl ShardLoader {
     fn advance_phase(&mut self, context: &mut StepContext) -> Result<Progress, TransferError> {
         let (state, now) = (&mut *context.state, context.now);
         self.phase = match &mut self.phase {
+            Phase::CopyingFromPeer(_) | Phase::LoadingFromArchive(_)
+                if state.disk_space.budget.usage >= self.max_disk_usage =>
+            {
+                return Err(TransferError::DiskFull);
+            }
+            // Without replay, the copied shards would never catch up.
+            Phase::CatchingUp
+                if state.disk_space.budget.is_replay_stopped && !self.copied_shards.is_empty() =>
+            {
+                self.copied_shards.clear();
+                return Err(TransferError::DiskFull);
+            }
             Phase::Planning if now >= self.next_plan_time => self.plan_next_change(context),
             Phase::AskingLeader(call) => {
                 let Some(result) = call.take_result() else { return Ok(Progress::Blocked) };
@@ -192,6 +232,7 @@ impl ShardLoader {
                 }
                 Some(Ok(_)) => {
                     start_load(state, &self.shards, self.leader.saved, self.leader.horizon, false);
+                    self.archive_failure.take_if(|_| state.config.archive.is_none());
                     let is_last_resort = self.damaged_copies.contains(&(self.shards[0], *peer));
                     self.peer_outage_start.take_if(|_| !is_last_resort);
                     Phase::CopyingFromPeer(BatchCopy::new(*peer, &self.shards, is_last_resort, now))
@@ -250,7 +291,11 @@ impl ShardLoader {
     fn plan_next_change(&mut self, StepContext { state, now, .. }: &mut StepContext) -> Phase {
         let assignment = &mut state.assignment;
         let unassigned_shards = &state.store.list_shards().0 - &assignment.shards.held;
-        if assignment.shards.map.version > 0 && !unassigned_shards.is_empty() {
+        // The map of another log proves nothing about the copies of this store's pages.
+        if assignment.shards.map.version > 0
+            && !unassigned_shards.is_empty()
+            && state.readiness != Readiness::Diverged
+        {
             unassigned_shards.iter().for_each(|shard| assignment.remove_durable_shard(*shard));
             state.store.drop_shards(unassigned_shards);
             state.log.invalidate_subscriptions();
@@ -285,13 +330,18 @@ impl ShardLoader {
     ) -> Option<usize> {
         self.deferral.take_if(|(time, _)| *now - *time >= DEFERRAL_REPORT_DURATION);
         let placement = self.leader.placement.as_ref();
-        if !state.is_serving()
+        let is_urgent = !state.is_serving()
             || state.assignment.shards.serving.is_empty()
-            || placement.is_some_and(|status| status.unavailable_shard_count > 0)
-        {
-            return Some(usize::MAX);
-        }
-        let result = admission.count_admissible_shards(state.assignment.get_ready_count());
+            || placement.is_some_and(|status| status.unavailable_shard_count > 0);
+        self.max_disk_usage = if is_urgent { 1.0 } else { MAX_LOAD_DISK_USAGE };
+        let budget = state.disk_space.budget;
+        let result = if is_urgent && !budget.is_exhausted() {
+            Ok(usize::MAX)
+        } else if budget.usage >= MAX_ADMISSION_DISK_USAGE || *now < self.disk_full_retry_time {
+            Err(DISK_SPACE)
+        } else {
+            admission.count_admissible_shards(state.assignment.get_ready_count())
+        };
         if let Err(resource) = result {
             self.next_plan_time = *now + DEFERRAL_INTERVAL;
             self.deferral = Some((*now, resource));
@@ -313,7 +363,10 @@ impl ShardLoader {
         // The order is random, so that a shard that cannot be copied does not block the others.
         self.random.shuffle(&mut self.shards);
         let log_start = state.config.start_position;
-        let can_replay_whole_log = leader.trimmed.max(state.get_received_position()) <= log_start;
+        // Imported pages are in no log.
+        let has_initial_pages = state.config.archive.is_some() || !state.config.is_imported;
+        let can_replay_whole_log =
+            has_initial_pages && leader.trimmed.max(state.get_received_position()) <= log_start;
         // A new store of a new cluster replays the log, which needs no peer to be ready. Without an
         // archive, that lasts until the log may be trimmed. Before that a shard may have no copy at
         // all, and a store that has skipped ahead to copy the others could never create it.
@@ -342,16 +395,8 @@ impl ShardLoader {
         {
             self.shards.retain(|shard| find_peer(shard) == Some(source));
             self.shards.truncate(self.batch_shard_count.min(max_shard_count));
-            let request = ListPages {
-                shard: self.shards[0],
-                position: leader.saved,
-                epoch: ANY_EPOCH,
-                cursor: u32::MAX,
-            };
-            return Ok(Phase::CheckingPeer(
-                peer,
-                state.outbox.start_call(Call::ListPages { peer, request }),
-            ));
+            let call = start_peer_check(&mut state.outbox, peer, self.shards[0], leader.saved);
+            return Ok(Phase::CheckingPeer(peer, call));
         }
         self.peer_outage_start.get_or_insert(now);
         if state.config.archive.is_none() {
@@ -380,8 +425,15 @@ impl ShardLoader {
                 let shard = ShardId::for_page(*page_id, state.config.shard_count);
                 self.damaged_copies.insert((shard, batch.peer));
             }
+            (_, TransferError::DiskFull) => {
+                self.disk_full_retry_time = *now + DISK_FULL_RETRY_INTERVAL;
+                self.batch_shard_count = 1;
+            }
+            (_, TransferError::NoSource) => self.archive_failure = Some(error.to_string()),
             (Phase::CheckingArchive(_) | Phase::LoadingFromArchive(_), _) => {
-                self.archive_failure = Some(error.to_string())
+                self.archive_failure = Some(error.to_string());
+                // A peer's page may have become readable again.
+                self.damaged_copies.clear();
             }
             _ => {}
         }

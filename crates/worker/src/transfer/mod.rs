@@ -3,10 +3,13 @@
 mod archive_load;
 mod batch;
 mod copy;
+mod discard;
 mod loader;
 mod repair;
+mod source_check;
 mod step;
 
-pub(crate) use loader::ShardLoader;
+pub(crate) use discard::{CorruptStore, StaleStore};
+pub(crate) use loader::{DISK_SPACE, ShardLoader};
 pub(crate) use repair::PageRepairer;
 pub(crate) use step::StepContext;

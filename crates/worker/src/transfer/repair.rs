@@ -1,4 +1,4 @@
-//! Replaces pages that failed their checksums with another copy's, history included.
+//! Replaces damaged and unreadable pages with another copy's, history included.
 //!
 //! A page that cannot be repaired now is reported again by its next read or scrub.
 

@@ -5,6 +5,7 @@ use std::time::Instant;
 use surgepage_controller::transfer::{EndLoad, ShardAdmission};
 use surgepage_format::PageId;
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::shard::ShardId;
 use surgepage_store::InstallError;
 
 use crate::output::CallError;
@@ -41,6 +42,10 @@ pub(super) enum TransferError {
     DamagedPage(PageId),
     #[error("no other copy answers; the archive is used after rereplication_timeout")]
     NoPeer,
-    #[error("no other copy answers, and the log no longer starts at start_position")]
+    #[error("no other copy answers, and the log is trimmed or lacks the imported pages")]
     NoSource,
+    #[error("no other copy of shard {} answers at the saved position", .0.0)]
+    NoOtherCopy(ShardId),
+    #[error("the disk has no room for more shards")]
+    DiskFull,
 }

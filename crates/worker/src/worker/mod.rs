@@ -36,7 +36,7 @@ use crate::replay::ReplayDriver;
 use crate::scrub::Scrubber;
 use crate::state::SharedState;
 use crate::store_io::StoreIo;
-use crate::transfer::{PageRepairer, ShardLoader};
+use crate::transfer::{CorruptStore, PageRepairer, ShardLoader, StaleStore};
 
 /// What does not change while a worker runs.
 pub struct WorkerSettings {
@@ -66,6 +66,8 @@ pub struct OpenedStore {
     pub lineage: Lineage,
     /// Why it is an empty one that replaces a corrupt store, if it is.
     pub rebuild_reason: Option<String>,
+    /// The directory to which this or an earlier process has moved a corrupt store, if it exists.
+    pub corrupt_store_path: Option<PathBuf>,
 }
 
 /// One store with everything that feeds and queries it. See the crate's documentation.
@@ -78,6 +80,8 @@ pub struct Worker<H> {
     replay: ReplayDriver,
     loader: ShardLoader,
     repairer: PageRepairer,
+    stale_store: Option<StaleStore>,
+    corrupt_store: Option<CorruptStore>,
     capacity: CapacityMonitor,
     scrubber: Scrubber,
     reporter: ProgressReporter,
@@ -95,7 +99,8 @@ impl<H: Host> Worker<H> {
         host: H,
     ) -> Result<Self, PolicyError> {
         let (now, mut random) = (host.read_clock(), fastrand::Rng::with_seed(settings.seed));
-        let (OpenedStore { store, lineage, rebuild_reason }, config) = (opened, settings.config);
+        let (OpenedStore { store, lineage, rebuild_reason, corrupt_store_path }, config) =
+            (opened, settings.config);
         let mut assignment = Assignment::default();
         assignment.rebuild_reason = rebuild_reason;
         assignment.record_durable_shards(&store);
@@ -121,6 +126,8 @@ impl<H: Host> Worker<H> {
             scrubber: Scrubber::new(config.shard_count, &mut random, now),
             loader: ShardLoader::new(&mut state, random, now),
             repairer: PageRepairer::new(now),
+            stale_store: None,
+            corrupt_store: corrupt_store_path.map(|path| CorruptStore::new(path, now)),
             capacity: CapacityMonitor::new(now),
             reporter: ProgressReporter::new(now),
             schedule: Schedule::new(now),
@@ -172,7 +179,7 @@ impl<H: Host> Worker<H> {
     /// Takes the worker's part of a newer shard map.
     pub fn handle_shard_map(&mut self, shards: AssignedShards) {
         self.state.assignment.set_shards(shards);
-        self.loader.handle_new_map();
+        self.loader.handle_new_map(&mut self.state);
     }
 
     /// Takes the state of a log replica. A replica counts as unreachable before the first call.

@@ -11,6 +11,7 @@ use surgepage_store::Store;
 use super::Worker;
 use crate::host::Host;
 use crate::readiness::Readiness;
+use crate::transfer::DISK_SPACE;
 
 impl<H: Host> Worker<H> {
     /// Returns the store, for its positions and measurements.
@@ -117,13 +118,26 @@ impl<H: Host> Worker<H> {
             problems.push(Problem::new("store_diverged", Impact::Diverged, cause));
         }
         if let Some(reason) = &self.state.assignment.rebuild_reason {
-            let cause = format!("its store must be rebuilt from a peer or the archive: {reason}");
+            let mut cause =
+                format!("its store must be rebuilt from a peer or the archive: {reason}");
+            if let Some(store) = &self.corrupt_store {
+                cause += &format!("; its old files are in {}", store.path.display());
+            }
             problems.push(Problem::new("store_corrupt", Impact::NodeUnavailable, cause));
+        }
+        if let Some(failure) = self.stale_store.as_ref().and_then(|store| store.failure.as_ref()) {
+            let cause = format!(
+                "the log is trimmed past its store, which it keeps until it can be rebuilt: {failure}"
+            );
+            problems.push(Problem::new("store_behind_log", Impact::NodeUnavailable, cause));
         }
         if let Some(cause) = &self.loader.archive_failure {
             problems.push(Problem::new("rebuild_failing", Impact::Degraded, cause));
         }
-        if let Some(resource) = self.loader.get_deferral_cause() {
+        if self.loader.get_deferral_cause() == Some(DISK_SPACE) {
+            let cause = "it has no disk space for its new shards; free space or add page servers";
+            problems.push(Problem::new("repair_deferred", Impact::Degraded, cause));
+        } else if let Some(resource) = self.loader.get_deferral_cause() {
             let cause = format!(
                 "it has no spare {resource} capacity for its new shards; they are copied once the \
                  write rate falls, or to a page server that you add"
@@ -133,6 +147,11 @@ impl<H: Host> Worker<H> {
             let cause =
                 "it copies its new shards slowly, because it or their source has no spare capacity";
             problems.push(Problem::new("repair_deferred", Impact::Degraded, cause));
+        }
+        if let Some(error) = self.io.get_recent_read_error() {
+            let cause =
+                format!("the disk of {} fails reads: {error}", self.data_directory.display());
+            problems.push(Problem::new("page_disk_unreadable", Impact::Degraded, cause));
         }
         if self.is_disk_full() {
             let cause = format!(

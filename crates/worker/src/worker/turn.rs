@@ -8,6 +8,7 @@ use super::Worker;
 use crate::follower::IndexingLimits;
 use crate::host::Host;
 use crate::store_io::DiskFailure;
+use crate::transfer::StaleStore;
 
 /// How long one turn serves reads.
 const READ_QUANTUM: Duration = Duration::from_micros(200);
@@ -119,8 +120,11 @@ impl<H: Host> Worker<H> {
 
     fn follow_log(&mut self, now: Instant) -> bool {
         if self.follower.take_trimmed_majority(self.state.config.log_replicas.len()) {
-            self.loader.discard_stale_shards(&mut self.state);
+            self.stale_store
+                .get_or_insert(StaleStore::new(self.state.get_received_position(), now));
         }
+        self.stale_store
+            .take_if(|store| store.poll_discard(&mut self.state, &mut self.loader, now));
         let fetch_limit = self.replay.get_fetch_limit(&self.state.store);
         let limits = IndexingLimits { host: &self.io.host, fetch_limit };
         self.follower.run_turn(&mut self.state, &self.reads, limits, now)
@@ -141,6 +145,7 @@ impl<H: Host> Worker<H> {
 
     fn run_background_work(&mut self) -> bool {
         let start = self.io.host.read_clock();
+        self.corrupt_store.take_if(|store| store.poll_deletion(&mut self.state, start));
         let transfer_end = self.run_transfer_quantum(start);
         let (state, now) = (&mut self.state, transfer_end.unwrap_or(start));
         let has_replayed =
@@ -162,6 +167,7 @@ impl<H: Host> Worker<H> {
         self.replay.update_plan(state, &mut self.reads, &mut self.io.host, now);
         state.commits.request_commit_if_due(&mut state.store, now);
         self.io.retry_refused_writes(now);
+        self.io.retry_failed_reads(&mut state.store, now);
         if state.disk_space.budget.is_scarce() {
             self.io.punch_free_ranges(&state.store, now);
         }

@@ -18,7 +18,6 @@ impl RandomRun {
             interval.start = Position(harness.random.u64(interval.start.0..end.0));
             interval.is_oldest = true;
         }
-        self.partly_repaired_pages.insert(page_id);
         match harness.store.install_page(page_id, position, &interval) {
             Err(InstallError::TooOld { .. }) => {}
             result => self.set_missing_interval(page_id, result.unwrap()),

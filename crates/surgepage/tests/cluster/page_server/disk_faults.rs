@@ -1,5 +1,7 @@
 //! Bit rot, a full disk and a failed sync.
 
+mod repairs;
+
 use super::*;
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! A page server runs out of memory or disk space under load, and recovers without a restart.
 
+mod shard_loads;
+
 use std::cell::Cell;
 use std::process::Command;
 

@@ -1,5 +1,7 @@
 //! Restarts, and lost or old disks.
 
+mod last_copies;
+
 use surgepage_client::native::{Operation, encode_record};
 
 use super::*;

@@ -1,0 +1,120 @@
+//! Read errors, interrupted repairs, and slots that hold another page's image.
+
+use surgepage_format::native::Operation;
+use surgepage_format::{PAGE_SIZE, Page, PageId, Position, compute_checksum};
+use surgepage_store::{BlockingIo, IoKind, ReadError, StoreFile};
+
+use crate::harness::Harness;
+
+const PAGE: PageId = PageId::new(1, 7);
+
+pub fn read_file(harness: &mut Harness, file: StoreFile) -> Vec<u8> {
+    let mut bytes = vec![0; harness.disk.get_length(file).unwrap() as usize];
+    harness.disk.run_operation(IoKind::Read, file, 0, &mut bytes).unwrap();
+    bytes
+}
+
+/// Overwrites `file`, and opens the store again.
+pub fn replace_file(harness: &mut Harness, file: StoreFile, mut bytes: Vec<u8>) {
+    harness.disk.run_operation(IoKind::Write, file, 0, &mut bytes).unwrap();
+    let format = std::sync::Arc::new(crate::model::TestFormat);
+    harness.store = harness.disk.open_store(harness.config, format).unwrap();
+}
+
+#[test]
+fn read_errors_during_replay_destroy_no_page() {
+    let mut harness = Harness::new(1, 64 << 20);
+    harness.append_uniform_records(300, 2000);
+    harness.apply_everything();
+    harness.restart(false);
+    harness.failing_read_count = u32::MAX;
+    harness.append_uniform_records(300, 2000);
+    harness.horizon = harness.log.end;
+    harness.ingest_frame(usize::MAX);
+    harness.run_until_idle(Position::MAX);
+    harness.commit();
+
+    harness.failing_read_count = 0;
+    harness.apply_everything();
+    for page_id in harness.list_page_ids() {
+        assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
+    }
+}
+
+#[test]
+fn unreadable_sector_fails_only_its_own_page() {
+    let mut harness = Harness::new(1, 64 << 20);
+    harness.append_uniform_records(8, 200);
+    harness.apply_everything();
+    harness.restart(false);
+    harness.unreadable_image_offset = Some(3 * PAGE_SIZE as u64);
+    harness.append_uniform_records(8, 200);
+    harness.ingest_frame(usize::MAX);
+    harness.run_until_idle(Position::MAX);
+    assert_eq!(harness.store.get_usage().pending_page_count, 1);
+    assert_eq!(std::iter::from_fn(|| harness.store.poll_damaged_page()).count(), 1);
+}
+
+#[test]
+fn interrupted_repair_keeps_the_older_history() {
+    for (is_replayed, interval_count) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let mut harness = Harness::new(1, 64 << 20);
+        let positions = [(); 10].map(|()| {
+            harness.append_insert(PAGE);
+            harness.log.end
+        });
+        harness.ingest_frame(usize::MAX);
+        if is_replayed {
+            harness.apply_everything();
+        }
+        let interval = harness.log.get_interval(PAGE, harness.log.end, 2);
+        let end = harness.store.install_page(PAGE, harness.log.end, &interval).unwrap().unwrap();
+        if interval_count == 2 {
+            let interval = harness.log.get_interval(PAGE, end, 2);
+            harness.store.prepend_interval(PAGE, end, &interval).unwrap();
+        }
+        harness.commit();
+        harness.deallocate_free_space();
+        harness.restart(true);
+        for position in positions {
+            assert_eq!(harness.read_page(PAGE, position), Ok(()));
+        }
+    }
+}
+
+/// Appends an image that ends with its own CRC-32C. All such images have the same CRC-32C.
+fn append_image_with_trailer(harness: &mut Harness, block: u32) -> Page {
+    let mut image = [0; PAGE_SIZE];
+    let (body, trailer) = image.split_at_mut(PAGE_SIZE - 4);
+    harness.random.fill(body);
+    trailer.copy_from_slice(&compute_checksum(body).to_le_bytes());
+    harness.log.append_record(PageId::new(1, block), Operation::Image(&image));
+    image
+}
+
+#[test]
+fn misdirected_write_of_a_page_with_a_crc_trailer_is_detected() {
+    let mut harness = Harness::new(1, 64 << 20);
+    let [first, second] = [0, 1].map(|block| append_image_with_trailer(&mut harness, block));
+    harness.apply_everything();
+    let mut images = read_file(&mut harness, StoreFile::Images);
+    *images.as_chunks_mut().0.iter_mut().find(|image| **image == first).unwrap() = second;
+    replace_file(&mut harness, StoreFile::Images, images);
+    assert_eq!(harness.read_page(PageId::new(1, 0), harness.log.end), Err(ReadError::Damaged));
+}
+
+#[test]
+fn older_manifest_that_names_a_reused_slot_gives_no_wrong_page() {
+    let mut harness = Harness::new(1, 64 << 20);
+    let old_image = append_image_with_trailer(&mut harness, 0);
+    harness.apply_everything();
+    let (old_manifest, old_end) = (read_file(&mut harness, StoreFile::Manifest), harness.log.end);
+    let new_image = append_image_with_trailer(&mut harness, 0);
+    harness.apply_everything();
+    // The page's slot is reused, but that of the old manifest's marker is not.
+    let mut images = read_file(&mut harness, StoreFile::Images);
+    *images.as_chunks_mut().0.iter_mut().find(|image| **image == old_image).unwrap() = new_image;
+    replace_file(&mut harness, StoreFile::Images, images);
+    replace_file(&mut harness, StoreFile::Manifest, old_manifest);
+    assert_eq!(harness.read_page(PageId::new(1, 0), old_end), Err(ReadError::Damaged));
+}

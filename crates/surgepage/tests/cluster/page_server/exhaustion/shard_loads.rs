@@ -1,0 +1,73 @@
+//! A disk that has no room for the shards that it is to load.
+
+use surgepage_client::FileId;
+use surgepage_protocol::control::archive::ChangeServers;
+
+use super::*;
+
+/// Starts a cluster whose server under test is on `disk`, and writes `page_count` pages of file 2.
+async fn start_with_pages(disk: &Path, page_server_count: u32, page_count: u32) -> Scenario {
+    let mut scenario = Scenario::start_with(page_server_count, MIN_HISTORY, |config| {
+        config.page_servers[0].data_directory = disk.join("data");
+        (config.no_archive, config.policy) = (true, "idle".to_owned());
+    })
+    .await;
+    for first_block in (0..page_count).step_by(512) {
+        let blocks = first_block..first_block + 512;
+        let batch =
+            Vec::from_iter(blocks.flat_map(|block| encode_write(PageId::new(2, block), 0, &[1])));
+        scenario.append_batch(&batch).await;
+    }
+    let end = scenario.history.end;
+    scenario.wait_for_status("the log is applied", |status| status.applied == end).await;
+    scenario.wait_until_history_expires().await;
+    scenario
+}
+
+#[tokio::test]
+async fn shards_that_do_not_fit_stop_no_writer_and_load_after_a_truncation() {
+    let Some(disk) = mount_small_disk() else { return };
+    let mut scenario = start_with_pages(&disk, 3, 21_504).await;
+    scenario.client.call_leader(&ChangeServers::Drain(ServerId(2))).await.unwrap();
+    scenario
+        .wait_for_status("the disk limits the copy", |status| {
+            let mut problems = status.problems.iter();
+            status.is_disk_full || problems.any(|problem| problem.cause.contains("disk space"))
+        })
+        .await;
+    scenario.append_batch(&encode_write(PageId::new(2, 0), 0, &[2])).await;
+    let end = scenario.history.end;
+    scenario.wait_for_status("the log is received", |status| status.received == end).await;
+
+    let mut batch = Vec::new();
+    encode_record(&mut batch, PageId::new(2, 1000), Operation::Truncate).unwrap();
+    scenario.append_batch(&batch).await;
+    wait_until("the drained server holds no shard", async || {
+        scenario.client.call_leader(&ChangeServers::Remove(ServerId(2))).await.ok()
+    })
+    .await;
+    scenario.cluster.kill(OTHER_SERVER);
+    assert_eq!(scenario.client.get_file_size(FileId(2), scenario.history.end).await.unwrap(), 1000);
+}
+
+#[tokio::test]
+async fn corrupt_store_is_deleted_for_its_rebuild_only_once_another_copy_answers() {
+    let Some(disk) = mount_small_disk() else { return };
+    let scenario = start_with_pages(&disk, 2, 13_312).await;
+    scenario.cluster.stop(SERVER).await.unwrap();
+    scenario.cluster.stop(OTHER_SERVER).await.unwrap();
+    flip_bytes(&scenario.get_data_directory().join("worker-0/manifest"), 31);
+    scenario.cluster.start(SERVER).unwrap();
+    scenario
+        .wait_for_status("a problem names the corrupt store's files", |status| {
+            status.problems.iter().any(|problem| problem.cause.contains("worker-0.corrupt"))
+        })
+        .await;
+    assert!(scenario.get_data_directory().join("worker-0.corrupt/images").exists());
+    scenario.cluster.start_and_wait().await;
+    scenario.cluster.kill(OTHER_SERVER);
+    assert_eq!(
+        scenario.client.get_file_size(FileId(2), scenario.history.end).await.unwrap(),
+        13_312
+    );
+}

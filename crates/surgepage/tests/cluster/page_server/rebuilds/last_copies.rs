@@ -1,0 +1,61 @@
+//! The last copy of pages or of log is neither deleted nor replaced with empty shards.
+
+use super::*;
+use crate::monitoring::wait_for_problem;
+
+#[tokio::test]
+async fn empty_server_without_an_archive_waits_for_the_imported_pages() {
+    let mut cluster =
+        TestCluster::create(ClusterLayout::default(), |config| config.shard_count = 8);
+    let directory = cluster.directory.path().join("pages");
+    fs::create_dir(&directory).unwrap();
+    fs::write(directory.join("1"), [7; PAGE_SIZE]).unwrap();
+    cluster.run_command(&["import", directory.to_str().unwrap()]).expect_success();
+    cluster.start_and_wait().await;
+    cluster.stop_all().await.unwrap();
+    let remove_archive = |config: &mut ClusterConfig| {
+        (config.is_imported, config.no_archive, config.archive) = (true, true, None);
+    };
+    cluster.update_config(remove_archive).unwrap();
+    cluster.start_and_wait().await;
+    let client = cluster.connect();
+    for is_peer_down in [false, true] {
+        cluster.wipe(SERVER).unwrap();
+        if is_peer_down {
+            cluster.start(SERVER).unwrap();
+            wait_for_problem(&client, "rebuild_failing").await;
+        }
+        cluster.start_and_wait().await;
+        cluster.kill(OTHER_SERVER);
+        let page = client.get_page(PageId::new(1, 0), Position(0)).await.unwrap();
+        assert!(page.is_some_and(|page| page[..] == [7; PAGE_SIZE]), "the imported page is lost");
+    }
+}
+
+#[tokio::test]
+async fn store_behind_the_trimmed_log_is_kept_until_another_copy_answers() {
+    let mut scenario = Scenario::start(2, SHORT_HISTORY).await;
+    scenario.append_records(1 << 20).await;
+    let end = scenario.history.end;
+    let old_status =
+        scenario.wait_for_status("the log is received", |status| status.received == end).await;
+    scenario.cluster.stop(SERVER).await.unwrap();
+    let old_files: Vec<_> = (fs::read_dir(scenario.get_data_directory().join("worker-0")).unwrap())
+        .map(|entry| entry.unwrap().path())
+        .map(|path| (fs::read(&path).unwrap(), path))
+        .collect();
+    scenario.cluster.start_and_wait().await;
+    scenario.append_until_log_is_trimmed().await;
+    // The replica would otherwise serve the trimmed log from its memory.
+    scenario.cluster.kill_all();
+    scenario.cluster.start(scenario.cluster.list_nodes()[0]).unwrap();
+    old_files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    scenario.cluster.start(SERVER).unwrap();
+    scenario
+        .wait_for_status("the server reports its store", |status| {
+            assert_eq!(status.stored_page_count, old_status.stored_page_count);
+            status.problems.iter().any(|problem| problem.kind == "store_behind_log")
+        })
+        .await;
+    scenario.assert_server_is_complete().await;
+}
