@@ -74,6 +74,7 @@ impl Archive {
     }
 
     /// Returns the end of the newest segment that was uploaded by `time`, if one is retained.
+    /// It fails if later log was uploaded late.
     pub async fn find_position_at(
         &self,
         time: SystemTime,
@@ -97,6 +98,9 @@ impl Archive {
                 Some(range) => (low, position) = (middle + 1, Some(range.end)),
                 None => high = middle,
             }
+        }
+        if let Some(position) = position {
+            self.check_upload_delays(position).await?;
         }
         Ok(position)
     }

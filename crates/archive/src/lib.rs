@@ -7,6 +7,7 @@
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
 //! | `log/DIRECTORY/END-START` | The batches from `START` to `END`. |
 //! | `log-start` | The position before which retention has deleted the log. |
+//! | `delays/END-START` | Says that the log from `START` to `END` was uploaded late. |
 //! | `ages` | The running time since earlier ends of the log, and the last known pins. |
 //! | `pins/NAME` | A position after which retention keeps the log. |
 //! | `packs/ID/INDEX` | Page images of one snapshot. |
@@ -40,6 +41,7 @@ mod shard_log;
 mod shard_tasks;
 mod snapshot;
 mod unverified_snapshots;
+mod upload_delays;
 mod zero_pages;
 
 pub use archive::Archive;

@@ -320,7 +320,9 @@ impl Archive {
         let first_index = after.0 >> DIRECTORY_SHIFT;
         let mut chain: Vec<StoredSegment> = Vec::new();
         for directory in [first_index, first_index + 1].map(build_directory_path) {
-            for object in self.backend.list_objects(&directory, Some(&offset)).await? {
+            // With an offset outside the directory, some servers list the rest of the bucket.
+            let offset = Some(&offset).filter(|offset| offset.prefix_matches(&directory));
+            for object in self.backend.list_objects(&directory, offset).await? {
                 let chain_end = chain.last().map_or(after, |last| last.range.end);
                 if let Some(range) = SegmentRange::from_path(&object.location)
                     && (range.start..range.end).contains(&chain_end)

@@ -4,7 +4,7 @@
 //! its written pages that hold only zeros. Without that list, a hole in a sparse file is a page that
 //! was never written. Names that start with a dot are ignored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -32,6 +32,8 @@ pub struct PageDirectory {
     progress_checksum: u32,
     /// Whether the files were compared with the checksums of an export.
     pub is_verified: bool,
+    /// The last page of each trailing hole. The extents include it only to set its file's size.
+    pub padding_pages: BTreeSet<PageId>,
 }
 
 impl PageDirectory {
@@ -60,6 +62,7 @@ impl PageDirectory {
             file_fingerprints: BTreeMap::new(),
             progress_checksum: 0,
             is_verified: false,
+            padding_pages: BTreeSet::new(),
         };
         for entry in fs::read_dir(path).map_err(&to_error)? {
             let name = entry.map_err(&to_error)?.file_name().to_string_lossy().into_owned();
@@ -74,6 +77,7 @@ impl PageDirectory {
             if let Some(zero_pages) = &progress.zero_pages {
                 directory.extents =
                     add_zero_pages(nonzero_extents, zero_pages).map_err(&to_error)?;
+                directory.padding_pages.clear();
                 let text = serde_json::to_vec(progress).expect("the progress serializes to JSON");
                 directory.progress_checksum = compute_checksum(&text);
             }
@@ -150,8 +154,11 @@ impl PageDirectory {
         let mut offset = 0;
         while offset < length {
             let (data_start, data_end) = match seek(&file, SeekFrom::Data(offset)) {
-                // The last page of a trailing hole is kept, because it sets the file's size.
-                Err(Errno::NXIO) => (length - PAGE_BYTES, length),
+                Err(Errno::NXIO) => {
+                    let block = (length / PAGE_BYTES - 1) as u32;
+                    self.padding_pages.insert(PageId { file: file_id, block });
+                    (length - PAGE_BYTES, length)
+                }
                 result => (result?, seek(&file, SeekFrom::Hole(result?))?),
             };
             let (first_block, end_block) = (data_start / PAGE_BYTES, data_end.div_ceil(PAGE_BYTES));

@@ -176,6 +176,7 @@ impl Archive {
         let write_log_start = || self.write_json(&path, &log_start, PutMode::Overwrite);
         let is_written = write_log_start().await.is_ok();
         self.delete_all(ranges.iter().map(|range| range.to_path()).collect()).await?;
+        self.delete_delays_before(log_start).await?;
         if is_written { Ok(()) } else { write_log_start().await }
     }
 

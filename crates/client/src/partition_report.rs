@@ -7,8 +7,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::holders::{CancelOpenWriter, RenewWriter};
 use surgepage_protocol::control::leader_health::{ReportWorkerPartition, ReportWriterPartition};
-use surgepage_protocol::control::log::{GetShardMapVersion, OpenWriter};
+use surgepage_protocol::control::log::{
+    AcquireLease, CloseWriter, GetSavedPosition, GetShardMapVersion, OpenWriter, ReleaseLease,
+};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_transport::Endpoint;
 use tokio::time::{Instant, sleep, timeout};
@@ -25,6 +28,8 @@ const REPORTS_PER_ROUTE: u32 = 4;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Caller {
     Writer,
+    /// It changes its route as a writer does, but reports nothing.
+    Client,
     Worker,
     Other,
 }
@@ -33,6 +38,12 @@ impl Caller {
     pub fn from_method(method: &str) -> Self {
         match method {
             OpenWriter::METHOD => Self::Writer,
+            GetSavedPosition::METHOD
+            | RenewWriter::METHOD
+            | CloseWriter::METHOD
+            | CancelOpenWriter::METHOD
+            | AcquireLease::METHOD
+            | ReleaseLease::METHOD => Self::Client,
             ReportProgress::METHOD => Self::Worker,
             _ => Self::Other,
         }
@@ -75,7 +86,7 @@ impl PartitionDetector {
                 }
             };
             let channel = match caller {
-                Caller::Writer => self.routes[leader_index].get_channel(),
+                Caller::Writer | Caller::Client => self.routes[leader_index].get_channel(),
                 _ => &self.replicas[leader_index],
             };
             tokio::select! {
@@ -113,8 +124,10 @@ impl PartitionDetector {
     }
 
     fn send_report(&self, leader_index: usize, caller: Caller) {
-        if caller == Caller::Writer {
-            self.count_writer_report(leader_index);
+        match caller {
+            Caller::Writer => self.count_writer_report(leader_index),
+            Caller::Client => return self.count_writer_report(leader_index),
+            Caller::Worker | Caller::Other => {}
         }
         let endpoint = self.replicas[leader_index].target.endpoint;
         let (Endpoint::LogReplica(leader), client_id) = (endpoint, self.client_id) else { return };
@@ -127,7 +140,7 @@ impl PartitionDetector {
                         replica.call(&ReportWriterPartition { leader, client_id }).await
                     }
                     Caller::Worker => replica.call(&ReportWorkerPartition { leader }).await,
-                    Caller::Other => Ok(()),
+                    Caller::Client | Caller::Other => Ok(()),
                 }
             }));
         }

@@ -11,7 +11,8 @@ use surgepage_protocol::records::{Change, RecordsFrame, RecordsHeader, decode_en
 use surgepage_protocol::shard::ShardSet;
 use surgepage_protocol::{DecodeError, ServiceError};
 use surgepage_transport::{Connection, TransportError};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::channel::Target;
 use crate::log_service::RETRY_DELAY;
@@ -48,8 +49,21 @@ pub struct Subscription {
     lineage: Lineage,
     replica_index: usize,
     connection: Option<Connection>,
+    /// The attempt to subscribe. Like the next two fields, it outlasts a cancelled read.
+    connection_attempt: JoinSet<Result<(Connection, Lineage), TransportError>>,
+    /// When the replica counts as silent, unless the connection's buffered bytes have changed.
+    silence_check: Option<(Instant, usize)>,
+    failures: FailureRun,
     /// The entries that [`Self::read_batch`] has yet to return.
     unread_entries: Bytes,
+}
+
+/// The failures since the subscription last advanced or was at the end of the log.
+#[derive(Default)]
+struct FailureRun {
+    start_time: Option<Instant>,
+    consecutive_refusal_count: usize,
+    last_refusal: Option<ClientError>,
 }
 
 impl Client {
@@ -61,6 +75,9 @@ impl Client {
             replica_index: fastrand::usize(..self.shared.log_service.replicas.len()),
             lineage: Lineage::default(),
             connection: None,
+            connection_attempt: JoinSet::new(),
+            silence_check: None,
+            failures: FailureRun::default(),
             unread_entries: Bytes::new(),
         }
     }
@@ -96,55 +113,80 @@ impl Subscription {
     /// It fails when every replica has refused for good, or after the client's timeout.
     pub async fn read_range(&mut self) -> Result<SavedRange, ClientError> {
         let log_service = self.client.shared.log_service.clone();
-        let start_time = Instant::now();
         self.client.start_polling();
-        let mut refusal_count = 0;
-        let mut last_refusal = None;
         loop {
             log_service.knowledge.epoch.check_pin()?;
-            let target = &log_service.replicas[self.replica_index].target;
-            let error = match timeout(SILENCE_TIMEOUT, self.read_from_replica(target)).await {
-                Ok(Ok(range)) => return Ok(range),
+            let (target, now) = (&log_service.replicas[self.replica_index].target, Instant::now());
+            let new_check = (now + SILENCE_TIMEOUT, self.get_buffered_bytes());
+            let (deadline, buffered_bytes) = *self.silence_check.get_or_insert(new_check);
+            let result = timeout_at(deadline, self.read_from_replica(target)).await;
+            self.silence_check = None;
+            let error = match result {
+                Ok(Ok(range)) => {
+                    let RecordsHeader { start, end, saved, .. } = range.header;
+                    if end > start || end >= saved {
+                        self.failures = FailureRun::default();
+                    }
+                    return Ok(range);
+                }
                 Ok(Err(error)) => target.convert_error(error),
+                Err(_) if self.get_buffered_bytes() != buffered_bytes => continue,
                 Err(_) => ClientError::Timeout { timeout: SILENCE_TIMEOUT },
             };
-            self.connection = None;
+            (self.connection, self.connection_attempt) = (None, JoinSet::new());
             self.replica_index = (self.replica_index + 1) % log_service.replicas.len();
+            let failures = &mut self.failures;
+            let start_time = *failures.start_time.get_or_insert(now);
             if error.is_retryable() {
-                refusal_count = 0;
+                failures.consecutive_refusal_count = 0;
             } else {
+                failures.consecutive_refusal_count += 1;
                 // Another node may have taken the address of a replica that moved.
-                if last_refusal.is_none() {
+                if failures.last_refusal.replace(error.clone()).is_none() {
                     self.client.discover_replicas().await;
                 }
-                refusal_count += 1;
-                last_refusal = Some(error.clone());
             }
-            if refusal_count == log_service.replicas.len()
+            if failures.consecutive_refusal_count >= log_service.replicas.len()
                 || start_time.elapsed() >= self.client.timeout
             {
-                return Err(last_refusal.unwrap_or(error));
+                return Err(std::mem::take(failures).last_refusal.unwrap_or(error));
             }
             sleep(RETRY_DELAY).await;
         }
     }
 
-    async fn read_from_replica(&mut self, target: &Target) -> Result<SavedRange, TransportError> {
-        let connection = match &mut self.connection {
-            Some(connection) => connection,
-            None => {
+    fn get_buffered_bytes(&self) -> usize {
+        self.connection.as_ref().map_or(0, |connection| connection.reader.get_buffered_bytes())
+    }
+
+    async fn open_connection(&mut self, target: &Target) -> Result<Connection, TransportError> {
+        if self.connection_attempt.is_empty() {
+            self.request.origin = self.lineage.find_origin(self.request.start);
+            let (client, target, request) =
+                (self.client.clone(), target.clone(), self.request.clone());
+            let known_epoch = self.lineage.get_epoch();
+            self.connection_attempt.spawn(async move {
                 let mut connection =
                     target.connector.connect(&target.get_address(), target.endpoint).await?;
-                self.request.origin = self.lineage.find_origin(self.request.start);
                 let start_time = Instant::now();
-                let lineage = connection.call(&self.request).await?;
-                if lineage.get_epoch() != self.lineage.get_epoch() {
-                    self.client.check_epoch(lineage.get_epoch(), start_time).await?;
+                let lineage = connection.call(&request).await?;
+                if lineage.get_epoch() != known_epoch {
+                    client.check_epoch(lineage.get_epoch(), start_time).await?;
                 }
-                self.lineage = lineage;
-                self.connection.insert(connection)
-            }
-        };
+                Ok((connection, lineage))
+            });
+        }
+        let result = self.connection_attempt.join_next().await.expect("an attempt has started");
+        let connection;
+        (connection, self.lineage) = result.map_err(ServiceError::unavailable)??;
+        Ok(connection)
+    }
+
+    async fn read_from_replica(&mut self, target: &Target) -> Result<SavedRange, TransportError> {
+        if self.connection.is_none() {
+            self.connection = Some(self.open_connection(target).await?);
+        }
+        let connection = self.connection.as_mut().expect("the connection is open");
         let mut frame = connection.reader.read_frame().await?;
         while frame.kind == FrameKind::ControlReply {
             self.lineage = frame.parse_json()?;

@@ -99,6 +99,11 @@ impl FrameReader {
         }
     }
 
+    /// Returns the received bytes that no returned frame holds.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffer.get_buffered_bytes()
+    }
+
     /// Waits until [`Self::read_frame`] may have input, without receiving any.
     pub async fn wait_for_input(&mut self) -> io::Result<()> {
         if self.buffer.get_buffered_bytes() > 0 {

@@ -131,3 +131,13 @@ async fn conflict_reply_does_not_mean_that_the_object_exists() -> anyhow::Result
     assert!(backend.put(&"object".into(), Vec::new(), PutMode::Create).await?);
     Ok(())
 }
+
+#[tokio::test]
+async fn listing_omits_objects_outside_its_directory() -> anyhow::Result<()> {
+    let marker_listing = LISTING.replace("pins/a", "pins/").replace(">4<", ">0<").leak();
+    let backend =
+        open_mock_s3_with_bodies(vec![("200 OK", LISTING), ("200 OK", marker_listing)]).await?;
+    assert_eq!(backend.list_objects(&"log".into(), None).await?, []);
+    assert_eq!(backend.list_descendants(&"pins".into()).await?, []);
+    Ok(())
+}

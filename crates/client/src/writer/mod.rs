@@ -141,6 +141,8 @@ impl Writer {
         if expected_start == Some(Position::MAX) {
             return Err(ServiceError::invalid("expected_start must be below 2^64 - 1").into());
         }
+        // A refusal that the caller sees during the wait must still abort this batch.
+        let observed_refusal_count = self.state.observed_refusal_count.load(Relaxed);
         let slot_count = batch.len().div_ceil(WINDOW_SLOT_BYTES) as u32;
         let window_slots = self.window_slots.clone().acquire_many_owned(slot_count).await;
         let channels = self.channels.lock().expect("the lock is never poisoned");
@@ -154,7 +156,7 @@ impl Writer {
         let _ = channels.submissions.send(Submission {
             batch,
             expected_start,
-            observed_refusal_count: self.state.observed_refusal_count.load(Relaxed),
+            observed_refusal_count,
             sink: OutcomeSender { sender, batch_index, start_time, state, _window_slots },
         });
         Ok(PendingAppend { receiver, batch_index, state: self.state.clone() })

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use surgepage_client::{Appended, ClientError, Position, ServiceError};
 use surgepage_protocol::frame::WHOLE_REQUEST;
-use surgepage_protocol::message::Append;
+use surgepage_protocol::message::{Append, MAX_APPENDS_IN_FLIGHT};
 
 use crate::{MockCluster, Request};
 
@@ -120,4 +121,24 @@ async fn writer_stays_usable_after_a_leader_change_and_a_position_mismatch() {
         assert_eq!(writer.append(vec![2]).await, Ok(appended));
     };
     cluster.run_with(scenario, handle_request).await;
+}
+
+#[tokio::test]
+async fn submit_that_waits_for_the_window_does_not_overtake_a_refused_batch() {
+    let mut cluster = MockCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let cause = ServiceError::invalid("the batch is malformed");
+    let first_append = writer.submit(vec![0], None).await.unwrap();
+    for _ in 1..MAX_APPENDS_IN_FLIGHT {
+        drop(writer.submit(vec![1], None).await.unwrap());
+    }
+    let mut waiting_append = std::pin::pin!(writer.append(vec![2]));
+    assert!((&mut waiting_append).now_or_never().is_none());
+    let scenario = async {
+        first_append.await.unwrap_err();
+        waiting_append.await
+    };
+    let refuse_request = |request: Request| request.send_error(WHOLE_REQUEST, cause.clone());
+    let outcome = cluster.run_with(scenario, refuse_request).await;
+    assert_eq!(outcome, Err(ClientError::Aborted { cause }));
 }

@@ -2,6 +2,7 @@
 
 mod appends;
 mod reads;
+mod subscriptions;
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use surgepage_client::{Client, ClusterConfig, Endpoint, ServiceError};
 use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_protocol::control::discovery::{GetLogView, LogView};
 use surgepage_protocol::control::log::{
-    CloseWriter, GetShardMap, GetShardMapVersion, OpenWriter, OpenedWriter,
+    CloseWriter, GetShardMap, GetShardMapVersion, OpenWriter, OpenedWriter, Subscribe,
 };
 use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
@@ -22,7 +23,7 @@ use tokio::sync::mpsc;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// An append, or any request to a mock worker.
+/// An append, a subscription, or any request to a mock worker.
 struct Request {
     endpoint: Endpoint,
     frame: Frame,
@@ -152,7 +153,12 @@ async fn serve_connection(
             sender.send(|output| GetLogView::encode_reply(output, frame.request_id, &Ok(view)));
             continue;
         }
-        if frame.kind != FrameKind::Control || matches!(endpoint, Endpoint::Worker(_)) {
+        let is_subscription =
+            frame.parse_json::<ControlCall>().is_ok_and(|call| call.method == Subscribe::METHOD);
+        if frame.kind != FrameKind::Control
+            || is_subscription
+            || matches!(endpoint, Endpoint::Worker(_))
+        {
             let _ = requests.send(Request { endpoint, frame, sender: sender.clone() });
             continue;
         }

@@ -1,6 +1,7 @@
 //! The state that the archive's thread shares with the rest of the replica.
 
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use surgepage_archive::{Archive, ArchiveError, Batch, LogChecksums};
 use surgepage_format::Position;
@@ -14,13 +15,19 @@ use super::health::ArchiveHealth;
 /// How many segments are downloaded for subscribers at once.
 const MAX_CONCURRENT_DOWNLOADS: usize = 4;
 
+/// A subscriber is sent to another replica once its download has taken this long. Each timeout
+/// doubles it, so that a slow archive still serves its subscribers.
+const MIN_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(256);
+
 pub(crate) struct ArchiveLink {
     /// Set while the archive is known to hold this cluster's log.
     pub(super) verified: watch::Sender<Option<(Archive, Handle)>>,
     pub(super) health: watch::Sender<ArchiveHealth>,
     pub(super) start_time: Instant,
     pub(super) checksums: Mutex<LogChecksums>,
-    pub(super) download_permits: Semaphore,
+    pub(super) download_permits: Arc<Semaphore>,
+    download_timeout: Mutex<Duration>,
     pub status: watch::Sender<ArchiveStatus>,
 }
 
@@ -31,7 +38,8 @@ impl ArchiveLink {
             health: watch::Sender::default(),
             start_time: Instant::now(),
             checksums: LogChecksums::new(Position(0)).into(),
-            download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
+            download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS).into(),
+            download_timeout: MIN_DOWNLOAD_TIMEOUT.into(),
             status: watch::Sender::default(),
         }
     }
@@ -41,34 +49,31 @@ impl ArchiveLink {
         self.health.send_modify(|health| health.last_step_time = self.start_time.elapsed());
     }
 
-    /// Passes the archived batches of one segment to `consume`, from the first that ends after
-    /// `after`. `trimmed` is the start of the replica's own log.
+    /// Returns the archived batches of one segment, from the first that ends after `after`.
+    /// `trimmed` is the start of the replica's own log.
     pub async fn read_batches(
         &self,
         after: Position,
         trimmed: Position,
-        mut consume: impl FnMut(Batch) -> Result<(), ServiceError>,
-    ) -> Result<(), ServiceError> {
+    ) -> Result<Vec<Batch>, ServiceError> {
         let (archive, runtime) = (self.verified.borrow().clone())
             .ok_or_else(|| ServiceError::unavailable("the archive is not open yet"))?;
-        let _permit = self.download_permits.acquire().await;
-        let download = runtime.spawn(async move { archive.read_batches(after).await });
-        let batches =
-            download.await.map_err(ServiceError::unavailable)?.map_err(|error| match error {
-                ArchiveError::Expired { .. } => {
-                    ServiceError::TooOld { requested: after, oldest_readable: trimmed }
-                }
-                error => ServiceError::unavailable(error),
-            })?;
-        let mut bytes_since_yield = 0;
-        for batch in batches {
-            bytes_since_yield += batch.bytes.len();
-            consume(batch)?;
-            if bytes_since_yield >= 256 << 10 {
-                bytes_since_yield = 0;
-                tokio::task::yield_now().await;
+        let download = async {
+            let permit = self.download_permits.clone().acquire_owned().await;
+            // The task keeps its permit after a timeout, since a file read cannot be cancelled.
+            runtime.spawn(async move { (archive.read_batches(after).await, permit).0 }).await
+        };
+        let (timeout, start_time) = (*self.download_timeout.lock().await, Instant::now());
+        let result = tokio::time::timeout(timeout, download).await;
+        *self.download_timeout.lock().await = (2 * start_time.elapsed())
+            .max(timeout / 2)
+            .clamp(MIN_DOWNLOAD_TIMEOUT, MAX_DOWNLOAD_TIMEOUT);
+        let result = result.unwrap_or(Ok(Err(ArchiveError::Timeout(timeout))));
+        result.map_err(ServiceError::unavailable)?.map_err(|error| match error {
+            ArchiveError::Expired { .. } => {
+                ServiceError::TooOld { requested: after, oldest_readable: trimmed }
             }
-        }
-        Ok(())
+            error => ServiceError::unavailable(error),
+        })
     }
 }

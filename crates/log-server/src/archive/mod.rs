@@ -2,6 +2,7 @@
 //!
 //! Each replica compares the archived log with its own, so trimming trusts no other node.
 
+mod delays;
 mod health;
 mod link;
 mod upload;
@@ -49,6 +50,7 @@ pub(crate) fn require_archive_check(handle: &LogHandle) {
 pub(crate) async fn run_archive(handle: &LogHandle, config: &ArchiveConfig) {
     tokio::join!(
         upload::run_uploads(handle, config.upload_interval),
+        delays::record_delays(handle, config.upload_interval),
         verify::follow_saved_log(handle),
         refresh_health(handle),
         run_retention(handle, config.retention),
@@ -65,18 +67,22 @@ async fn refresh_health(handle: &LogHandle) {
 
 /// Time is a count of ticks as the leader, so that neither a clock's jump nor a pause adds to it.
 async fn run_retention(handle: &LogHandle, retention: Duration) {
-    let interval = (retention / 10).min(Duration::from_mins(10));
+    let max_interval = (retention / 10).min(Duration::from_mins(10));
+    let mut leader_time = Duration::ZERO;
     let (link, mut unrecorded_time) = (&handle.0.archive, UnrecordedTime::default());
     loop {
         sleep(RETENTION_TICK).await;
         let status = handle.get_status();
         let verified = link.verified.borrow().clone();
         let Some((archive, _)) = verified.filter(|_| status.leader == Some(status.id)) else {
-            unrecorded_time = UnrecordedTime::default();
+            (unrecorded_time, leader_time) = Default::default();
             update_health(handle, |health| health.retention_error = None);
             continue;
         };
         unrecorded_time.elapsed += RETENTION_TICK;
+        leader_time += RETENTION_TICK;
+        // A leader change discards the unrecorded time, so a new leader records it more often.
+        let interval = (leader_time / 8).clamp(max_interval / 10, max_interval);
         if unrecorded_time.elapsed >= interval || link.health.borrow().retention_error.is_some() {
             let result = archive.delete_expired(&mut unrecorded_time, status.horizon).await;
             let error = result.err().map(|error| error.to_string());

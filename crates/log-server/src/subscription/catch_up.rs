@@ -3,10 +3,12 @@
 //! Reading and splitting the log costs the same for one subscriber as for a thousand, so those at
 //! nearby positions form a cohort that does it once. A cohort starts at its lowest position, which
 //! merges its members. Cohorts are formed again after each step, without the subscribers whose
-//! sockets are full, so a slow subscriber holds up nobody.
+//! sockets are full, so a slow subscriber holds up nobody. Subscribers of trimmed log have cohorts
+//! of their own, so a slow archive holds up only them.
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use surgepage_format::Position;
@@ -20,8 +22,8 @@ use super::live::MAX_JOIN_GAP_BYTES;
 use super::partitions::join_partitions;
 use super::read_ahead::SequentialReader;
 use super::{
-    Subscribers, Target, convert_split_error, create_fanout, end_subscriptions, get_queue_limit,
-    update_progress,
+    HEARTBEAT_INTERVAL, Subscribers, Target, convert_split_error, create_fanout, end_subscriptions,
+    get_queue_limit, update_progress,
 };
 use crate::LogHandle;
 
@@ -72,11 +74,13 @@ impl CatchUp {
         let queue_limit = get_queue_limit(&self.handle);
         let ready =
             self.waiting.extract_if(.., |subscriber| subscriber.target.has_drained(queue_limit));
-        for cohort in form_cohorts(ready.collect()) {
+        let trimmed = get_trimmed_position(&self.handle);
+        for cohort in form_cohorts(ready.collect(), trimmed) {
             let range =
                 cohort[0].get_sent_position()..=cohort[cohort.len() - 1].get_sent_position();
             let is_near = |other: &RangeInclusive<Position>| {
-                *other.start() <= *range.end() + MAX_MEMBER_GAP_BYTES
+                (*other.start() < trimmed) == (*range.start() < trimmed)
+                    && *other.start() <= *range.end() + MAX_MEMBER_GAP_BYTES
                     && *range.start() <= *other.end() + MAX_MEMBER_GAP_BYTES
             };
             if self.step_ranges.values().any(is_near) {
@@ -101,13 +105,20 @@ impl CatchUp {
     }
 }
 
-fn form_cohorts(mut subscribers: Subscribers) -> Vec<Subscribers> {
+fn get_trimmed_position(handle: &LogHandle) -> Position {
+    handle.inspect_replica(|replica| replica.get_status().trimmed)
+}
+
+fn form_cohorts(mut subscribers: Subscribers, trimmed: Position) -> Vec<Subscribers> {
     subscribers.sort_by_key(Subscriber::get_sent_position);
     let (mut cohorts, mut previous) = (Vec::<Subscribers>::new(), Position(0));
     for subscriber in subscribers {
         let position = subscriber.get_sent_position();
         match cohorts.last_mut() {
-            Some(cohort) if position.bytes_since(previous) <= MAX_MEMBER_GAP_BYTES => {
+            Some(cohort)
+                if position.bytes_since(previous) <= MAX_MEMBER_GAP_BYTES
+                    && (position < trimmed) == (previous < trimmed) =>
+            {
                 cohort.push(subscriber)
             }
             _ => cohorts.push(vec![subscriber]),
@@ -123,11 +134,12 @@ async fn run_step(
     cohort: Subscribers,
     reader: &mut SequentialReader,
 ) -> Subscribers {
+    let cohort_end = cohort[cohort.len() - 1].get_sent_position();
     let mut fanout = create_fanout(&handle, Position::MAX, cohort);
     let (start_time, saved) = (Instant::now(), handle.watch_saved_position());
     let queue_limit = get_queue_limit(&handle);
     let has_caught_up = loop {
-        if let Err(error) = push_next_batches(&handle, reader, &mut fanout).await {
+        if let Err(error) = push_next_batches(&handle, reader, &mut fanout, cohort_end).await {
             return end_failed_subscriptions(fanout, &error);
         }
         let has_caught_up =
@@ -150,6 +162,7 @@ async fn push_next_batches(
     handle: &LogHandle,
     reader: &mut SequentialReader,
     fanout: &mut Fanout<Target>,
+    cohort_end: Position,
 ) -> Result<(), ServiceError> {
     let position = fanout.get_position();
     let entries = reader.read_entries(handle, position).await;
@@ -159,13 +172,39 @@ async fn push_next_batches(
             Err(ServiceError::TooOld { requested: position, oldest_readable: log_start.position })
         }
         Err(ReadError::Trimmed { log_start }) => {
-            let push_batch = |batch: surgepage_archive::Batch| {
-                fanout.push_batch(batch.start, &batch.bytes).map_err(convert_split_error)
-            };
-            handle.0.archive.read_batches(position, log_start.position, push_batch).await
+            let trimmed = get_trimmed_position(handle);
+            if position < trimmed && cohort_end >= trimmed {
+                // The log was trimmed during the step. The cohort splits when the step ends.
+                return Ok(());
+            }
+            push_archived_batches(handle, fanout, log_start.position).await
         }
         entries => fanout.push_entries(&entries?).map_err(convert_split_error),
     }
+}
+
+async fn push_archived_batches(
+    handle: &LogHandle,
+    fanout: &mut Fanout<Target>,
+    trimmed: Position,
+) -> Result<(), ServiceError> {
+    let mut download = pin!(handle.0.archive.read_batches(fanout.get_position(), trimmed));
+    let batches = loop {
+        match tokio::time::timeout(HEARTBEAT_INTERVAL, &mut download).await {
+            Ok(result) => break result?,
+            Err(_) => fanout.send_frames(true),
+        }
+    };
+    let mut bytes_since_yield = 0;
+    for batch in batches {
+        bytes_since_yield += batch.bytes.len();
+        fanout.push_batch(batch.start, &batch.bytes).map_err(convert_split_error)?;
+        if bytes_since_yield >= 256 << 10 {
+            bytes_since_yield = 0;
+            task::yield_now().await;
+        }
+    }
+    Ok(())
 }
 
 /// Ends the subscriptions that needed the failed read, and returns those that are past it.

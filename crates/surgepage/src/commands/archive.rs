@@ -26,6 +26,7 @@ enum Action {
         surgepage archive position 2027-01-31T22:15:00Z --cluster cluster.toml")]
     Position {
         /// A time in UTC, by the object store's clock
+        #[arg(value_parser = parse_utc_time)]
         time: humantime::Timestamp,
         #[command(flatten)]
         common: CommonArguments,
@@ -97,6 +98,13 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             })
         }
     }
+}
+
+fn parse_utc_time(text: &str) -> anyhow::Result<humantime::Timestamp> {
+    // After a fraction of a second, the library ignores the offset's value.
+    let is_utc = !text.contains('+') || text.ends_with("+00:00");
+    anyhow::ensure!(is_utc, "expected a time in UTC, which ends with Z or +00:00");
+    Ok(text.parse()?)
 }
 
 /// Returns the leader's status, which it gives even while the archive keeps it from serving.

@@ -79,7 +79,14 @@ async fn append_images(
         source.read_pages(stripe.first, &mut images)?;
         let mut batch = Vec::new();
         for (image, block) in images.iter().zip(stripe.first.block..=u32::MAX) {
-            encode_record(&mut batch, PageId { block, ..stripe.first }, Operation::Image(image))?;
+            let page_id = PageId { block, ..stripe.first };
+            let operation = if source.padding_pages.contains(&page_id) {
+                // This creates a missing page, and leaves an existing one as it is.
+                Operation::Write { offset: 0, data: &[] }
+            } else {
+                Operation::Image(image)
+            };
+            encode_record(&mut batch, page_id, operation)?;
         }
         page_count += u64::from(stripe.page_count);
         appends.push_back(writer.submit(batch, None).await?);

@@ -3,7 +3,7 @@
 use std::fs;
 
 use surgepage_client::{ClusterConfig, Position};
-use surgepage_format::PAGE_SIZE;
+use surgepage_format::{FileId, PAGE_SIZE, PageId};
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
 
 use super::{shorten_intervals, start_with_history, wait_until_archived};
@@ -129,5 +129,30 @@ async fn restore_and_export_refuse_a_position_inside_a_batch() {
             .run_command(&[command, option, directory.to_str().unwrap(), "--position", &position])
             .expect_error(1, &format!("or {}, which includes it", history.end));
         assert!(!directory.exists());
+    }
+}
+
+#[tokio::test]
+async fn time_with_a_utc_offset_is_refused() {
+    let (cluster, _) = start_with_history(1000).await;
+    let find_position = |time| cluster.run_command(&["archive", "position", time]);
+    find_position("2999-01-01T00:00:00.5+00:00").expect_success();
+    find_position("2999-01-01T00:00:00.5+02:00").expect_error(2, "UTC");
+}
+
+#[tokio::test]
+async fn online_import_leaves_the_pages_under_a_trailing_hole() {
+    let cluster = TestCluster::start().await;
+    let (client, directory) = (cluster.connect(), cluster.directory.path().join("pages"));
+    fs::create_dir(&directory).unwrap();
+    for (byte, written_count, page_count) in [(1, 3, 3), (2, 1, 3), (2, 1, 5)] {
+        fs::write(directory.join("1"), vec![byte; written_count * PAGE_SIZE]).unwrap();
+        let file = fs::File::options().write(true).open(directory.join("1")).unwrap();
+        file.set_len(page_count * PAGE_SIZE as u64).unwrap();
+        cluster.run_command(&["import", directory.to_str().unwrap(), "--online"]).expect_success();
+        let saved = client.get_saved_position().await.unwrap();
+        let page = client.get_page(PageId::new(1, 2), saved).await.unwrap();
+        assert_eq!(page.unwrap()[0], 1);
+        assert_eq!(client.get_file_size(FileId(1), saved).await.unwrap(), page_count);
     }
 }

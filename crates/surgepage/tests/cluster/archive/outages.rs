@@ -2,16 +2,18 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
+use surgepage_archive::Archive;
 use surgepage_client::{Client, Position};
 use surgepage_config::ArchiveConfig;
 use surgepage_local_cluster::ClusterLayout;
 
 use super::{
     PAGE_SERVERS, assert_restore_matches, list_replicas, shorten_intervals, start_with_history,
-    wait_for_problem, wait_until_archived,
+    wait_for_problem, wait_for_replicas, wait_until_archived,
 };
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, wait_until};
 use crate::page_history::PageHistory;
 use crate::page_server::exhaustion::mount_small_disk;
 
@@ -96,4 +98,70 @@ async fn segment_that_cannot_be_synced_does_not_count_as_archived() {
     })
     .await;
     assert_eq!(archived, Position(0));
+}
+
+#[tokio::test]
+async fn position_of_a_time_inside_an_outage_is_refused() {
+    let (cluster, mut history) = start_with_history(1000).await;
+    let (client, archived) = (cluster.connect(), history.end);
+    let [path, moved_path] = ["archive", "moved"].map(|name| cluster.directory.path().join(name));
+    fs::rename(&path, &moved_path).unwrap();
+    history.append_records(&client.open_writer().await.unwrap(), 1000).await;
+    wait_for_problem(&client, "archive_failing").await;
+    let outage_duration = Duration::from_secs(8);
+    tokio::time::sleep(outage_duration).await;
+    let time = humantime::format_rfc3339(SystemTime::now()).to_string();
+    fs::rename(&moved_path, &path).unwrap();
+    wait_until_archived(&client, history.end).await;
+    let archive = Archive::open(cluster.get_config()).await.unwrap();
+    wait_until("the delay is recorded", async || {
+        archive.find_position_at(humantime::parse_rfc3339(&time).unwrap()).await.err()
+    })
+    .await;
+    (cluster.run_command(&["archive", "position", &time]))
+        .expect_error(1, &format!("uploads were delayed at position {archived}"));
+}
+
+#[tokio::test]
+async fn subscriber_of_a_hanging_archive_gets_heartbeats_and_holds_up_no_other() {
+    let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        shorten_intervals(config);
+        config.archive.as_mut().unwrap().min_snapshot_distance = bytesize::ByteSize::gb(1);
+    })
+    .await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    let writer = client.open_writer().await.unwrap();
+    history.append_records(&writer, 70 << 20).await;
+    wait_for_replicas(&client, "the log is trimmed", |replica| replica.trimmed > Position(0)).await;
+    // The restart empties the replica's cache.
+    let replica = cluster.list_nodes()[0];
+    cluster.stop(replica).await.unwrap();
+    let segments = fs::read_dir(cluster.directory.path().join("archive/log/000000000")).unwrap();
+    let first_path = segments.map(|entry| entry.unwrap().path()).min().unwrap();
+    fs::remove_file(&first_path).unwrap();
+    assert!(Command::new("mkfifo").arg(&first_path).status().unwrap().success());
+    cluster.start_and_wait().await;
+
+    let mut blocked = client.subscribe(Position(0));
+    for _ in 0..3 {
+        assert_eq!(blocked.read_range().await.unwrap().header.end, Position(0));
+    }
+    let start = history.end;
+    history.append_records(&writer, 6 << 20).await;
+    let mut subscription = client.subscribe(start);
+    tokio::select! {
+        () = async { loop { drop(blocked.read_range().await) } } => {}
+        () = async { while subscription.read_batch().await.unwrap().end < history.end {} } => {}
+    }
+}
+
+#[tokio::test]
+async fn new_leader_applies_the_retention_before_its_usual_interval() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        config.archive.as_mut().unwrap().retention = 11 * TIMEOUT;
+    })
+    .await;
+    let ages_path = cluster.directory.path().join("archive/ages");
+    wait_until("a pass has recorded its time", async || ages_path.exists().then_some(())).await;
 }

@@ -96,3 +96,23 @@ async fn lone_writer_that_cannot_reach_the_leader_appends_through_a_follower() {
         () = load => {}
     }
 }
+
+#[tokio::test]
+async fn lone_client_that_cannot_reach_the_leader_opens_an_exclusive_writer() {
+    let cluster = TestCluster::start().await;
+    let NodeId::LogReplica(leader) = cluster.find_leader().await else { unreachable!() };
+    let (client, fault) = (cluster.connect(), InjectedFault::PartitionFrom(PeerKind::Clients));
+    let request = InjectFault { fault, duration: 10 * TIMEOUT };
+    let probe_client = client.with_timeout(Duration::from_millis(500));
+    let load = async {
+        wait_until("the leader is unreachable", async || {
+            probe_client.call_replica(leader, &GetReplicaStatus {}).await.err()
+        })
+        .await;
+        append_batch(&client.open_exclusive_writer().await.unwrap(), generate_batch(1)).await;
+    };
+    tokio::select! {
+        _ = async { tokio::join!(client.call_replica(leader, &request), std::future::pending::<()>()) } => {}
+        () = load => {}
+    }
+}

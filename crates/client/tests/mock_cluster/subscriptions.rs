@@ -1,0 +1,79 @@
+//! Replicas that are silent, slow, or refuse after a heartbeat.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use surgepage_client::{Position, ServiceError};
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::Subscribe;
+use surgepage_protocol::frame::WHOLE_REQUEST;
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
+use tokio::time::{sleep, timeout};
+
+use crate::{MockCluster, Request};
+
+const SAVED: Position = Position(100);
+
+/// Accepts a subscription from position 0, and returns a frame that ends at `end`.
+fn accept_subscription(request: &Request, end: Position) -> BytesMut {
+    let (request_id, mut frame) = (request.frame.request_id, BytesMut::new());
+    request
+        .sender
+        .send(|output| Subscribe::encode_reply(output, request_id, &Ok(Default::default())));
+    let header = RecordsHeader { end, saved: SAVED, ..Default::default() };
+    RecordsFrame { header, entries: &[] }.encode(&mut frame, request_id);
+    frame
+}
+
+#[tokio::test]
+async fn cancelled_reads_leave_a_silent_connection() {
+    let mut cluster = MockCluster::start().await;
+    let mut subscription = cluster.client.subscribe(Position(0));
+    let scenario = async {
+        loop {
+            if let Ok(result) = timeout(Duration::from_millis(500), subscription.read_range()).await
+            {
+                return result.unwrap().header.end;
+            }
+        }
+    };
+    let mut is_first_request = true;
+    let handle_request = |request: Request| {
+        let frame = accept_subscription(&request, SAVED);
+        if !std::mem::take(&mut is_first_request) {
+            request.sender.send(|output| output.extend_from_slice(&frame));
+        }
+    };
+    assert_eq!(cluster.run_with(scenario, handle_request).await, SAVED);
+}
+
+#[tokio::test]
+async fn frame_may_take_longer_than_the_silence_timeout() {
+    let mut cluster = MockCluster::start().await;
+    let mut subscription = cluster.client.subscribe(Position(0));
+    let handle_request = |request: Request| {
+        tokio::spawn(async move {
+            for byte in accept_subscription(&request, SAVED) {
+                sleep(Duration::from_millis(50)).await;
+                request.sender.send(|output| output.extend_from_slice(&[byte]));
+            }
+        });
+    };
+    let range = cluster.run_with(subscription.read_range(), handle_request).await.unwrap();
+    assert_eq!(range.header.end, SAVED);
+}
+
+#[tokio::test]
+async fn refusals_after_heartbeats_end_the_read() {
+    let mut cluster = MockCluster::start().await;
+    let mut subscription =
+        cluster.client.with_timeout(Duration::from_secs(1)).subscribe(Position(0));
+    let error = ServiceError::unavailable("the archive is not open");
+    let handle_request = |request: Request| {
+        let heartbeat = accept_subscription(&request, Position(0));
+        request.sender.send(|output| output.extend_from_slice(&heartbeat));
+        request.send_error(WHOLE_REQUEST, error.clone());
+    };
+    let result = cluster.run_with(subscription.read_batch(), handle_request).await;
+    assert!(result.unwrap_err().is_retryable());
+}
