@@ -78,15 +78,15 @@ impl Archive {
         Self::open(config).await
     }
 
-    /// Claims an unused prefix for a running cluster, whose log is archived from `saved` on. The
+    /// Claims an unused prefix for a running cluster, whose log is archived from `start` on. The
     /// archive can restore nothing until every shard has a snapshot.
-    pub async fn create_at(config: &ClusterConfig, saved: Position) -> Result<(), ArchiveError> {
+    pub async fn create_at(config: &ClusterConfig, start: Position) -> Result<(), ArchiveError> {
         let archive = Self::connect(config, true).await?;
         if archive.find_body(&IDENTITY_PATH.into()).await?.is_some() {
             let url = archive.config.url;
             return Err(ArchiveError::Invalid(format!("there is already an archive at {url}")));
         }
-        let identity = Identity { first_archived: Some(saved), ..archive.identity.clone() };
+        let identity = Identity { first_archived: Some(start), ..archive.identity.clone() };
         archive.create_identity(identity.clone()).await?;
         Self { identity, ..archive }.check_identity().await
     }
@@ -94,6 +94,11 @@ impl Archive {
     /// Returns the id that distinguishes this archive from others with the same cluster id.
     pub fn get_id(&self) -> Uuid {
         self.identity.archive_id.unwrap_or(self.cluster_id)
+    }
+
+    /// Describes the imported pages with which the archive began, if it did.
+    pub fn get_import_source(&self) -> Option<&str> {
+        self.identity.import_source.as_deref()
     }
 
     /// Returns the counters of this handle and its clones.

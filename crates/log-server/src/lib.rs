@@ -12,6 +12,7 @@ mod epoch_gate;
 mod fixed_settings;
 mod forwarding;
 mod handle;
+mod import_record;
 mod maintenance;
 mod offline;
 mod peer;
@@ -68,6 +69,11 @@ pub enum LogServerError {
          disk would lose saved records"
     )]
     LastCopy,
+    #[error(
+        "the cluster began with imported pages, which are in no log: with no_archive, every node \
+         needs is_imported = true"
+    )]
+    UndeclaredImport,
     #[error("data directory {path}: {reason}")]
     Damaged { path: PathBuf, reason: String },
     #[error("cannot open the log: {0}")]
@@ -120,6 +126,7 @@ async fn serve_replica(
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
     let disk = Arc::new(disk::FileDisk::open(&config, id)?);
+    import_record::check_import_record(&disk.directory, &config)?;
 
     let limits = Limits::default();
     let (writer_seed, replica_seed) = Uuid::new_v4().as_u64_pair();

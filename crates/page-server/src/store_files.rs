@@ -86,7 +86,11 @@ impl BlockingIo for StoreDirectory {
     }
 
     fn get_length(&mut self, file: StoreFile) -> io::Result<u64> {
-        self.files.get(&file).map_or(Ok(0), DiskFile::get_length)
+        let blocks = self.written_blocks.as_ref();
+        let last_block =
+            blocks.and_then(|blocks| blocks.range((file, 0)..=(file, u64::MAX)).next_back());
+        let written_end = last_block.map_or(0, |((_, offset), block)| offset + block.len() as u64);
+        Ok(self.files.get(&file).map_or(Ok(0), DiskFile::get_length)?.max(written_end))
     }
 }
 

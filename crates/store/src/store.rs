@@ -224,7 +224,10 @@ impl Store {
     ) -> Result<u64, ReadError> {
         readability::check_position(&self.pages, position)?;
         shards.into_iter().try_for_each(|shard| self.check_readable(shard, position))?;
-        Ok(self.pages.catalog.get_file_size(file, position))
+        match self.pages.catalog.get_file_size(file, position) {
+            transfer::UNKNOWN_FILE_SIZE => Err(ReadError::Damaged),
+            block_count => Ok(block_count),
+        }
     }
 
     /// Checks that the store can answer for `shard` at `position`.
@@ -439,6 +442,18 @@ impl Store {
         interval: &PageInterval,
     ) -> Result<Option<Position>, InstallError> {
         transfer::prepend_interval(&mut self.pages, (page_id, position), interval)
+    }
+
+    /// Refuses the size of `file` up to `position`, which precedes the installed history of one of
+    /// its pages.
+    pub fn invalidate_file_size(&mut self, file: FileId, position: Position) {
+        let positions = Position(0)..position + 1;
+        transfer::raise_size_in_range(
+            &mut self.pages,
+            file,
+            positions,
+            transfer::UNKNOWN_FILE_SIZE,
+        );
     }
 
     /// Lets replay start on a loading shard, all of whose pages are installed. A shard that was

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use surgepage_format::{FileId, PageId, Position, Truncation};
+use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::control::page_server::{PageList, StripePages};
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
@@ -22,16 +22,20 @@ use crate::record::Record;
 use crate::storage::{ImageLifetime, RunLifetime};
 use crate::{InstallError, ShardState};
 
+/// The size of a file at positions at which the store lacks the history of one of its pages.
+pub(crate) const UNKNOWN_FILE_SIZE: u64 = u64::MAX;
+
 /// See [`crate::Store::skip_to_position`].
 pub(crate) fn skip_to_position(pages: &mut Pages, position: Position) {
     assert!(pages.catalog.list_shards().0.is_empty(), "a store with shards cannot skip records");
     while let Some(&shard) = pages.shard_sweeps.keys().next() {
         finish_shard_sweep(pages, shard);
     }
-    // The skipped log may truncate any file.
-    let truncation =
-        Truncation { first_file: FileId(0), last_file: FileId(u128::MAX), block_count: 0 };
-    pages.truncate_files(pages.received, truncation);
+    // The skipped log may truncate any file, and the earlier sizes may be those of another log.
+    while let Some(file) = pages.catalog.file_sizes.find_file(FileId(0)..=FileId(u128::MAX)) {
+        let (first, last) = (Position(0), Position::MAX);
+        pages.update_catalog(Update::RemoveFileSizes { file: file.0, first, last });
+    }
     while let Some(&range_drop) = pages.catalog.truncations.range_drops.first() {
         pages.update_catalog(Update::FinishRangeDrop(range_drop));
     }
@@ -266,7 +270,16 @@ fn raise_file_size(pages: &mut Pages, ordinal: Ordinal, end: Position, interval:
         _ => interval.start,
     };
     let PageId { file, block } = pages.catalog.table.get_page_id(ordinal);
-    let (start, block_count) = (first_present.max(pages.horizon), u64::from(block) + 1);
+    raise_size_in_range(pages, file, first_present..end, u64::from(block) + 1);
+}
+
+pub(crate) fn raise_size_in_range(
+    pages: &mut Pages,
+    file: FileId,
+    positions: Range<Position>,
+    block_count: u64,
+) {
+    let (start, end) = (positions.start.max(pages.horizon), positions.end);
     while let Some(updates) = pages.catalog.file_sizes.plan_raise(file, start..end, block_count) {
         updates.for_each(|update| pages.update_catalog(update));
     }

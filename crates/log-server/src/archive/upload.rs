@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use surgepage_archive::{Archive, LogUploader, SEGMENT_BYTES};
+use surgepage_archive::{Archive, ArchiveError, LogUploader, SEGMENT_BYTES};
 use surgepage_format::Position;
 use surgepage_log::Replica;
 use tokio::runtime::Handle;
@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use super::update_health;
 use super::verify::{OwnedArchive, UploadError, fill_segment};
 use crate::LogHandle;
+use crate::import_record::record_import;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -32,7 +33,12 @@ pub(super) async fn run_uploads(handle: &LogHandle, upload_interval: Duration) {
     loop {
         let Err(error) = upload_until_error(handle, upload_interval).await;
         // The next check may find that archived log must be uploaded again.
-        if error.is_conflict() || matches!(error, UploadError::LostLog(_)) {
+        if error.is_conflict()
+            || matches!(
+                error,
+                UploadError::LostLog(_) | UploadError::Archive(ArchiveError::NotCreated { .. })
+            )
+        {
             handle.set_archived(handle.get_config().start_position);
         }
         if error.is_conflict() {
@@ -56,6 +62,7 @@ async fn upload_until_error(
     upload_interval: Duration,
 ) -> Result<Infallible, UploadError> {
     let (link, mut owned) = (&handle.0.archive, OwnedArchive::open(handle).await?);
+    record_import(&handle.0.disk.directory, handle.get_config(), &owned.archive);
     link.verified.send_replace(Some((owned.archive.clone(), Handle::current())));
     link.status.send_modify(|status| {
         (status.archive_id, status.archived) = (Some(owned.archive.get_id()), owned.archived)

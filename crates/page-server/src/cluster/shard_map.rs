@@ -1,5 +1,6 @@
 //! Fetches each new shard map and gives every worker its part.
 
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -44,6 +45,11 @@ pub(crate) async fn follow_shard_map(
     loop {
         let base = cluster.shard_map.borrow().clone();
         let version = base.version;
+        if version > metadata.shard_map_version
+            && let Err(error) = store_map(&server, &base, &mut metadata)
+        {
+            tracing::debug!(%error, "cannot store {SHARD_MAP_FILE} yet");
+        }
         let announced_version = cluster.announced_map_version.swap(0, Relaxed);
         if !(1..=version).contains(&announced_version) {
             match client.update_shard_map(&base).await {
@@ -72,19 +78,13 @@ async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetada
     if let Err(reason) = map.check_shard_count(server.config.shard_count) {
         return tracing::error!("{reason}; correct it and empty the data directory");
     }
-    if map.version > metadata.shard_map_version {
-        if let Err(error) = save_shard_map(&server.directory, &map) {
-            return tracing::warn!(%error, "cannot store the shard map");
+    let is_newer = map.version > metadata.shard_map_version;
+    if let Err(error) = store_map(server, &map, metadata) {
+        tracing::warn!(%error, "cannot store {SHARD_MAP_FILE}");
+        // Only dropping the shards that the map has moved may free space. A full disk loads none.
+        if is_newer && !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+            return;
         }
-        let new_metadata = ServerMetadata { shard_map_version: map.version, ..metadata.clone() };
-        if let Err(error) = new_metadata.save(&server.directory) {
-            return tracing::warn!(%error, "cannot store the shard map's version");
-        }
-        *metadata = new_metadata;
-    } else if load_shard_map(&server.directory).ok().flatten().as_ref() != Some(&map)
-        && let Err(error) = save_shard_map(&server.directory, &map)
-    {
-        tracing::warn!(%error, "cannot repair {SHARD_MAP_FILE}");
     }
     update_relays(server, &map.servers);
     let map = Arc::new(map);
@@ -93,4 +93,16 @@ async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetada
     }
     tracing::info!(version = map.version, "following a new shard map");
     server.cluster.shard_map.send_replace(map);
+}
+
+fn store_map(server: &Server, map: &ShardMap, metadata: &mut ServerMetadata) -> io::Result<()> {
+    if map.version > metadata.shard_map_version {
+        save_shard_map(&server.directory, map)?;
+        let new_metadata = ServerMetadata { shard_map_version: map.version, ..metadata.clone() };
+        new_metadata.save(&server.directory)?;
+        *metadata = new_metadata;
+    } else if load_shard_map(&server.directory).ok().flatten().as_ref() != Some(map) {
+        save_shard_map(&server.directory, map)?;
+    }
+    Ok(())
 }

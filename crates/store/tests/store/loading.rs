@@ -1,9 +1,9 @@
 //! The applied position of a store that loads a shard.
 
-use surgepage_format::Position;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::ShardId;
 
-use crate::harness::{Harness, SHARD_COUNT};
+use crate::harness::{Harness, SHARD_COUNT, list_all_shards};
 
 #[test]
 fn loading_shard_does_not_hold_the_applied_position_back_and_catches_up_before_it_is_ready() {
@@ -34,4 +34,21 @@ fn loading_shard_does_not_hold_the_applied_position_back_and_catches_up_before_i
     for page_id in page_ids {
         assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
     }
+}
+
+#[test]
+fn emptied_store_keeps_no_file_size_of_its_previous_log() {
+    let mut harness = Harness::new(1, 64 << 20);
+    let page_id = PageId::new(1, 399);
+    harness.append_insert(page_id);
+    let position = harness.log.end;
+    harness.append_insert(page_id);
+    harness.apply_everything();
+    harness.store.drop_shards(list_all_shards());
+    harness.store.skip_to_position(harness.log.end + 1000, Position(0));
+    harness.store.add_shards(list_all_shards());
+    list_all_shards().for_each(|shard| harness.store.finish_loading(shard, Position(0)));
+    harness.commit();
+    harness.restart(true);
+    assert_eq!(harness.store.get_file_size(page_id.file, position, list_all_shards()), Ok(0));
 }

@@ -32,6 +32,7 @@ use self::internal::INTERNAL_TOKEN;
 pub(crate) use self::internal::InternalReads;
 use self::metadata::encode_query_reply;
 pub(crate) use self::metadata::list_pages;
+pub(crate) use self::replies::SHARD_NOT_LOADED_REASON;
 use self::replies::{PageRead, ReadCounters, ReadTimes, ReplyContext, ReplyEncoder};
 use self::request::{Request, Target};
 use self::waiting::WaitingRequests;

@@ -17,6 +17,9 @@ use surgepage_store::{ReadError, ReadKind, ReadReply, ReadRequest, WaitCause};
 use super::clients::{ClientId, ClientTable};
 use crate::assignment::AssignedShards;
 
+/// The reason by which a peer knows that this worker has no copy of a shard.
+pub(crate) const SHARD_NOT_LOADED_REASON: &str = "the worker has not loaded the shard";
+
 /// Where the reply to a started read goes.
 pub(super) struct PageRead {
     pub client: ClientId,
@@ -181,7 +184,7 @@ pub(super) fn convert_read_error(
         }
         ReadError::Unreadable => ServiceError::unavailable(error),
         ReadError::ShardAbsent | ReadError::ShardLoading => {
-            ServiceError::unavailable("the worker has not loaded the shard")
+            ServiceError::unavailable(SHARD_NOT_LOADED_REASON)
         }
         ReadError::Damaged | ReadError::RedoFailed => {
             ServiceError::Corrupt { reason: error.to_string() }

@@ -123,7 +123,7 @@ impl PageCopier {
                     return Ok(Progress::Blocked);
                 };
                 for (id, reply) in std::mem::take(ids).into_iter().zip(replies) {
-                    self.accept_reply(id, reply, &state.store)?;
+                    self.accept_reply(id, reply, &mut state.store)?;
                 }
                 let sizes =
                     self.received_intervals.iter().map(|(_, interval)| interval.get_record_bytes());
@@ -201,7 +201,7 @@ impl PageCopier {
         &mut self,
         id: IntervalId,
         reply: Result<PageInterval, ServiceError>,
-        store: &Store,
+        store: &mut Store,
     ) -> Result<(), TransferError> {
         match reply {
             Ok(interval) => {
@@ -226,9 +226,12 @@ impl PageCopier {
                             .extend(previous_end.map(|end| IntervalId { page_id, end }));
                     }
                     DamagePolicy::MarkAsDamaged if !error.is_unreadable_page() => {
-                        let marker = PageInterval::new(end, false, PageContent::Damaged);
-                        self.received_intervals
-                            .extend(self.is_copying_newest.then_some((id, marker)));
+                        if self.is_copying_newest {
+                            let marker = PageInterval::new(end, false, PageContent::Damaged);
+                            self.received_intervals.push_back((id, marker));
+                        } else {
+                            store.invalidate_file_size(page_id.file, end);
+                        }
                     }
                     _ => return Err(TransferError::DamagedPage(page_id)),
                 }

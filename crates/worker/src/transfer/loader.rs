@@ -25,6 +25,7 @@ use crate::commits::CommitTicket;
 use crate::log_state::lacks_origin;
 use crate::output::{Call, Output, PendingCall};
 use crate::readiness::Readiness;
+use crate::reads::SHARD_NOT_LOADED_REASON;
 use crate::state::SharedState;
 
 const INITIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(25), Duration::from_secs(1));
@@ -89,6 +90,8 @@ pub(crate) struct ShardLoader {
     peer_outage_start: Option<Instant>,
     /// The peers' shards that have a damaged page.
     damaged_copies: BTreeSet<(ShardId, WorkerId)>,
+    /// The shards that peers have reported as not loaded.
+    missing_copies: BTreeSet<(ShardId, WorkerId)>,
     /// Since when shards are missing, and how many were at that time.
     shortfall: Option<(Instant, u32)>,
     /// The disk usage at which the current load is cancelled.
@@ -115,6 +118,7 @@ impl ShardLoader {
             failed_peers: BTreeSet::new(),
             peer_outage_start: None,
             damaged_copies: BTreeSet::new(),
+            missing_copies: BTreeSet::new(),
             shortfall: None,
             max_disk_usage: 1.0,
             disk_full_retry_time: now,
@@ -228,6 +232,9 @@ impl ShardLoader {
                 Some(Err(error)) => {
                     tracing::info!(%peer, %error, "a peer cannot provide shards");
                     self.failed_peers.insert(*peer);
+                    if error.0.contains(SHARD_NOT_LOADED_REASON) {
+                        self.missing_copies.insert((self.shards[0], *peer));
+                    }
                     Phase::Planning
                 }
                 Some(Ok(_)) => {
@@ -317,6 +324,7 @@ impl ShardLoader {
             (None, None, INITIAL_BACKOFF);
         self.failed_peers.clear();
         self.damaged_copies.clear();
+        self.missing_copies.clear();
         self.deferral = None;
         Phase::Idle
     }
@@ -382,8 +390,15 @@ impl ShardLoader {
             let is_damaged = |peer: WorkerId| self.damaged_copies.contains(&(*shard, peer));
             let list_peers = || assigned.list_peers(*shard, state.id);
             // A page that nothing else provides is lost, and must not cost its shard the second copy.
-            let accepts_damage = state.config.archive.is_none()
-                && (has_outage_timed_out || list_peers().all(is_damaged));
+            let lacks_intact_copy = |peer: WorkerId| {
+                let is_draining =
+                    assigned.map.find_server(peer.server).is_some_and(|server| server.is_draining);
+                is_damaged(peer)
+                    || (has_outage_timed_out
+                        && (is_draining || self.missing_copies.contains(&(*shard, peer))))
+            };
+            let accepts_damage =
+                state.config.archive.is_none() && list_peers().all(lacks_intact_copy);
             let peers = list_peers().filter(|peer| !self.failed_peers.contains(peer));
             let best = peers
                 .map(|peer| (peer, is_damaged(peer)))
@@ -401,7 +416,13 @@ impl ShardLoader {
         self.peer_outage_start.get_or_insert(now);
         if state.config.archive.is_none() {
             if !can_replay_whole_log {
-                return Err(TransferError::NoSource);
+                let has_damage =
+                    self.damaged_copies.iter().any(|(shard, _)| self.shards.contains(shard));
+                return Err(if has_damage {
+                    TransferError::NoIntactSource
+                } else {
+                    TransferError::NoSource
+                });
             }
             start_load(state, &self.shards, log_start, log_start, true);
             return Ok(Phase::CreatingEmptyShards);
@@ -429,7 +450,9 @@ impl ShardLoader {
                 self.disk_full_retry_time = *now + DISK_FULL_RETRY_INTERVAL;
                 self.batch_shard_count = 1;
             }
-            (_, TransferError::NoSource) => self.archive_failure = Some(error.to_string()),
+            (_, TransferError::NoSource | TransferError::NoIntactSource) => {
+                self.archive_failure = Some(error.to_string())
+            }
             (Phase::CheckingArchive(_) | Phase::LoadingFromArchive(_), _) => {
                 self.archive_failure = Some(error.to_string());
                 // A peer's page may have become readable again.

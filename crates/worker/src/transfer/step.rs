@@ -44,6 +44,11 @@ pub(super) enum TransferError {
     NoPeer,
     #[error("no other copy answers, and the log is trimmed or lacks the imported pages")]
     NoSource,
+    #[error(
+        "a shard's copy has a damaged page, and its other copy does not answer; start that page \
+         server, or drain it to accept the loss of the page"
+    )]
+    NoIntactSource,
     #[error("no other copy of shard {} answers at the saved position", .0.0)]
     NoOtherCopy(ShardId),
     #[error("the disk has no room for more shards")]

@@ -16,6 +16,9 @@ async fn version_1_directory_needs_its_lineage_file_only_until_its_first_commit(
     let mut command = Command::new("tar");
     command.args(["-xzf", FIXTURE, "-C"]).arg(cluster.directory.path());
     assert!(command.status().unwrap().success(), "{command:?} failed");
+    let directory = cluster.directory.path().join("page-server-0");
+    let inspection = run_command(&["inspect", directory.to_str().unwrap(), "--json"]).expect_json();
+    assert_eq!(inspection["checkpointed"], 8249);
     let lineage_path = cluster.directory.path().join("page-server-0/lineage-0.toml");
     let lineage = fs::read(&lineage_path).unwrap();
     fs::remove_file(&lineage_path).unwrap();

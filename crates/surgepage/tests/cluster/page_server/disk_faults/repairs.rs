@@ -1,6 +1,7 @@
 //! The scrub and the repair of retained versions, and the locks on a store's files.
 
 use surgepage_client::native::{Operation, encode_record};
+use surgepage_protocol::control::page_server::GetFileSize;
 
 use super::*;
 
@@ -8,6 +9,16 @@ const PAGE_ID: PageId = PageId::new(2, 0);
 
 fn build_image(version: usize) -> [u8; PAGE_SIZE] {
     [version as u8 + 1; PAGE_SIZE]
+}
+
+/// Stops `server`, and flips a bit of its image of `version`.
+async fn damage_version(scenario: &Scenario, server: ServerId, version: usize) {
+    scenario.cluster.stop(NodeId::PageServer(server)).await.unwrap();
+    let directory = &scenario.cluster.get_config().page_servers[server.0 as usize].data_directory;
+    let path = directory.join("worker-0/images");
+    let mut images = fs::read(&path).unwrap();
+    images.chunks_mut(PAGE_SIZE).find(|image| **image == build_image(version)).unwrap()[0] ^= 1;
+    fs::write(path, images).unwrap();
 }
 
 /// Writes three versions of a page, and damages the version `damaged_versions[N]` on server N.
@@ -30,14 +41,8 @@ async fn start_with_damage(damaged_versions: &[usize]) -> (Scenario, Vec<Positio
             .await;
         }
     }
-    for (server, &version) in
-        scenario.cluster.get_config().page_servers.iter().zip(damaged_versions)
-    {
-        scenario.cluster.stop(NodeId::PageServer(server.id)).await.unwrap();
-        let path = server.data_directory.join("worker-0/images");
-        let mut images = fs::read(&path).unwrap();
-        images.chunks_mut(PAGE_SIZE).find(|image| **image == build_image(version)).unwrap()[0] ^= 1;
-        fs::write(path, images).unwrap();
+    for (server, &version) in (0..).map(ServerId).zip(damaged_versions) {
+        damage_version(&scenario, server, version).await;
     }
     scenario.cluster.start_and_wait().await;
     (scenario, positions)
@@ -101,4 +106,61 @@ async fn store_opens_only_once_the_previous_process_has_released_its_files() {
         drop(file);
         scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
     }
+}
+
+/// Damages the only version of a leased page on the server under test, and stops both servers.
+/// Returns the leased position, behind which the log is trimmed.
+async fn stop_with_damaged_page(scenario: &mut Scenario) -> Position {
+    let mut batch = Vec::new();
+    encode_record(&mut batch, PAGE_ID, Operation::Image(&build_image(0))).unwrap();
+    let position = scenario.writer.append(batch).await.unwrap().end;
+    scenario.history.end = position;
+    scenario.append_leased_records(40_000).await;
+    scenario.append_until_log_is_trimmed().await;
+    scenario.cluster.stop(OTHER_SERVER).await.unwrap();
+    damage_version(scenario, ServerId(0), 0).await;
+    position
+}
+
+#[tokio::test]
+async fn copy_of_a_damaged_page_gives_no_wrong_file_size() {
+    let mut scenario = Scenario::start(2, SHORT_HISTORY).await;
+    let position = stop_with_damaged_page(&mut scenario).await;
+    scenario.cluster.wipe(OTHER_SERVER).unwrap();
+    scenario.cluster.start_and_wait().await;
+    scenario.cluster.kill(SERVER);
+    let Scenario { client, history, .. } = &scenario;
+    assert_eq!(client.get_file_size(PAGE_ID.file, history.end).await.unwrap(), 1);
+    let shard_map_version = client.get_shard_map().await.unwrap().version;
+    let request = GetFileSize { file: PAGE_ID.file, position, epoch: ANY_EPOCH, shard_map_version };
+    let result = client.call_worker(WorkerId { server: ServerId(1), index: 0 }, &request).await;
+    assert!(
+        matches!(result, Err(ClientError::Service(ServiceError::Corrupt { .. }))),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn damaged_page_does_not_replace_the_copy_of_a_silent_server() {
+    let mut scenario = Scenario::start_with(2, SHORT_HISTORY, |config| {
+        (config.no_archive, config.rereplication_timeout) = (true, Duration::from_secs(3));
+    })
+    .await;
+    let position = stop_with_damaged_page(&mut scenario).await;
+    let id = scenario.cluster.add_page_server(&ClusterLayout::default()).unwrap();
+    [SERVER, NodeId::PageServer(id)]
+        .into_iter()
+        .for_each(|node| scenario.cluster.start(node).unwrap());
+    wait_until("the new server is added", async || {
+        (scenario.cluster.run_command(&["servers", "add", "2"]).exit_code == Some(0)).then_some(())
+    })
+    .await;
+    let client = scenario.cluster.connect();
+    wait_until("the new server refuses the damaged page", async || {
+        let mut problems = client.get_cluster_status().await.problems.into_iter();
+        problems.find(|entry| entry.problem.cause.contains("has a damaged page"))
+    })
+    .await;
+    scenario.cluster.start_and_wait().await;
+    assert!(client.get_page(PAGE_ID, position).await.unwrap().unwrap()[..] == build_image(0));
 }

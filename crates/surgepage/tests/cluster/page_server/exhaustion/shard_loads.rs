@@ -2,6 +2,7 @@
 
 use surgepage_client::FileId;
 use surgepage_protocol::control::archive::ChangeServers;
+use surgepage_protocol::control::page_server::GetStoredShardMap;
 
 use super::*;
 
@@ -70,4 +71,23 @@ async fn corrupt_store_is_deleted_for_its_rebuild_only_once_another_copy_answers
         scenario.client.get_file_size(FileId(2), scenario.history.end).await.unwrap(),
         13_312
     );
+}
+
+#[tokio::test]
+async fn server_without_space_for_a_new_shard_map_drops_its_moved_shards() {
+    let mut scenario = Scenario::start(3, LONG_HISTORY).await;
+    scenario.append_records(1 << 20).await;
+    scenario.wait_for_status("it has pages", |status| status.stored_page_count > 0).await;
+    let temporary_path = scenario.get_data_directory().join("shard-map.toml.tmp");
+    std::os::unix::fs::symlink("/dev/full", &temporary_path).unwrap();
+    scenario.client.call_leader(&ChangeServers::Drain(ServerId(0))).await.unwrap();
+    scenario.wait_for_status("it has no pages", |status| status.stored_page_count == 0).await;
+
+    let version = scenario.client.get_cluster_status().await.shard_map.unwrap().version;
+    fs::remove_file(temporary_path).unwrap();
+    wait_until("the shard map is stored", async || {
+        let map = scenario.client.call_worker(WORKER, &GetStoredShardMap {}).await.unwrap();
+        map.filter(|map| map.version >= version)
+    })
+    .await;
 }

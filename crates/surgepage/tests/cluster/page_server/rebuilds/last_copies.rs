@@ -5,18 +5,23 @@ use crate::monitoring::wait_for_problem;
 
 #[tokio::test]
 async fn empty_server_without_an_archive_waits_for_the_imported_pages() {
-    let mut cluster =
-        TestCluster::create(ClusterLayout::default(), |config| config.shard_count = 8);
+    let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
+    let mut cluster = TestCluster::create(layout, |config| config.shard_count = 8);
     let directory = cluster.directory.path().join("pages");
     fs::create_dir(&directory).unwrap();
     fs::write(directory.join("1"), [7; PAGE_SIZE]).unwrap();
     cluster.run_command(&["import", directory.to_str().unwrap()]).expect_success();
+    // An import by release 0.1.0 does not set the key.
+    cluster.update_config(|config| config.is_imported = false).unwrap();
     cluster.start_and_wait().await;
     cluster.stop_all().await.unwrap();
-    let remove_archive = |config: &mut ClusterConfig| {
-        (config.is_imported, config.no_archive, config.archive) = (true, true, None);
-    };
-    cluster.update_config(remove_archive).unwrap();
+    cluster.update_config(|config| (config.no_archive, config.archive) = (true, None)).unwrap();
+    let replica = cluster.list_nodes()[0];
+    cluster.start(replica).unwrap();
+    let error = wait_until("the replica exits", async || cluster.check_processes().err()).await;
+    assert!(error.to_string().contains("is_imported = true"), "{error}");
+    cluster.kill(replica);
+    cluster.update_config(|config| config.is_imported = true).unwrap();
     cluster.start_and_wait().await;
     let client = cluster.connect();
     for is_peer_down in [false, true] {
