@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use surgepage_archive::{Archive, RestorableRange};
-use surgepage_client::Client;
+use surgepage_client::{Client, Position};
 use surgepage_postgres_compute::RestoredDatabase;
 use surgepage_protocol::control::log::{GetLineage, GetReplicaStatus, ReplicaStatus};
 
@@ -31,7 +31,7 @@ enum Action {
         #[command(flatten)]
         common: CommonArguments,
     },
-    /// Start an empty archive at a running cluster's saved position
+    /// Start a new archive with the log that a running cluster still holds
     #[command(after_help = "Example:\n  surgepage archive create --cluster cluster.toml")]
     Create(CommonArguments),
     /// Give the archive to a running cluster whose log replicas have all moved at once
@@ -88,11 +88,11 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             })
         }
         Action::Create(_) => {
-            let saved = find_leader(&common.client.create_client()?).await?.saved;
-            Archive::create_at(config, saved).await?;
-            common.output.print(&saved, |saved| {
+            let start = find_retained_log_start(&common.client.create_client()?).await?;
+            Archive::create_at(config, start).await?;
+            common.output.print(&start, |start| {
                 format!(
-                    "the archive starts at position {saved}; restart the page servers one at a \
+                    "the archive starts at position {start}; restart the page servers one at a \
                      time, so that they write snapshots"
                 )
             })
@@ -111,6 +111,16 @@ fn parse_utc_time(text: &str) -> anyhow::Result<humantime::Timestamp> {
 async fn find_leader(client: &Client) -> anyhow::Result<ReplicaStatus> {
     let status = client.get_cluster_status().await;
     status.find_leader().cloned().context("the log service has no leader")
+}
+
+/// Returns the oldest position of the replicas' logs. They may trim everything before the start of
+/// an archive, and a page server that is down may need all of it.
+async fn find_retained_log_start(client: &Client) -> anyhow::Result<Position> {
+    let status = client.get_cluster_status().await;
+    let leader = status.find_leader().context("the log service has no leader")?;
+    let replicas = status.log_replicas.iter().filter_map(|node| node.status.as_ref());
+    let current_replicas = replicas.filter(|replica| replica.is_current && !replica.is_recovering);
+    Ok(current_replicas.map(|replica| replica.trimmed).fold(leader.trimmed, Position::min))
 }
 
 fn format_range(&RestorableRange { oldest, newest }: &RestorableRange) -> String {

@@ -64,3 +64,21 @@ async fn store_behind_the_trimmed_log_is_kept_until_another_copy_answers() {
         .await;
     scenario.assert_server_is_complete().await;
 }
+
+#[tokio::test]
+async fn new_archive_gets_the_log_that_a_stopped_server_still_needs() {
+    let mut scenario = Scenario::start_with(1, LONG_HISTORY, |_| {}).await;
+    scenario.append_records(40_000).await;
+    scenario.cluster.stop(SERVER).await.unwrap();
+    let stopped_position = scenario.history.end;
+    let directory = scenario.cluster.directory.path();
+    crate::archive::wait_until_archived(&scenario.client, stopped_position).await;
+    fs::rename(directory.join("archive"), directory.join("lost")).unwrap();
+    scenario.append_records(40_000).await;
+    scenario.cluster.run_command(&["archive", "create"]).expect_success();
+
+    // The replicas may trim everything that they report as archived.
+    crate::archive::wait_until_archived(&scenario.client, scenario.history.end).await;
+    let archive = surgepage_archive::Archive::open(scenario.cluster.get_config()).await.unwrap();
+    assert_eq!(archive.read_batches(stopped_position).await.unwrap()[0].start, stopped_position);
+}
