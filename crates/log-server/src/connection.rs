@@ -15,10 +15,10 @@ use surgepage_protocol::control::leader_health::{
     ReportWriterPartition,
 };
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, ComputeLogChecksum, FetchEntry, ForceTrust, GetLineage,
-    GetMinimumLeaseTag, GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion,
-    JoinRecovery, OfferShardMap, OpenWriter, ProbeReplicaMove, ReleaseLease, SetReplicaAddress,
-    Subscribe, Unsubscribe,
+    AcquireLease, CloseWriter, ComputeLogChecksum, ConfirmAppend, FetchEntry, ForceTrust,
+    GetLineage, GetMinimumLeaseTag, GetReplicaStatus, GetSavedPosition, GetShardMap,
+    GetShardMapVersion, JoinRecovery, OfferShardMap, OpenWriter, ProbeReplicaMove, ReleaseLease,
+    SetReplicaAddress, Subscribe, Unsubscribe,
 };
 use surgepage_protocol::control::multiplexing::{AcknowledgeFrames, EnableMultiplexing};
 use surgepage_protocol::control::node::InjectFault;
@@ -78,7 +78,8 @@ async fn serve_connection(
     };
     let mut unyielded_bytes = 0;
     let error = loop {
-        let frame = match connection.reader.read_frame().await {
+        let handle = &session.subscriptions.handle;
+        let frame = match peer::read_incoming_frame(handle, &mut connection, session.peer).await {
             Ok(frame) => frame,
             Err(error) => break error,
         };
@@ -273,10 +274,11 @@ impl Session {
                     }))
                 })
             }
-            JoinRecovery::METHOD => self.answer_call(request_id, call, |JoinRecovery {}| {
-                handle.step_replica(|driver| driver.replica.join_recovery());
-                Ok(())
-            }),
+            JoinRecovery::METHOD => {
+                self.answer_call(request_id, call, |JoinRecovery { highest_term }| {
+                    handle.step_replica(|driver| driver.replica.join_recovery(highest_term))
+                })
+            }
             GetLineage::METHOD => self.answer_call(request_id, call, |GetLineage {}| {
                 Ok(handle.inspect_replica(Replica::compute_end_lineage))
             }),
@@ -349,6 +351,7 @@ fn parse_leader_request(call: &ControlCall) -> Result<Option<Request>, ServiceEr
     Ok(Some(match call.method.as_str() {
         ReportProgress::METHOD => Request::ReportProgress(call.parse_params()?),
         GetSavedPosition::METHOD => Request::GetSavedPosition,
+        ConfirmAppend::METHOD => Request::ConfirmAppend(call.parse_params()?),
         OpenWriter::METHOD => Request::OpenWriter(call.parse_params()?),
         CloseWriter::METHOD => Request::CloseWriter(call.parse_params()?),
         CancelOpenWriter::METHOD => Request::CancelOpenWriter(call.parse_params()?),

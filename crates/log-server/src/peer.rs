@@ -6,10 +6,12 @@ use std::sync::MutexGuard;
 use std::time::Duration;
 
 use surgepage_log::{HEALTH_PROBE_INTERVAL, LinkSample};
+use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::leader_health::{GetLeaderHealth, SegmentCounts};
 use surgepage_protocol::control::log::{GetReplicaStatus, SetReplicaAddress};
 use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::frame::Frame;
 use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
 use surgepage_transport::{Connection, TransportError};
 use tokio::time::{Instant, sleep, timeout};
@@ -109,11 +111,10 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
                 probe_health(handle, peer, &mut connection, &mut segment_counts).await?;
             }
         }
-        probe_incarnation(&mut connection).await?;
+        call_peer(handle, peer, &mut connection, &GetReplicaStatus {}).await?;
         if incarnation.is_some() {
             // A client's poll ends at the first majority, which may never include this peer.
-            let view = timeout(PROBE_TIMEOUT, connection.call(&GetLogView {}));
-            let view = view.await.map_err(std::io::Error::from)??;
+            let view = call_peer(handle, peer, &mut connection, &GetLogView {}).await?;
             handle.0.client.merge_moved_replicas(&view.moved_replicas);
         }
         // A second process uses the peer's id. The address may be a name that has moved to it.
@@ -137,8 +138,7 @@ async fn probe_health(
     segment_counts: &mut SegmentCounts,
 ) -> Result<(), TransportError> {
     let start_time = Instant::now();
-    let probe = timeout(PROBE_TIMEOUT, connection.call(&GetLeaderHealth {}));
-    let health = probe.await.map_err(std::io::Error::from)??;
+    let health = call_peer(handle, peer, connection, &GetLeaderHealth {}).await?;
     let earlier_counts = std::mem::replace(segment_counts, connection.get_segment_counts()?);
     let segments = segment_counts.compute_difference(earlier_counts);
     let sample = LinkSample { round_trip: start_time.elapsed(), segments };
@@ -149,4 +149,41 @@ async fn probe_health(
 async fn probe_incarnation(connection: &mut Connection) -> Result<Option<u64>, TransportError> {
     let probe = timeout(PROBE_TIMEOUT, connection.call(&GetReplicaStatus {}));
     Ok(probe.await.map_err(std::io::Error::from)??.incarnation)
+}
+
+/// Makes a call on the link to `peer`. The call can queue behind a large entry, so it has no timeout
+/// while the follower reports progress.
+async fn call_peer<Call: ControlRequest>(
+    handle: &LogHandle,
+    peer: ReplicaId,
+    connection: &mut Connection,
+    request: &Call,
+) -> Result<Call::Response, TransportError> {
+    let mut call = std::pin::pin!(connection.call(request));
+    loop {
+        match timeout(PROBE_TIMEOUT, &mut call).await {
+            Err(_) if handle.inspect_replica(|replica| replica.has_live_follower(peer)) => {}
+            result => return result.map_err(std::io::Error::from)?,
+        }
+    }
+}
+
+/// Reads a frame of an incoming connection. If the replica and incarnation `sender` uses it, the
+/// progress of a large frame counts as a heartbeat.
+pub(crate) async fn read_incoming_frame(
+    handle: &LogHandle,
+    connection: &mut Connection,
+    sender: Option<(ReplicaId, u64)>,
+) -> Result<Frame, TransportError> {
+    let reader = &mut connection.reader;
+    let Some((peer, incarnation)) = sender else { return reader.read_frame().await };
+    loop {
+        let buffered_bytes = reader.get_buffered_bytes();
+        if let Ok(result) = timeout(HEALTH_PROBE_INTERVAL, reader.read_frame()).await {
+            return result;
+        }
+        if reader.get_buffered_bytes() > buffered_bytes {
+            handle.step_replica(|driver| driver.replica.handle_partial_message(peer, incarnation));
+        }
+    }
 }

@@ -11,6 +11,9 @@ use crate::LogHandle;
 
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How long the log is idle before its last sync is recorded by a write of its own.
+const SYNC_RECORD_DELAY: Duration = Duration::from_millis(20);
+
 /// Starts the thread, and returns a receiver of the error that ends it.
 pub(crate) fn spawn_writer(
     handle: LogHandle,
@@ -30,8 +33,13 @@ fn perform_writes(
     receiver: &Receiver<StorageWrite>,
 ) -> io::Result<()> {
     let mut writes = Vec::new();
-    while let Ok(first_write) = receiver.recv() {
-        writes.push(first_write);
+    loop {
+        writes.extend(receiver.recv_timeout(SYNC_RECORD_DELAY));
+        if writes.is_empty() {
+            writer.record_sync()?;
+            let Ok(first_write) = receiver.recv() else { return Ok(()) };
+            writes.push(first_write);
+        }
         while !writes.is_empty() {
             writes.extend(receiver.try_iter());
             let start_time = Instant::now();
@@ -51,5 +59,4 @@ fn perform_writes(
             writes.drain(..write_count);
         }
     }
-    Ok(())
 }

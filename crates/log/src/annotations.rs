@@ -5,7 +5,7 @@
 //! a snapshot holds them as an extra member of the shard map's JSON. A version-1 replica may drop
 //! them or pass on older ones, so every use must be safe with missing or outdated values.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 use surgepage_protocol::control::clients::{ClientLimit, list_limit_names};
 use surgepage_protocol::control::holders::Holder;
+use surgepage_protocol::message::MAX_APPENDS_IN_FLIGHT;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{DecodeError, LeaseId, ReplicaId, WriterId};
 
@@ -44,6 +45,28 @@ pub(crate) struct Annotations {
     pub client_limits: BTreeMap<String, ClientLimit>,
     /// The latest proof of each replica's disk.
     pub disk_proofs: BTreeMap<ReplicaId, DiskProof>,
+    pub batch_checksums: BTreeMap<WriterId, BatchChecksums>,
+}
+
+/// The CRC-32C of each of a session's last batches. Earlier releases keep none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BatchChecksums {
+    last_sequence: u64,
+    checksums: VecDeque<u32>,
+}
+
+impl BatchChecksums {
+    pub fn push_checksum(&mut self, sequence: u64, checksum: u32) {
+        if std::mem::replace(&mut self.last_sequence, sequence) + 1 != sequence {
+            self.checksums.clear();
+        }
+        self.checksums.truncate(MAX_APPENDS_IN_FLIGHT - 1);
+        self.checksums.push_front(checksum);
+    }
+
+    pub fn find_checksum(&self, sequence: u64) -> Option<u32> {
+        self.checksums.get(self.last_sequence.checked_sub(sequence)? as usize).copied()
+    }
 }
 
 impl Annotations {

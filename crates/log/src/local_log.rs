@@ -11,7 +11,9 @@ use surgepage_protocol::ReplicaId;
 use crate::entry::{Entry, LogPoint};
 use crate::fanout::LogProgress;
 use crate::state::LogState;
-use crate::storage::{ReadStart, RecoveredLog, SegmentStart, StorageWrite, VoteRecord};
+use crate::storage::{
+    RECORD_BYTES, ReadStart, RecoveredLog, SegmentStart, StorageWrite, VoteRecord,
+};
 use crate::{DiskProof, Limits};
 
 /// What a [`StorageWrite`] in flight makes durable.
@@ -36,6 +38,8 @@ pub struct LocalLog {
     durable_index: u64,
     /// The space left in the current segment, or `None` if the next entry needs a new segment.
     segment_free_bytes: Option<usize>,
+    /// The size of the entries since the last one with records.
+    control_bytes: usize,
     /// What the current segment started with, without its entries.
     segment_start: Option<SegmentStart>,
     unsubmitted_writes: Vec<StorageWrite>,
@@ -47,8 +51,11 @@ pub struct LocalLog {
 
 impl LocalLog {
     pub(crate) fn new(limits: Limits, recovered: RecoveredLog) -> Self {
+        let control_entries =
+            recovered.entries.iter().rev().take_while(|entry| entry.start == entry.end.position);
         Self {
             limits,
+            control_bytes: control_entries.map(Entry::get_byte_count).sum(),
             cache_start: recovered.commit,
             cached_bytes: recovered.entries.iter().map(Entry::get_byte_count).sum(),
             commit: recovered.commit,
@@ -154,6 +161,14 @@ impl LocalLog {
         self.unsynced_bytes
     }
 
+    /// Returns how much of one segment the control entries of a full log may still use, from 0 to 1.
+    /// `has_space` is false if this replica's disk is one of the full ones.
+    pub(crate) fn compute_control_reserve(&self, has_space: bool) -> f64 {
+        let reserve_bytes = self.limits.segment_bytes.saturating_sub(self.control_bytes);
+        let free_bytes = self.segment_free_bytes.filter(|_| !has_space).unwrap_or(usize::MAX);
+        reserve_bytes.min(free_bytes) as f64 / self.limits.segment_bytes as f64
+    }
+
     pub(crate) fn get_durable_vote(&self) -> VoteRecord {
         self.durable_vote
     }
@@ -210,6 +225,8 @@ impl LocalLog {
         self.segment_free_bytes =
             self.segment_free_bytes.map(|free_bytes| free_bytes.saturating_sub(byte_count));
         self.cached_bytes += byte_count;
+        let has_records = entry.end.position > entry.start;
+        self.control_bytes = if has_records { 0 } else { self.control_bytes + byte_count };
         self.uncommitted_proofs.extend(entry.iterate_proofs());
         self.entries.push_back(entry.clone());
         self.submit_write(StorageWrite::Entry(entry), byte_count);
@@ -266,7 +283,7 @@ impl LocalLog {
         let snapshot = start.snapshot.clone();
         self.segment_start = Some(SegmentStart { snapshot, retained_entries: None, ..start });
         self.segment_free_bytes =
-            Some(self.limits.segment_bytes.saturating_sub(start.get_byte_count()));
+            Some(self.limits.segment_bytes.saturating_sub(start.get_byte_count() + RECORD_BYTES));
         self.submit_write(StorageWrite::StartSegment(start), 0);
     }
 

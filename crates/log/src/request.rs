@@ -6,7 +6,7 @@ use surgepage_protocol::control::holders::{
     CancelOpenWriter, LeaseEntry, RenewWriter, RevokeLease, RevokeWriter, WithHolder, WriterEntry,
 };
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, OpenWriter, OpenedWriter, ReleaseLease, SavedPosition,
+    AcquireLease, CloseWriter, ConfirmAppend, OpenWriter, OpenedWriter, ReleaseLease, SavedPosition,
 };
 use surgepage_protocol::control::overrides::ChangeOverrides;
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
@@ -24,6 +24,7 @@ pub struct RequestToken(pub u64);
 #[allow(missing_docs, reason = "the protocol documents each request")]
 pub enum Request {
     Append(Append),
+    ConfirmAppend(ConfirmAppend),
     OpenWriter(WithHolder<OpenWriter>),
     CancelOpenWriter(CancelOpenWriter),
     RenewWriter(RenewWriter),

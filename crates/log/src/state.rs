@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use surgepage_format::Position;
+use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::control::holders::{WriterEntry, WriterMode};
 use surgepage_protocol::control::overrides::{ActiveOverrides, TimedOverride};
 use surgepage_protocol::lineage::Lineage;
-use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT};
+use surgepage_protocol::message::{Append, Appended, MAX_APPENDS_IN_FLIGHT};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ServiceError, WriterId};
@@ -153,12 +153,9 @@ impl LogState {
                 return Ok(None);
             }
             let result = session.recent_results.iter().rev().nth(age as usize);
-            return result.copied().map(Some).ok_or_else(|| {
-                ServiceError::invalid(format!(
-                    "sequence {sequence} is not among the last {MAX_APPENDS_IN_FLIGHT} of writer \
-                     {writer}, whose next is {}",
-                    session.last_sequence + 1
-                ))
+            return result.copied().map(Some).ok_or_else(|| match sequence {
+                0 => ServiceError::invalid("sequence numbers start at 1"),
+                _ => ServiceError::SequenceTooOld { expected_sequence: session.last_sequence + 1 },
             });
         }
         if writer < self.exclusive_writer {
@@ -170,6 +167,22 @@ impl LogState {
             return Err(ServiceError::OutOfSequence { expected_sequence });
         }
         Ok(None)
+    }
+
+    /// Like [`Self::check_sequence`], but a duplicate must also have the original's batch.
+    pub(crate) fn check_append(&self, append: &Append) -> Result<Option<Appended>, ServiceError> {
+        let &Append { writer, sequence, ref batch, .. } = append;
+        let Some(original) = self.check_sequence(writer, sequence)? else { return Ok(None) };
+        let checksums = self.get_annotations().batch_checksums.get(&writer);
+        let checksum = checksums.and_then(|checksums| checksums.find_checksum(sequence));
+        if original.end.bytes_since(original.start) != batch.len() as u64
+            || checksum.is_some_and(|checksum| checksum != compute_checksum(batch))
+        {
+            return Err(ServiceError::invalid(format!(
+                "writer {writer} has saved another batch with sequence {sequence}"
+            )));
+        }
+        Ok(Some(original))
     }
 
     /// Applies `entry`, unless the state came from a snapshot that already includes it. After a
@@ -202,6 +215,8 @@ impl LogState {
             session.recent_results.pop_front();
         }
         session.recent_results.push_back(Appended { start: batch.start, end: batch.get_end() });
+        let checksums = self.json.annotations.batch_checksums.entry(batch.writer).or_default();
+        checksums.push_checksum(batch.sequence, compute_checksum(batch.records));
     }
 
     pub(crate) fn apply_control(&mut self, command: ControlCommand) {
@@ -228,7 +243,9 @@ impl LogState {
                     self.horizon = self.horizon.min(start);
                     self.json.annotations.applied = self.json.annotations.applied.min(start);
                 }
-                let Annotations { writers, leases, .. } = &mut self.json.annotations;
+                let Annotations { writers, leases, batch_checksums, .. } =
+                    &mut self.json.annotations;
+                batch_checksums.retain(|writer, _| self.sessions.contains_key(writer));
                 writers.retain(|writer, _| self.sessions.contains_key(writer));
                 leases.retain(|lease, _| self.leases.contains_key(lease));
                 self.lineage.start_term(start, origin)
@@ -243,6 +260,7 @@ impl LogState {
     fn close_session(&mut self, writer: WriterId) {
         self.sessions.remove(&writer);
         self.json.annotations.writers.remove(&writer);
+        self.json.annotations.batch_checksums.remove(&writer);
     }
 
     fn open_session(&mut self, writer: WriterId, is_exclusive: bool) {

@@ -26,7 +26,7 @@ const LIMITS: Limits = Limits { segment_bytes: 12 << 10, cache_bytes: 12 << 10, 
 
 /// A disk on which every write is durable. The mark is the file `None`.
 #[derive(Default)]
-struct MemoryDisk(Mutex<BTreeMap<Option<LogFile>, Vec<u8>>>);
+pub(crate) struct MemoryDisk(pub Mutex<BTreeMap<Option<LogFile>, Vec<u8>>>);
 
 impl LogDisk for MemoryDisk {
     fn list_segment_files(&self) -> io::Result<Vec<u32>> {
@@ -86,12 +86,14 @@ fn build_entry(term: u64, previous: LogPoint, records: &[u8]) -> Entry {
     builder.seal_entry()
 }
 
-fn open_storage(disk: &Arc<MemoryDisk>) -> Result<(Arc<LogStorage>, RecoveredLog), StorageError> {
+pub(crate) fn open_storage(
+    disk: &Arc<MemoryDisk>,
+) -> Result<(Arc<LogStorage>, RecoveredLog), StorageError> {
     LogStorage::open(disk.clone(), &ClusterConfig::default(), LIMITS.segment_bytes)
 }
 
 /// Restarts, drops the entries after `kept_count`, and appends one entry for each of `batches`.
-fn run_term(
+pub(crate) fn run_term(
     disk: &Arc<MemoryDisk>,
     term: u64,
     kept_count: usize,
@@ -108,6 +110,7 @@ fn run_term(
     while !writes.is_empty() {
         writes.drain(..writer.perform_writes(&writes).unwrap());
     }
+    writer.record_sync().unwrap();
     log.read_cached(ReadStart::AfterIndex(0), u64::MAX, usize::MAX).unwrap()
 }
 
@@ -183,6 +186,22 @@ proptest! {
     }
 
     #[test]
+    fn flipped_bit_is_reported_without_the_mark_unless_nothing_is_lost(
+        batches in generate_batches(),
+        (file, offset, bit) in (any::<Index>(), any::<Index>(), 0..8),
+    ) {
+        let disk = Arc::<MemoryDisk>::default();
+        let entries = run_term(&disk, 1, 0, &batches);
+        let mut files = disk.0.lock().unwrap();
+        files.remove(&None);
+        let file_index = file.index(files.len());
+        *offset.get_mut(files.values_mut().nth(file_index).unwrap()) ^= 1u8 << bit;
+        drop(files);
+        let (_, recovered) = open_storage(&disk).unwrap();
+        prop_assert!(recovered.vote.trust == DiskTrust::Stale || recovered.entries == entries);
+    }
+
+    #[test]
     fn damaged_files_give_a_prefix_and_lose_the_proof_if_it_is_shorter(
         batches in generate_batches(),
         flips in vec((any::<Index>(), any::<Index>(), 0..8), 1..12),
@@ -239,4 +258,16 @@ fn new_epoch_is_applied_to_a_snapshot_that_is_ahead_of_the_log() {
     state.apply_entry(&builder.seal_entry());
     assert_eq!((state.index, state.get_lineage().get_epoch()), (2, 8));
     assert_eq!(state.horizon, included_entry.end.position);
+}
+
+#[test]
+fn start_on_an_empty_mount_point_does_not_make_the_real_disk_stale() {
+    let (disk, mount_point) = (Arc::<MemoryDisk>::default(), Arc::<MemoryDisk>::default());
+    for term in 1..=2 {
+        run_term(&disk, term, 0, &[vec![1]]);
+    }
+    let (storage, recovered) = open_storage(&mount_point).unwrap();
+    storage.start_writer(&recovered, 1).unwrap();
+    disk.write_mark(&mount_point.read_mark().unwrap()).unwrap();
+    assert_eq!(open_storage(&disk).unwrap().1.vote.trust, DiskTrust::Unproven);
 }

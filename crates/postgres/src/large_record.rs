@@ -152,7 +152,7 @@ fn iterate_slots(part_bytes: usize) -> impl Iterator<Item = Range<usize>> {
 /// dropped relation, and a new one with the same file number starts with its own truncation.
 fn encode_effects(start: Position, batch: &[u8], capacity: usize) -> Result<Vec<u8>, WalError> {
     let mut encoder = EffectEncoder::default();
-    split_batch(start, batch, &mut encoder)
+    split_batch(start, batch, None, &mut encoder)
         .map_err(|error| WalError::unsupported(start, error.reason))?;
     let mut truncations = &encoder.truncations[..];
     loop {

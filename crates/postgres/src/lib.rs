@@ -28,6 +28,19 @@ pub use wal::{Lsn, WalCutter, WalError, WalIdentity};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PostgresFormat;
 
+fn split_wal(
+    start: Position,
+    batch: &[u8],
+    continuity: Option<split::Continuity>,
+    sink: &mut dyn RecordSink,
+) -> Result<(), RecordError> {
+    split::split_batch(start, batch, continuity, sink).or_else(|error| {
+        let result = (error.offset == 0).then(|| large_record::split_part(start, batch, sink));
+        let result = result.flatten().ok_or(error)?;
+        result.map_err(|error| RecordError { offset: 0, reason: error.to_string() })
+    })
+}
+
 impl RecordFormat for PostgresFormat {
     fn split_batch(
         &self,
@@ -35,11 +48,16 @@ impl RecordFormat for PostgresFormat {
         batch: &[u8],
         sink: &mut dyn RecordSink,
     ) -> Result<(), RecordError> {
-        split::split_batch(start, batch, sink).or_else(|error| {
-            let result = (error.offset == 0).then(|| large_record::split_part(start, batch, sink));
-            let result = result.flatten().ok_or(error)?;
-            result.map_err(|error| RecordError { offset: 0, reason: error.to_string() })
-        })
+        split_wal(start, batch, None, sink)
+    }
+
+    fn split_new_batch(
+        &self,
+        start: Position,
+        batch: &[u8],
+        sink: &mut dyn RecordSink,
+    ) -> Result<(), RecordError> {
+        split_wal(start, batch, Some(split::Continuity::new(start)), sink)
     }
 
     fn describe_record(&self, payload: &[u8]) -> RecordTraits {

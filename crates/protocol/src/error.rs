@@ -37,6 +37,9 @@ pub enum ServiceError {
     /// The append was not saved, because an earlier one is missing. Retryable in order.
     #[error("the writer's next sequence number is {expected_sequence}")]
     OutOfSequence { expected_sequence: u64 },
+    /// A batch with the append's sequence number is saved, but its positions are no longer known.
+    #[error("the sequence number is too far behind the writer's next one, {expected_sequence}")]
+    SequenceTooOld { expected_sequence: u64 },
     /// The node cannot answer now. Retryable. The outcome of an append is unknown.
     #[error("unavailable: {reason}")]
     Unavailable { reason: String },

@@ -6,13 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::{Fuse, FusedFuture, FutureExt};
+use surgepage_format::Position;
 use surgepage_protocol::control::holders::RenewWriter;
-use surgepage_protocol::control::log::CloseWriter;
+use surgepage_protocol::control::log::{CloseWriter, ConfirmAppend, SavedPosition};
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::message::Appended;
 use surgepage_protocol::{ServiceError, WriterId};
 use surgepage_transport::{Connection, TransportError};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -63,6 +64,19 @@ async fn send_renewals(client: Client, writer: WriterId) {
     }
 }
 
+/// Shows the leader each new value of `acknowledged`, in case the replicas have returned with older
+/// disks. It runs until the sender is dropped.
+async fn confirm_appends(client: Client, mut acknowledged: watch::Receiver<SavedPosition>) {
+    let client = client.with_timeout(MIN_SILENCE_TIMEOUT);
+    while acknowledged.changed().await.is_ok() {
+        let request = ConfirmAppend(*acknowledged.borrow_and_update());
+        if client.call_leader(&request).await.is_err_and(|error| error.is_retryable()) {
+            sleep(RENEWAL_INTERVAL).await;
+            acknowledged.mark_changed();
+        }
+    }
+}
+
 /// Ends the session `writer`, unless it has ended.
 pub(super) async fn close_session(client: &Client, writer: WriterId) -> Result<(), ClientError> {
     match client.call_leader(&CloseWriter { writer }).await {
@@ -78,6 +92,10 @@ pub(super) struct Session {
     state: Arc<SharedState>,
     window: Window<OutcomeSender>,
     silence_timeout: Duration,
+    /// The end of the last acknowledged batch.
+    acknowledged_end: Position,
+    /// That position when the last connection ended.
+    position_to_confirm: watch::Sender<SavedPosition>,
 }
 
 impl Session {
@@ -88,7 +106,18 @@ impl Session {
         state: Arc<SharedState>,
     ) -> Self {
         let window = Window::new(writer);
-        Self { client, writer, submissions, state, window, silence_timeout: MIN_SILENCE_TIMEOUT }
+        let (epoch, position) =
+            (client.shared.log_service.knowledge.epoch.get_epoch(), Position(0));
+        Self {
+            client,
+            writer,
+            submissions,
+            state,
+            window,
+            acknowledged_end: position,
+            position_to_confirm: watch::Sender::new(SavedPosition { position, epoch }),
+            silence_timeout: MIN_SILENCE_TIMEOUT,
+        }
     }
 
     /// Saves batches until the handle is gone, which `closed` signals, and then ends the session.
@@ -108,6 +137,7 @@ impl Session {
         tokio::select! {
             biased;
             () = send_renewals(self.client.clone(), self.writer), if is_exclusive => {}
+            () = confirm_appends(self.client.clone(), self.position_to_confirm.subscribe()) => {}
             () = self.save_all_batches() => {}
             () = close_timeout => {}
         }
@@ -129,6 +159,10 @@ impl Session {
             let leader_index = log_service.get_leader_index();
             let result = self.exchange_with_replica(&log_service, leader_index).await;
             self.window.handle_connection_loss();
+            if self.acknowledged_end > Position(0) {
+                self.position_to_confirm
+                    .send_modify(|saved| saved.position = self.acknowledged_end);
+            }
             if let Err(error) = result {
                 tracing::debug!(writer = %self.writer, %error, "looking for the log leader");
                 log_service.redirect_after_error(leader_index, Caller::Writer, &error).await;
@@ -209,6 +243,9 @@ impl Session {
             FrameKind::Appended => Ok(Appended::decode(&frame.body)?),
             _ => Err(frame.parse_json()?),
         };
+        if let Ok(appended) = &reply {
+            self.acknowledged_end = self.acknowledged_end.max(appended.end);
+        }
         if let Err(ServiceError::Pushback { .. }) = reply {
             self.state.pushback_count.fetch_add(1, Relaxed);
         }

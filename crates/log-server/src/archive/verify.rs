@@ -9,6 +9,7 @@ use surgepage_format::Position;
 use surgepage_log::Replica;
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{ReadError, ReadStart};
+use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use tokio::time::sleep;
 
@@ -72,17 +73,18 @@ impl<'a> OwnedArchive<'a> {
         let last_end = archive.find_last_segment_end().await?;
         update_health(handle, |health| health.archive_end = last_end);
         // A replica that is catching up may not know the owner's epoch yet.
-        while get_lineage(handle).get_epoch() == ANY_EPOCH || handle.get_status().is_recovering {
+        while get_lineage(handle).get_epoch() == ANY_EPOCH || !may_use_log(&handle.get_status()) {
             wait_for_log(handle).await;
         }
         archive.check_owner(&claimant, &get_lineage(handle)).await?;
-        wait_until_saved(handle, last_end).await?;
+        let archived = handle.get_status().trimmed.max(archive.read_log_start().await?);
+        let mut owned = Self { handle, claimant, has_claimed: false, archive, archived };
+        owned.wait_until_saved(last_end).await?;
         let trimmed = handle.get_status().trimmed;
-        if trimmed > last_end && trimmed > archive.find_last_segment_end().await? {
+        if trimmed > last_end && trimmed > owned.archive.find_last_segment_end().await? {
             return Err(UploadError::LostLog(trimmed));
         }
-        let archived = trimmed.max(archive.read_log_start().await?);
-        let mut owned = Self { handle, claimant, has_claimed: false, archive, archived };
+        owned.archived = trimmed.max(owned.archive.read_log_start().await?);
         owned.verify_new_segments().await?;
         match owned.claim_ownership().await {
             Err(error) if error.is_conflict() || handle.inspect_replica(Replica::is_log_unused) => {
@@ -115,7 +117,7 @@ impl<'a> OwnedArchive<'a> {
             if log_start < self.archived {
                 return Err(UploadError::LostLog(self.archived));
             }
-            wait_until_saved(self.handle, log_start).await?;
+            self.wait_until_saved(log_start).await?;
             self.archived = log_start;
         }
         Ok(())
@@ -125,7 +127,37 @@ impl<'a> OwnedArchive<'a> {
     pub async fn verify_new_segments(&mut self) -> Result<(), UploadError> {
         let segments = self.archive.list_segments_after(self.archived).await?;
         let Some(end) = segments.last().map(|last| last.range.end) else { return Ok(()) };
-        wait_until_saved(self.handle, end).await?;
+        self.wait_until_saved(end).await?;
+        self.verify_segments(&segments).await
+    }
+
+    /// Waits until the replica has the `archived` position. It fails if the log service has lost it.
+    async fn wait_until_saved(&mut self, archived: Position) -> Result<(), UploadError> {
+        let (mut current_poll_count, mut checked_end) = (0, self.archived);
+        while current_poll_count < SETTLED_POLL_COUNT {
+            let status = self.handle.inspect_replica(Replica::get_status);
+            if may_use_log(&status) && status.saved >= archived {
+                return Ok(());
+            }
+            if status.is_disk_full && status.saved > checked_end {
+                // The replica can receive the rest only after it has trimmed what it has.
+                checked_end = status.saved;
+                let mut segments = self.archive.list_segments_after(self.archived).await?;
+                segments.retain(|segment| segment.range.end <= status.saved);
+                self.verify_segments(&segments).await?;
+                self.handle.set_archived(self.archived);
+            }
+            let lacks_log =
+                status.is_current && status.leader.is_some() && status.log_end < archived;
+            current_poll_count = if lacks_log { current_poll_count + 1 } else { 0 };
+            wait_for_log(self.handle).await;
+        }
+        Err(UploadError::Diverged(archived))
+    }
+
+    /// Advances `archived` over `segments`, which continue it, and whose log the replica has saved.
+    async fn verify_segments(&mut self, segments: &[StoredSegment]) -> Result<(), UploadError> {
+        let Some(end) = segments.last().map(|last| last.range.end) else { return Ok(()) };
         extend_checksums(self.handle, end).await;
         let checksums = self.handle.0.archive.checksums.lock().await;
         let (mut known, mut suspects) = (Vec::new(), Vec::new());
@@ -145,7 +177,7 @@ impl<'a> OwnedArchive<'a> {
             self.compare_segment(range).await?;
             self.handle.0.archive.record_step();
         }
-        self.archive.sync_segments(&segments).await?;
+        self.archive.sync_segments(segments).await?;
         self.archived = end;
         Ok(())
     }
@@ -198,19 +230,10 @@ async fn wait_for_log(handle: &LogHandle) {
     handle.0.archive.record_step();
 }
 
-/// Waits until the replica has the `archived` position. It fails if the log service has lost it.
-async fn wait_until_saved(handle: &LogHandle, archived: Position) -> Result<(), UploadError> {
-    let mut current_poll_count = 0;
-    while current_poll_count < SETTLED_POLL_COUNT {
-        let status = handle.inspect_replica(Replica::get_status);
-        if !status.is_recovering && status.saved >= archived {
-            return Ok(());
-        }
-        let lacks_log = status.is_current && status.leader.is_some() && status.log_end < archived;
-        current_poll_count = if lacks_log { current_poll_count + 1 } else { 0 };
-        wait_for_log(handle).await;
-    }
-    Err(UploadError::Diverged(archived))
+/// A recovering replica waits until it has caught up, unless it first needs the space that
+/// archiving frees. What it knows to be saved is saved either way.
+fn may_use_log(status: &ReplicaStatus) -> bool {
+    !status.is_recovering || status.is_disk_full
 }
 
 /// Adds the saved batches up to `max_end` to `segment`, until it is full.

@@ -57,6 +57,17 @@ impl Consensus {
         }
     }
 
+    /// Takes the news that more of a large message from `peer` has arrived. Heartbeats wait behind it.
+    pub fn handle_partial_message(&mut self, peer: ReplicaId) {
+        if let Role::Follower(follower) = &mut self.role
+            && follower.leader == peer
+        {
+            (follower.last_contact_time, follower.gap_end_time) = (self.now, self.now);
+            follower.needs_reply = true;
+            self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
+        }
+    }
+
     pub(super) fn handle_replicate(&mut self, leader: ReplicaId, mut replicate: Replicate) {
         let mut follower = match std::mem::replace(&mut self.role, Role::Leaderless) {
             Role::Follower(follower) => follower,

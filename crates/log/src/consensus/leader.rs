@@ -108,6 +108,12 @@ impl Consensus {
         proofs.filter(|(id, proof)| *proof > self.log.get_latest_proof(*id)).collect()
     }
 
+    /// Returns whether this replica leads, and `peer` has recently answered it.
+    pub fn has_live_follower(&self, peer: ReplicaId) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        leader.iterate_live_peers(self.now).any(|follower| follower.id == peer)
+    }
+
     /// Returns a live follower with a committed entry that this leader lacks, and that entry's end.
     pub fn find_conflicting_follower(&self) -> Option<(ReplicaId, LogPoint)> {
         let Role::Leader(leader) = &self.role else { return None };

@@ -41,8 +41,10 @@ const ELECTION_TIMEOUT: Duration = Duration::from_millis(450);
 
 const ELECTION_JITTER: Duration = Duration::from_millis(150);
 
-/// A longer sync is a stall, which does not predict the next one.
+/// A longer sync is a stall, which does not predict the next one. Each failed election doubles it.
 const MAX_BALLOT_SYNC_DURATION: Duration = Duration::from_secs(1);
+
+const MAX_SYNC_BACKOFF_EXPONENT: u32 = 10;
 
 /// A longer interval between ticks means that this process was not running.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(200);
@@ -218,16 +220,17 @@ impl Consensus {
         }
     }
 
-    /// Moves to a term whose leader begins a new epoch, which this replica then accepts.
-    pub fn join_recovery(&mut self) {
-        let term = self.vote.term + TERMS_PER_EPOCH;
+    /// Moves to a term whose leader begins a new epoch, which this replica then accepts. An empty disk
+    /// must pass the other replicas' `highest_term`, or its forced proof would be an earlier one.
+    pub fn join_recovery(&mut self, highest_term: u64) {
+        let term = self.vote.term.max(highest_term) + TERMS_PER_EPOCH;
         self.save_vote(VoteRecord { term, voted_for: None, ..self.vote });
         self.become_leaderless();
     }
 
     /// Declares this replica's disk current, on an operator's word.
     pub fn force_trust(&mut self) {
-        self.join_recovery();
+        self.join_recovery(self.vote.term);
         let proof = DiskProof { term: self.vote.term, index: 0, incarnation: self.incarnation };
         self.save_vote(VoteRecord { trust: DiskTrust::Proven, proof, ..self.vote });
     }
@@ -238,7 +241,9 @@ impl Consensus {
             && let Some(save_time) = self.ballot_save_time.take()
         {
             // The other voters' disks may be as slow, and they start only now.
-            self.ballot_sync_duration = MAX_BALLOT_SYNC_DURATION.min(self.now - save_time);
+            let backoff = 1 << self.vote_count.saturating_sub(1).min(MAX_SYNC_BACKOFF_EXPONENT);
+            self.ballot_sync_duration =
+                (MAX_BALLOT_SYNC_DURATION * backoff).min(self.now - save_time);
             self.election_deadline += 2 * self.ballot_sync_duration;
         }
         self.count_votes();

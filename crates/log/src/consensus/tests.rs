@@ -7,6 +7,7 @@ use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_format::native::NativeFormat;
 
 use super::*;
+use crate::storage::StorageWrite;
 use crate::{LinkSample, LogState, Replica, Request, RequestToken};
 
 struct Node {
@@ -22,6 +23,8 @@ struct Cluster {
     nodes: Vec<Node>,
     millis: u64,
     sync_millis: u64,
+    /// Whether every vote needs a sync of its own.
+    syncs_each_vote: bool,
     request_interval_millis: u64,
     messages: Vec<(u64, ReplicaId, Message)>,
 }
@@ -46,7 +49,14 @@ impl Cluster {
             Node { replica, is_paused: false, send_millis: 1, syncs: VecDeque::new() }
         };
         let nodes = (0..3).map(create_node).collect();
-        Self { nodes, millis: 0, sync_millis, request_interval_millis, messages: Vec::new() }
+        Self {
+            nodes,
+            millis: 0,
+            sync_millis,
+            syncs_each_vote: false,
+            request_interval_millis,
+            messages: Vec::new(),
+        }
     }
 
     /// Returns whether a request has committed.
@@ -81,6 +91,12 @@ impl Cluster {
             }
             let mut output = Output::default();
             replica.poll_output(&mut output);
+            while self.syncs_each_vote
+                && matches!(output.writes.first(), Some(StorageWrite::Vote(_)))
+            {
+                output.writes.remove(0);
+                syncs.push_back((syncs.back().map_or(millis, |sync| sync.0) + self.sync_millis, 1));
+            }
             if !output.writes.is_empty() {
                 // Writes that arrive during a sync share the next one.
                 let start = syncs.front().map_or(millis, |sync| sync.0);
@@ -98,7 +114,7 @@ impl Cluster {
     }
 
     fn measure_millis_to_commit(&mut self) -> u64 {
-        (1..60_000).find(|_| self.run_millisecond()).expect("a request commits")
+        (1..600_000).find(|_| self.run_millisecond()).expect("a request commits")
     }
 
     fn find_leader(&self) -> usize {
@@ -178,4 +194,31 @@ fn late_probe_reply_of_a_candidate_is_no_resignation() {
     }
     cluster.run_for(1000);
     assert_eq!(cluster.nodes[follower].replica.get_status().leader, Some(leader_id));
+}
+
+#[test]
+fn election_ends_with_syncs_of_several_seconds() {
+    for (sync_millis, seed) in [1500, 2500, 8000].into_iter().cycle().zip(0..12) {
+        let mut cluster = Cluster::new(seed, 2, 50);
+        cluster.run_for(1000);
+        let leader = cluster.find_leader();
+        (cluster.sync_millis, cluster.nodes[leader].is_paused) = (sync_millis, true);
+        cluster.syncs_each_vote = true;
+        let millis = cluster.measure_millis_to_commit();
+        assert!(millis <= 20 * sync_millis, "{millis} ms with syncs of {sync_millis} ms");
+    }
+}
+
+#[test]
+fn empty_disk_that_has_heard_no_peer_counts_in_a_second_forced_recovery() {
+    let mut cluster = Cluster::new(0, 2, 10);
+    for seed in 1..=2 {
+        cluster.run_for(3000);
+        cluster.messages.clear();
+        cluster.nodes.splice(1.., Cluster::new(seed, 2, 10).nodes.split_off(1));
+        let highest_term = cluster.get_term().unwrap();
+        cluster.nodes.iter_mut().for_each(|node| node.replica.join_recovery(highest_term).unwrap());
+        cluster.nodes[..2].iter_mut().for_each(|node| node.replica.force_trust());
+        cluster.measure_millis_to_commit();
+    }
 }

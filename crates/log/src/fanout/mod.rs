@@ -94,7 +94,8 @@ impl<Target: FrameTarget> Subscriber<Target> {
         let header = RecordsHeader {
             start: self.sent,
             end,
-            saved: progress.saved.max(end),
+            // A heartbeat's `end` may be only the subscriber's own start.
+            saved: if end > self.sent { progress.saved.max(end) } else { progress.saved },
             horizon: progress.horizon.min(end),
             shard_map_version: progress.shard_map_version,
             shard_set_digest: self.shard_set_digest,

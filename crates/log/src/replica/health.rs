@@ -68,6 +68,18 @@ impl Replica {
         self.handover.add_observation(self.consensus.get_time(), peer, health);
     }
 
+    /// Takes the news that more of an incomplete message from the process `incarnation` has arrived.
+    pub fn handle_partial_message(&mut self, peer: ReplicaId, incarnation: u64) {
+        if self.peer_processes.is_current(peer, incarnation) {
+            self.consensus.handle_partial_message(peer);
+        }
+    }
+
+    /// Returns whether this replica leads, and `peer` keeps confirming that its messages arrive.
+    pub fn has_live_follower(&self, peer: ReplicaId) -> bool {
+        self.consensus.has_live_follower(peer)
+    }
+
     /// Takes a report that `reporter` gets no answer from the replica `leader`.
     pub fn handle_partition_report(&mut self, leader: ReplicaId, reporter: PartitionReporter) {
         if self.consensus.get_leader() == Some(leader) {

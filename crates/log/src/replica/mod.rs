@@ -20,7 +20,7 @@ use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::Entry;
 use crate::handover::{HandoverCause, HandoverPolicy, LeaderObserver};
 use crate::output::Output;
-use crate::service::{LeaderService, SavedHistory, find_follower_conflict};
+use crate::service::{LeaderService, SavedHistory};
 use crate::storage::{ReadError, RecoveredLog};
 use crate::{
     EncodedShardMap, EntryRead, Limits, LocalLog, Message, PeerProcesses, Reply, Request,
@@ -239,9 +239,17 @@ impl Replica {
     }
 
     /// Lets this replica follow the epoch that a forced recovery is about to begin.
-    pub fn join_recovery(&mut self) {
-        self.consensus.join_recovery();
+    /// `highest_term` is that of any replica.
+    pub fn join_recovery(&mut self, highest_term: u64) -> Result<(), ServiceError> {
+        if highest_term > u32::MAX.into() {
+            return Err(ServiceError::invalid(format!(
+                "highest_term {highest_term} is above {}",
+                u32::MAX
+            )));
+        }
+        self.consensus.join_recovery(highest_term);
         self.update_service();
+        Ok(())
     }
 
     /// Declares this replica's disk current without proof, which can lose saved records.
@@ -389,7 +397,7 @@ impl Replica {
         if let Some(service) = &self.service {
             problems.extend(service.list_problems(self.consensus.get_time()));
             problems.extend(self.list_follower_problems());
-            problems.extend(find_follower_conflict(&self.consensus));
+            problems.extend(service.list_loss_problems(&self.consensus));
         }
         problems
     }

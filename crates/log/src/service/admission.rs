@@ -63,9 +63,7 @@ impl AppendAdmission {
         if self.backlog_bytes < MAX_BACKLOG_BYTES {
             self.backlog_bytes += append.batch.len() + APPEND_OVERHEAD_BYTES;
             self.backlog.push_back((token, append));
-        } else if let Ok(Some(appended)) =
-            proposer.state.check_sequence(append.writer, append.sequence)
-        {
+        } else if let Ok(Some(appended)) = proposer.state.check_append(&append) {
             proposer.reply_after_commit(token, Ok(Response::Appended(appended)));
         } else {
             let reason = format!("{} bytes of appends await replication", self.backlog_bytes);
@@ -248,7 +246,7 @@ impl AppendAdmission {
         proposer: &mut Proposer,
     ) -> Result<Appended, ServiceError> {
         let &Append { writer, sequence, expected_start, .. } = append;
-        if let Some(original_result) = proposer.state.check_sequence(writer, sequence)? {
+        if let Some(original_result) = proposer.state.check_append(append)? {
             return Ok(original_result);
         }
         let start = proposer.get_log_end();

@@ -3,6 +3,7 @@
 mod admission;
 mod clients;
 mod commit_latency;
+mod full_log;
 mod group_commit;
 mod lost_log;
 mod overrides;
@@ -37,8 +38,7 @@ use surgepage_protocol::shard::ShardMap;
 
 use self::admission::AppendAdmission;
 use self::clients::ClientReports;
-use self::lost_log::FIRST_REPORT_TIMEOUT;
-pub(crate) use self::lost_log::find_follower_conflict;
+use self::lost_log::{FIRST_REPORT_TIMEOUT, LostAppend};
 use self::overrides::OverrideTimer;
 use self::proposer::Proposer;
 use self::rejected_reports::RejectedReports;
@@ -83,8 +83,9 @@ pub(crate) struct LeaderService {
     diverged_workers: RejectedReports,
     /// Until this entry commits, `diverged_workers` may just be following a newer leader.
     divergence_proof_index: Option<u64>,
-    /// Until then, clients get no position unless every worker has reported.
+    /// Until then, clients get no position.
     first_report_deadline: Option<Duration>,
+    lost_append: Option<LostAppend>,
     /// The workers of superseded processes, and those whose records are from a lost log.
     ignored_workers: RejectedReports,
 }
@@ -153,6 +154,7 @@ impl LeaderService {
             next_retention_time: now,
             diverged_workers: RejectedReports::default(),
             divergence_proof_index: None,
+            lost_append: None,
             ignored_workers: RejectedReports::default(),
         }
     }
@@ -192,6 +194,9 @@ impl LeaderService {
         {
             return Some(Err(error));
         }
+        if let Err(error) = self.check_control_reserve(&request, consensus) {
+            return Some(Err(error));
+        }
         let reply = match request {
             Request::Append(append) => {
                 if self.proposer.state.find_open_exclusive_writer() == Some(append.writer) {
@@ -201,6 +206,10 @@ impl LeaderService {
                 return None;
             }
             Request::ReportProgress(report) => return Some(self.handle_report(report, consensus)),
+            Request::ConfirmAppend(request) => {
+                let result = self.confirm_append(consensus.get_time(), request.0);
+                return Some(result.map(|()| Response::Done));
+            }
             Request::GetSavedPosition => Ok(Response::SavedPosition(SavedPosition {
                 position: self.proposer.get_log_end(),
                 epoch: self.epoch,
@@ -295,9 +304,16 @@ impl LeaderService {
                 &self.config,
                 &mut self.proposer,
             );
-            consensus.trim_position =
-                self.reports.compute_trim_position(now, self.config.archive.is_some());
+            self.update_trim_position(consensus);
+        } else if now >= self.next_retention_time && !consensus.has_quorum_with_space() {
+            self.next_retention_time = now + RETENTION_INTERVAL;
+            self.trim_before_first_commit(consensus);
         }
+    }
+
+    fn update_trim_position(&self, consensus: &mut Consensus) {
+        consensus.trim_position =
+            self.reports.compute_trim_position(consensus.get_time(), self.config.archive.is_some());
     }
 
     /// Admits appends, seals the open entry if it is due, and collects the replies that are ready.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use surgepage_format::Position;
 
 use super::commit_latency::CommitLatency;
+use super::full_log::get_min_seal_interval;
 use super::group_commit::GroupCommit;
 use crate::annotations::Annotation;
 use crate::consensus::Consensus;
@@ -23,6 +24,7 @@ pub(super) struct Proposer {
     /// The state after every proposed command.
     pub state: LogState,
     builder: EntryBuilder,
+    last_seal_time: Duration,
     pub group_commit: GroupCommit,
     pub commit_latency: CommitLatency,
     /// Each reply with the index that must commit first, in index order.
@@ -38,6 +40,7 @@ impl Proposer {
         Self {
             state,
             builder,
+            last_seal_time: Duration::ZERO,
             group_commit: GroupCommit::default(),
             commit_latency: CommitLatency::default(),
             waiting_replies: VecDeque::new(),
@@ -46,6 +49,11 @@ impl Proposer {
 
     pub fn get_log_end(&self) -> Position {
         self.builder.end.position
+    }
+
+    /// Returns the size of the entry that is not sealed yet.
+    pub fn get_open_bytes(&self) -> usize {
+        self.builder.get_byte_count()
     }
 
     pub fn get_waiting_count(&self) -> usize {
@@ -61,6 +69,7 @@ impl Proposer {
         self.group_commit
             .get_seal_time(in_flight_count)
             .filter(|_| self.builder.get_byte_count() > 0)
+            .map(|time| time.max(self.last_seal_time + get_min_seal_interval(consensus)))
     }
 
     pub fn propose_batch(&mut self, batch: &Batch<'_>) {
@@ -107,6 +116,7 @@ impl Proposer {
         for (id, proof) in consensus.list_unrecorded_proofs() {
             self.propose_control(ControlCommand::Annotate(Annotation::DiskProof(id, proof)));
         }
+        self.last_seal_time = consensus.get_time();
         self.group_commit.record_seal(consensus.get_time());
         let (index, byte_count) = (self.builder.end.index, self.builder.get_byte_count() as u64);
         self.commit_latency.record_seal(consensus.get_time(), index, byte_count);

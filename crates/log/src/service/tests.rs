@@ -234,3 +234,43 @@ fn worker_ahead_of_the_log_is_no_problem_until_a_majority_confirms_the_leader() 
     run_replicas(&mut replicas, undelivered_output);
     assert!(has_diverged(&replicas[0]));
 }
+
+#[test]
+fn control_entries_of_a_full_log_start_no_segment() {
+    let (mut replica, _) = start_leader();
+    replica.set_has_space(false);
+    let max_count = (Limits::default().segment_bytes / crate::entry::ENTRY_HEADER_BYTES) as u32;
+    let count = (1..max_count).find(|count| {
+        replica.advance_time(START_TIME + Duration::from_millis(100) * *count);
+        send_request(&mut replica, Request::GetSavedPosition).is_err()
+    });
+    assert!(count.is_some_and(|count| count > max_count / 10 * 9), "{count:?}");
+    replica.set_has_space(true);
+    send_request(&mut replica, Request::GetSavedPosition).unwrap();
+}
+
+#[test]
+fn resent_sequence_number_gets_a_true_reply() {
+    let (mut replica, append) = start_leader();
+    let mut send_append = |sequence, batch: &Bytes| {
+        send_request(
+            &mut replica,
+            Request::Append(Append { sequence, batch: batch.clone(), ..append }),
+        )
+    };
+    let replies =
+        Vec::from_iter((1..=65).map(|sequence| send_append(sequence, &append.batch).unwrap()));
+    let mut other_batch = Vec::new();
+    encode_record(&mut other_batch, PageId::new(1, 2), Operation::Truncate).unwrap();
+    let other_batch = Bytes::from(other_batch);
+    for sequence in [2, 65] {
+        assert_eq!(send_append(sequence, &append.batch).unwrap(), replies[sequence as usize - 1]);
+        assert!(matches!(send_append(sequence, &other_batch), Err(ServiceError::Invalid { .. })));
+    }
+    let expected_error = ServiceError::SequenceTooOld { expected_sequence: 66 };
+    assert_eq!(send_append(1, &append.batch), Err(expected_error));
+
+    let snapshot = crate::encode_postcard(replica.get_log().get_state());
+    let state: LogState = postcard::from_bytes(&snapshot).unwrap();
+    assert!(state.check_append(&Append { sequence: 2, batch: other_batch, ..append }).is_err());
+}

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use super::format::{FILE_HEADER_BYTES, LogDamage};
+use super::format::{FILE_HEADER_BYTES, LogDamage, MetadataRecord, RECORD_BYTES, SyncRecord};
 use super::maintenance::MAX_SPARE_FILE_COUNT;
 use super::{LogFile, LogStorage, ReadError, ReadStart};
 
@@ -39,13 +39,26 @@ impl LogStorage {
     }
 
     /// The first release left no record of a trim. It recycled the file, or removed it if it had
-    /// [`MAX_SPARE_FILE_COUNT`] others.
+    /// [`MAX_SPARE_FILE_COUNT`] spare files. Unless it still has them, a missing file is damage.
     fn appears_trimmed(&self, file: LogFile) -> io::Result<bool> {
         let numbers = self.disk.list_segment_files()?;
         if !numbers.iter().any(|number| LogFile::Segment(*number) == file) {
-            return Ok(numbers.len() > MAX_SPARE_FILE_COUNT);
+            return Ok(self.lock_catalog().spare_files.len() >= MAX_SPARE_FILE_COUNT);
         }
         Ok(!self.is_file_short(file)?)
+    }
+
+    /// Returns the last index that the newest segment shows to have been synced, or 0.
+    pub(super) fn find_synced_index(&self) -> io::Result<u64> {
+        let newest = self.lock_catalog().segments.back().map(|s| (s.file, s.record.header.salt));
+        let Some((file, salt)) = newest else { return Ok(0) };
+        let bytes = self.disk.read_bytes(file, 0, self.disk.get_file_length(file)?)?;
+        // A batch can hold anything but the salt, so a record of another version is no error.
+        let records = bytes
+            .chunks(RECORD_BYTES)
+            .filter_map(|sector| SyncRecord::decode_record(sector).ok()?);
+        let own_records = records.filter(|record| record.segment_salt == salt);
+        Ok(own_records.map(|record| record.synced_index).max().unwrap_or(0))
     }
 
     pub(super) fn is_file_short(&self, file: LogFile) -> io::Result<bool> {

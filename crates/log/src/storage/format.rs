@@ -3,6 +3,7 @@
 //! Each is a metadata record: a `u32` CRC-32C of the rest, an 8-byte magic, a `u32` version and the
 //! postcard fields, padded with zeros to 512 bytes. A file begins with two copies of its record,
 //! one block each. A segment continues with a state snapshot and then consecutive entries.
+//! A [`SyncRecord`] follows the last entry, at the next multiple of 512 bytes.
 //!
 //! A field may be added at the end of a record: it decodes from the padding as 0 or `None`.
 
@@ -111,6 +112,18 @@ pub(super) struct HighWaterMark {
 
 impl MetadataRecord for HighWaterMark {
     const MAGIC: &[u8; 8] = b"SPLGMARK";
+}
+
+/// Shows which entries of a segment cannot be torn. The next write replaces it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct SyncRecord {
+    pub segment_salt: u64,
+    /// The entries up to here were synced before this record could be read.
+    pub synced_index: u64,
+}
+
+impl MetadataRecord for SyncRecord {
+    const MAGIC: &[u8; 8] = b"SPLGSYNC";
 }
 
 /// What a new segment starts with.

@@ -15,6 +15,8 @@ mod format;
 mod maintenance;
 mod reader;
 mod recovery;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::io;

@@ -1,7 +1,7 @@
 //! Opening a data directory after a start, and determining whether it is current.
 //!
 //! Recovery reads every segment header, the newest snapshot and the entries after it. A torn tail
-//! and a damaged tail look the same here: the high-water mark tells them apart.
+//! and a damaged tail look the same here: the high-water mark or a sync record tells them apart.
 
 use std::sync::{Arc, Mutex};
 
@@ -101,8 +101,8 @@ impl LogStorage {
         recovered.vote.trust = match (mark, recovered.vote.trust) {
             _ if PlantedBug::TrustStaleDisk.is_active() => DiskTrust::Proven,
             _ if end_damage.is_some() => DiskTrust::Stale,
+            (_, DiskTrust::Stale) => DiskTrust::Stale,
             (Some(mark), _) => mark.vote.trust,
-            (None, DiskTrust::Stale) => DiskTrust::Stale,
             (None, _) => DiskTrust::Unproven,
         };
         recovered.vote.proof = mark.map(|mark| mark.proof).unwrap_or_default();
@@ -148,7 +148,9 @@ impl LogStorage {
                 replaced_salt.unwrap_or(header.previous_salt) == mark.segment_salt
                     || header.salt == mark.segment_salt && end.index >= mark.last_index
             }
-            (Some(_), None) => !self.is_file_short(last_file)?,
+            (Some(_), None) => {
+                !self.is_file_short(last_file)? && end.index >= self.find_synced_index()?
+            }
             (None, Some(mark)) => mark.segment_salt == 0,
             // Only an entry proves a disk, and the first release did not name the newest segment.
             (None, None) => {

@@ -9,9 +9,10 @@ use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::catalog::Segment;
 use super::format::{
-    FILE_HEADER_BYTES, HighWaterMark, MetadataRecord, SegmentHeader, SegmentRecord, VoteFile,
+    FILE_HEADER_BYTES, HighWaterMark, MetadataRecord, SegmentHeader, SegmentRecord, SyncRecord,
+    VoteFile,
 };
-use super::{BLOCK_BYTES, LogDamage, LogFile, LogStorage, SegmentStart, VoteRecord};
+use super::{BLOCK_BYTES, LogDamage, LogFile, LogStorage, RECORD_BYTES, SegmentStart, VoteRecord};
 use crate::entry::Entry;
 
 /// The size at which a group of entries is written without waiting for the rest.
@@ -80,8 +81,21 @@ impl SegmentWriter {
             },
             Some(StorageWrite::Entry(_)) => self.write_entries(writes)?,
         };
-        self.storage.disk.write_mark(&self.mark.encode_record())?;
+        // An empty, stale directory has confirmed nothing. It may be a mount point, and its mark
+        // would then contradict the real disk.
+        if self.mark.vote.trust != DiskTrust::Stale || self.mark.segment_salt != 0 {
+            self.storage.disk.write_mark(&self.mark.encode_record())?;
+        }
         Ok(write_count)
+    }
+
+    /// Records that the last entries are synced, so that damage to them is not taken for a torn
+    /// write. Call it when no write is waiting, since the next one would record the same.
+    pub fn record_sync(&mut self) -> io::Result<()> {
+        if self.file.is_some() {
+            self.write_tail(vec![&self.tail_bytes], self.mark.last_index, 0)?;
+        }
+        Ok(())
     }
 
     fn write_vote(&mut self, vote: VoteRecord) -> io::Result<()> {
@@ -142,10 +156,13 @@ impl SegmentWriter {
             let parts = entries.iter().flat_map(|(checksum, content)| [&checksum[..], content]);
             (self.tail_offset, self.mark.last_index) = (FILE_HEADER_BYTES, last_entry.end.index);
             // The header supersedes the only other copy of these entries, so it is written last.
-            self.append_durably([&start.snapshot[..]].into_iter().chain(parts))?;
+            self.append_durably(
+                [&start.snapshot[..]].into_iter().chain(parts),
+                last_entry.end.index,
+            )?;
             storage.write_durably(file, 0, &[&record.encode_file_header()])?;
         } else {
-            self.append_durably([&record.encode_file_header()[..], &start.snapshot])?;
+            self.append_durably([&record.encode_file_header()[..], &start.snapshot], 0)?;
         }
         storage.lock_catalog().push_segment(Segment::new(file, record));
         self.write_vote(self.mark.vote)
@@ -153,6 +170,7 @@ impl SegmentWriter {
 
     fn write_entries(&mut self, writes: &[StorageWrite]) -> io::Result<usize> {
         let (mut encoded_entries, mut byte_count) = (Vec::new(), 0);
+        let synced_index = self.mark.last_index;
         for write in writes {
             let (StorageWrite::Entry(entry), ..MAX_GROUP_BYTES) = (write, byte_count) else {
                 break;
@@ -162,27 +180,48 @@ impl SegmentWriter {
             self.mark.last_index = entry.end.index;
         }
         let parts = encoded_entries.iter().flat_map(|(checksum, content)| [&checksum[..], content]);
-        self.append_durably(parts)?;
+        self.append_durably(parts, synced_index)?;
         Ok(encoded_entries.len())
+    }
+
+    /// Writes `parts` from the last block on, then a [`SyncRecord`], then zeros up to `zeroed_end`.
+    fn write_tail(
+        &self,
+        parts: Vec<&[u8]>,
+        synced_index: u64,
+        zeroed_end: usize,
+    ) -> io::Result<LogFile> {
+        let file = self.file.expect("a replica starts a segment before its first entry");
+        let end = self.tail_offset + parts.iter().map(|part| part.len()).sum::<usize>();
+        let mut trailer = vec![0; end.next_multiple_of(RECORD_BYTES) - end];
+        trailer.extend(
+            SyncRecord { segment_salt: self.mark.segment_salt, synced_index }.encode_record(),
+        );
+        // A segment that an earlier release has filled must not grow, since the disk may be full.
+        if end <= self.storage.segment_bytes {
+            trailer.truncate(self.storage.segment_bytes - end);
+        }
+        trailer.resize(trailer.len().max(zeroed_end.saturating_sub(end)), 0);
+        let parts = Vec::from_iter(parts.into_iter().chain([&trailer[..]]));
+        self.storage.disk.write_blocks(file, self.tail_offset, &parts)?;
+        Ok(file)
     }
 
     fn append_durably<'a>(
         &mut self,
         new_parts: impl IntoIterator<Item = &'a [u8]>,
+        synced_index: u64,
     ) -> io::Result<()> {
-        let file = self.file.expect("a replica starts a segment before its first entry");
         let mut parts = vec![&self.tail_bytes[..]];
         new_parts.into_iter().for_each(|part| parts.push(part));
         let byte_count: usize = parts.iter().map(|part| part.len()).sum();
         let (end, segment_bytes) = (self.tail_offset + byte_count, self.storage.segment_bytes);
-        let mut zeros = Vec::new();
+        let mut zeroed_end = 0;
         if byte_count <= MAX_SMALL_WRITE_BYTES && end > self.zeroed_end {
             self.zeroed_end = segment_bytes.min(end + segment_bytes / 128);
-            zeros = vec![0; self.zeroed_end.saturating_sub(end)];
+            zeroed_end = self.zeroed_end;
         }
-        parts.push(&zeros);
-        self.storage.disk.write_blocks(file, self.tail_offset, &parts)?;
-        parts.pop();
+        let file = self.write_tail(parts.clone(), synced_index, zeroed_end)?;
         if !PlantedBug::AcknowledgeBeforeSync.is_active() {
             self.storage.disk.sync_file(file)?;
         }

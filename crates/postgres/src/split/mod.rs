@@ -3,6 +3,7 @@
 //! A refused record stops the log and a streamed primary's synchronous commits. So a record is
 //! refused only if pages that it does not identify could be wrong after it.
 
+mod continuity;
 mod storage;
 mod visibility;
 
@@ -11,6 +12,7 @@ use std::slice;
 use arrayvec::ArrayVec;
 use surgepage_format::{MAX_PAGE_RECORD_BYTES, PageId, Position, RecordError, RecordSink};
 
+pub(crate) use self::continuity::Continuity;
 use crate::Fork;
 use crate::bytes::{Fields, InvalidField, check_field};
 use crate::import::{IMPORT_MARKER, decode_import_record};
@@ -60,6 +62,7 @@ impl Output<'_> {
 pub(crate) fn split_batch(
     start: Position,
     batch: &[u8],
+    mut continuity: Option<Continuity>,
     sink: &mut dyn RecordSink,
 ) -> Result<(), RecordError> {
     if !start.0.is_multiple_of(8) {
@@ -70,7 +73,7 @@ pub(crate) fn split_batch(
     let mut scratch = Vec::new();
     while reader.get_offset() < batch.len() {
         let offset = reader.get_offset();
-        split_frame(&mut reader, &mut scratch, sink)
+        split_frame(&mut reader, &mut scratch, continuity.as_mut(), sink)
             .map_err(|error| RecordError { offset, reason: error.to_string() })?;
     }
     Ok(())
@@ -80,6 +83,7 @@ pub(crate) fn split_batch(
 fn split_frame(
     reader: &mut WalReader,
     scratch: &mut Vec<u8>,
+    continuity: Option<&mut Continuity>,
     sink: &mut dyn RecordSink,
 ) -> Result<(), WalError> {
     let remainder = reader.get_remainder();
@@ -93,13 +97,17 @@ fn split_frame(
     }
     match reader.read_frame(scratch)? {
         Frame::Record { start, bytes } => {
+            continuity.map_or(Ok(()), |continuity| continuity.check_record(start, bytes))?;
             split_record(bytes, &mut Output { sink, position: reader.get_position() })
                 .map_err(|error| error.into_wal_error(start))
         }
         Frame::Zeros => {
             let zero_words = remainder.as_chunks().0.iter().take_while(|word| **word == [0; 8]);
+            let start = reader.get_position();
             reader.skip_bytes(8 * zero_words.count());
-            Ok(())
+            let (range, ends_batch) =
+                (start..reader.get_position(), reader.get_remainder().is_empty());
+            continuity.map_or(Ok(()), |continuity| continuity.check_zeros(range, ends_batch))
         }
         Frame::Incomplete => {
             Err(WalError::corrupt(reader.get_position(), "the batch ends inside a record"))

@@ -78,7 +78,7 @@ impl WalBuilder {
 
     pub fn split_batch(&self) -> Result<CheckingSink, RecordError> {
         let mut sink = CheckingSink::default();
-        PostgresFormat.split_batch(START, &self.bytes, &mut sink).map(|()| sink)
+        PostgresFormat.split_new_batch(START, &self.bytes, &mut sink).map(|()| sink)
     }
 
     fn get_refusal(&self) -> String {
@@ -113,7 +113,7 @@ fn cuts_valid_batches_from_any_chunks_and_resumes_after_each() {
             let (start, available) = (cutter.get_position(), &builder.bytes[offset..end]);
             let length = cutter.cut_batch(available, random.usize(..20_000)).unwrap();
             let mut sink = CheckingSink::default();
-            PostgresFormat.split_batch(start, &available[..length], &mut sink).unwrap();
+            PostgresFormat.split_new_batch(start, &available[..length], &mut sink).unwrap();
             offset += length;
             if random.bool() {
                 cutter = WalCutter::new(IDENTITY, START + offset as u64);
@@ -121,6 +121,21 @@ fn cuts_valid_batches_from_any_chunks_and_resumes_after_each() {
         }
         assert_eq!(cutter.get_position(), START + builder.bytes.len() as u64);
     }
+}
+
+#[test]
+fn new_batch_with_a_zeroed_or_missing_record_is_refused() {
+    let [first_end, second_end, end] =
+        [1, 2, 3].map(|count| build_messages(vec![100; count]).bytes.len());
+    for range in [0..first_end, first_end..second_end, second_end..end] {
+        let mut builder = build_messages([100; 3]);
+        builder.bytes[range].fill(0);
+        assert!(builder.get_refusal().contains("zeros instead of a record"));
+        PostgresFormat.split_batch(START, &builder.bytes, &mut CheckingSink::default()).unwrap();
+    }
+    let mut builder = build_messages([100; 3]);
+    builder.bytes.drain(first_end..second_end);
+    assert!(builder.get_refusal().contains("does not link back"));
 }
 
 #[test]

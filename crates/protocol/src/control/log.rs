@@ -59,6 +59,12 @@ pub struct SavedPosition {
     pub epoch: u64,
 }
 
+/// Names the end of an acknowledged append. A leader of that epoch whose log is shorter has lost
+/// records, so it refuses this request, and gives no client a position while it is repeated.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ConfirmAppend(pub SavedPosition);
+define_method!(ConfirmAppend, "confirm_append", Writer, ());
+
 /// Asks any replica for its newest shard map.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetShardMap {}
@@ -211,7 +217,10 @@ define_method!(OfferShardMap, "offer_shard_map", Admin, ());
 
 /// Lets a replica follow the epoch that [`ForceTrust`] on other replicas begins.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct JoinRecovery {}
+pub struct JoinRecovery {
+    /// The highest term of any replica.
+    pub highest_term: u64,
+}
 define_method!(JoinRecovery, "join_recovery", Admin, ());
 
 /// Makes a replica trust its disk without proof. It can lose saved records.

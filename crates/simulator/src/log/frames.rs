@@ -10,16 +10,21 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 use crate::log::checker::LogChecker;
 use crate::world::World;
 
-/// Checks that a frame holds exactly the saved records of `shards` in its range.
+/// Checks that a frame holds exactly the saved records of `shards` in its range, which starts at the
+/// subscriber's `position`. After a forced recovery, that position can be past the saved log.
 pub fn check_frame(
     header: &RecordsHeader,
     entries: &[u8],
+    position: Position,
     shards: &ShardSet,
     world: &World,
     log: &LogChecker,
 ) {
     let saved = log.get_commit().position.max(world.config.start_position);
-    assert!(header.end <= saved, "P2: a frame ends at {}, past the saved log", header.end);
+    assert_eq!(header.start, position, "P2: a frame does not continue the subscription");
+    assert!(header.saved <= saved, "P3: a frame names the unsaved position {}", header.saved);
+    let max_end = if log.has_lost_epoch() { saved.max(position) } else { saved };
+    assert!(header.end <= max_end, "P2: a frame ends at {}, past the saved log", header.end);
     let mut expected = ExpectedEntries {
         positions: header.start + 1..=header.end,
         shards,

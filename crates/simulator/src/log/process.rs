@@ -67,6 +67,9 @@ impl Process {
                 let write_count = self.writer.perform_writes(&self.queued_writes)?;
                 self.queued_writes.drain(..write_count);
                 self.replica.handle_writes_completed(write_count);
+                if self.queued_writes.is_empty() && world.draw_bool(0.1) {
+                    self.writer.record_sync()?;
+                }
             }
             // A read that an earlier process requested ends with that process.
             ReplicaEvent::Read(read)

@@ -132,13 +132,7 @@ impl Subscription {
         self.next_heartbeat_time = world.now + HEARTBEAT_INTERVAL;
         let frames = self.read_frames(process, is_heartbeat, log, world)?;
         let messages = frames.into_iter().map(|(header, entries)| {
-            // Until the next epoch starts, the survivor of a forced recovery may get a subscription
-            // from past its end. A heartbeat then only repeats the subscriber's own position.
-            let is_empty =
-                (header.start, header.end) == (self.position, self.position) && entries.is_empty();
-            if !(is_empty && log.has_lost_epoch() && log.epoch != Some(origin.epoch)) {
-                check_frame(&header, &entries, &self.shards, world, log);
-            }
+            check_frame(&header, &entries, self.position, &self.shards, world, log);
             self.position = header.end;
             SubscriptionMessage::Records(header, entries)
         });

@@ -175,7 +175,10 @@ fn force_recovery(
             replica.offer_shard_map((**map).clone()).expect("the map is this cluster's");
         }
     }
-    replicas.iter_mut().for_each(|replica| replica.join_recovery());
+    let highest_term = replicas.iter().map(|replica| replica.get_status().term).fold(0, u64::max);
+    for replica in &mut replicas {
+        replica.join_recovery(highest_term).expect("the term is in range");
+    }
     let mut trust_levels: Vec<_> =
         replicas.iter().map(|replica| replica.get_status().disk_trust).collect();
     for (index, replica) in replicas.iter_mut().enumerate() {

@@ -62,8 +62,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             client.call_replica(replica.id, &offer).await?;
         }
     }
+    let highest_term = replicas.iter().map(|replica| replica.term).fold(0, u64::max);
     for replica in &replicas {
-        match client.call_replica(replica.id, &JoinRecovery {}).await {
+        match client.call_replica(replica.id, &JoinRecovery { highest_term }).await {
             // An earlier release joins only through the messages of the election.
             Err(ClientError::Service(ServiceError::Invalid { .. })) => {}
             result => result?,

@@ -4,6 +4,7 @@ mod epochs;
 mod page_servers;
 mod proxy;
 mod replacement;
+mod slow_links;
 
 use std::time::Duration;
 

@@ -49,7 +49,8 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "open_relay" => json!({"replica": 1}),
         "fetch_entry" => json!({"index": 1}),
         "compute_log_checksum" => json!({"start": 0, "end": 1}),
-        "join_recovery" => json!({}),
+        "confirm_append" => json!({"position": 1, "epoch": epoch}),
+        "join_recovery" => json!({"highest_term": 1}),
         "probe_replica_move" | "set_replica_address" => {
             json!({"replica": 1, "address": server.address})
         }

@@ -189,3 +189,17 @@ async fn older_disks_give_no_position_while_a_replica_holds_other_records() {
     wait_for_problem(&cluster.client, "log_replica_ahead_of_log").await;
     cluster.assert_no_leader().await;
 }
+
+#[tokio::test]
+async fn older_disks_give_no_position_while_a_writer_knows_of_more() {
+    let cluster = LogCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    cluster.list_replicas().into_iter().for_each(|id| copy_host(&cluster, id));
+    cluster.start_all_replicas().await;
+    append_batch(&writer, generate_batch(1)).await;
+    cluster.kill_all();
+    cluster.list_replicas().into_iter().for_each(|id| restore_disk(&cluster, id));
+    cluster.start_all_replicas().await;
+    wait_for_problem(&cluster.client, "writer_ahead_of_log").await;
+    cluster.assert_no_leader().await;
+}

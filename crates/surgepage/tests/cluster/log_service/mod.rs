@@ -7,6 +7,7 @@ mod duplicate_ids;
 mod epochs;
 mod failover;
 mod forced_recovery;
+mod full_log;
 mod handover;
 mod holders;
 mod lag_bound;

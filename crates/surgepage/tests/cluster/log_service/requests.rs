@@ -139,3 +139,12 @@ async fn lease_holds_the_horizon_across_a_leader_change_until_its_lag_limit() {
     let refusal = client.acquire_lease(end, Duration::from_hours(25)).await.unwrap_err();
     assert!(refusal.to_string().contains("max_lease_duration"), "{refusal}");
 }
+
+#[tokio::test]
+async fn subscription_from_past_the_end_names_the_saved_position() {
+    let cluster = LogCluster::start_with(1, |_| {}).await;
+    let end =
+        append_batch(&cluster.client.open_writer().await.unwrap(), generate_batch(1)).await.end;
+    let range = cluster.client.subscribe(end + 1000).read_range().await.unwrap();
+    assert_eq!(range.header.saved, end);
+}

@@ -1,0 +1,101 @@
+//! Replicas whose disks fill during an outage of the archive.
+
+use std::fs;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use surgepage_local_cluster::{ClusterLayout, NodeId};
+use surgepage_protocol::ReplicaId;
+
+use super::membership::{append_text, start_replicas};
+use super::{LogCluster, append_megabytes};
+use crate::harness::TestCluster;
+
+async fn start_with_unmounted_archive() -> LogCluster {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        config.archive.as_mut().unwrap().upload_interval = Duration::from_millis(200)
+    })
+    .await;
+    let cluster = LogCluster { client: cluster.connect(), cluster };
+    append_text(&cluster, b"first").await;
+    cluster.kill_all();
+    rename_directory(&cluster, "archive", "unmounted");
+    cluster
+}
+
+fn rename_directory(cluster: &LogCluster, from: &str, to: &str) {
+    fs::rename(cluster.directory.path().join(from), cluster.directory.path().join(to)).unwrap();
+}
+
+/// Restarts every replica with no room for another segment file.
+async fn restart_without_spare_files(cluster: &mut LogCluster, has_rebooted: bool) {
+    cluster.kill_all();
+    cluster.update_config(|config| config.max_log_size = Some(ByteSize::mib(192))).unwrap();
+    for id in cluster.list_replicas() {
+        for path in
+            fs::read_dir(cluster.get_data_directory(id)).unwrap().map(|entry| entry.unwrap().path())
+        {
+            let is_segment = path.extension().is_some_and(|extension| extension == "segment");
+            if is_segment && fs::read(&path).unwrap().iter().take(16).all(|byte| *byte == 0) {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        if has_rebooted {
+            cluster.remove_mark(id);
+        }
+    }
+    start_replicas(cluster, &cluster.list_replicas()).await;
+}
+
+async fn fill_every_replica(cluster: &LogCluster) {
+    cluster.start_all_replicas().await;
+    let batches = append_megabytes(&cluster.connect().open_writer().await.unwrap(), 195).await;
+    for id in cluster.list_replicas() {
+        cluster
+            .wait_for_status(id, "has six segments", |status| status.disk_used_bytes == 192 << 20)
+            .await;
+        cluster.assert_replica_holds(id, &batches[194..]).await;
+    }
+}
+
+#[tokio::test]
+async fn full_follower_trims_behind_the_uploads_of_another_replica() {
+    let (mut cluster, follower) = (start_with_unmounted_archive().await, ReplicaId(2));
+    start_replicas(&cluster, &[ReplicaId(0), ReplicaId(1)]).await;
+    let writer = cluster.connect().open_writer().await.unwrap();
+    cluster.update_config(|config| config.max_log_size = Some(ByteSize::mib(192))).unwrap();
+    cluster.start_all_replicas().await;
+    let batches = append_megabytes(&writer, 290).await;
+    cluster.wait_for_status(follower, "is full", |status| status.is_disk_full).await;
+    cluster.pause(NodeId::LogReplica(follower));
+    rename_directory(&cluster, "unmounted", "archive");
+    cluster
+        .wait_for_status(ReplicaId(0), "has archived the log", |status| {
+            status.archive.as_ref().is_some_and(|archive| archive.archived == batches[289].end)
+        })
+        .await;
+    cluster.resume(NodeId::LogReplica(follower));
+    cluster
+        .wait_for_status(follower, "has caught up", |status| status.saved == batches[289].end)
+        .await;
+}
+
+#[tokio::test]
+async fn rebooted_replicas_without_room_for_an_entry_archive_and_trim() {
+    let mut cluster = start_with_unmounted_archive().await;
+    fill_every_replica(&cluster).await;
+    restart_without_spare_files(&mut cluster, true).await;
+    rename_directory(&cluster, "unmounted", "archive");
+    append_text(&cluster, b"last").await;
+}
+
+#[tokio::test]
+async fn leader_without_room_for_an_entry_trims_behind_the_page_servers() {
+    let mut cluster = LogCluster::start().await;
+    cluster.start_and_wait().await;
+    cluster.stop_all().await.unwrap();
+    fill_every_replica(&cluster).await;
+    restart_without_spare_files(&mut cluster, false).await;
+    cluster.start_all().unwrap();
+    append_text(&cluster, b"last").await;
+}
