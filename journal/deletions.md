@@ -1,0 +1,64 @@
+# What deletes, trims or overwrites
+
+A model made this list by searching the source for every removal, rename, truncation and overwrite. Each entry names the proof that the data is
+no longer needed. Silence and I/O errors are no proof. The page server's entries were traced through the code. Those of the other sections
+were taken from their call sites and comments.
+
+## Page servers
+
+| What | Where | Proof |
+|---|---|---|
+| Reuses or deallocates an image slot, a run or a journal segment | `store`: `storage/commit.rs` | A synced commit no longer names it, and the earlier reads have ended. |
+| Overwrites a manifest | `storage/manifest.rs` | The other half of the file has the previous commit. |
+| Writes to any store file | `page-server`: `store_files.rs` | Its lock shows that no earlier process has a write in flight. |
+| Drops old journal entries | `maintenance/compaction.rs` | The committed journal has a later copy of the whole index. |
+| Drops versions, records and file sizes | `maintenance` | They are behind the replicated horizon, and no accepted read needs them. |
+| Drops a version between two others | `replay/task.rs` | The previous version and its records remain. They are not read again first. |
+| Removes pages | `truncation.rs` | A saved record says so. |
+| Replaces pending records with a damage marker | `replay/task.rs` | Repeated loads failed, the last by its checksum. A read error suspends replay instead. |
+| Replaces a part of a page's history | `transfer.rs` | The peer's verified interval covers those positions, and one commit holds both changes. |
+| Drops a shard that has moved | `worker`: `transfer/loader.rs` | The map says so, after its new copy reported it as committed. A diverged worker drops nothing. |
+| Drops an unfinished shard, or one from the archive that was never compared with the log | `loader.rs`, `log_state.rs` | It was never reported as loaded, so nothing relied on it. |
+| Creates a shard empty | `loader.rs` | The log is whole, and the cluster has no import. |
+| Copies a damaged page as a marker | `loader.rs`, `copy.rs` | There is no archive, and every other copy is damaged, missing or being drained. |
+| Empties a store that is behind the log; deletes `worker-N.corrupt` | `transfer/discard.rs` | Each shard has another copy at the saved position, or the archive is restorable. |
+| Deletes the files of store format 1 | `store_files.rs` | The migrated store has been committed and opened. |
+
+## Log replicas
+
+| What | Where | Proof |
+|---|---|---|
+| Trims segments | `log`: `storage/maintenance.rs` | The replica has compared the archive with its log. A new archive starts with all retained log. Under `no_archive`, every serving worker holds its shards and has checkpointed past them. |
+| Truncates the log's end | `local_log.rs`, `storage/recovery.rs` | The entries conflict with an elected leader's, or are a torn write. |
+| Replaces the log with a snapshot | `local_log.rs` | The leader has trimmed past its end. |
+| Erases a log whose start is missing | `log-server`: `startup.rs` | A leader of the same epoch answers. Otherwise it needs `--accept-loss-before`. |
+| Overwrites an entry or a header | `storage/maintenance.rs` | It is damaged, and the replacement is the same entry or header. |
+| Ends an epoch | `log force-recover` | `--accept-loss-after`. |
+
+## The archive
+
+| What | Where | Proof |
+|---|---|---|
+| Deletes snapshots and segments | `retention.rs` | Every shard has a newer snapshot before the retention, the horizon and all pins. An unverified snapshot supersedes no verified base. |
+| Deletes packs and staged files | `retention.rs` | They have had no manifest for 24 hours, and a writer gives up after 12. |
+| Deletes the log sorted by shard | `shard_log` | It duplicates the segments. |
+| Overwrites a segment | `log-server`: `archive/verify.rs` | It fails its checksum, and the replica has the same range. |
+| Overwrites pins, ages, the log's start, `export`'s progress and metadata files | several | One atomic put or rename replaces them. |
+
+## Compute nodes
+
+| What | Where | Proof |
+|---|---|---|
+| Replaces the data directory | `postgres-compute`: `node/directory.rs` | See [a lost archive](bug-pgfail-lost-archive-loses-database.md). |
+| Deletes snapshots and chunks | `snapshot` | No retained snapshot needs them, or they belong to a restore's source. |
+| Replaces a user's file | `node/user_files` | It is unedited, or it is moved to `replaced`. |
+| Discards local pages and caches | `postgres-preload`: `overlay.rs` | The page servers have them, and no retention rule applies. |
+| Removes unlogged relations' files; a read node's slots | `unlogged.rs`, `slots.rs` | PostgreSQL resets the former after a crash. The latter belong to the primary. |
+
+## Where the proof is weaker
+
+- "Restorable" means that the manifests and segments exist. Packs are not read, and a peer's pages are not scrubbed, before a store is emptied.
+- Retention does not read a new snapshot back before it deletes the previous one.
+- A moved shard is dropped on its new copy's last report, which can be seconds old.
+- A disk that returns wrong bytes for three reads in a row, without an error, counts as damaged.
+- Under `no_archive`, a copy of a page ends at its newest version that is damaged everywhere. A drain then drops that page's older versions.
