@@ -73,6 +73,7 @@ def test_position_of_a_new_log_is_never_read_from_the_lost_one(tmp_path: Path) -
         while client.get_status()["log_replicas"][0]["status"] is not None:
             time.sleep(0.05)
         shutil.rmtree(tmp_path / config["log_replica"][0]["data_directory"])
+        next(tmp_path.glob("*.witness")).unlink()
         command = [BINARY, "log-server", "--id", "0", "--cluster", str(direct_file)]
         stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
         with client.open_writer() as writer:

@@ -16,6 +16,7 @@ use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::Lineage;
+use uuid::Uuid;
 
 use crate::archive::parse_name_fields;
 use crate::paths::OWNER_DIRECTORY;
@@ -27,6 +28,12 @@ struct Owner {
     addresses: BTreeMap<ReplicaId, String>,
     /// Each replica's [`Claimant::directory`].
     directories: BTreeMap<ReplicaId, String>,
+    /// The random id of the last `archive claim`, which only the claiming replicas were given.
+    #[serde(default)]
+    claim_id: Option<Uuid>,
+    /// The replicas from which that claim took the archive.
+    #[serde(default)]
+    previous_addresses: BTreeMap<ReplicaId, String>,
 }
 
 /// A log replica that claims an archive for its log.
@@ -35,6 +42,10 @@ pub struct Claimant {
     addresses: BTreeMap<ReplicaId, String>,
     /// The host name, path and inode of the data directory, which a copy of it does not share.
     directory: String,
+    /// The id of the last `archive claim` for this replica's cluster.
+    pub claim_id: Option<Uuid>,
+    /// Whether a replica of the owner has confirmed that this process is its peer.
+    pub is_confirmed: bool,
 }
 
 impl Claimant {
@@ -49,7 +60,13 @@ impl Claimant {
         let inode = path.metadata().map_err(&to_error)?.ino();
         let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let directory = format!("{host_name}:{}:{inode}", path.display());
-        Ok(Self { id, addresses: list_addresses(config), directory })
+        Ok(Self {
+            id,
+            addresses: list_addresses(config),
+            directory,
+            claim_id: None,
+            is_confirmed: false,
+        })
     }
 
     /// Returns `owner` with this replica's epoch and location, if the replica belongs to it.
@@ -58,9 +75,12 @@ impl Claimant {
         if !lineage.includes_epoch(owner.epoch) {
             return Err(ArchiveError::OtherLog { owner_addresses });
         }
-        if !self.addresses.values().any(|address| owner_addresses.contains(address))
-            && owner.directories.get(&self.id) != Some(&self.directory)
-        {
+        // Two clusters that share only a minority of addresses can both have a leader.
+        let shared_addresses = self.addresses.values().filter(|own| owner_addresses.contains(own));
+        let is_member = 2 * shared_addresses.count() > self.addresses.len()
+            || owner.directories.get(&self.id) == Some(&self.directory)
+            || self.is_confirmed;
+        if !is_member || owner.claim_id.is_some_and(|id| self.claim_id != Some(id)) {
             return Err(ArchiveError::OtherReplicas { owner_addresses });
         }
         owner.epoch = lineage.get_epoch();
@@ -74,7 +94,40 @@ fn list_addresses(config: &ClusterConfig) -> BTreeMap<ReplicaId, String> {
     config.log_replicas.iter().map(|replica| (replica.id, replica.address.clone())).collect()
 }
 
+impl Owner {
+    /// Returns the replicas that a claim for `addresses` replaces, also when it is repeated.
+    fn get_replaced_addresses(
+        &self,
+        addresses: &BTreeMap<ReplicaId, String>,
+    ) -> BTreeMap<ReplicaId, String> {
+        let mut replaced =
+            if self.addresses == *addresses { &self.previous_addresses } else { &self.addresses }
+                .clone();
+        replaced.retain(|_, address| !addresses.values().any(|own| own == address));
+        replaced
+    }
+}
+
 impl Archive {
+    /// Returns whether any log has owned the archive.
+    pub async fn has_owner(&self) -> Result<bool, ArchiveError> {
+        Ok(self.read_owner().await?.1.is_some())
+    }
+
+    /// Returns whether the archive holds imported pages, and has recorded each of its owners.
+    pub fn is_import_with_owner_history(&self) -> bool {
+        self.identity.import_source.is_some() && self.identity.archive_id.is_some()
+    }
+
+    /// Lists the replicas at other addresses from which [`Self::move_ownership`] takes the archive.
+    pub async fn list_replaced_replicas(
+        &self,
+        config: &ClusterConfig,
+    ) -> Result<BTreeMap<ReplicaId, String>, ArchiveError> {
+        let owner = self.read_owner().await?.1.unwrap_or_default();
+        Ok(owner.get_replaced_addresses(&list_addresses(config)))
+    }
+
     /// Fails if the archive has an owner other than the log of `claimant`, which has `lineage`.
     /// Returns whether there is an owner with the current epoch.
     pub async fn check_owner(
@@ -100,20 +153,28 @@ impl Archive {
     }
 
     /// Declares that the owning log has moved to the replicas of `config`, which have `lineage`.
+    /// From then on, only a [`Claimant`] with `claim_id` belongs to the owner.
     pub async fn move_ownership(
         &self,
         config: &ClusterConfig,
         lineage: &Lineage,
+        claim_id: Uuid,
     ) -> Result<(), ArchiveError> {
         self.change_owner(|owner| {
             let (owner, addresses) = (owner.unwrap_or_default(), list_addresses(config));
             if !lineage.includes_epoch(owner.epoch) {
                 let owner_addresses = owner.addresses.into_values().collect();
                 Err(ArchiveError::OtherLog { owner_addresses })
-            } else if owner.addresses == addresses {
+            } else if owner.claim_id == Some(claim_id) {
                 Ok(owner)
             } else {
-                Ok(Owner { addresses, directories: BTreeMap::new(), ..owner })
+                Ok(Owner {
+                    epoch: owner.epoch,
+                    previous_addresses: owner.get_replaced_addresses(&addresses),
+                    addresses,
+                    directories: BTreeMap::new(),
+                    claim_id: Some(claim_id),
+                })
             }
         })
         .await
@@ -154,12 +215,20 @@ impl Archive {
     /// Returns the newest generation, or 0, and its owner.
     async fn read_owner(&self) -> Result<(u64, Option<Owner>), ArchiveError> {
         let objects = self.list_directory(&OWNER_DIRECTORY.into()).await?;
-        match objects.iter().rev().find_map(|object| parse_name_fields(&object.location)) {
-            Some([generation]) => {
-                Ok((generation, self.find_json(&build_owner_path(generation)).await?))
-            }
-            None => Ok((0, None)),
+        let (mut generation, mut owner) = (0, None);
+        let newest_name =
+            objects.iter().rev().find_map(|object| parse_name_fields(&object.location));
+        if let Some([listed_generation]) = newest_name {
+            let path = build_owner_path(listed_generation);
+            let missing_error = ArchiveError::Missing { object: path.to_string() };
+            (generation, owner) =
+                (listed_generation, Some(self.find_json(&path).await?.ok_or(missing_error)?));
         }
+        // The listing may lack the newest objects.
+        while let Some(next_owner) = self.find_json(&build_owner_path(generation + 1)).await? {
+            (generation, owner) = (generation + 1, Some(next_owner));
+        }
+        Ok((generation, owner))
     }
 }
 

@@ -104,6 +104,9 @@ pub struct ClusterConfig {
     /// Whether this process is a node, which refuses peers with other fixed settings.
     #[serde(skip)]
     pub is_node_process: bool,
+    /// Where a log replica records that the log exists. [`Self::load`] sets the file's directory.
+    #[serde(skip)]
+    pub witness_directory: Option<PathBuf>,
 }
 
 impl Default for ClusterConfig {
@@ -134,6 +137,7 @@ impl Default for ClusterConfig {
             log_replicas: Vec::new(),
             page_servers: Vec::new(),
             is_node_process: false,
+            witness_directory: None,
         }
     }
 }
@@ -193,6 +197,7 @@ impl ClusterConfig {
         config.validate().map_err(to_error)?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
         config.edit_paths(|path| *path = base_directory.join(&path));
+        config.witness_directory = Some(base_directory.to_owned());
         Ok(config)
     }
 

@@ -13,7 +13,7 @@ use rustix::process::{Signal, kill_process};
 use surgepage_certificates::CertificateAuthority;
 use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
-use surgepage_log_server::get_mark_path;
+use surgepage_log_server::{get_mark_path, get_witness_path};
 use surgepage_protocol::{NodeId, ServerId};
 
 use crate::process::{find_process, has_stopped_thread, spawn_process};
@@ -273,9 +273,14 @@ impl LocalCluster {
         result
     }
 
-    /// Kills `node` and deletes its data directory.
+    /// Kills `node` and deletes its data directory and its witness, as if its machine were new.
     pub fn wipe(&self, node: NodeId) -> Result {
         self.kill(node);
+        if let NodeId::LogReplica(id) = node
+            && let Some(path) = get_witness_path(&self.config, id).filter(|path| path.exists())
+        {
+            fs::remove_file(&path).map_err(describe_io_error("delete", &path))?;
+        }
         match self.config.find_node(node).map(|node| node.data_directory) {
             Ok(directory) if directory.exists() => {
                 fs::remove_dir_all(directory).map_err(describe_io_error("delete", directory))

@@ -1,10 +1,13 @@
 //! Incoming connections from clients, page servers and other replicas.
 
+use std::io;
 use std::sync::Arc;
 
 use surgepage_log::storage::ReadError;
 use surgepage_log::{Message, PartitionReporter, Replica, Request};
-use surgepage_protocol::control::archive::ChangeServers;
+use surgepage_protocol::control::archive::{
+    AnnounceArchiveClaim, ChangeServers, ConfirmArchiveOwner,
+};
 use surgepage_protocol::control::clients::{LimitClient, ListClients, ReportClient};
 use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::holders::{
@@ -27,51 +30,65 @@ use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
 use surgepage_protocol::message::Append;
-use surgepage_protocol::{ReplicaId, ServiceError};
-use surgepage_transport::{BacklogLimit, Connection, FrameSender, Listener, TransportError, fault};
+use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
+use surgepage_transport::{
+    BacklogLimit, Connection, FrameSender, IncomingConnection, Listener, NodeAuthorizer,
+    TransportError, fault,
+};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::driver::{Driver, Responder};
 use crate::forwarding::{connect_to_leader, forward_connection};
+use crate::reader_limits::ReaderLimits;
 use crate::subscription::{SubscriptionSession, Subscriptions};
-use crate::{epoch, peer, placement, repair};
+use crate::{archive, epoch, peer, placement, repair};
 
 /// Requests are not read while this much of the connection's output is unsent.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 
 /// A connection that sends a request while this much is unsent counts towards [`MAX_BACKLOG_BYTES`]
-/// from then on. That limit closes connections, which replication must be spared.
+/// from then on, as does a client that subscribes. That limit closes connections, which
+/// replication must be spared.
 const MIN_BACKLOG_BYTES: usize = 16 << 10;
 const MAX_BACKLOG_BYTES: usize = 128 << 20;
 
-/// A connection lets other tasks run after this many bytes of appends, so that overload cannot
-/// starve replication and heartbeats.
+/// A connection lets other tasks run after this many bytes of appends or one other request, so that
+/// overload cannot starve replication and heartbeats.
 const YIELD_BYTES: usize = 64 << 10;
 
 pub(crate) async fn accept_connections(mut listener: Listener, subscriptions: Subscriptions) {
     let backlog_limit = BacklogLimit::new(MAX_BACKLOG_BYTES);
+    let reader_limits = Arc::new(ReaderLimits::new());
     loop {
-        let backlog_limit = backlog_limit.clone();
+        let (backlog_limit, reader_limits) = (backlog_limit.clone(), reader_limits.clone());
         let (incoming, subscriptions) = (listener.accept().await, subscriptions.clone());
         tokio::spawn(async move {
-            let error = match incoming.finish_handshake().await {
-                Ok(connection) => serve_connection(connection, subscriptions, backlog_limit).await,
-                Err(error) => error,
-            };
+            let error =
+                serve_connection(incoming, subscriptions, backlog_limit, reader_limits).await;
             tracing::debug!(%error, "connection closed");
         });
     }
 }
 
 async fn serve_connection(
-    mut connection: Connection,
+    incoming: IncomingConnection,
     subscriptions: Subscriptions,
     backlog_limit: Arc<BacklogLimit>,
+    reader_limits: Arc<ReaderLimits>,
 ) -> TransportError {
+    let mut subscriber = SubscriptionSession::default();
+    subscriber.backlog_limit = (!incoming.is_from_node()).then(|| backlog_limit.clone());
+    let mut connection = match incoming.finish_handshake().await {
+        Ok(connection) => connection,
+        Err(error) => return error,
+    };
     let (sender, mut backlog_limit) = (connection.sender.clone(), Some(backlog_limit));
     let mut session = Session {
         sender,
+        authorizer: connection.reader.create_node_authorizer(),
+        reader_limits,
         subscriptions,
-        subscriber: SubscriptionSession::default(),
+        subscriber,
         peer: None,
         has_logged_epoch: false,
         forwarding: None,
@@ -84,7 +101,11 @@ async fn serve_connection(
             Err(error) => break error,
         };
         let request_id = frame.request_id;
-        unyielded_bytes += if frame.kind == FrameKind::Append { frame.body.len() } else { 0 };
+        unyielded_bytes += match frame.kind {
+            FrameKind::Append => frame.body.len(),
+            FrameKind::Replication => 0,
+            _ => YIELD_BYTES,
+        };
         if let Err(error) = session.handle_frame(frame).await {
             session.send_error(request_id, &error);
         }
@@ -103,13 +124,18 @@ async fn serve_connection(
             tokio::task::yield_now().await;
         }
         let unsent_bytes = session.sender.get_queued_bytes();
-        if let Some(limit) = backlog_limit.take_if(|_| unsent_bytes > MIN_BACKLOG_BYTES)
-            && let Err(error) = connection.limit_backlog(limit)
+        let is_subscribed = session.subscriber.is_subscribed_client();
+        if let Some(limit) =
+            backlog_limit.take_if(|_| is_subscribed || unsent_bytes > MIN_BACKLOG_BYTES)
+            && let Err(error) = limit_backlog(&connection, limit, is_subscribed)
         {
             break error.into();
         }
         if unsent_bytes > MAX_UNSENT_BYTES {
             session.sender.wait_until_below(MAX_UNSENT_BYTES).await;
+        }
+        if session.peer.is_none() && session.sender.has_failed() {
+            break io::Error::from(io::ErrorKind::ConnectionAborted).into();
         }
     };
     if let TransportError::Decode(error) = &error {
@@ -125,6 +151,15 @@ async fn serve_connection(
     error
 }
 
+fn limit_backlog(
+    connection: &Connection,
+    limit: Arc<BacklogLimit>,
+    is_subscribed: bool,
+) -> io::Result<()> {
+    connection.limit_backlog(limit)?;
+    if is_subscribed { connection.raise_unsent_limit() } else { Ok(()) }
+}
+
 enum Forwarding {
     ToLeader(Box<Connection>),
     FromFollower,
@@ -132,6 +167,8 @@ enum Forwarding {
 
 struct Session {
     sender: FrameSender,
+    authorizer: NodeAuthorizer,
+    reader_limits: Arc<ReaderLimits>,
     subscriptions: Subscriptions,
     subscriber: SubscriptionSession,
     /// The replica whose messages arrive on this connection, with its incarnation.
@@ -145,15 +182,25 @@ impl Session {
     async fn handle_frame(&mut self, frame: Frame) -> Result<(), ServiceError> {
         match frame.kind {
             FrameKind::Append => {
-                self.submit_request(frame.request_id, Request::Append(Append::decode(frame.body)?))
+                let request = Request::Append(Append::decode(frame.body)?);
+                self.submit_request(frame.request_id, request, None)
             }
             FrameKind::Replication => {
-                self.handle_message(frame.request_id, Message::decode(frame.body)?)
+                let message = Message::decode(frame.body)?;
+                self.authorizer.authorize_node(NodeId::LogReplica(message.sender))?;
+                self.handle_message(frame.request_id, message)
             }
             FrameKind::Control => {
                 let call = frame.parse_json()?;
                 match parse_leader_request(&call)? {
-                    Some(request) => self.submit_request(frame.request_id, request),
+                    Some(request) => {
+                        if let Request::ReportProgress(report) = &request {
+                            self.authorizer
+                                .authorize_node(NodeId::PageServer(report.worker.server))?;
+                        }
+                        let permit = self.reader_limits.admit_request(&request).await;
+                        self.submit_request(frame.request_id, request, permit)
+                    }
                     None => self.handle_local_call(frame.request_id, &call).await?,
                 }
             }
@@ -255,6 +302,14 @@ impl Session {
                 placement::change_servers(handle, call.parse_params()?).await?;
                 self.sender.send(|output| ChangeServers::encode_reply(output, request_id, &Ok(())));
             }
+            AnnounceArchiveClaim::METHOD => {
+                let reply = archive::announce_claim(handle, call.parse_params()?).await;
+                self.answer_call(request_id, call, |_: AnnounceArchiveClaim| reply)
+            }
+            ConfirmArchiveOwner::METHOD => {
+                let reply = archive::confirm_owner(handle, call.parse_params()?).await;
+                self.answer_call(request_id, call, |_: ConfirmArchiveOwner| reply)
+            }
             InjectFault::METHOD => self.answer_call(request_id, call, |request| {
                 fault::inject_fault(handle.get_config(), request)
             }),
@@ -326,8 +381,13 @@ impl Session {
         self.sender.send(|output| Call::encode_reply(output, request_id, &reply));
     }
 
-    fn submit_request(&self, request_id: u64, request: Request) {
-        let responder = Responder::Connection { sender: self.sender.clone(), request_id };
+    fn submit_request(
+        &self,
+        request_id: u64,
+        request: Request,
+        _permit: Option<OwnedSemaphorePermit>,
+    ) {
+        let responder = Responder::Connection { sender: self.sender.clone(), request_id, _permit };
         self.subscriptions.handle.step_replica(|driver| driver.submit_request(request, responder));
     }
 

@@ -11,7 +11,7 @@ use surgepage_protocol::control::encode_control_reply;
 use surgepage_protocol::control::statistics::LatencyHistogram;
 use surgepage_protocol::frame::{FrameKind, encode_header};
 use surgepage_transport::FrameSender;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
 
 use crate::epoch_gate::EpochGate;
@@ -24,7 +24,7 @@ const MAX_IMMEDIATE_BYTES: usize = 32 << 10;
 
 /// Where a reply goes.
 pub(crate) enum Responder {
-    Connection { sender: FrameSender, request_id: u64 },
+    Connection { sender: FrameSender, request_id: u64, _permit: Option<OwnedSemaphorePermit> },
     Channel(oneshot::Sender<Reply>),
 }
 
@@ -48,6 +48,8 @@ pub(crate) struct Driver {
     pub replica: Replica,
     pub peer_senders: BTreeMap<ReplicaId, FrameSender>,
     pub epoch_gate: EpochGate,
+    /// Whether messages to other replicas are dropped, as [`crate::witness`] decides.
+    pub is_muted: bool,
     pub sync_latency: LatencyHistogram,
     start_time: Instant,
     /// When the timer task wakes next.
@@ -63,6 +65,7 @@ impl Driver {
     pub fn new(replica: Replica, write_sender: mpsc::Sender<StorageWrite>) -> Self {
         Self {
             epoch_gate: EpochGate::new(&replica),
+            is_muted: false,
             replica,
             peer_senders: BTreeMap::new(),
             sync_latency: LatencyHistogram::default(),
@@ -102,7 +105,7 @@ impl Driver {
     fn send_messages(&mut self) -> Vec<(FrameSender, BytesMut)> {
         let mut notifications = Vec::new();
         for (peer, message) in self.output.messages.drain(..) {
-            let sender = self.peer_senders.get(&peer);
+            let sender = self.peer_senders.get(&peer).filter(|_| !self.is_muted);
             let Some(sender) =
                 sender.filter(|sender| sender.get_queued_bytes() < MAX_PEER_QUEUE_BYTES)
             else {
@@ -132,19 +135,24 @@ impl Driver {
         // Many replies leave through their connections' tasks, without holding the replica.
         let is_immediate = self.output.replies.len() == 1;
         for (token, reply) in self.output.replies.drain(..) {
+            let reply = match reply {
+                // Another cluster may have claimed the archive since the append was accepted.
+                Ok(Response::Appended(_)) => self.replica.check_archive().and(reply),
+                reply => reply,
+            };
             match self.responders.remove(&token).expect("a request has one reply") {
                 Responder::Channel(sender) => drop(sender.send(reply)),
-                Responder::Connection { sender, request_id }
+                Responder::Connection { sender, request_id, .. }
                     if self.epoch_gate.should_hold(&reply) =>
                 {
                     self.epoch_gate.hold_reply(sender, request_id, reply)
                 }
-                Responder::Connection { sender, request_id } if is_immediate => {
+                Responder::Connection { sender, request_id, .. } if is_immediate => {
                     self.frame_buffer.clear();
                     encode_reply(&mut self.frame_buffer, request_id, &reply);
                     sender.send_now(&self.frame_buffer);
                 }
-                Responder::Connection { sender, request_id } => {
+                Responder::Connection { sender, request_id, .. } => {
                     sender.send(|output| encode_reply(output, request_id, &reply))
                 }
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use surgepage_log::Replica;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::discovery::{EPOCH_LEASE, GetLogView, LogView};
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_transport::{Connection, TransportError};
 use tokio::time::{Instant, sleep};
 
@@ -59,8 +60,10 @@ pub(crate) async fn check_peer_epoch(
 
 pub(crate) fn build_log_view(handle: &LogHandle) -> LogView {
     let moved_replicas = handle.0.client.list_moved_replicas();
+    // A copy of the log that owns the archive gives out other positions in the same epoch.
+    let is_fenced = handle.0.archive.has_conflict();
     handle.inspect_replica(|replica| LogView {
-        epoch: find_end_epoch(replica),
+        epoch: if is_fenced { ANY_EPOCH } else { find_end_epoch(replica) },
         is_proven: replica.check_proven().is_ok(),
         shard_map_version: replica.get_log().get_state().get_shard_map().get_id().version,
         moved_replicas,

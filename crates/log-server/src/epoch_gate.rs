@@ -9,6 +9,8 @@ use surgepage_transport::FrameSender;
 pub(crate) struct EpochGate {
     /// The epoch whose positions may be given out.
     pub open_epoch: u64,
+    /// Whether writers must wait for [`crate::witness`].
+    pub is_witness_pending: bool,
     held_replies: Vec<(FrameSender, u64, Reply)>,
 }
 
@@ -19,6 +21,7 @@ impl EpochGate {
             replica.compute_end_lineage().find_origin(replica.get_log().get_end().position);
         Self {
             open_epoch: origin.map_or(ANY_EPOCH, |origin| origin.epoch),
+            is_witness_pending: false,
             held_replies: Vec::new(),
         }
     }
@@ -26,7 +29,9 @@ impl EpochGate {
     /// Every writer session ends with its epoch, so no append precedes these replies.
     pub fn should_hold(&self, reply: &Reply) -> bool {
         match reply {
-            Ok(Response::OpenedWriter(opened)) => opened.epoch != self.open_epoch,
+            Ok(Response::OpenedWriter(opened)) => {
+                opened.epoch != self.open_epoch || self.is_witness_pending
+            }
             Ok(Response::SavedPosition(saved)) => saved.epoch != self.open_epoch,
             _ => false,
         }

@@ -18,6 +18,7 @@ mod offline;
 mod peer;
 mod placement;
 mod reachability;
+mod reader_limits;
 mod repair;
 mod shard_map_cache;
 mod shard_maps;
@@ -25,6 +26,7 @@ mod startup;
 mod subscription;
 mod timers;
 mod warnings;
+mod witness;
 mod writer;
 
 use std::io;
@@ -45,6 +47,7 @@ use uuid::Uuid;
 pub use disk::get_mark_path;
 pub use handle::LogHandle;
 pub use offline::OfflineLog;
+pub use witness::get_witness_path;
 
 /// More threads than this only contend for the replica, unless thousands of workers report to it.
 const BASE_NETWORK_THREADS: usize = 2;
@@ -141,6 +144,7 @@ async fn serve_replica(
     startup::check_copy_count(&config, &storage, &replica)?;
     let (write_sender, write_receiver) = std::sync::mpsc::channel();
     let handle = LogHandle::new(config, format, disk, storage, replica, write_sender)?;
+    witness::start_witness(&handle)?;
     archive::require_archive_check(&handle);
     let writer_failure = writer::spawn_writer(handle.clone(), segment_writer, write_receiver)?;
     damage.into_iter().for_each(|damage| startup::report_damage(&handle, damage));

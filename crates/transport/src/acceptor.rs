@@ -6,16 +6,18 @@ use std::io;
 use std::sync::Arc;
 
 use surgepage_config::{ClusterConfig, FixedSettings};
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::control::{Role, encode_control_reply};
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
+use surgepage_protocol::{NodeId, ServiceError};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use uuid::Uuid;
 
+use crate::access::Rights;
+use crate::credential::PeerCredential;
 use crate::descriptors::check_descriptor;
-use crate::peers::{Authentication, PeerSlot, PeerTable};
+use crate::peers::{PeerSlot, PeerTable};
 use crate::preamble::{
     HANDSHAKE_TIMEOUT, MAGIC, PREAMBLE_BYTES, PROTOCOL_VERSION, Preamble, decode_preamble,
 };
@@ -29,15 +31,18 @@ pub(crate) struct Acceptor {
     cluster_id: Uuid,
     settings: Arc<FixedSettings>,
     endpoints: Vec<Endpoint>,
-    pub tls: Option<Arc<TlsContext>>,
-    pub peers: Arc<PeerTable>,
+    replicas: Vec<NodeId>,
+    tls: Option<Arc<TlsContext>>,
+    peers: Arc<PeerTable>,
 }
 
 impl Acceptor {
     pub fn new(config: &ClusterConfig, endpoints: Vec<Endpoint>) -> io::Result<Self> {
         let (tls, peers) = (TlsContext::load(config)?, PeerTable::new(config));
         let settings = FixedSettings::new(config).into();
-        Ok(Self { cluster_id: config.cluster_id, settings, endpoints, tls, peers })
+        let replicas =
+            config.log_replicas.iter().map(|replica| NodeId::LogReplica(replica.id)).collect();
+        Ok(Self { cluster_id: config.cluster_id, settings, endpoints, replicas, tls, peers })
     }
 
     /// Runs the handshake up to its reply. A refusal is sent to the peer and also returned.
@@ -50,15 +55,13 @@ impl Acceptor {
         };
         let mut stream =
             timeout(HANDSHAKE_TIMEOUT, read_preamble).await.map_err(io::Error::from)??;
-        let admission = self.authenticate_peer(&mut stream).and_then(|authentication| {
+        let admission = self.find_rights(&stream).and_then(|rights| {
             let preamble = self.check_preamble(&preamble).map_err(ServiceError::invalid)?;
-            let mut may_use_reserve = preamble.requests_reserve;
-            if let Some(Authentication { role, socket, .. }) = &authentication {
-                may_use_reserve = matches!(role, Role::Node | Role::Admin);
-                check_descriptor(socket, may_use_reserve)?;
-            }
+            let may_use_reserve = rights.map_or(preamble.requests_reserve, |rights| {
+                matches!(rights.role, Role::Node | Role::Admin)
+            });
             check_descriptor(stream.get_socket(), may_use_reserve)?;
-            Ok((preamble, self.peers.admit_peer(host, authentication)?))
+            Ok((preamble, self.peers.admit_peer(host, rights)?))
         });
         match admission {
             Ok((Preamble { endpoint, peer_kind, requests_settings, .. }, slot)) => {
@@ -79,28 +82,29 @@ impl Acceptor {
         let mut first_byte = [0];
         socket.peek(&mut first_byte).await?;
         let Some(tls) = self.tls.as_ref().filter(|_| first_byte[0] != MAGIC[0]) else {
-            return Ok(Stream::new(socket, None));
+            return Ok(Stream::without_tls(socket));
         };
-        let session =
+        let TlsSession { opener, sealer, peer_chain: chain } =
             TlsSession::accept(tls.get_settings().server_config.clone(), &mut socket).await?;
-        Ok(Stream::new(socket, Some(session)))
+        let (context, cluster_id) = (tls.clone(), self.cluster_id);
+        let credential = PeerCredential { context, cluster_id, chain, server_name: None };
+        Ok(Stream::with_tls(socket, opener, sealer, credential))
     }
 
-    fn authenticate_peer(
-        &self,
-        stream: &mut Stream,
-    ) -> Result<Option<Authentication>, ServiceError> {
+    fn find_rights(&self, stream: &Stream) -> Result<Option<Rights>, ServiceError> {
         if self.tls.is_none() {
             return Ok(None);
         }
         let deny = |reason: &str| ServiceError::PermissionDenied { reason: reason.to_owned() };
-        let Some(chain) = stream.peer_chain.take() else {
+        let Some(credential) = &stream.credential else {
             return Err(deny("the node requires TLS with a client certificate"));
         };
-        let role = chain.first().and_then(|certificate| find_role(certificate, self.cluster_id));
+        let certificate = credential.chain.first();
+        let role = certificate.and_then(|certificate| find_role(certificate, self.cluster_id));
         let role = role.ok_or_else(|| deny("the certificate has no role in this cluster"))?;
-        let socket = stream.duplicate_socket().map_err(ServiceError::unavailable)?;
-        Ok(Some(Authentication { role, chain, socket }))
+        let is_log_replica =
+            role == Role::Node && self.replicas.iter().any(|node| credential.names_node(*node));
+        Ok(Some(Rights { role, is_log_replica }))
     }
 
     fn check_preamble(&self, preamble: &[u8; PREAMBLE_BYTES]) -> Result<Preamble, String> {
@@ -127,6 +131,12 @@ pub struct IncomingConnection {
 }
 
 impl IncomingConnection {
+    /// Returns whether the peer is a node, by its certificate or else by its preamble.
+    pub fn is_from_node(&self) -> bool {
+        let claims_to_be_node = self.peer_kind != PeerKind::Clients || self.settings.is_some();
+        self.slot.rights.map_or(claims_to_be_node, |rights| rights.role == Role::Node)
+    }
+
     /// Completes the handshake on the current runtime.
     pub async fn finish_handshake(mut self) -> Result<Connection, TransportError> {
         self.stream.move_to_current_runtime()?;

@@ -4,8 +4,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
+
+/// A connection whose peer has read nothing for this long gives way to output that waits for room.
+const STALL_TIME: Duration = Duration::from_millis(500);
+
+/// The start of a wait, and a sequence number.
+type WaitId = (Instant, u64);
 
 /// While the backlogs of its connections exceed the limit, it closes the one that has waited longest.
 pub struct BacklogLimit {
@@ -15,18 +22,37 @@ pub struct BacklogLimit {
 
 #[derive(Default)]
 struct BacklogTable {
-    /// By the sequence number of their waits.
-    backlogs: BTreeMap<u64, (usize, Weak<Notify>)>,
+    backlogs: BTreeMap<WaitId, (usize, Weak<Notify>)>,
     total_bytes: usize,
     wait_count: u64,
     closed_count: u64,
 }
 
 impl BacklogTable {
-    fn remove_backlog(&mut self, wait_number: Option<u64>) {
+    fn remove_backlog(&mut self, wait_number: Option<WaitId>) {
         if let Some((byte_count, _)) = wait_number.and_then(|number| self.backlogs.remove(&number))
         {
             self.total_bytes -= byte_count;
+        }
+    }
+
+    /// Closes the connections that have waited for `min_wait`, oldest first, down to `max_bytes`.
+    fn close_stalled_connections(&mut self, max_bytes: usize, min_wait: Duration) {
+        while self.total_bytes > max_bytes
+            && let Some(entry) = self.backlogs.first_entry()
+            && entry.key().0.elapsed() >= min_wait
+        {
+            let (byte_count, abort_signal) = entry.remove();
+            self.total_bytes -= byte_count;
+            self.closed_count += 1;
+            if self.closed_count.is_power_of_two() {
+                tracing::warn!(
+                    max_backlog_bytes = max_bytes,
+                    closed_count = self.closed_count,
+                    "closing the connection that has stalled longest, to free its buffers"
+                );
+            }
+            abort_signal.upgrade().inspect(|signal| signal.notify_one());
         }
     }
 }
@@ -35,6 +61,14 @@ impl BacklogLimit {
     /// Creates a limit, which [`crate::Connection::limit_backlog`] applies.
     pub fn new(max_bytes: usize) -> Arc<Self> {
         Arc::new(Self { max_bytes, table: Mutex::default() })
+    }
+
+    /// Returns how many outputs of `byte_count` bytes fit. If none does, it first closes stalled
+    /// connections. A producer that waits for this closes no peer that is reading.
+    pub fn make_room(&self, byte_count: usize) -> usize {
+        let (mut table, byte_count) = (self.lock_table(), byte_count.clamp(1, self.max_bytes));
+        table.close_stalled_connections(self.max_bytes - byte_count, STALL_TIME);
+        (self.max_bytes - table.total_bytes) / byte_count
     }
 
     fn lock_table(&self) -> MutexGuard<'_, BacklogTable> {
@@ -46,7 +80,7 @@ impl BacklogLimit {
 pub(crate) struct BacklogShare {
     limit: Arc<BacklogLimit>,
     abort_signal: Weak<Notify>,
-    wait_number: Option<u64>,
+    wait_number: Option<WaitId>,
     /// The received bytes that wait to be parsed.
     pub input_bytes: usize,
     /// The memory of parsed requests. It counts only while their replies cannot be sent.
@@ -74,23 +108,12 @@ impl BacklogShare {
             return;
         }
         table.wait_count += 1;
-        let number = *self.wait_number.insert(old_number.unwrap_or(table.wait_count));
+        let number = *self
+            .wait_number
+            .insert(old_number.unwrap_or_else(|| (Instant::now(), table.wait_count)));
         table.backlogs.insert(number, (byte_count, self.abort_signal.clone()));
         table.total_bytes += byte_count;
-        while table.total_bytes > self.limit.max_bytes
-            && let Some((_, (byte_count, abort_signal))) = table.backlogs.pop_first()
-        {
-            table.total_bytes -= byte_count;
-            table.closed_count += 1;
-            if table.closed_count.is_power_of_two() {
-                tracing::warn!(
-                    max_backlog_bytes = self.limit.max_bytes,
-                    closed_count = table.closed_count,
-                    "closing the connection that has stalled longest, to free its buffers"
-                );
-            }
-            abort_signal.upgrade().inspect(|signal| signal.notify_one());
-        }
+        table.close_stalled_connections(self.limit.max_bytes, Duration::ZERO);
     }
 }
 

@@ -33,10 +33,11 @@ pub struct Connection {
 impl Connection {
     /// Creates a connection. `slot` is present on the accepting side.
     pub(crate) fn new(stream: Stream, slot: Option<PeerSlot>, peer_kind: PeerKind) -> Self {
+        let credential = stream.credential.clone();
         let (read_half, write_half) = stream.into_halves();
         let slot = slot.map(Arc::new);
-        let sender = FrameSender::spawn(write_half, slot.clone(), peer_kind);
-        Self { reader: FrameReader::new(read_half, slot, sender.queue.clone()), sender }
+        let sender = FrameSender::spawn(write_half, slot.clone(), credential.clone(), peer_kind);
+        Self { reader: FrameReader::new(read_half, slot, credential, sender.queue.clone()), sender }
     }
 
     /// Counts the connection's buffers towards `limit`, which may close it.

@@ -13,6 +13,7 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use uuid::Uuid;
 
+use crate::credential::PeerCredential;
 use crate::preamble::{
     HANDSHAKE_TIMEOUT, NODE_PROTOCOL_VERSION, PROTOCOL_VERSION, encode_preamble,
 };
@@ -105,11 +106,14 @@ impl Connector {
         let mut socket = timeout(CONNECT_TIMEOUT, connect_socket(address)).await??;
         configure_socket(&socket)?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
-        let Some(tls) = &self.tls else { return Ok(Stream::new(socket, None)) };
+        let Some(tls) = &self.tls else { return Ok(Stream::without_tls(socket)) };
         let name = build_server_name(endpoint.get_node().to_label(), self.cluster_id);
         let config = tls.get_settings().client_config.clone();
-        let session = TlsSession::connect(config, name, &mut socket).await?;
-        Ok(Stream::new(socket, Some(session)))
+        let TlsSession { opener, sealer, peer_chain: chain } =
+            TlsSession::connect(config, name.clone(), &mut socket).await?;
+        let (context, cluster_id) = (tls.clone(), self.cluster_id);
+        let credential = PeerCredential { context, cluster_id, chain, server_name: Some(name) };
+        Ok(Stream::with_tls(socket, opener, sealer, credential))
     }
 }
 

@@ -4,6 +4,7 @@
 //! in a buffer that a background task writes, so they batch without a timer.
 //!
 //! With TLS, a [`Listener`]'s connections deliver only the frames that the peer's role may send.
+//! Either end closes a connection whose peer's certificate expires or loses its authority.
 
 mod acceptor;
 mod access;
@@ -11,6 +12,7 @@ mod backlog;
 mod batch;
 mod connection;
 mod connector;
+mod credential;
 mod descriptors;
 mod error;
 pub mod fault;
@@ -30,6 +32,7 @@ mod tls_session;
 mod write_half;
 
 pub use acceptor::IncomingConnection;
+pub use access::NodeAuthorizer;
 pub use backlog::BacklogLimit;
 pub use connection::{Connection, parse_reply};
 pub use connector::{Connector, is_settings_mismatch};

@@ -8,12 +8,9 @@ use std::time::{Duration, Instant};
 use surgepage_config::ClusterConfig;
 use surgepage_protocol::{NodeId, WorkerId};
 use tokio::net::{TcpListener, TcpStream, lookup_host};
-use tokio::task::AbortHandle;
 
 use crate::acceptor::Acceptor;
-use crate::preamble::HANDSHAKE_TIMEOUT;
 use crate::stream::create_socket;
-use crate::tls::RELOAD_INTERVAL;
 use crate::{Endpoint, IncomingConnection, SocketTasks, TransportError};
 
 const BACKLOG: u32 = 4096;
@@ -28,7 +25,6 @@ pub struct Listener {
     handshakes: SocketTasks<(SocketAddr, Result<IncomingConnection, TransportError>)>,
     /// When a refusal was last logged as a warning.
     warning_time: Option<Instant>,
-    trust_task: AbortHandle,
 }
 
 impl Listener {
@@ -47,13 +43,11 @@ impl Listener {
             io::Error::new(error.kind(), format!("cannot listen at {address}: {error}"))
         })?;
         let acceptor = Arc::new(Acceptor::new(config, endpoints)?);
-        let trust_task = tokio::spawn(watch_authorities(acceptor.clone())).abort_handle();
         Ok(Self {
             socket,
             acceptor,
             handshakes: SocketTasks::new(MAX_PENDING_HANDSHAKES),
             warning_time: None,
-            trust_task,
         })
     }
 
@@ -99,31 +93,6 @@ impl Listener {
         } else {
             tracing::debug!(%peer, %error, "a handshake failed");
         }
-    }
-}
-
-impl Drop for Listener {
-    fn drop(&mut self) {
-        self.trust_task.abort();
-    }
-}
-
-/// Closes the connections of an authority once it is removed from `authority.pem`.
-async fn watch_authorities(acceptor: Arc<Acceptor>) {
-    let Some(tls) = &acceptor.tls else { return };
-    let mut checked_settings = tls.get_settings();
-    loop {
-        tokio::time::sleep(RELOAD_INTERVAL).await;
-        let settings = tls.get_settings();
-        if settings.authority_pem != checked_settings.authority_pem {
-            // The second pass covers the handshakes that began under the old authorities.
-            for delay in [Duration::ZERO, HANDSHAKE_TIMEOUT] {
-                tokio::time::sleep(delay).await;
-                let (peers, settings) = (acceptor.peers.clone(), tls.get_settings());
-                tokio::task::spawn_blocking(move || peers.close_untrusted_peers(&settings));
-            }
-        }
-        checked_settings = settings;
     }
 }
 

@@ -10,7 +10,8 @@ use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{Frame, MAX_BODY_BYTES, WHOLE_REQUEST, encode_error};
 use tokio::net::tcp::OwnedReadHalf;
 
-use crate::access::{authorize_frame, get_max_body_bytes};
+use crate::access::{NodeAuthorizer, Rights, authorize_frame, get_max_body_bytes};
+use crate::credential::PeerCredential;
 use crate::peers::PeerSlot;
 use crate::receive_buffer::ReceiveBuffer;
 use crate::send_queue::SendQueue;
@@ -23,8 +24,9 @@ const MAX_QUEUED_REFUSAL_BYTES: usize = 512 << 10;
 pub struct FrameReader {
     pub(crate) stream: OwnedReadHalf,
     peer_kind: PeerKind,
-    /// On the accepting side of TLS, the peer's role.
-    role: Option<Role>,
+    /// On the accepting side of TLS, the peer's rights.
+    rights: Option<Rights>,
+    credential: Option<Arc<PeerCredential>>,
     queue: Arc<SendQueue>,
     /// The buffered bytes that the connection's backlog limit knows of.
     reported_bytes: usize,
@@ -39,15 +41,18 @@ impl FrameReader {
     pub(crate) fn new(
         (stream, mut buffer): ReadHalf,
         slot: Option<Arc<PeerSlot>>,
+        credential: Option<Arc<PeerCredential>>,
         queue: Arc<SendQueue>,
     ) -> Self {
-        let role = slot.as_ref().and_then(|slot| slot.role);
-        let max_body_bytes = role.map_or(MAX_BODY_BYTES, get_max_body_bytes);
+        let rights = slot.as_ref().and_then(|slot| slot.rights);
+        let max_body_bytes =
+            rights.map_or(MAX_BODY_BYTES, |rights| get_max_body_bytes(rights.role));
         buffer.set_max_body_bytes(max_body_bytes);
         Self {
             stream,
             peer_kind: queue.peer_kind,
-            role,
+            rights,
+            credential,
             queue,
             reported_bytes: 0,
             _slot: slot,
@@ -65,7 +70,12 @@ impl FrameReader {
 
     /// With TLS, authorizes all later frames as a writer's.
     pub fn assume_writer_role(&mut self) {
-        self.role = self.role.and(Some(Role::Writer));
+        self.rights = self.rights.and(Some(Rights { role: Role::Writer, is_log_replica: false }));
+    }
+
+    /// Creates the check for requests that name their sender.
+    pub fn create_node_authorizer(&self) -> NodeAuthorizer {
+        NodeAuthorizer { credential: self.credential.clone(), authorized_node: None }
     }
 
     /// Waits for the next frame. It is cancel-safe. A closed connection is an `UnexpectedEof`.
@@ -138,8 +148,8 @@ impl FrameReader {
     /// Returns the next frame if an earlier socket read already completed it.
     pub fn take_buffered_frame(&mut self) -> Result<Option<Frame>, DecodeError> {
         while let Some(frame) = Frame::decode(&mut self.buffer.bytes, self.max_body_bytes)? {
-            if let Some(role) = self.role
-                && let Err(error) = authorize_frame(role, &frame)
+            if let Some(rights) = self.rights
+                && let Err(error) = authorize_frame(rights, &frame)
             {
                 self.queue.push_frames(|output| {
                     encode_error(output, frame.request_id, WHOLE_REQUEST, &error)

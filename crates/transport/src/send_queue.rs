@@ -23,6 +23,9 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 const RECOVERY_BYTES: usize = 1 << 20;
 const SLOW_WINDOW_BYTES: usize = 64 << 10;
 
+/// A peer that has read this much of a blocked batch is not stalled.
+const PROGRESS_BYTES: usize = 256 << 10;
+
 pub(crate) struct SendQueue {
     pub peer_kind: PeerKind,
     state: Mutex<QueueState>,
@@ -45,6 +48,8 @@ struct QueueState {
     /// What is left of [`RECOVERY_BYTES`].
     recovery_bytes: usize,
     share: Option<BacklogShare>,
+    /// Whether large output counts towards `share` before the socket has refused it.
+    counts_queued_output: bool,
 }
 
 impl QueueState {
@@ -59,11 +64,15 @@ impl QueueState {
                 share.record_progress();
             }
             self.update_backlog();
+        } else if self.counts_queued_output {
+            self.update_backlog();
         }
     }
 
     fn update_backlog(&mut self) {
-        let blocked_bytes = self.is_blocked.then(|| self.get_queued_bytes());
+        let blocked_bytes = Some(self.get_queued_bytes()).filter(|bytes| {
+            self.is_blocked || self.counts_queued_output && *bytes > PROGRESS_BYTES
+        });
         if let Some(share) = &mut self.share {
             share.update_backlog(blocked_bytes);
         }
@@ -111,7 +120,7 @@ impl SendQueue {
         }
         let was_empty = !state.batch.has_remaining();
         extend(&mut state.batch);
-        if state.is_blocked {
+        if state.is_blocked || state.counts_queued_output {
             state.update_backlog();
         }
         drop(state);
@@ -124,6 +133,10 @@ impl SendQueue {
         self.lock_state().get_queued_bytes()
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.lock_state().has_failed
+    }
+
     pub fn get_send_window(&self) -> usize {
         match *self.lock_state() {
             QueueState { is_blocked: true, .. } => 0,
@@ -134,6 +147,10 @@ impl SendQueue {
 
     pub fn set_share(&self, share: BacklogShare) {
         self.lock_state().share = Some(share);
+    }
+
+    pub fn count_queued_output(&self) {
+        self.lock_state().counts_queued_output = true;
     }
 
     pub fn update_share(&self, update: impl FnOnce(&mut BacklogShare)) {
@@ -240,6 +257,10 @@ impl SendQueue {
             match write_half.try_write_all(batch) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     self.lock_state().set_blocked(true);
+                    while batch.remaining() > PROGRESS_BYTES {
+                        write_half.write_all(&mut (&mut *batch).take(PROGRESS_BYTES)).await?;
+                        self.update_share(BacklogShare::record_progress);
+                    }
                     write_half.write_all(batch).await?;
                 }
                 result => result?,

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use surgepage_protocol::control::node::PeerKind;
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 
+use crate::credential::PeerCredential;
 use crate::peers::PeerSlot;
 use crate::send_queue::SendQueue;
 use crate::write_half::WriteHalf;
@@ -28,18 +30,29 @@ pub struct FrameSender {
 }
 
 impl FrameSender {
-    /// Starts the task that writes to `stream`. It holds `slot` for as long as it can send.
+    /// Starts the task that writes to `stream`. It holds `slot` for as long as it can send, and
+    /// resets the connection once `credential` is no longer trusted.
     pub(crate) fn spawn(
         stream: WriteHalf,
         slot: Option<Arc<PeerSlot>>,
+        credential: Option<Arc<PeerCredential>>,
         peer_kind: PeerKind,
     ) -> Self {
         let queue = Arc::new(SendQueue::new(stream, peer_kind));
         let (close_guard, closed) = oneshot::channel();
         let sender = Self { queue: queue.clone(), _close_guard: Arc::new(close_guard) };
+        let mut trust_task = JoinSet::new();
+        if let Some(credential) = credential {
+            let abort_signal = queue.get_abort_signal();
+            trust_task.spawn(async move {
+                let error = credential.wait_until_untrusted().await;
+                tracing::warn!(%error, "closing a connection whose certificate is no longer trusted");
+                abort_signal.upgrade().inspect(|signal| signal.notify_one());
+            });
+        }
         tokio::spawn(async move {
             queue.run_writer(closed).await;
-            drop(slot);
+            drop((slot, trust_task));
         });
         sender
     }
@@ -76,6 +89,16 @@ impl FrameSender {
         }
     }
 
+    /// Counts large output from the moment it is queued, for [`crate::BacklogLimit::make_room`].
+    pub fn count_queued_output(&self) {
+        self.queue.count_queued_output();
+    }
+
+    /// Returns whether the connection can no longer send.
+    pub fn has_failed(&self) -> bool {
+        self.queue.has_failed()
+    }
+
     /// Returns the bytes that the socket has not accepted yet.
     pub fn get_queued_bytes(&self) -> usize {
         self.queue.get_queued_bytes()
@@ -108,7 +131,7 @@ mod tests {
     async fn every_way_of_sending_keeps_the_order_through_partial_writes() {
         let (socket, mut peer) = crate::stream::create_socket_pair().await;
         let write_half = WriteHalf::new(socket.into_split().1, None);
-        let sender = FrameSender::spawn(write_half, None, PeerKind::Clients);
+        let sender = FrameSender::spawn(write_half, None, None, PeerKind::Clients);
         let mut random = fastrand::Rng::with_seed(1);
         // Each chunk is larger than the socket's buffers.
         let (chunk_bytes, chunk_count) = (1 << 19, 4);

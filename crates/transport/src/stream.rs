@@ -3,16 +3,17 @@
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Buf;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_rustls::rustls::pki_types::CertificateDer;
 
+use crate::credential::PeerCredential;
 use crate::receive_buffer::ReceiveBuffer;
-use crate::tls_session::{RecordSealer, TlsSession};
+use crate::tls_session::{RecordOpener, RecordSealer};
 use crate::write_half::WriteHalf;
 
 /// Keepalive probes free the connections of a machine that lost power.
@@ -27,8 +28,8 @@ pub(crate) struct Stream {
     socket: TcpStream,
     input: ReceiveBuffer,
     sealer: Option<RecordSealer>,
-    /// With TLS, the peer's certificate and then its intermediates.
-    pub peer_chain: Option<Vec<CertificateDer<'static>>>,
+    /// Present with TLS.
+    pub credential: Option<Arc<PeerCredential>>,
 }
 
 /// Creates a socket for `address`. A listener's connections inherit its congestion control.
@@ -47,11 +48,18 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 }
 
 impl Stream {
-    pub fn new(socket: TcpStream, session: Option<TlsSession>) -> Self {
-        let (directions, peer_chain) =
-            session.map(|tls| ((tls.opener, tls.sealer), tls.peer_chain)).unzip();
-        let (opener, sealer) = directions.unzip();
-        Self { socket, input: ReceiveBuffer::new(opener), sealer, peer_chain }
+    pub fn without_tls(socket: TcpStream) -> Self {
+        Self { socket, input: ReceiveBuffer::new(None), sealer: None, credential: None }
+    }
+
+    pub fn with_tls(
+        socket: TcpStream,
+        opener: RecordOpener,
+        sealer: RecordSealer,
+        credential: PeerCredential,
+    ) -> Self {
+        let input = ReceiveBuffer::new(Some(opener));
+        Self { socket, input, sealer: Some(sealer), credential: Some(credential.into()) }
     }
 
     pub fn get_socket(&mut self) -> &mut TcpStream {
@@ -59,7 +67,7 @@ impl Stream {
     }
 
     /// Returns a second descriptor of the socket.
-    pub fn duplicate_socket(&mut self) -> io::Result<std::net::TcpStream> {
+    fn duplicate_socket(&mut self) -> io::Result<std::net::TcpStream> {
         Ok(SockRef::from(&*self.get_socket()).try_clone()?.into())
     }
 

@@ -11,7 +11,8 @@ use std::{fmt, fs, io};
 use surgepage_config::{ClusterConfig, format_certificate_name, read_text};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::Role;
-use tokio_rustls::rustls::client::{Resumption, verify_server_name};
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
+use tokio_rustls::rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use tokio_rustls::rustls::crypto::CryptoProvider;
 use tokio_rustls::rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -30,18 +31,28 @@ pub(crate) struct TlsSettings {
     pub client_config: Arc<ClientConfig>,
     pub server_config: Arc<ServerConfig>,
     client_verifier: Arc<dyn ClientCertVerifier>,
-    pub authority_pem: Vec<u8>,
+    server_verifier: Arc<WebPkiServerVerifier>,
+    authority_pem: Vec<u8>,
     credential_pem: Vec<u8>,
 }
 
 impl TlsSettings {
-    /// Returns whether a new connection with `certificate` would be accepted.
-    pub fn trusts_client(
+    /// Checks `chain` as a handshake at `time` would. Only a server has a `server_name`.
+    pub fn verify_peer(
         &self,
-        certificate: &CertificateDer<'_>,
         chain: &[CertificateDer<'_>],
-    ) -> bool {
-        self.client_verifier.verify_client_cert(certificate, chain, UnixTime::now()).is_ok()
+        server_name: Option<&ServerName<'_>>,
+        time: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        let (certificate, chain) =
+            chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        match server_name {
+            Some(name) => self
+                .server_verifier
+                .verify_server_cert(certificate, chain, name, &[], time)
+                .map(drop),
+            None => self.client_verifier.verify_client_cert(certificate, chain, time).map(drop),
+        }
     }
 }
 
@@ -100,9 +111,11 @@ fn build_settings(
     let provider = Arc::new(CryptoProvider { cipher_suites, ..default_provider() });
     let client_verifier =
         WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+    let server_verifier =
+        WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
     let mut client_config = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&version::TLS13])?
-        .with_root_certificates(roots)
+        .with_webpki_verifier(server_verifier.clone())
         .with_client_auth_cert(chain.clone(), key.clone_key())?;
     let mut server_config = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&version::TLS13])?
@@ -118,6 +131,7 @@ fn build_settings(
         client_config: client_config.into(),
         server_config: server_config.into(),
         client_verifier,
+        server_verifier,
         authority_pem,
         credential_pem,
     })

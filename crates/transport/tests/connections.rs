@@ -57,7 +57,8 @@ async fn check_echoes(Connection { mut reader, sender }: Connection, seed: u64) 
 /// Returns a listener, its address and a connector.
 async fn bind_listener(tls: Option<TlsConfig>) -> (Listener, String, Connector) {
     let replica = LogReplicaConfig { address: "127.0.0.1:0".to_owned(), ..Default::default() };
-    let config = ClusterConfig { log_replicas: vec![replica], tls, ..Default::default() };
+    let mut config = ClusterConfig { log_replicas: vec![replica], tls, ..Default::default() };
+    config.select_credential("log-replica-0");
     if config.tls.is_some() {
         CertificateAuthority::initialize(&config).unwrap();
     }

@@ -63,6 +63,28 @@ async fn ownership_follows_replaced_replicas_and_a_forced_recovery() -> Result<(
 }
 
 #[tokio::test]
+async fn copy_that_shares_a_minority_of_addresses_is_refused() -> Result<()> {
+    let (fixture, lineage) = (Fixture::create().await?, build_lineage(&[7]));
+    let [original, copy] =
+        [["a", "b", "c"], ["x", "y", "c"]].map(|hosts| build_claimant(&fixture, &hosts, 0));
+    fixture.archive.claim_ownership(&original, &lineage).await?;
+    assert_error(fixture.archive.claim_ownership(&copy, &lineage).await, "the log replicas at a:1");
+    Ok(())
+}
+
+#[tokio::test]
+async fn listed_owner_that_cannot_be_read_is_not_replaced() -> Result<()> {
+    let (fixture, lineage) = (Fixture::create().await?, build_lineage(&[7]));
+    let [original, copy] = [["a"], ["x"]].map(|hosts| build_claimant(&fixture, &hosts, 0));
+    fixture.archive.claim_ownership(&original, &lineage).await?;
+    // The listing still names generation 1, whose object is then not found.
+    let path = &fixture.list_files("owners")[0];
+    fs::rename(path, path.with_file_name("1"))?;
+    assert_error(fixture.archive.claim_ownership(&copy, &lineage).await, "is missing");
+    Ok(())
+}
+
+#[tokio::test]
 async fn object_of_another_archive_with_the_same_cluster_id_is_refused() -> Result<()> {
     let fixture = Fixture::create().await?;
     let twin_directory = fixture.directory.path().join("twin");

@@ -17,6 +17,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct ArchiveHealth {
     /// Whether the archive has been this log's at some time in this process.
     pub was_verified: bool,
+    /// Whether the data directory may be a copy, whose original still owns the archive.
+    pub is_relocated: bool,
     /// The end of the archived log when the archive was opened.
     pub archive_end: Position,
     /// Why the archive is not this log's. Only a successful check clears it.
@@ -41,7 +43,9 @@ impl ArchiveHealth {
             return Some(Problem::new("archive_diverged", Impact::Diverged, conflict));
         }
         let is_blocked = !self.was_verified
-            && (replica.is_log_unused() || replica.get_log().get_end().position < self.archive_end);
+            && (self.is_relocated
+                || replica.is_log_unused()
+                || replica.get_log().get_end().position < self.archive_end);
         match self.find_error(now) {
             Some(error) if is_blocked => {
                 let cause = format!("the log is not served until the archive is checked: {error}");

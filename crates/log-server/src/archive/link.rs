@@ -8,9 +8,11 @@ use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 
 use super::health::ArchiveHealth;
+use super::ownership::Announcement;
+use super::ownership_record::OwnershipRecord;
 
 /// How many segments are downloaded for subscribers at once.
 const MAX_CONCURRENT_DOWNLOADS: usize = 4;
@@ -24,6 +26,10 @@ pub(crate) struct ArchiveLink {
     /// Set while the archive is known to hold this cluster's log.
     pub(super) verified: watch::Sender<Option<(Archive, Handle)>>,
     pub(super) health: watch::Sender<ArchiveHealth>,
+    pub(super) record: watch::Sender<OwnershipRecord>,
+    pub(super) is_record_unsaved: watch::Sender<bool>,
+    pub(super) announcement_sender: mpsc::Sender<Announcement>,
+    pub(super) announcements: Mutex<mpsc::Receiver<Announcement>>,
     pub(super) start_time: Instant,
     pub(super) checksums: Mutex<LogChecksums>,
     pub(super) download_permits: Arc<Semaphore>,
@@ -33,15 +39,25 @@ pub(crate) struct ArchiveLink {
 
 impl ArchiveLink {
     pub fn new() -> Self {
+        let (announcement_sender, announcements) = mpsc::channel(1);
         Self {
             verified: watch::Sender::default(),
             health: watch::Sender::default(),
+            record: watch::Sender::default(),
+            is_record_unsaved: watch::Sender::default(),
+            announcement_sender,
+            announcements: announcements.into(),
             start_time: Instant::now(),
             checksums: LogChecksums::new(Position(0)).into(),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS).into(),
             download_timeout: MIN_DOWNLOAD_TIMEOUT.into(),
             status: watch::Sender::default(),
         }
+    }
+
+    /// Returns whether the archive is known to belong to another log.
+    pub fn has_conflict(&self) -> bool {
+        self.health.borrow().conflict.is_some()
     }
 
     /// Records that the archive task is not waiting for the archive.

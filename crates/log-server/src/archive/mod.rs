@@ -5,6 +5,8 @@
 mod delays;
 mod health;
 mod link;
+mod ownership;
+mod ownership_record;
 mod upload;
 mod verify;
 
@@ -17,6 +19,7 @@ use tokio::time::sleep;
 
 use self::health::ArchiveHealth;
 pub(crate) use self::link::ArchiveLink;
+pub(crate) use self::ownership::{announce_claim, confirm_owner};
 use crate::LogHandle;
 
 /// How many one-second samples give the growth rate of the unarchived log.
@@ -41,8 +44,11 @@ fn update_health(handle: &LogHandle, change: impl FnOnce(&mut ArchiveHealth)) {
 
 /// Keeps the replica from serving before [`run_archive`] has checked the archive, if there is one.
 pub(crate) fn require_archive_check(handle: &LogHandle) {
+    let record = ownership_record::load_record(handle);
     if handle.get_config().archive.is_some() {
-        update_health(handle, |_| {});
+        update_health(handle, |health| {
+            (health.is_relocated, health.conflict) = (record.is_relocated(handle), record.conflict)
+        });
     }
 }
 

@@ -13,6 +13,7 @@ use surgepage_log::Replica;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
+use super::ownership::{apply_claim, record_conflict, record_ownership, wait_for_conflict};
 use super::update_health;
 use super::verify::{OwnedArchive, UploadError, fill_segment};
 use crate::LogHandle;
@@ -30,25 +31,28 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) async fn run_uploads(handle: &LogHandle, upload_interval: Duration) {
     let link = &handle.0.archive;
+    let mut announcements = link.announcements.lock().await;
     loop {
-        let Err(error) = upload_until_error(handle, upload_interval).await;
-        // The next check may find that archived log must be uploaded again.
-        if error.is_conflict()
-            || matches!(
-                error,
-                UploadError::LostLog(_) | UploadError::Archive(ArchiveError::NotCreated { .. })
-            )
-        {
+        let error = tokio::select! {
+            biased;
+            Some((request, result_sender)) = announcements.recv() => {
+                let _ = result_sender.send(apply_claim(handle, request));
+                continue;
+            }
+            error = wait_for_conflict(handle) => error,
+            Err(error) = upload_until_error(handle, upload_interval) => error,
+        };
+        if error.is_conflict() {
+            // The next attempt repeats a failed write.
+            let _ = record_conflict(handle, error.to_string());
+        } else if matches!(
+            error,
+            UploadError::LostLog(_) | UploadError::Archive(ArchiveError::NotCreated { .. })
+        ) {
+            // The next check may find that archived log must be uploaded again.
             handle.set_archived(handle.get_config().start_position);
         }
-        if error.is_conflict() {
-            link.verified.send_replace(None);
-            link.status.send_modify(|status| status.archive_id = None);
-        }
         update_health(handle, |health| {
-            if error.is_conflict() {
-                health.conflict = Some(error.to_string());
-            }
             if health.error.replace(error.to_string()).is_none() {
                 tracing::warn!(%error, "archiving has stopped, so the log is not trimmed");
             }
@@ -63,12 +67,12 @@ async fn upload_until_error(
 ) -> Result<Infallible, UploadError> {
     let (link, mut owned) = (&handle.0.archive, OwnedArchive::open(handle).await?);
     record_import(&handle.0.disk.directory, handle.get_config(), &owned.archive);
+    record_ownership(handle, &owned.archive, &owned.claimant);
     link.verified.send_replace(Some((owned.archive.clone(), Handle::current())));
     link.status.send_modify(|status| {
         (status.archive_id, status.archived) = (Some(owned.archive.get_id()), owned.archived)
     });
     handle.set_archived(owned.archived);
-    update_health(handle, |health| (health.was_verified, health.conflict) = (true, None));
     let saved_position = handle.watch_saved_position();
     // When unarchived log was first seen, and when its upload became due.
     let (mut pending_since, mut due_since) = (Instant::now(), None);

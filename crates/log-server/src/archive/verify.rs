@@ -13,6 +13,7 @@ use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use tokio::time::sleep;
 
+use super::ownership::{check_import, create_claimant};
 use super::update_health;
 use crate::LogHandle;
 
@@ -41,20 +42,30 @@ pub(super) enum UploadError {
          archive"
     )]
     LostLog(Position),
+    #[error(
+        "the archive's pages were imported after this log had started; start every node on an \
+         empty directory, or configure this log's own archive"
+    )]
+    LateImport,
 }
 
 impl UploadError {
     /// Returns whether the archive is known to belong to another log.
     pub fn is_conflict(&self) -> bool {
         use ArchiveError::{OtherLog, OtherReplicas};
-        matches!(self, Self::Diverged(_) | Self::Archive(OtherLog { .. } | OtherReplicas { .. }))
+        matches!(
+            self,
+            Self::Diverged(_)
+                | Self::LateImport
+                | Self::Archive(OtherLog { .. } | OtherReplicas { .. })
+        )
     }
 }
 
 /// An archive that this replica's log owns.
 pub(super) struct OwnedArchive<'a> {
     handle: &'a LogHandle,
-    claimant: Claimant,
+    pub claimant: Claimant,
     /// Whether this process has recorded its epoch and location. No upload precedes that.
     has_claimed: bool,
     pub archive: Archive,
@@ -65,10 +76,6 @@ pub(super) struct OwnedArchive<'a> {
 impl<'a> OwnedArchive<'a> {
     /// Opens the archive, checks that it holds this replica's log, and claims it.
     pub async fn open(handle: &'a LogHandle) -> Result<Self, UploadError> {
-        let (config, id) = (handle.get_config(), handle.get_id());
-        let own_config = config.log_replicas.iter().find(|replica| replica.id == id);
-        let directory = &own_config.expect("a running replica is configured").data_directory;
-        let claimant = Claimant::new(config, id, directory)?;
         let archive = open_or_create_archive(handle).await?;
         let last_end = archive.find_last_segment_end().await?;
         update_health(handle, |health| health.archive_end = last_end);
@@ -76,7 +83,10 @@ impl<'a> OwnedArchive<'a> {
         while get_lineage(handle).get_epoch() == ANY_EPOCH || !may_use_log(&handle.get_status()) {
             wait_for_log(handle).await;
         }
-        archive.check_owner(&claimant, &get_lineage(handle)).await?;
+        let claimant = create_claimant(handle, &archive).await?;
+        if last_end <= handle.get_config().start_position {
+            check_import(handle, &archive).await?;
+        }
         let archived = handle.get_status().trimmed.max(archive.read_log_start().await?);
         let mut owned = Self { handle, claimant, has_claimed: false, archive, archived };
         owned.wait_until_saved(last_end).await?;
@@ -90,6 +100,8 @@ impl<'a> OwnedArchive<'a> {
             Err(error) if error.is_conflict() || handle.inspect_replica(Replica::is_log_unused) => {
                 Err(error)
             }
+            // Only the recorded owner outweighs an earlier conflict.
+            Err(error) if handle.0.archive.has_conflict() => Err(error),
             // A full archive refuses the claim, which must not keep retention from freeing space.
             _ => Ok(owned),
         }
@@ -220,7 +232,7 @@ async fn open_or_create_archive(handle: &LogHandle) -> Result<Archive, ArchiveEr
     }
 }
 
-fn get_lineage(handle: &LogHandle) -> Lineage {
+pub(super) fn get_lineage(handle: &LogHandle) -> Lineage {
     handle.inspect_replica(|replica| replica.get_log().get_state().get_lineage().clone())
 }
 

@@ -12,6 +12,7 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use surgepage_format::Position;
+use surgepage_log::entry::Entry;
 use surgepage_log::fanout::{Fanout, Subscriber};
 use surgepage_log::storage::ReadError;
 use surgepage_protocol::ServiceError;
@@ -19,6 +20,7 @@ use tokio::sync::mpsc;
 use tokio::task::{self, JoinSet};
 
 use super::live::MAX_JOIN_GAP_BYTES;
+use super::memory_limit::defer_clients;
 use super::partitions::join_partitions;
 use super::read_ahead::SequentialReader;
 use super::{
@@ -72,8 +74,9 @@ impl CatchUp {
     fn start_steps(&mut self) {
         self.waiting.retain(|subscriber| !subscriber.target.is_closed());
         let queue_limit = get_queue_limit(&self.handle);
-        let ready =
-            self.waiting.extract_if(.., |subscriber| subscriber.target.has_drained(queue_limit));
+        let ready = self.waiting.extract_if(.., |Subscriber { target, .. }| {
+            target.has_drained(queue_limit) && target.has_room()
+        });
         let trimmed = get_trimmed_position(&self.handle);
         for cohort in form_cohorts(ready.collect(), trimmed) {
             let range =
@@ -131,16 +134,20 @@ fn form_cohorts(mut subscribers: Subscribers, trimmed: Position) -> Vec<Subscrib
 /// Advances `cohort` for a short time, and returns the members that are still behind.
 async fn run_step(
     handle: LogHandle,
-    cohort: Subscribers,
+    mut cohort: Subscribers,
     reader: &mut SequentialReader,
 ) -> Subscribers {
     let cohort_end = cohort[cohort.len() - 1].get_sent_position();
-    let mut fanout = create_fanout(&handle, Position::MAX, cohort);
+    cohort.iter_mut().for_each(|subscriber| subscriber.target.deferred_bytes = 0);
+    let (mut fanout, mut deferred) = (create_fanout(&handle, Position::MAX, cohort), Vec::new());
     let (start_time, saved) = (Instant::now(), handle.watch_saved_position());
     let queue_limit = get_queue_limit(&handle);
     let has_caught_up = loop {
-        if let Err(error) = push_next_batches(&handle, reader, &mut fanout, cohort_end).await {
-            return end_failed_subscriptions(fanout, &error);
+        if let Err(error) =
+            push_next_batches(&handle, reader, &mut fanout, &mut deferred, cohort_end).await
+        {
+            deferred.extend(end_failed_subscriptions(fanout, &error));
+            return deferred;
         }
         let has_caught_up =
             saved.borrow().bytes_since(fanout.get_position()) < MAX_JOIN_GAP_BYTES / 4;
@@ -155,6 +162,7 @@ async fn run_step(
     if has_caught_up {
         join_partitions(std::mem::take(&mut subscribers)).await;
     }
+    subscribers.extend(deferred);
     subscribers
 }
 
@@ -162,6 +170,7 @@ async fn push_next_batches(
     handle: &LogHandle,
     reader: &mut SequentialReader,
     fanout: &mut Fanout<Target>,
+    deferred: &mut Subscribers,
     cohort_end: Position,
 ) -> Result<(), ServiceError> {
     let position = fanout.get_position();
@@ -177,15 +186,20 @@ async fn push_next_batches(
                 // The log was trimmed during the step. The cohort splits when the step ends.
                 return Ok(());
             }
-            push_archived_batches(handle, fanout, log_start.position).await
+            push_archived_batches(handle, fanout, deferred, log_start.position).await
         }
-        entries => fanout.push_entries(&entries?).map_err(convert_split_error),
+        entries => {
+            let entries = entries?;
+            deferred.extend(defer_clients(fanout, entries.iter().map(Entry::get_byte_count).sum()));
+            fanout.push_entries(&entries).map_err(convert_split_error)
+        }
     }
 }
 
 async fn push_archived_batches(
     handle: &LogHandle,
     fanout: &mut Fanout<Target>,
+    deferred: &mut Subscribers,
     trimmed: Position,
 ) -> Result<(), ServiceError> {
     let mut download = pin!(handle.0.archive.read_batches(fanout.get_position(), trimmed));
@@ -198,6 +212,7 @@ async fn push_archived_batches(
     let mut bytes_since_yield = 0;
     for batch in batches {
         bytes_since_yield += batch.bytes.len();
+        deferred.extend(defer_clients(fanout, batch.bytes.len()));
         fanout.push_batch(batch.start, &batch.bytes).map_err(convert_split_error)?;
         if bytes_since_yield >= 256 << 10 {
             bytes_since_yield = 0;

@@ -2,6 +2,7 @@
 
 use surgepage_format::Position;
 use surgepage_log::Replica;
+use surgepage_log::entry::Entry;
 use surgepage_log::fanout::Fanout;
 use surgepage_log::storage::ReadStart;
 use surgepage_protocol::ServiceError;
@@ -9,6 +10,7 @@ use tokio::sync::mpsc;
 use tokio::task::unconstrained;
 use tokio::time::MissedTickBehavior;
 
+use super::memory_limit::defer_clients;
 use super::{
     HEARTBEAT_INTERVAL, Subscribers, Target, convert_split_error, create_fanout, end_subscriptions,
     get_queue_limit, update_progress,
@@ -69,8 +71,9 @@ impl LiveFanout {
     }
 
     fn run_round(&mut self, is_heartbeat: bool) {
-        let is_cached =
+        let deferred =
             push_cached_entries(&self.handle, &mut self.fanout, ROUND_BYTES, Position::MAX);
+        let is_cached = deferred.map(|deferred| self.start_catch_up(deferred)).is_some();
         self.fanout.send_frames(is_heartbeat);
         let queue_limit = get_queue_limit(&self.handle);
         let lagging = self.fanout.remove_subscribers(|target| {
@@ -96,7 +99,9 @@ impl LiveFanout {
         subscribers.iter_mut().for_each(|subscriber| subscriber.target.is_live = true);
         let mut joining = create_fanout(&self.handle, position, subscribers);
         // Any later entry would be split twice, while the partition's subscribers wait.
-        push_cached_entries(&self.handle, &mut joining, 2 * MAX_JOIN_GAP_BYTES as usize, position);
+        let max_bytes = 2 * MAX_JOIN_GAP_BYTES as usize;
+        let deferred = push_cached_entries(&self.handle, &mut joining, max_bytes, position);
+        self.start_catch_up(deferred.unwrap_or_default());
         joining.send_frames(true);
         let subscribers = joining.remove_subscribers(|_| true);
         if joining.get_position() < position {
@@ -113,21 +118,24 @@ impl LiveFanout {
     }
 }
 
-/// Pushes the next entries up to `end` from memory. Returns `false` if they are no longer there.
+/// Pushes the next entries up to `end` from memory. Returns the subscribers that had no room for
+/// them, or `None` if they are no longer there.
 fn push_cached_entries(
     handle: &LogHandle,
     fanout: &mut Fanout<Target>,
     max_bytes: usize,
     end: Position,
-) -> bool {
+) -> Option<Subscribers> {
     let start = ReadStart::AfterPosition(fanout.get_position());
     let entries =
         handle.inspect_replica(|replica| replica.get_log().read_committed(start, max_bytes));
     update_progress(handle, fanout);
-    let Some(entries) = entries else { return false };
+    let entries = entries?;
     let entry_count = entries.partition_point(|entry| entry.end.position <= end);
+    let byte_count = entries[..entry_count].iter().map(Entry::get_byte_count).sum();
+    let deferred = defer_clients(fanout, byte_count);
     if let Err(error) = fanout.push_entries(&entries[..entry_count]) {
         end_subscriptions(fanout, &convert_split_error(error));
     }
-    true
+    Some(deferred)
 }

@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod live;
+mod memory_limit;
 mod partitions;
 mod read_ahead;
 mod session;

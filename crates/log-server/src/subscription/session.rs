@@ -12,7 +12,7 @@ use surgepage_protocol::control::multiplexing::{
     AcknowledgeFrames, MAX_SUBSCRIPTIONS_PER_CONNECTION,
 };
 use surgepage_protocol::lineage::Origin;
-use surgepage_transport::FrameSender;
+use surgepage_transport::{BacklogLimit, FrameSender};
 
 use super::Subscriptions;
 use super::partitions::join_partitions;
@@ -41,11 +41,17 @@ pub(crate) struct SubscriptionSession {
     /// By request id.
     guards: HashMap<u64, SubscriptionGuard>,
     is_multiplexed: bool,
+    /// See [`Target::backlog_limit`].
+    pub backlog_limit: Option<Arc<BacklogLimit>>,
 }
 
 impl SubscriptionSession {
     pub fn enable_multiplexing(&mut self) {
         self.is_multiplexed = true;
+    }
+
+    pub fn is_subscribed_client(&self) -> bool {
+        self.backlog_limit.is_some() && !self.guards.is_empty()
     }
 
     /// Ends the subscription of `request_id`, or any subscription without multiplexing.
@@ -91,6 +97,9 @@ impl SubscriptionSession {
                 self.connection.insert(connection.map_err(ServiceError::unavailable)?.into())
             }
         };
+        if self.backlog_limit.is_some() {
+            sender.count_queued_output();
+        }
         handle.0.gauges.subscriber_count.fetch_add(1, Relaxed);
         let guard =
             SubscriptionGuard { handle, connection: connection.clone(), control: Arc::default() };
@@ -104,6 +113,8 @@ impl SubscriptionSession {
             sent_bytes: self.is_multiplexed.then_some(0),
             has_advanced: false,
             is_live: false,
+            backlog_limit: self.backlog_limit.clone(),
+            deferred_bytes: 0,
         };
         self.guards.insert(request_id, guard);
         sender.send(|output| Subscribe::encode_reply(output, request_id, &Ok(lineage)));

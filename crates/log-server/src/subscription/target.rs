@@ -13,7 +13,7 @@ use surgepage_protocol::control::multiplexing::WINDOW_BYTES;
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
 use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
-use surgepage_transport::FrameSender;
+use surgepage_transport::{BacklogLimit, FrameSender};
 use tokio::sync::mpsc;
 
 use super::Subscribers;
@@ -83,6 +83,10 @@ pub(super) struct Target {
     /// Whether the caller's thread writes the frames. A catch-up cohort instead queues them, since
     /// one thread is too slow for the sockets of all partitions.
     pub is_live: bool,
+    /// Present for a client. A node's subscription never waits for another's.
+    pub backlog_limit: Option<Arc<BacklogLimit>>,
+    /// The size of the log for which that limit had no room.
+    pub deferred_bytes: usize,
 }
 
 impl Target {

@@ -2,6 +2,7 @@
 
 mod identity;
 mod log_replicas;
+mod map_epoch;
 mod multiplexer;
 mod shard_map;
 

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::ClusterView;
 use super::identity::watch_own_address;
+use super::map_epoch::{EpochCheck, clear_foreign_map_problem};
 use super::multiplexer::update_relays;
 use crate::layout::{SHARD_MAP_FILE, ServerMetadata, load_shard_map, save_shard_map};
 use crate::server::Server;
@@ -42,6 +43,7 @@ pub(crate) async fn follow_shard_map(
     tokio::task::spawn_local(watch_own_address(server.clone()));
     let cluster = &server.cluster;
     let mut backoff = INITIAL_BACKOFF;
+    let mut epoch_check = EpochCheck::new(&server);
     loop {
         let base = cluster.shard_map.borrow().clone();
         let version = base.version;
@@ -53,6 +55,7 @@ pub(crate) async fn follow_shard_map(
         let announced_version = cluster.announced_map_version.swap(0, Relaxed);
         if !(1..=version).contains(&announced_version) {
             match client.update_shard_map(&base).await {
+                Ok(Some(map)) if !epoch_check.accept_epoch(&server, map.epoch).await => {}
                 Ok(Some(map)) if map.version < metadata.shard_map_version => tracing::warn!(
                     map.version,
                     metadata.shard_map_version,
@@ -61,7 +64,7 @@ pub(crate) async fn follow_shard_map(
                 Ok(Some(map)) if map.version > version => {
                     install_map(&server, map, &mut metadata).await
                 }
-                Ok(_) => {}
+                Ok(_) => clear_foreign_map_problem(&server),
                 Err(error) => tracing::warn!(%error, "cannot fetch the shard map"),
             }
         }

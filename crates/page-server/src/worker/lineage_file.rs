@@ -37,6 +37,12 @@ pub(super) fn load_lineage(
     Ok(lineage)
 }
 
+/// Returns the epoch in a worker's lineage file, if that is readable.
+pub(crate) fn read_stored_epoch(server: &Server, worker_index: u16) -> Option<u64> {
+    let lineage: Lineage = server.directory.read_metadata(&get_file_name(worker_index)).ok()??;
+    Some(lineage.get_epoch())
+}
+
 /// Blocks until `lineage` is durable.
 pub(super) fn save_lineage(
     server: &Server,

@@ -15,3 +15,4 @@ mod thread;
 
 pub(crate) use self::handle::WorkerHandle;
 pub(crate) use self::thread::spawn_worker;
+pub(crate) use lineage_file::read_stored_epoch;

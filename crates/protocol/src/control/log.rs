@@ -128,7 +128,7 @@ define_method!(Unsubscribe, "unsubscribe", Reader, ());
 /// Asks any replica for the lineage of its whole log, uncommitted entries included.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetLineage {}
-define_method!(GetLineage, "get_lineage", Admin, Lineage);
+define_method!(GetLineage, "get_lineage", Reader, Lineage);
 
 /// Asks any replica for the CRC-32C of its batches in a range that it does not know to be saved. The
 /// reply is `None` unless it holds whole batches with exactly that range in memory.

@@ -4,8 +4,9 @@ use anyhow::Context;
 use surgepage_archive::{Archive, RestorableRange};
 use surgepage_client::{Client, Position};
 use surgepage_postgres_compute::RestoredDatabase;
-use surgepage_protocol::control::log::{GetLineage, GetReplicaStatus, ReplicaStatus};
+use surgepage_protocol::control::log::ReplicaStatus;
 
+use super::archive_claim::claim_archive;
 use crate::arguments::{ClientArguments, OutputArguments};
 
 /// Show what the archive can restore, or replace a lost archive
@@ -34,11 +35,17 @@ enum Action {
     /// Start a new archive with the log that a running cluster still holds
     #[command(after_help = "Example:\n  surgepage archive create --cluster cluster.toml")]
     Create(CommonArguments),
-    /// Give the archive to a running cluster whose log replicas have all moved at once
+    /// Give the archive to a running cluster after a majority of its log replicas moved at once
     ///
     /// Replicas that still run at the old addresses then refuse every request.
     #[command(after_help = "Example:\n  surgepage archive claim --cluster cluster.toml")]
-    Claim(CommonArguments),
+    Claim {
+        /// Confirm that each old replica that does not answer is stopped for good
+        #[arg(long = "old-replicas-are-stopped")]
+        are_old_replicas_stopped: bool,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
 }
 
 #[derive(clap::Args)]
@@ -54,7 +61,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     let (Action::Range(common)
     | Action::Position { common, .. }
     | Action::Create(common)
-    | Action::Claim(common)) = &action;
+    | Action::Claim { common, .. }) = &action;
     let config = &common.client.cluster.load_config()?;
     match action {
         Action::Range(_) => {
@@ -71,18 +78,10 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 position.with_context(|| format!("the archive holds no log from before {time}"))?;
             common.output.print(&position, ToString::to_string)
         }
-        Action::Claim(_) => {
+        Action::Claim { are_old_replicas_stopped, .. } => {
             let client = common.client.create_client()?;
-            let leader = find_leader(&client).await?;
-            let archive = Archive::open(config).await?;
-            let archived = archive.find_last_segment_end().await?;
-            let saved = client.call_replica(leader.id, &GetReplicaStatus {}).await?.saved;
-            anyhow::ensure!(
-                archived <= saved,
-                "the archive holds log up to position {archived}, but this log ends at {saved}"
-            );
-            let lineage = client.call_replica(leader.id, &GetLineage {}).await?;
-            archive.move_ownership(config, &lineage).await?;
+            let leader = find_leader(&client).await?.id;
+            let archived = claim_archive(config, &client, leader, are_old_replicas_stopped).await?;
             common.output.print(&archived, |archived| {
                 format!("this cluster continues the archive from position {archived}")
             })

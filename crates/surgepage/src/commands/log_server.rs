@@ -1,5 +1,7 @@
 //! `surgepage log-server`.
 
+use std::path::PathBuf;
+
 use surgepage_format::Position;
 use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::{NodeId, ReplicaId};
@@ -17,12 +19,17 @@ pub struct Arguments {
     /// Start although the log before this position is missing. The refusal names the position
     #[arg(long, value_name = "POSITION")]
     accept_loss_before: Option<Position>,
+    /// A directory outside the data disk, in which to record that the cluster has a log. The
+    /// default is that of the configuration file
+    #[arg(long = "witness-dir", env = "SURGEPAGE_WITNESS_DIR", value_name = "DIR")]
+    witness_directory: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     set_own_kind(PeerKind::LogReplicas);
     let id = ReplicaId(arguments.node.id);
-    let config = arguments.node.load_config(NodeId::LogReplica(id))?;
+    let mut config = arguments.node.load_config(NodeId::LogReplica(id))?;
+    config.witness_directory = arguments.witness_directory.or(config.witness_directory);
     let format = create_record_format(&config)?;
     surgepage_monitoring::spawn_endpoint(&config, NodeId::LogReplica(id))?;
     Ok(surgepage_log_server::run_accepting_loss(config, id, format, arguments.accept_loss_before)?)

@@ -3,6 +3,7 @@
 
 mod append;
 mod archive;
+mod archive_claim;
 mod bench;
 mod certificates;
 mod check;

@@ -23,14 +23,14 @@ use crate::checked_load::CheckedLoad;
 use crate::harness::{TIMEOUT, TestCluster, wait_until};
 use crate::invalid_input::{build_frame, list_endpoints, open_connection, send_bytes};
 
-async fn start_tls_cluster() -> TestCluster {
+pub async fn start_tls_cluster() -> TestCluster {
     TestCluster::start_with(ClusterLayout::default(), |config| {
         config.tls = Some(TlsConfig::default())
     })
     .await
 }
 
-fn build_config(cluster: &TestCluster, credential: &str) -> ClusterConfig {
+pub fn build_config(cluster: &TestCluster, credential: &str) -> ClusterConfig {
     let mut config = cluster.get_config().clone();
     config.select_credential(credential);
     config
@@ -74,6 +74,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
         [
             "acquire_lease",
             "get_file_size",
+            "get_lineage",
             "get_log_view",
             "get_minimum_lease_tag",
             "get_replica_status",
@@ -113,11 +114,19 @@ async fn every_request_type_is_refused_to_every_role_that_is_too_weak() {
         };
         requests.push((format!("{kind:?}"), build_frame(kind, b""), role));
     }
-    let credentials: [(&str, &[Role]); 4] = [
+    let credentials: [(&str, &[Role]); 5] = [
         ("reader", &[Role::Reader]),
         ("writer", &[Role::Reader, Role::Writer]),
         ("admin", &[Role::Reader, Role::Writer, Role::Admin]),
         ("page-server-1", &[Role::Reader, Role::Node]),
+        ("log-replica-1", &[Role::Reader, Role::Node]),
+    ];
+    let replica_requests = [
+        "Replication",
+        "accept_forwarding",
+        "confirm_archive_owner",
+        "fetch_entry",
+        "get_leader_health",
     ];
     for endpoint in list_endpoints(&cluster).await {
         for (credential, allowed_roles) in credentials {
@@ -127,7 +136,9 @@ async fn every_request_type_is_refused_to_every_role_that_is_too_weak() {
                 let error = send_bytes(&mut connection, frame).await;
                 assert_eq!(
                     matches!(error, Some(ServiceError::PermissionDenied { .. })),
-                    !allowed_roles.contains(required_role),
+                    !allowed_roles.contains(required_role)
+                        || replica_requests.contains(&name.as_str())
+                            && credential != "log-replica-1",
                     "{name} from {credential} to {endpoint} gave {error:?}"
                 );
             }

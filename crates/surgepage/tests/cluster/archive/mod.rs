@@ -1,5 +1,6 @@
 //! Trimming behind the archive, rebuilding from it, outages, and import, export and restore.
 
+mod claims;
 mod commands;
 mod outages;
 mod ownership;
@@ -58,7 +59,7 @@ pub async fn wait_until_archived(client: &Client, position: Position) {
 }
 
 /// Returns the cause of the problem `kind`, once a node reports it.
-async fn wait_for_problem(client: &Client, kind: &str) -> String {
+pub async fn wait_for_problem(client: &Client, kind: &str) -> String {
     wait_until(&format!("a node reports {kind}"), async || {
         let mut problems = client.get_cluster_status().await.problems.into_iter();
         problems.find(|entry| entry.problem.kind == kind).map(|entry| entry.problem.cause)

@@ -16,7 +16,7 @@ use crate::harness::{TestCluster, encode_write, wait_until};
 use crate::page_history::PageHistory;
 
 /// Returns a stopped cluster with other addresses and directories, but the same id and archive.
-fn create_twin(cluster: &TestCluster) -> TestCluster {
+pub(super) fn create_twin(cluster: &TestCluster) -> TestCluster {
     TestCluster::create(ClusterLayout::default(), |config| {
         shorten_intervals(config);
         config.cluster_id = cluster.get_config().cluster_id;
@@ -29,7 +29,7 @@ fn get_data_directory(cluster: &TestCluster, node: NodeId) -> &Path {
 }
 
 /// Replaces the data directories of `target` with those of `source`, as on rebooted machines.
-fn copy_data_directories(source: &TestCluster, target: &TestCluster) {
+pub(super) fn copy_data_directories(source: &TestCluster, target: &TestCluster) {
     source.kill_all();
     wipe_machines(target);
     remove_marks(source);
@@ -44,7 +44,7 @@ fn wipe_machines(cluster: &TestCluster) {
     remove_marks(cluster);
 }
 
-fn remove_marks(cluster: &TestCluster) {
+pub(super) fn remove_marks(cluster: &TestCluster) {
     let config = cluster.get_config();
     for replica in &config.log_replicas {
         // A replica that never started has none.
@@ -53,7 +53,7 @@ fn remove_marks(cluster: &TestCluster) {
 }
 
 /// Starts `cluster`, and asserts that it serves nothing from the start and names `cause`.
-async fn assert_refused(cluster: &TestCluster, cause: &str) {
+pub(super) async fn assert_refused(cluster: &TestCluster, cause: &str) {
     cluster.start_all().unwrap();
     let client = cluster.connect();
     tokio::select! {
@@ -71,7 +71,7 @@ async fn assert_refused(cluster: &TestCluster, cause: &str) {
 }
 
 /// Appends more records, and asserts that the archive alone yields all pages of `history`.
-async fn assert_archive_continues(cluster: &TestCluster, history: &mut PageHistory) {
+pub(super) async fn assert_archive_continues(cluster: &TestCluster, history: &mut PageHistory) {
     let client = cluster.connect();
     history.append_records(&client.open_writer().await.unwrap(), 50_000).await;
     wait_until_archived(&client, history.end).await;

@@ -47,6 +47,12 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
             json!({"name": "writer", "limit": {"write_bytes_per_second": 1, "read_pages_per_second": 1}})
         }
         "open_relay" => json!({"replica": 1}),
+        "announce_archive_claim" => {
+            json!({"archive_id": uuid::Uuid::nil(), "claim_id": null, "owner_addresses": ["a:1"]})
+        }
+        "confirm_archive_owner" => {
+            json!({"replica": 1, "incarnation": 1, "archive_id": uuid::Uuid::nil()})
+        }
         "fetch_entry" => json!({"index": 1}),
         "compute_log_checksum" => json!({"start": 0, "end": 1}),
         "confirm_append" => json!({"position": 1, "epoch": epoch}),

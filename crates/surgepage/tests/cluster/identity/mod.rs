@@ -2,6 +2,7 @@
 
 mod epochs;
 mod settings;
+mod unmounted_disks;
 
 use std::time::Duration;
 

@@ -82,6 +82,8 @@ async fn saved_records_survive_a_start_without_any_disk() {
     cluster.kill_all();
     for id in cluster.list_replicas() {
         detach_disk(&cluster, id);
+        // Only without their witnesses do the replicas begin another log.
+        cluster.wipe_replica(id);
         cluster.start_replica(id);
     }
     cluster.wait_for_all_replicas().await;

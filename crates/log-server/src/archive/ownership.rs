@@ -1,0 +1,150 @@
+//! Decides whether this replica is part of the archive's owner, and follows `archive claim`.
+
+use std::io;
+use std::time::Duration;
+
+use surgepage_archive::{Archive, ArchiveError, Claimant};
+use surgepage_log::Replica;
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::archive::{
+    AnnounceArchiveClaim, ConfirmArchiveOwner, OWNER_CHECK_INTERVAL,
+};
+use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::{ReplicaId, ServiceError};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use uuid::Uuid;
+
+use super::ownership_record::update_record;
+use super::update_health;
+use super::verify::{UploadError, get_lineage};
+use crate::LogHandle;
+use crate::handle::connect_to_peer;
+
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A request for the upload task, and the receiver of its result.
+pub(super) type Announcement = (AnnounceArchiveClaim, oneshot::Sender<io::Result<()>>);
+
+/// Returns this replica as a claimant of `archive`, unless the archive has another owner.
+pub(super) async fn create_claimant(
+    handle: &LogHandle,
+    archive: &Archive,
+) -> Result<Claimant, ArchiveError> {
+    let (replica, directory) = (handle.get_id(), handle.0.disk.directory.get_path());
+    let mut claimant = Claimant::new(handle.get_config(), replica, directory)?;
+    claimant.claim_id = handle.0.archive.record.borrow().claim_id;
+    let incarnation = handle.get_replica_status().incarnation;
+    let request = ConfirmArchiveOwner { replica, incarnation, archive_id: archive.get_id() };
+    let mut result = archive.check_owner(&claimant, &get_lineage(handle)).await;
+    // A replica that was replaced, or was down during a claim, is known only to its peers.
+    for &peer in handle.0.peer_addresses.keys() {
+        if let Err(ArchiveError::OtherReplicas { .. }) = result
+            && let Some(claim_id) = call_peer(handle, peer, &request).await
+        {
+            (claimant.claim_id, claimant.is_confirmed) = (claim_id, true);
+            result = archive.check_owner(&claimant, &get_lineage(handle)).await;
+        }
+    }
+    result.map(|_| claimant)
+}
+
+async fn call_peer<Request: ControlRequest>(
+    handle: &LogHandle,
+    peer: ReplicaId,
+    request: &Request,
+) -> Option<Request::Response> {
+    let call = async { connect_to_peer(handle, peer).await?.call(request).await };
+    timeout(PEER_TIMEOUT, call).await.ok()?.ok()
+}
+
+pub(crate) async fn confirm_owner(
+    handle: &LogHandle,
+    ConfirmArchiveOwner { replica, incarnation, archive_id }: ConfirmArchiveOwner,
+) -> Result<Option<Uuid>, ServiceError> {
+    if handle.0.archive.status.borrow().archive_id != Some(archive_id) {
+        return Err(ServiceError::unavailable(format!("this replica does not own {archive_id}")));
+    }
+    if handle.0.peer_addresses.contains_key(&replica)
+        && let Some(status) = call_peer(handle, replica, &GetReplicaStatus {}).await
+        && status.incarnation == incarnation
+    {
+        return Ok(handle.0.archive.record.borrow().claim_id);
+    }
+    Err(ServiceError::unavailable(format!("the caller is not at log replica {replica}'s address")))
+}
+
+/// Refuses an `archive` without log whose pages were imported after this log began to serve. The
+/// page servers would never load them.
+pub(super) async fn check_import(handle: &LogHandle, archive: &Archive) -> Result<(), UploadError> {
+    let record = handle.0.archive.record.borrow().clone();
+    let is_accepted = !archive.is_import_with_owner_history()
+        || record.archive_id == Some(archive.get_id())
+        || record.is_new && handle.inspect_replica(Replica::is_log_unused)
+        || record.archive_id.is_none() && archive.has_owner().await?;
+    is_accepted.then_some(()).ok_or(UploadError::LateImport)
+}
+
+/// Lets the replica serve, after `claimant` was found to own `archive`.
+pub(super) fn record_ownership(handle: &LogHandle, archive: &Archive, claimant: &Claimant) {
+    let replicas = handle.get_config().log_replicas.iter();
+    // After a failed write, the next start at worst waits for the archive.
+    let _ = update_record(handle, |record| {
+        (record.is_new, record.conflict) = (false, None);
+        (record.archive_id, record.claim_id) = (Some(archive.get_id()), claimant.claim_id);
+        record.addresses = replicas.map(|replica| replica.address.clone()).collect();
+    });
+    update_health(handle, |health| (health.was_verified, health.conflict) = (true, None));
+}
+
+/// Keeps the replica from serving and trimming until [`record_ownership`], also after a restart.
+pub(super) fn record_conflict(handle: &LogHandle, conflict: String) -> io::Result<()> {
+    let link = &handle.0.archive;
+    handle.set_archived(handle.get_config().start_position);
+    link.verified.send_replace(None);
+    link.status.send_modify(|status| status.archive_id = None);
+    // A replica that reports the conflict has stored it.
+    let result = update_record(handle, |record| record.conflict = Some(conflict.clone()));
+    update_health(handle, |health| health.conflict = Some(conflict));
+    result
+}
+
+/// Returns once the archive has another owner, however busy the uploads are.
+pub(super) async fn wait_for_conflict(handle: &LogHandle) -> UploadError {
+    loop {
+        sleep(OWNER_CHECK_INTERVAL).await;
+        let verified = handle.0.archive.verified.borrow().clone();
+        if let Some((archive, _)) = verified
+            && let Err(error) = create_claimant(handle, &archive).await.map_err(UploadError::from)
+            && error.is_conflict()
+        {
+            return error;
+        }
+    }
+}
+
+/// Passes `request` to the upload task, so that no earlier read of the owner outlasts it.
+pub(crate) async fn announce_claim(
+    handle: &LogHandle,
+    request: AnnounceArchiveClaim,
+) -> Result<(), ServiceError> {
+    if handle.get_config().archive.is_none() {
+        return Ok(());
+    }
+    let (sender, receiver) = oneshot::channel();
+    let queue = &handle.0.archive.announcement_sender;
+    queue.send((request, sender)).await.map_err(ServiceError::unavailable)?;
+    let result = receiver.await.map_err(ServiceError::unavailable)?;
+    result.map_err(|error| ServiceError::unavailable(format!("cannot store the claim: {error}")))
+}
+
+pub(super) fn apply_claim(handle: &LogHandle, request: AnnounceArchiveClaim) -> io::Result<()> {
+    let AnnounceArchiveClaim { archive_id, claim_id, owner_addresses } = request;
+    if claim_id.is_some() {
+        update_record(handle, |record| record.claim_id = claim_id)
+    } else if handle.0.archive.record.borrow().archive_id.is_none_or(|id| id == archive_id) {
+        record_conflict(handle, ArchiveError::OtherReplicas { owner_addresses }.to_string())
+    } else {
+        Ok(())
+    }
+}

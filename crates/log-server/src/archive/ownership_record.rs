@@ -1,0 +1,78 @@
+//! What a replica remembers about its archive, so that a restart in an outage changes nothing.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::LogHandle;
+
+const RECORD_FILE: &str = "archive.toml";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct OwnershipRecord {
+    /// The archive's URL, to which `addresses` and `conflict` apply.
+    url: Option<String>,
+    /// Whether the directory has served nothing since it was empty.
+    pub is_new: bool,
+    /// The last archive that the replica has owned.
+    pub archive_id: Option<Uuid>,
+    /// The replicas' configured addresses at that time.
+    pub addresses: Vec<String>,
+    /// The id of the last `archive claim` for this cluster.
+    pub claim_id: Option<Uuid>,
+    /// Why the archive is not this log's.
+    pub conflict: Option<String>,
+}
+
+impl OwnershipRecord {
+    /// Returns whether the directory last owned the archive as part of a cluster elsewhere.
+    pub fn is_relocated(&self, handle: &LogHandle) -> bool {
+        let replicas = &handle.get_config().log_replicas;
+        let moved_ids = Vec::from_iter(replicas.iter().filter_map(|replica| {
+            (!self.addresses.contains(&replica.address)).then_some(replica.id)
+        }));
+        !self.addresses.is_empty()
+            && moved_ids.contains(&handle.get_id())
+            && 2 * moved_ids.len() > replicas.len()
+    }
+}
+
+/// Reads the record, and adapts it to this start's log and configuration. It blocks.
+pub(super) fn load_record(handle: &LogHandle) -> OwnershipRecord {
+    let url = handle.get_config().archive.as_ref().map(|archive| archive.url.clone());
+    let stored_record =
+        handle.0.disk.directory.read_metadata(RECORD_FILE).unwrap_or_else(|error| {
+            tracing::warn!(%error, "the archive must confirm its owner again");
+            let conflict = Some(format!("{error}, and the archive has not confirmed its owner"));
+            Some(OwnershipRecord { url: url.clone(), conflict, ..OwnershipRecord::default() })
+        });
+    handle.0.archive.record.send_replace(stored_record.unwrap_or_default());
+    let is_empty = handle.inspect_replica(|replica| replica.get_log().get_end().index == 0);
+    // A full disk must not prevent a start.
+    let _ = update_record(handle, |record| {
+        record.is_new = (record.is_new || is_empty) && url.is_some();
+        if record.url != url {
+            (record.url, record.addresses, record.conflict) = (url, Vec::new(), None);
+        }
+    });
+    handle.0.archive.record.borrow().clone()
+}
+
+/// Applies `change`, and stores the record unless the file has it. It blocks, and logs a failure.
+/// Only the start and the upload task call it, so the writes are ordered.
+pub(super) fn update_record(
+    handle: &LogHandle,
+    change: impl FnOnce(&mut OwnershipRecord),
+) -> io::Result<()> {
+    let link = &handle.0.archive;
+    let mut record = link.record.borrow().clone();
+    change(&mut record);
+    if link.record.send_replace(record.clone()) == record && !*link.is_record_unsaved.borrow() {
+        return Ok(());
+    }
+    let result = handle.0.disk.directory.write_metadata(RECORD_FILE, &record);
+    link.is_record_unsaved.send_replace(result.is_err());
+    result.inspect_err(|error| tracing::error!(%error, "cannot write {RECORD_FILE}"))
+}

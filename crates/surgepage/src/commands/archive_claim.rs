@@ -1,0 +1,145 @@
+//! `surgepage archive claim`, which returns only once the previous owner has stopped serving.
+
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use futures_util::future::join_all;
+use surgepage_archive::Archive;
+use surgepage_client::{Client, ClientError};
+use surgepage_config::ClusterConfig;
+use surgepage_format::Position;
+use surgepage_protocol::control::archive::{AnnounceArchiveClaim, OWNER_CHECK_INTERVAL};
+use surgepage_protocol::control::log::{GetLineage, GetReplicaStatus};
+use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_transport::{Connector, Endpoint, TransportError};
+use tokio::time::{sleep, timeout};
+use uuid::Uuid;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// The time that a replica gets to read the owner, after its check has become due.
+const OWNER_READ_TIME: Duration = Duration::from_secs(2);
+
+/// What is known about a replica of the previous owner.
+enum OldReplica {
+    /// No such process listens at its address. One that starts reads the owner before it serves.
+    Absent,
+    Serving {
+        saved: Position,
+    },
+    Fenced,
+    Unreachable(TransportError),
+}
+
+/// Gives the archive to the cluster that `leader` leads. Returns the end of the archived log.
+pub async fn claim_archive(
+    config: &ClusterConfig,
+    client: &Client,
+    leader: ReplicaId,
+    are_old_replicas_stopped: bool,
+) -> anyhow::Result<Position> {
+    let archive = Archive::open(config).await?;
+    let archived = archive.find_last_segment_end().await?;
+    let saved = client.call_replica(leader, &GetReplicaStatus {}).await?.saved;
+    ensure!(
+        archived <= saved,
+        "the archive holds log up to position {archived}, but this log ends at {saved}"
+    );
+    let lineage = client.call_replica(leader, &GetLineage {}).await?;
+    let (connector, old_addresses) =
+        (&Connector::new(config)?, archive.list_replaced_replicas(config).await?);
+    let contact_old_replicas = async |announcement: Option<&AnnounceArchiveClaim>| {
+        let calls = old_addresses.iter().map(async |(&id, address)| {
+            match contact_old_replica(connector, id, address, announcement).await {
+                OldReplica::Unreachable(error) if !are_old_replicas_stopped => anyhow::bail!(
+                    "the old log replica {id} at {address} may still acknowledge appends: {error}; \
+                     make it reachable, or stop it for good and add --old-replicas-are-stopped"
+                ),
+                state => Ok((address, state)),
+            }
+        });
+        join_all(calls).await.into_iter().collect::<anyhow::Result<Vec<_>>>()
+    };
+    for (address, state) in contact_old_replicas(None).await? {
+        if let OldReplica::Serving { saved: old_saved } = state {
+            ensure!(
+                old_saved <= saved,
+                "the old log replica at {address} has saved up to position {old_saved}, but this \
+                 log ends at {saved}"
+            );
+        }
+    }
+
+    let claim_id = Uuid::new_v4();
+    archive.move_ownership(config, &lineage, claim_id).await?;
+    let deadline = Instant::now() + OWNER_CHECK_INTERVAL + OWNER_READ_TIME;
+    let owner_addresses =
+        config.log_replicas.iter().map(|replica| replica.address.clone()).collect();
+    let fence =
+        AnnounceArchiveClaim { archive_id: archive.get_id(), claim_id: None, owner_addresses };
+    let incomplete = "the claim is incomplete; run this command again";
+    loop {
+        // By the deadline, a replica that this command cannot see has read the new owner.
+        let is_overdue = Instant::now() >= deadline;
+        let mut fenced_count = 0;
+        for (address, state) in contact_old_replicas(Some(&fence)).await.context(incomplete)? {
+            let is_serving = matches!(state, OldReplica::Serving { .. });
+            ensure!(
+                !is_serving || !is_overdue,
+                "the replica at {address} still serves, so {incomplete}"
+            );
+            fenced_count += usize::from(matches!(state, OldReplica::Fenced));
+        }
+        if is_overdue || fenced_count == config.log_replicas.len() {
+            break;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+
+    // A replica that misses this learns the id from its peers. Earlier releases need none.
+    let grant = &AnnounceArchiveClaim { claim_id: Some(claim_id), ..fence };
+    let calls = config.log_replicas.iter().map(async |replica| {
+        match client.call_replica(replica.id, grant).await {
+            Err(ClientError::Service(ServiceError::Invalid { .. })) => Ok(()),
+            result => result,
+        }
+    });
+    join_all(calls).await.into_iter().reduce(Result::or).transpose().context(incomplete)?;
+    Ok(archived)
+}
+
+/// Returns the state of the replica `id` at `address`, after it has been sent any `announcement`.
+async fn contact_old_replica(
+    connector: &Connector,
+    id: ReplicaId,
+    address: &str,
+    announcement: Option<&AnnounceArchiveClaim>,
+) -> OldReplica {
+    let call = async {
+        let mut connection = match connector.connect(address, Endpoint::LogReplica(id)).await {
+            Err(TransportError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => {
+                return Ok(OldReplica::Absent);
+            }
+            // Another node has taken the address.
+            Err(TransportError::Service(ServiceError::Invalid { .. })) => {
+                return Ok(OldReplica::Absent);
+            }
+            result => result?,
+        };
+        if let Some(announcement) = announcement {
+            match connection.call(announcement).await {
+                // An earlier release lacks the method, and learns of the claim from the archive.
+                Err(TransportError::Service(ServiceError::Invalid { .. })) => {}
+                result => return result.map(|()| OldReplica::Fenced),
+            }
+        }
+        let status = connection.call(&GetReplicaStatus {}).await?;
+        let is_fenced = status.problems.iter().any(|problem| problem.kind == "archive_diverged");
+        Ok(if is_fenced { OldReplica::Fenced } else { OldReplica::Serving { saved: status.saved } })
+    };
+    let result = timeout(CALL_TIMEOUT, call).await;
+    (result.unwrap_or_else(|error| Err(io::Error::from(error).into())))
+        .unwrap_or_else(OldReplica::Unreachable)
+}

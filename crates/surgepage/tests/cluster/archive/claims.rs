@@ -1,0 +1,149 @@
+//! The previous owner of a claimed archive, and an archive that was imported too late.
+
+use std::fs;
+use std::time::Duration;
+
+use surgepage_client::PageId;
+use surgepage_local_cluster::ClusterLayout;
+
+use super::ownership::{
+    assert_archive_continues, assert_refused, copy_data_directories, create_twin, remove_marks,
+};
+use super::{list_replicas, shorten_intervals, start_with_history, wait_for_replicas};
+use crate::harness::{TestCluster, encode_write, wait_until};
+
+const CONFLICT: &str = "belongs to the log replicas at";
+
+/// Returns a copy of `original` at other addresses. Both run.
+async fn start_copy(original: &TestCluster) -> TestCluster {
+    let copy = create_twin(original);
+    copy_data_directories(original, &copy);
+    original.start_and_wait().await;
+    remove_marks(original);
+    assert_refused(&copy, CONFLICT).await;
+    copy
+}
+
+async fn start_as_owner(cluster: &TestCluster) {
+    cluster.start_all().unwrap();
+    wait_until("every replica owns the archive", async || {
+        let replicas = list_replicas(&cluster.connect()).await.into_iter();
+        (replicas.filter_map(|replica| replica.archive?.archive_id).count() == 3).then_some(())
+    })
+    .await;
+    cluster.find_leader().await;
+}
+
+fn unmount_archive(cluster: &TestCluster) {
+    let path = cluster.directory.path().join("archive");
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+}
+
+#[tokio::test]
+async fn claim_fences_the_old_replicas_before_it_returns_and_across_restarts() {
+    let (original, _) = start_with_history(50_000).await;
+    let copy = start_copy(&original).await;
+    let client = original.connect();
+    let writer = client.open_writer().await.unwrap();
+    copy.run_command(&["archive", "claim"]).expect_success();
+    let append = writer.append(encode_write(PageId::new(1, 0), 0, b"lost"));
+    let result = tokio::time::timeout(Duration::from_secs(1), append).await;
+    assert!(result.is_err(), "{result:?}");
+
+    original.kill_all();
+    unmount_archive(&original);
+    remove_marks(&original);
+    assert_refused(&original, CONFLICT).await;
+}
+
+#[tokio::test]
+async fn claim_is_refused_while_an_old_replica_is_silent_or_has_saved_more() {
+    let (original, _) = start_with_history(50_000).await;
+    let copy = start_copy(&original).await;
+    let leader = original.find_leader().await;
+    original.pause(leader);
+    copy.run_command(&["archive", "claim"]).expect_error(1, "may still acknowledge appends");
+
+    let mut original = original;
+    original.kill_all();
+    remove_marks(&original);
+    let upload_interval = Duration::from_hours(1);
+    original
+        .update_config(|config| config.archive.as_mut().unwrap().upload_interval = upload_interval)
+        .unwrap();
+    original.start_and_wait().await;
+    let writer = original.connect().open_writer().await.unwrap();
+    writer.append(encode_write(PageId::new(1, 0), 0, b"saved")).await.unwrap();
+    copy.run_command(&["archive", "claim"]).expect_error(1, "but this log ends at");
+}
+
+#[tokio::test]
+async fn old_replicas_are_refused_whatever_addresses_they_share_with_the_claimant() {
+    for shared_count in [1, 3] {
+        let (original, mut history) = start_with_history(50_000).await;
+        let mut copy = create_twin(&original);
+        copy.update_config(|config| {
+            let replicas = config.log_replicas.iter_mut().zip(&original.get_config().log_replicas);
+            replicas.take(shared_count).for_each(|(own, old)| own.address.clone_from(&old.address));
+        })
+        .unwrap();
+        copy_data_directories(&original, &copy);
+        if shared_count == 1 {
+            assert_refused(&copy, CONFLICT).await;
+        } else {
+            start_as_owner(&copy).await;
+        }
+        copy.run_command(&["archive", "claim"]).expect_success();
+        start_as_owner(&copy).await;
+        // An empty replica learns the claim's id from its peers.
+        copy.wipe(copy.list_nodes()[2]).unwrap();
+        start_as_owner(&copy).await;
+        copy.kill_all();
+        remove_marks(&copy);
+        assert_refused(&original, CONFLICT).await;
+        original.kill_all();
+        remove_marks(&original);
+        start_as_owner(&copy).await;
+        assert_archive_continues(&copy, &mut history).await;
+    }
+}
+
+#[tokio::test]
+async fn copy_at_other_addresses_does_not_serve_during_an_outage_of_the_archive() {
+    let (original, _) = start_with_history(50_000).await;
+    let copy = create_twin(&original);
+    copy_data_directories(&original, &copy);
+    unmount_archive(&original);
+    copy.start_all().unwrap();
+    copy.find_leader().await;
+    let client = copy.connect();
+    wait_for_replicas(&client, "the archive has failed", |replica| {
+        replica.archive.as_ref().unwrap().error.is_some()
+    })
+    .await;
+    assert!(client.with_timeout(Duration::from_secs(1)).open_writer().await.is_err());
+}
+
+#[tokio::test]
+async fn started_cluster_refuses_an_archive_that_was_imported_afterwards() {
+    for no_archive in [false, true] {
+        let mut archive = None;
+        let mut cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+            shorten_intervals(config);
+            (archive, config.no_archive) = (config.archive.clone(), no_archive);
+        })
+        .await;
+        cluster.kill_all();
+        archive.as_mut().unwrap().url += "-imported";
+        cluster
+            .update_config(|config| (config.archive, config.no_archive) = (archive, false))
+            .unwrap();
+        let input_directory = cluster.directory.path().join("pages");
+        fs::create_dir(&input_directory).unwrap();
+        fs::write(input_directory.join("1"), [1; 8192]).unwrap();
+        // The import runs where the data directories are not visible.
+        let arguments = ["import", input_directory.to_str().unwrap()];
+        create_twin(&cluster).run_command(&arguments).expect_success();
+        assert_refused(&cluster, "imported after this log").await;
+    }
+}

@@ -1,0 +1,79 @@
+//! Credentials that lose their validity while in use, or speak for another node.
+
+use std::fs;
+use std::time::Duration;
+
+use surgepage_certificates::CertificateAuthority;
+use surgepage_client::ClusterConfig;
+use surgepage_config::TlsConfig;
+use surgepage_protocol::control::progress::ReportProgress;
+use surgepage_protocol::control::role::Role;
+use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::{ServerId, ServiceError, WorkerId};
+use surgepage_transport::{Connection, TransportError};
+use tokio::time::timeout;
+
+use crate::harness::TIMEOUT;
+use crate::invalid_input::{build_frame, list_endpoints, open_connection, send_bytes};
+use crate::security::{build_config, start_tls_cluster};
+
+async fn assert_closed(connections: Vec<Connection>) {
+    for mut connection in connections {
+        let read = timeout(TIMEOUT, connection.reader.read_frame());
+        read.await.expect("the connection is closed").unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn connections_end_when_their_credential_expires() {
+    let cluster = start_tls_cluster().await;
+    let endpoints = list_endpoints(&cluster).await;
+    let authority = CertificateAuthority::new(cluster.get_config()).unwrap();
+    authority.issue_credential("expiring", Role::Writer, Duration::from_secs(10)).unwrap();
+    let mut connections = Vec::new();
+    for endpoint in endpoints {
+        connections.push(open_connection(&build_config(&cluster, "expiring"), endpoint).await);
+    }
+    assert_closed(connections).await;
+}
+
+#[tokio::test]
+async fn connections_to_a_node_end_when_its_authority_is_removed() {
+    let cluster = start_tls_cluster().await;
+    // The nodes keep their files, as revoked ones do.
+    let [config, foreign_config] = ["client", "foreign"].map(|name| {
+        let directory = cluster.directory.path().join(name);
+        fs::create_dir(&directory).unwrap();
+        let tls = TlsConfig { directory, credential: "admin".to_owned() };
+        ClusterConfig { tls: Some(tls), ..cluster.get_config().clone() }
+    });
+    CertificateAuthority::initialize(&foreign_config).unwrap();
+    let [node_tls, tls, foreign_tls] =
+        [cluster.get_config(), &config, &foreign_config].map(|config| config.tls.as_ref().unwrap());
+    fs::copy(node_tls.get_authority_path(), tls.get_authority_path()).unwrap();
+    fs::copy(node_tls.get_credential_path("admin"), tls.get_credential_path("admin")).unwrap();
+    let mut connections = Vec::new();
+    for endpoint in list_endpoints(&cluster).await {
+        connections.push(open_connection(&config, endpoint).await);
+    }
+    fs::rename(foreign_tls.get_authority_path(), tls.get_authority_path()).unwrap();
+    assert_closed(connections).await;
+}
+
+#[tokio::test]
+async fn node_cannot_speak_for_another_node() {
+    let cluster = start_tls_cluster().await;
+    let [leader, _] = list_endpoints(&cluster).await;
+    let mut connection = open_connection(&build_config(&cluster, "page-server-1"), leader).await;
+    let worker = WorkerId { server: ServerId(0), index: 0 };
+    let reply = connection.call(&ReportProgress { worker, ..ReportProgress::default() }).await;
+    assert!(
+        matches!(reply, Err(TransportError::Service(ServiceError::PermissionDenied { .. }))),
+        "{reply:?}"
+    );
+    // The sender 2, its incarnation, term and trust, and an acknowledgement of index 0.
+    let frame = build_frame(FrameKind::Replication, &[2, 0, 0, 2, 3, 0, 1]);
+    let mut connection = open_connection(&build_config(&cluster, "log-replica-1"), leader).await;
+    let error = send_bytes(&mut connection, &frame).await;
+    assert!(matches!(error, Some(ServiceError::PermissionDenied { .. })), "{error:?}");
+}

@@ -1,0 +1,91 @@
+//! Nodes that start before their disks are mounted.
+
+use std::fs;
+use std::path::PathBuf;
+
+use surgepage_local_cluster::{ClusterLayout, NodeId};
+
+use super::{REPLICAS, SERVERS, append_text, assert_text};
+use crate::archive::wait_for_problem;
+use crate::harness::{TestCluster, wait_until};
+
+fn get_data_directory(cluster: &TestCluster, node: NodeId) -> PathBuf {
+    cluster.get_config().find_node(node).unwrap().data_directory.to_owned()
+}
+
+fn reboot_machines(cluster: &TestCluster) {
+    cluster.kill_all();
+    for replica in &cluster.get_config().log_replicas {
+        fs::remove_file(surgepage_log_server::get_mark_path(cluster.get_config(), replica.id))
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn cluster_does_not_start_afresh_on_empty_mount_points() {
+    for no_archive in [false, true] {
+        let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+            config.no_archive = no_archive
+        })
+        .await;
+        let position = append_text(&cluster.connect(), b"saved").await;
+        reboot_machines(&cluster);
+        let nodes = cluster.list_nodes().into_iter();
+        let mut paths = Vec::from_iter(nodes.map(|node| get_data_directory(&cluster, node)));
+        paths.extend((!no_archive).then(|| cluster.directory.path().join("archive")));
+        for path in &paths {
+            fs::rename(path, path.with_extension("unmounted")).unwrap();
+            fs::create_dir(path).unwrap();
+        }
+        cluster.start_all().unwrap();
+        let client = cluster.connect();
+        tokio::select! {
+            saved = client.get_saved_position() => panic!("the saved position is {saved:?}"),
+            _ = wait_for_problem(&client, "log_missing") => {}
+        }
+        assert_eq!(cluster.run_command(&["status"]).exit_code, Some(1));
+
+        reboot_machines(&cluster);
+        for path in &paths {
+            fs::remove_dir_all(path).unwrap();
+            fs::rename(path.with_extension("unmounted"), path).unwrap();
+        }
+        cluster.start_and_wait().await;
+        assert_text(&client, position, b"saved").await;
+    }
+}
+
+#[tokio::test]
+async fn single_replica_refuses_to_start_without_its_log() {
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let cluster = TestCluster::start_with(layout, |config| config.no_archive = true).await;
+    append_text(&cluster.connect(), b"saved").await;
+    cluster.kill(REPLICAS[0]);
+    fs::remove_dir_all(get_data_directory(&cluster, REPLICAS[0])).unwrap();
+    cluster.start(REPLICAS[0]).unwrap();
+    let error = wait_until("the replica exits", async || cluster.check_processes().err()).await;
+    assert!(error.to_string().contains(".witness shows that this cluster has a log"), "{error}");
+}
+
+#[tokio::test]
+async fn page_server_does_not_follow_the_shard_map_of_another_log() {
+    let cluster =
+        TestCluster::start_with(ClusterLayout::default(), |config| config.no_archive = true).await;
+    let position = append_text(&cluster.connect(), b"saved").await;
+    cluster.kill(SERVERS[1]);
+    assert_text(&cluster.connect(), position, b"saved").await;
+    cluster.stop(SERVERS[0]).await.unwrap();
+    let map_path = get_data_directory(&cluster, SERVERS[0]).join("shard-map.toml");
+    let stored_map = fs::read_to_string(&map_path).unwrap();
+    reboot_machines(&cluster);
+    for node in REPLICAS.into_iter().chain([SERVERS[1]]) {
+        cluster.wipe(node).unwrap();
+    }
+    cluster.start_all().unwrap();
+    let client = cluster.connect();
+    let is_changed = async || (fs::read_to_string(&map_path).unwrap() != stored_map).then_some(());
+    tokio::select! {
+        () = wait_until("the map is refused", is_changed) => panic!("the map was stored"),
+        _ = wait_for_problem(&client, "shard_map_diverged") => {}
+    }
+}
