@@ -102,6 +102,13 @@ fn copy_with_a_slow_or_full_disk_delays_no_append_and_rejoins() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: one copy's slow CPU delays appends")]
+fn copy_with_a_slow_cpu_delays_no_append() {
+    let outcome = run_fault([Disk { capacity: SLOW.capacity, ..HEALTHY }, HEALTHY, HEALTHY]);
+    assert_eq!(outcome.refused_millis, 0, "known issue: one copy's slow CPU delays appends");
+}
+
+#[test]
 fn copy_stays_if_one_of_its_shards_has_no_better_copy() {
     let nearly_full = Disk { usage: 0.97, ..HEALTHY };
     let filling_outcome = run_simulation(|second, _| {

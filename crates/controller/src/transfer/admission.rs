@@ -107,6 +107,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a constant load defers a repair without bound")]
+    fn repair_proceeds_after_an_hour_of_constant_load() {
+        let mut admission = ShardAdmission::default();
+        let is_admitted = (0..360).any(|_| {
+            add_load(&mut admission, [0.25, 0.6, 0.0], 0.1, 0.85);
+            admission.count_admissible_shards(1000).is_ok()
+        });
+        assert!(is_admitted, "known issue: a constant load defers a repair without bound");
+    }
+
+    #[test]
     fn only_the_log_defers_a_repair() {
         for (shares, disk_usage, lag, expected_error) in [
             ([0.9, 0.1, 0.0], 0.1, 0.85, None),
