@@ -14,7 +14,6 @@ use crate::harness::{Session, TestDatabase, run_amcheck, wait_until};
 /// `delay` and the event trigger stretch each statement, so that checkpoints fall inside them.
 const DDL_SCHEMA: &str = "
     create extension amcheck;
-    create schema current_round;
     create table acknowledged (name text primary key);
     create function delay(n int) returns int immutable language plpgsql
         as 'begin if n % 500 = 0 then perform pg_sleep(0.005); end if; return n; end';
@@ -54,7 +53,7 @@ fn run_random_ddl(endpoint: &Endpoint, seed: u64, script_count: &AtomicUsize) ->
     let Ok(mut session) = Session::connect(endpoint) else { return Ok(0) };
     for index in 0.. {
         let script = format!(
-            "set allow_in_place_tablespaces = on; set search_path = current_round, public;
+            "set allow_in_place_tablespaces = on;
              create {} table @ (id serial primary key, n int, body text);
              insert into @ (n) select generate_series(1, 2000); create index on @ (delay(n));
              {}; insert into acknowledged values ('@')",
@@ -119,9 +118,6 @@ fn every_kind_of_node_starts_from_snapshots_taken_during_random_ddl() -> Result<
                 ["--heapallindexed", "--jobs=4", "dbname=postgres options=-clock_timeout=60s"];
             node.endpoint.run_program("pg_amcheck", &arguments).with_context(|| node.read_log())?;
         }
-        primary
-            .endpoint
-            .run_sql("drop schema current_round cascade; create schema current_round")?;
     }
     Ok(())
 }
