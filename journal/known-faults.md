@@ -11,7 +11,7 @@ Each row is a fault from the public reports of Neon and Aurora, with the test th
 | A prefetched reply is reused after the page changed | `late_reply_to_a_cancelled_read_answers_no_other_read`. The client caches no page. |
 | Reads time out behind ingest | `capped_replay_limits_writers_by_apply_lag`, `read_waits_for_its_position_without_blocking_others` |
 | A background job blocks ingest | `stalled_commit_blocks_neither_indexing_nor_reads_from_memory` |
-| Deep histories cost I/O, which starves the work that shortens them | `a_backlog_larger_than_memory_costs_a_read_at_most_two_journal_reads`, `disk_and_memory_use_level_off_behind_the_horizon`, `step_settles_at_half_the_bound_and_drains_afterwards` |
+| Deep histories cost I/O, which starves the work that shortens them | `a_backlog_larger_than_memory_costs_a_read_two_runs_beside_its_image`, `disk_and_memory_use_level_off_behind_the_horizon`, `step_settles_at_85_percent_of_the_bound_and_drains_afterwards` |
 | A stop-and-wait throttle | `overload_slows_writers_smoothly_to_capacity` |
 | Old status makes the choice of log source flap | A worker leaves a replica that is behind a position which the leader has confirmed. A late confirmation is a lower position, so delay cannot cause a switch. For pushback: `late_and_lost_reports_cost_little_throughput`. |
 | A shard that never reports blocks writers for good | `writers_stop_at_the_bound_without_reports_and_resume_with_them`, `silent_copy_leaves_unless_it_is_the_last`; simulator |

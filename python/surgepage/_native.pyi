@@ -50,7 +50,11 @@ class Client:
         """Open a writer. An exclusive one fences every other writer."""
 
     def acquire_lease(self, position: int, duration: float) -> int:
-        """Keep `position` and every later one readable for `duration` seconds. Return the id."""
+        """Keep `position` and every later one readable for up to `duration` seconds. Return the id.
+
+        The lease ends sooner at `max_lease_duration` or `max_lease_lag`, or if a worker's memory or
+        disk would otherwise slow writers. `renew_lease` then raises LeaseEndedError.
+        """
 
     def renew_lease(self, lease: int, position: int, duration: float) -> int:
         """Move `lease` to `position`, and make it last for `duration` seconds from now."""

@@ -15,7 +15,10 @@ use crate::{Client, ClientError};
 const PROVISIONAL_DURATION: Duration = Duration::from_secs(3);
 
 impl Client {
-    /// Keeps `position` and every later position readable for `duration`.
+    /// Keeps `position` and every later position readable for up to `duration`.
+    ///
+    /// The lease ends sooner at `max_lease_duration` or `max_lease_lag`, or if a worker's memory or
+    /// disk would otherwise slow writers. A renewal then fails with `LeaseEnded`.
     pub async fn acquire_lease(
         &self,
         position: Position,

@@ -29,7 +29,10 @@ impl fmt::Display for Plan {
         for ((name, server), replica) in ROW_NAMES.iter().zip(servers).zip(replicas) {
             writeln!(formatter, "{name:<14}{server:>14}{replica:>14}")?;
         }
-        Ok(())
+        writeln!(
+            formatter,
+            "\nA burst can double the space of the page images while a disk is under 90% full."
+        )
     }
 }
 

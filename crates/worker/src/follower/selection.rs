@@ -125,12 +125,17 @@ impl Sources {
         let Some(Source { replica, .. }) = *self.get_source_mut(role) else { return };
         self.close_source(role, &mut state.outbox);
         let is_trimmed = matches!(error, SourceError::Refused(ServiceError::TooOld { .. }));
-        self.failures.insert(replica, Failure { time: now, is_trimmed });
+        let is_repeated =
+            self.failures.insert(replica, Failure { time: now, is_trimmed }).is_some();
         // The periodic check paces repeated connection attempts.
         if role == SourceRole::Connecting {
             return tracing::debug!(%replica, %error, "cannot connect to a log replica");
         }
-        tracing::info!(%replica, ?role, %error, "changing the log source");
+        if is_repeated {
+            tracing::debug!(%replica, ?role, %error, "the log source failed again");
+        } else {
+            tracing::info!(%replica, ?role, %error, "changing the log source");
+        }
         if self.standby.is_some() || self.failures.len() < state.config.log_replicas.len() {
             self.update_selection(state, now);
         }

@@ -170,7 +170,8 @@ impl ReadQueue {
         }
         let wait_timeout = wait_timeout.min(state.config.position_wait_timeout);
         let connection = self.clients.get_client_mut(client).expect("the connection is open");
-        if wait_timeout.is_zero() || !self.waiting.has_room(connection.waiting_page_count) {
+        if wait_timeout.is_zero() || !self.waiting.has_room(connection.waiting_page_count, &request)
+        {
             return Err(ServiceError::NotYetReceived { requested: request.position, received });
         }
         connection.waiting_page_count += request.get_page_count();

@@ -29,10 +29,12 @@ pub(super) struct WaitingRequests {
 }
 
 impl WaitingRequests {
-    pub fn has_room(&self, client_page_count: usize) -> bool {
-        client_page_count < RESERVED_PAGES_PER_CLIENT
-            || (client_page_count < MAX_WAITING_PAGES_PER_CLIENT
-                && self.page_count < MAX_WAITING_PAGES)
+    /// Returns whether `request` may wait beside its client's `client_page_count` waiting pages.
+    pub fn has_room(&self, client_page_count: usize, request: &Request) -> bool {
+        let client_page_count = client_page_count + request.get_page_count();
+        client_page_count <= RESERVED_PAGES_PER_CLIENT
+            || (client_page_count <= MAX_WAITING_PAGES_PER_CLIENT
+                && self.page_count + request.get_page_count() <= MAX_WAITING_PAGES)
     }
 
     pub fn insert_request(&mut self, client: ClientId, request: Request, deadline: Instant) {

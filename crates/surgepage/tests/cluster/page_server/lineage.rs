@@ -37,6 +37,12 @@ async fn store_of_a_lost_log_is_refused_whatever_its_lineage_file_says() {
             log.split_once(expected_text)?.1.contains("not part of this log").then_some(())
         })
         .await;
+        // The replica refuses every later subscription too, which must not flood the log.
+        let count_refusals = || cluster.read_log(SERVER).matches("changing the log source").count();
+        let (start_time, initial_count) = (Instant::now(), count_refusals());
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let count = (count_refusals() - initial_count) as u64;
+        assert!(count <= 1 + start_time.elapsed().as_secs(), "{count} refusals were logged");
         cluster.kill(SERVER);
         fs::remove_file(directory.join("lineage-0.toml")).unwrap();
     }

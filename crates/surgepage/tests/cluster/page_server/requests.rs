@@ -49,6 +49,28 @@ async fn read_waits_for_its_position_without_blocking_others() {
 }
 
 #[tokio::test]
+async fn large_requests_of_many_connections_do_not_pass_the_limit_on_waiting_pages() {
+    const PAGE_COUNT: u32 = 256;
+    let mut scenario = Scenario::start_with(1, LONG_HISTORY, |config| {
+        config.position_wait_timeout = TIMEOUT;
+    })
+    .await;
+    let mut connections = Vec::new();
+    let page_counts = [&[PAGE_COUNT; 128][..], &[16, PAGE_COUNT]].concat();
+    for (index, page_count) in page_counts.into_iter().enumerate() {
+        let mut connection = scenario.connect_to_worker().await;
+        // Request 1 waits. Request 2 is answered at once, and after a refusal of request 1.
+        for (id, position, page_count) in [(1, Position(1), page_count), (2, Position(0), 1)] {
+            scenario.history.end = position;
+            scenario.send_request(&connection, FrameKind::GetPages, id, page_count);
+        }
+        let is_refused = connection.reader.read_frame().await.unwrap().request_id == 1;
+        assert_eq!(is_refused, index == 129, "connection {index}");
+        connections.push(connection);
+    }
+}
+
+#[tokio::test]
 async fn overloaded_worker_refuses_new_reads_at_once() {
     let mut scenario = Scenario::start_with(1, LONG_HISTORY, |config| {
         (config.no_archive, config.policy) = (true, "idle".to_owned());
