@@ -13,6 +13,11 @@ async fn start_with_pages(disk: &Path, page_server_count: u32, page_count: u32) 
         (config.no_archive, config.policy) = (true, "idle".to_owned());
     })
     .await;
+    // An empty store would otherwise replay the whole log, and need no other copy.
+    scenario.append_until_log_is_trimmed().await;
+    let mut truncation = Vec::new();
+    encode_record(&mut truncation, PageId::new(1, 0), Operation::Truncate).unwrap();
+    scenario.append_batch(&truncation).await;
     for first_block in (0..page_count).step_by(512) {
         let blocks = first_block..first_block + 512;
         let batch =
@@ -58,13 +63,19 @@ async fn corrupt_store_is_deleted_for_its_rebuild_only_once_another_copy_answers
     scenario.cluster.stop(SERVER).await.unwrap();
     scenario.cluster.stop(OTHER_SERVER).await.unwrap();
     flip_bytes(&scenario.get_data_directory().join("worker-0/manifest"), 31);
+    let filler_path = disk.join("filler");
+    let mut filler = fs::File::create(&filler_path).unwrap();
+    std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+    filler.set_len(filler.metadata().unwrap().len() - (4 << 20)).unwrap();
+    drop(filler);
     scenario.cluster.start(SERVER).unwrap();
-    scenario
-        .wait_for_status("a problem names the corrupt store's files", |status| {
-            status.problems.iter().any(|problem| problem.cause.contains("worker-0.corrupt"))
-        })
-        .await;
+    scenario.wait_for_status("the disk is full", |status| status.is_disk_full).await;
+    wait_until("the server has found no other copy", async || {
+        scenario.cluster.read_log(SERVER).contains("cannot delete a corrupt store").then_some(())
+    })
+    .await;
     assert!(scenario.get_data_directory().join("worker-0.corrupt/images").exists());
+    fs::remove_file(filler_path).unwrap();
     scenario.cluster.start_and_wait().await;
     scenario.cluster.kill(OTHER_SERVER);
     assert_eq!(
