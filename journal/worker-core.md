@@ -35,7 +35,7 @@ runs. So both builds then ran at the same time, six times, each on half of the c
 
 Wrong guess: that one large frame caused the excess. The log already cuts frames at 256 KiB. The memory is the retained history of
 600,000 changed pages, which cannot be evicted. Steps bound the stall, but below about 160 MB either the limit or the reads must give
-way. The limit does, since failed reads come last.
+way. The reads do: see bug-history-large-batch-exceeds-memory-limit.md.
 
 ## What the simulator found
 

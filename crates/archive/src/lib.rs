@@ -40,6 +40,7 @@ mod retention;
 mod shard_log;
 mod shard_tasks;
 mod snapshot;
+mod spill_file;
 mod unverified_snapshots;
 mod upload_delays;
 mod zero_pages;

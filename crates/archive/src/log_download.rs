@@ -27,13 +27,14 @@ pub async fn download_log(
             }
             download_segments(archive, options, spill, SegmentRange { end: start, ..range })
                 .await?;
-            let (shards, lengths) = (spill.filter_shards(shards, end), spill.list_lengths(shards));
+            let (shards, checkpoint) =
+                (spill.filter_shards(shards, end), spill.create_checkpoint()?);
             match archive.download_chunk(chunk, &shards, spill, SegmentRange { start, end }).await {
                 Ok(()) => range.start = end,
                 Err(error)
                     if error.is_damage() || matches!(error, ArchiveError::Missing { .. }) =>
                 {
-                    spill.truncate_shards(lengths);
+                    spill.restore_checkpoint(checkpoint);
                     range.start = start;
                 }
                 Err(error) => return Err(error),
@@ -61,6 +62,8 @@ pub async fn download_segments(
             return Err(archive.explain_missing_log(cursor, end).await);
         }
         segments.retain(|segment| segment.range.start < end);
+        let mut next_starts =
+            Vec::from_iter(segments.iter().skip(1).map(|segment| segment.range.start)).into_iter();
         let reads = segments.into_iter().map(|segment| archive.read_segment(segment.range));
         let mut segments = stream::iter(reads).buffered(read_count);
         while let Some(batches) = segments.try_next().await? {
@@ -70,11 +73,13 @@ pub async fn download_segments(
                     options.format.split_batch(batch.start, &batch.bytes, spill).map_err(
                         |error| ArchiveError::corrupt(format!("at position {cursor}"), error),
                     )?;
-                    spill.flush_if_full()?;
+                    spill.check_writes()?;
                     cursor = batch.get_end();
                 }
             }
-            previous_batches = batches;
+            // The batches keep their whole segment in memory.
+            let may_overlap = next_starts.next().is_none_or(|start| start < cursor);
+            previous_batches = if may_overlap { batches } else { Vec::new() };
         }
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! The pages of one range of a shard, and their history, while a reconstruction applies the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat, Truncation};
 use surgepage_protocol::page_interval::{MAX_INTERVAL_RECORD_BYTES, PageContent, PageInterval};
@@ -74,6 +74,8 @@ pub(crate) struct PageWindow<'a> {
     format: &'a dyn RecordFormat,
     history_start: Position,
     pages: BTreeMap<PageId, PageState>,
+    /// Those of `pages` that are not absent. Only they cost a truncation time.
+    present_pages: BTreeSet<PageId>,
     first_page: PageId,
     end_page: Option<PageId>,
     memory_bytes: usize,
@@ -90,11 +92,12 @@ impl<'a> PageWindow<'a> {
         first_page: PageId,
         memory_limit_bytes: usize,
     ) -> Self {
-        let (pages, end_page, memory_bytes) = Default::default();
+        let (pages, present_pages, end_page, memory_bytes) = Default::default();
         Self {
             format,
             history_start,
             pages,
+            present_pages,
             first_page,
             end_page,
             memory_bytes,
@@ -110,6 +113,7 @@ impl<'a> PageWindow<'a> {
         content: PageContent,
     ) {
         if page_id >= self.first_page && self.end_page.is_none_or(|end_page| page_id < end_page) {
+            self.present_pages.extend((content != PageContent::Absent).then_some(page_id));
             let memory_bytes = PAGE_SIZE;
             let page = PageState { snapshot_position, content, memory_bytes, ..Default::default() };
             self.pages.insert(page_id, page);
@@ -122,8 +126,12 @@ impl<'a> PageWindow<'a> {
             self.insert_page(page_id, Position(0), PageContent::Absent);
         }
         let Some(page) = self.pages.get_mut(&page_id) else { return };
-        let change = (page_id, position, Some(payload));
+        let (change, was_absent) =
+            ((page_id, position, Some(payload)), page.content == PageContent::Absent);
         let added_bytes = page.apply_change(self.format, self.history_start, change);
+        if was_absent && page.content != PageContent::Absent {
+            self.present_pages.insert(page_id);
+        }
         self.add_memory(added_bytes);
     }
 
@@ -131,13 +139,20 @@ impl<'a> PageWindow<'a> {
         let first_page = PageId { file: truncation.first_file, block: truncation.block_count };
         let last_page = PageId { file: truncation.last_file, block: u32::MAX };
         let mut added_bytes = 0;
-        for (&page_id, page) in self.pages.range_mut(first_page..=last_page) {
-            if truncation.removes_page(page_id) && page.content != PageContent::Absent {
+        let remove_page = |&page_id: &PageId| {
+            truncation.removes_page(page_id) && {
+                let page = self.pages.get_mut(&page_id).expect("a present page is in the window");
                 let change = (page_id, position, None);
                 added_bytes += page.apply_change(self.format, self.history_start, change);
+                page.content == PageContent::Absent
             }
-        }
+        };
+        self.present_pages.extract_if(first_page..=last_page, remove_page).for_each(drop);
         self.add_memory(added_bytes);
+    }
+
+    pub fn has_present_pages(&self) -> bool {
+        !self.present_pages.is_empty()
     }
 
     fn add_memory(&mut self, byte_count: usize) {
@@ -147,6 +162,7 @@ impl<'a> PageWindow<'a> {
             && let Some((page_id, page)) = self.pages.pop_last()
         {
             self.memory_bytes -= page.memory_bytes;
+            self.present_pages.remove(&page_id);
             self.end_page = Some(page_id);
         }
     }

@@ -9,14 +9,13 @@ use std::ops::RangeInclusive;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::page_interval::PageContent;
-use surgepage_protocol::records::{Change, decode_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::catalog::ShardSnapshot;
 use crate::log_download::download_log;
 use crate::page_window::{PageHistory, PageWindow};
 use crate::reconstruct_options::ReconstructOptions;
-use crate::record_spill::RecordSpill;
+use crate::record_spill::{RecordSpill, take_spilled_record};
 use crate::{Archive, ArchiveError, SegmentRange, StoredPage};
 
 const MAX_BLOCK_READS_IN_FLIGHT: usize = 4;
@@ -124,20 +123,29 @@ impl Reconstruction {
                 }
             }
         }
-        for run in self.spill.read_runs(shard) {
-            let run = run?;
-            let mut entries = &run[..];
-            while !entries.is_empty() {
-                match decode_entry(&mut entries).expect("the run has passed its checksum") {
-                    (position, Change::Record(page_id, payload)) => {
-                        window.apply_record(page_id, position, payload)
-                    }
-                    (position, Change::Truncation(truncation)) => {
-                        window.apply_truncation(position, truncation)
-                    }
+        self.apply_log(shard, &mut window)?;
+        Ok(window.into_histories())
+    }
+
+    /// Truncations from before the shard's snapshot have no effect, since its pages are newer.
+    fn apply_log(&self, shard: ShardId, window: &mut PageWindow) -> Result<(), ArchiveError> {
+        let (mut truncations, mut applied_count) = (self.spill.read_truncations()?, 0);
+        for run in self.spill.read_runs(shard)? {
+            let mut records = &run?[..];
+            while let Some(record) = take_spilled_record(&mut records) {
+                for entry in truncations.by_ref().take(record.truncation_count - applied_count) {
+                    let (position, truncation) = entry?;
+                    window.apply_truncation(position, truncation);
                 }
+                applied_count = record.truncation_count;
+                window.apply_record(record.page_id, record.position, record.payload);
             }
         }
-        Ok(window.into_histories())
+        while window.has_present_pages()
+            && let Some((position, truncation)) = truncations.next().transpose()?
+        {
+            window.apply_truncation(position, truncation);
+        }
+        Ok(())
     }
 }

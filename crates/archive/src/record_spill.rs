@@ -1,83 +1,79 @@
 //! Groups log records by shard in a temporary file, so that one pass over the log serves many
 //! shards in bounded memory.
+//!
+//! Truncations concern every shard, so they are stored once. A varint before each record counts the
+//! truncations that precede it.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
-
-use surgepage_format::{BLOCK_BYTES, PageId, Position, RecordSink, Truncation, compute_checksum};
-use surgepage_protocol::records::{decode_entry, encode_record_entry, encode_truncation_entry};
+use bytes::Bytes;
+use surgepage_format::{PageId, Position, RecordSink, Truncation};
+use surgepage_protocol::records::{
+    Change, decode_entry, encode_record_entry, encode_truncation_entry,
+};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
-use crate::direct_write::write_direct;
+use crate::spill_file::{SpillFile, SpillStream};
 use crate::{ArchiveError, ReconstructOptions, SegmentRange};
 
-/// Consecutive entries of one group in the file.
-struct Run {
-    offset: u64,
-    length: u32,
-    /// How many of its bytes have not been truncated.
-    used_length: u32,
-    checksum: u32,
-}
-
-/// The entries of adjacent shards.
-#[derive(Default)]
+/// The records of adjacent shards.
+#[derive(Clone)]
 struct ShardGroup {
     /// Only the records after this position are kept.
     start: Position,
-    runs: Vec<Run>,
-    buffer: Vec<u8>,
-    /// The bytes in `runs` and `buffer`.
-    length: usize,
+    records: SpillStream,
+}
+
+/// The entries of a [`RecordSpill`].
+#[derive(Clone, Default)]
+pub struct SpillContents {
+    /// The records of groups that are not selected are discarded.
+    groups: Vec<Option<Box<ShardGroup>>>,
+    truncations: SpillStream,
+    truncation_count: usize,
 }
 
 /// The records of some shards, as entries of [`surgepage_protocol::records`].
 pub struct RecordSpill {
-    directory: PathBuf,
-    file: File,
-    file_length: u64,
+    file: SpillFile,
     shard_count: u32,
     shards_per_group: u32,
-    /// The records of groups that are not selected are discarded.
-    groups: Vec<Option<Box<ShardGroup>>>,
-    /// The records outside this range are discarded.
+    contents: SpillContents,
+    /// The entries outside this range are discarded.
     window: SegmentRange,
     buffered_bytes: usize,
     /// A quarter of the memory limit: buffers have spare capacity, a flush copies them, and
     /// downloads may take as much again.
     pub max_buffered_bytes: usize,
+    /// The first failure of a flush that an entry caused.
+    write_error: Option<ArchiveError>,
 }
 
 impl RecordSpill {
-    /// Creates an unnamed file in the scratch directory, which a crash does not leave behind.
+    /// Creates an empty spill in the scratch directory.
     pub fn create(
         options: &ReconstructOptions,
         shard_count: u32,
         shards_per_group: u32,
     ) -> Result<Self, ArchiveError> {
-        let directory = options.scratch_directory.clone();
+        let groups = vec![None; shard_count.div_ceil(shards_per_group) as usize];
         Ok(Self {
-            file: tempfile::tempfile_in(&directory).map_err(ArchiveError::for_file(&directory))?,
-            directory,
-            file_length: 0,
+            file: SpillFile::create(&options.scratch_directory)?,
             shard_count,
             shards_per_group,
-            groups: (0..shard_count.div_ceil(shards_per_group)).map(|_| None).collect(),
+            contents: SpillContents { groups, ..SpillContents::default() },
             window: SegmentRange { start: Position(0), end: Position(0) },
             buffered_bytes: 0,
             max_buffered_bytes: (options.memory_limit_bytes / 4).min(1 << 30),
+            write_error: None,
         })
     }
 
     /// Keeps the records after `start` of the group of `shard`.
     pub fn select_records(&mut self, shard: ShardId, start: Position) {
-        let index = self.get_group_index(shard);
-        self.groups[index] = Some(Box::new(ShardGroup { start, ..ShardGroup::default() }));
+        let (index, records) = (self.get_group_index(shard), SpillStream::default());
+        self.contents.groups[index] = Some(Box::new(ShardGroup { start, records }));
     }
 
-    /// Discards later records unless they are in `window`.
+    /// Discards later entries unless they are in `window`.
     pub fn set_window(&mut self, window: SegmentRange) {
         self.window = window;
     }
@@ -89,69 +85,94 @@ impl RecordSpill {
         ShardSet(shards.0.iter().copied().filter(keeps_records).collect())
     }
 
-    /// Returns the argument with which [`Self::truncate_shards`] discards every later entry.
-    pub fn list_lengths(&self, shards: &ShardSet) -> Vec<(ShardId, usize)> {
-        shards.0.iter().filter_map(|&shard| Some((shard, self.find_group(shard)?.length))).collect()
+    pub fn get_truncation_count(&self) -> usize {
+        self.contents.truncation_count
     }
 
-    pub fn truncate_shards(&mut self, lengths: Vec<(ShardId, usize)>) {
-        for (shard, mut length) in lengths {
-            let index = self.get_group_index(shard);
-            let Some(group) = &mut self.groups[index] else { continue };
-            group.length = length;
-            for run in &mut group.runs {
-                run.used_length = length.min(run.used_length as usize) as u32;
-                length -= run.used_length as usize;
-            }
-            group.buffer.truncate(length);
-        }
+    /// Returns the argument with which [`Self::restore_checkpoint`] discards every later entry.
+    pub fn create_checkpoint(&mut self) -> Result<SpillContents, ArchiveError> {
+        self.flush().map(|()| self.contents.clone())
     }
 
-    /// Writes the buffered records to the file if they exceed `max_buffered_bytes`.
-    pub fn flush_if_full(&mut self) -> Result<(), ArchiveError> {
-        if self.buffered_bytes > self.max_buffered_bytes { self.flush() } else { Ok(()) }
+    pub fn restore_checkpoint(&mut self, checkpoint: SpillContents) {
+        (self.contents, self.buffered_bytes) = (checkpoint, 0);
+    }
+
+    /// Fails if an earlier entry could not be written. The spill must then be dropped.
+    pub fn check_writes(&mut self) -> Result<(), ArchiveError> {
+        self.write_error.take().map_or(Ok(()), Err)
     }
 
     pub fn flush(&mut self) -> Result<(), ArchiveError> {
-        let mut output = Vec::with_capacity(std::mem::take(&mut self.buffered_bytes));
-        for group in self.groups.iter_mut().flatten().filter(|group| !group.buffer.is_empty()) {
-            let entries = std::mem::take(&mut group.buffer);
-            let (offset, length) = (self.file_length + output.len() as u64, entries.len() as u32);
-            let checksum = compute_checksum(&entries);
-            group.runs.push(Run { offset, length, used_length: length, checksum });
-            output.extend_from_slice(&entries);
+        let SpillContents { groups, truncations, .. } = &mut self.contents;
+        let records = groups.iter_mut().flatten().map(|group| &mut group.records);
+        let result = self.file.flush_streams(records.chain([truncations]));
+        self.buffered_bytes = 0;
+        self.check_writes().and(result)
+    }
+
+    /// Returns the flushed records of the selected group of `shard` in log order, a run at a time.
+    /// [`take_spilled_record`] decodes them.
+    pub fn read_runs(
+        &self,
+        shard: ShardId,
+    ) -> Result<impl Iterator<Item = Result<Bytes, ArchiveError>>, ArchiveError> {
+        let records = self.find_group(shard).map(|group| &group.records);
+        self.file.read_stream(records.unwrap_or(&SpillStream::default()))
+    }
+
+    /// Returns the flushed truncations in log order.
+    pub fn read_truncations(
+        &self,
+    ) -> Result<impl Iterator<Item = Result<(Position, Truncation), ArchiveError>>, ArchiveError>
+    {
+        let mut runs = self.file.read_stream(&self.contents.truncations)?;
+        let (mut run, mut offset) = (Bytes::new(), 0);
+        Ok(std::iter::from_fn(move || {
+            if offset == run.len() {
+                match runs.next()? {
+                    Ok(next_run) => (run, offset) = (next_run, 0),
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+            let mut entries = &run[offset..];
+            let Ok((position, Change::Truncation(truncation))) = decode_entry(&mut entries) else {
+                unreachable!("the run has passed its checksum");
+            };
+            offset = run.len() - entries.len();
+            Some(Ok((position, truncation)))
+        }))
+    }
+
+    /// Adds a record that follows the first `truncation_count` truncations.
+    pub fn insert_record(
+        &mut self,
+        truncation_count: usize,
+        (page_id, position): (PageId, Position),
+        payload_parts: &[&[u8]],
+    ) {
+        let index = self.get_group_index(ShardId::for_page(page_id, self.shard_count));
+        if self.is_in_window(position)
+            && let Some(group) = &mut self.contents.groups[index]
+            && position > group.start
+        {
+            let buffer = &mut group.records.buffer;
+            let old_length = buffer.len();
+            postcard::to_io(&truncation_count, &mut *buffer).expect("a vector accepts every write");
+            encode_record_entry(buffer, page_id, position, payload_parts);
+            self.buffered_bytes += buffer.len() - old_length;
+            self.flush_if_full();
         }
-        write_direct(&self.file, self.file_length, &output)
-            .map_err(ArchiveError::for_file(&self.directory))?;
-        self.file_length += output.len().next_multiple_of(BLOCK_BYTES) as u64;
-        Ok(())
     }
 
-    /// Returns the flushed entries of the group of `shard` in log order, a run at a time.
-    pub fn read_runs(&self, shard: ShardId) -> impl Iterator<Item = Result<Vec<u8>, ArchiveError>> {
-        let runs = self.find_group(shard).map_or(&[][..], |group| &group.runs);
-        (0..runs.len()).map(move |index| {
-            self.read_run(&runs[index]).map_err(ArchiveError::for_file(&self.directory))
-        })
-    }
-
-    /// Moves the first of `entries` to the group of `shard`. Returns `None` if it is invalid.
-    pub fn take_entry(&mut self, shard: ShardId, entries: &mut &[u8]) -> Option<()> {
-        let remainder = *entries;
-        let (position, _) = decode_entry(entries).ok()?;
-        let entry = &remainder[..remainder.len() - entries.len()];
-        self.push_entry(self.get_group_index(shard), position, |buffer| buffer.extend(entry));
-        Some(())
-    }
-
-    fn read_run(&self, run: &Run) -> io::Result<Vec<u8>> {
-        let mut entries = vec![0; run.length as usize];
-        self.file.read_exact_at(&mut entries, run.offset)?;
-        if compute_checksum(&entries) != run.checksum {
-            return Err(io::Error::other("a temporary file failed its checksum"));
+    fn flush_if_full(&mut self) {
+        if self.buffered_bytes > self.max_buffered_bytes {
+            self.write_error = self.flush().err();
         }
-        entries.truncate(run.used_length as usize);
-        Ok(entries)
+    }
+
+    fn is_in_window(&self, position: Position) -> bool {
+        position > self.window.start && position <= self.window.end
     }
 
     fn get_group_index(&self, shard: ShardId) -> usize {
@@ -159,36 +180,44 @@ impl RecordSpill {
     }
 
     fn find_group(&self, shard: ShardId) -> Option<&ShardGroup> {
-        self.groups[self.get_group_index(shard)].as_deref()
-    }
-
-    /// Runs `encode` on the buffer of the group at `index`, if that keeps `position`.
-    fn push_entry(&mut self, index: usize, position: Position, encode: impl FnOnce(&mut Vec<u8>)) {
-        if let Some(group) = &mut self.groups[index]
-            && position > group.start.max(self.window.start)
-            && position <= self.window.end
-        {
-            let old_length = group.buffer.len();
-            encode(&mut group.buffer);
-            group.length += group.buffer.len() - old_length;
-            self.buffered_bytes += group.buffer.len() - old_length;
-        }
+        self.contents.groups[self.get_group_index(shard)].as_deref()
     }
 }
 
 impl RecordSink for RecordSpill {
     fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
-        let index = self.get_group_index(ShardId::for_page(page_id, self.shard_count));
-        self.push_entry(index, position, |buffer| {
-            encode_record_entry(buffer, page_id, position, payload_parts)
-        });
+        self.insert_record(self.contents.truncation_count, (page_id, position), payload_parts);
     }
 
     fn push_truncation(&mut self, position: Position, truncation: Truncation) {
-        for index in 0..self.groups.len() {
-            self.push_entry(index, position, |buffer| {
-                encode_truncation_entry(buffer, position, truncation)
-            });
+        if self.is_in_window(position) {
+            let buffer = &mut self.contents.truncations.buffer;
+            let old_length = buffer.len();
+            encode_truncation_entry(buffer, position, truncation);
+            self.buffered_bytes += buffer.len() - old_length;
+            self.contents.truncation_count += 1;
+            self.flush_if_full();
         }
     }
+}
+
+/// A record of [`RecordSpill::read_runs`].
+pub struct SpilledRecord<'a> {
+    /// How many truncations precede it.
+    pub truncation_count: usize,
+    pub page_id: PageId,
+    pub position: Position,
+    pub payload: &'a [u8],
+}
+
+/// Removes the first record from `run`, unless that is empty.
+pub fn take_spilled_record<'a>(run: &mut &'a [u8]) -> Option<SpilledRecord<'a>> {
+    run.first()?;
+    let truncation_count;
+    (truncation_count, *run) =
+        postcard::take_from_bytes(run).expect("the run has passed its checksum");
+    let Ok((position, Change::Record(page_id, payload))) = decode_entry(run) else {
+        unreachable!("the run has passed its checksum");
+    };
+    Some(SpilledRecord { truncation_count, page_id, position, payload })
 }

@@ -1,7 +1,8 @@
 //! Keeps a server within `memory_limit`.
 //!
 //! [`MemoryBudget`] divides the limit among the server's parts. Those shares are estimates, so
-//! [`MemoryGovernor`] measures the process, and takes any excess from the page cache.
+//! [`MemoryGovernor`] measures the process, and takes any excess from the page cache. Once the
+//! cache has nothing left to give, workers stop indexing.
 
 use std::fs::File;
 use std::io;
@@ -30,12 +31,25 @@ const SNAPSHOT_BYTES: u64 = 5 << 20;
 /// The part of a worker's share that stays free, for growth between two measurements.
 const HEADROOM_BYTES: u64 = 16 << 20;
 
+/// The last part of the headroom, which indexing leaves to reads and replay.
+const MIN_FREE_BYTES: u64 = 8 << 20;
+
+/// How often a process without a page cache returns the free parts of its heap to the kernel.
+const HEAP_TRIM_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How often [`make_room`] measures the process. Even an idle worker updates its limit in between.
+const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_ROOM_POLL_COUNT: usize = 20;
+
 /// The time constant with which a peak of unevictable memory is forgotten. It keeps the cache from
 /// shrinking and growing with every snapshot buffer.
 const PEAK_DECAY_TIME: Duration = Duration::from_secs(60);
 
 /// The sum of `Store::get_evictable_bytes` over the workers of this process.
 static TOTAL_EVICTABLE_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// The memory that [`make_room`] waits for. It counts as unevictable.
+static REQUESTED_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// The memory of one worker.
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +94,7 @@ pub(crate) struct MemoryGovernor {
     evictable_bytes: u64,
     peak_unevictable_bytes: f64,
     last_update: Instant,
+    last_heap_trim: Instant,
 }
 
 impl MemoryGovernor {
@@ -93,6 +108,7 @@ impl MemoryGovernor {
             evictable_bytes: 0,
             peak_unevictable_bytes: 0.0,
             last_update: now,
+            last_heap_trim: now,
         })
     }
 
@@ -102,7 +118,20 @@ impl MemoryGovernor {
         self.evictable_bytes = evictable_bytes;
         let total_bytes = TOTAL_EVICTABLE_BYTES.fetch_add(change, Relaxed).wrapping_add(change);
         let resident_bytes = self.read_resident_bytes().unwrap_or(0);
-        self.compute_limit(resident_bytes.saturating_sub(total_bytes), now)
+        let unevictable_bytes =
+            resident_bytes.saturating_sub(total_bytes) + REQUESTED_BYTES.load(Relaxed);
+        let max_bytes = self.compute_limit(unevictable_bytes, now);
+        if max_bytes == 0 && now - self.last_heap_trim >= HEAP_TRIM_INTERVAL {
+            self.last_heap_trim = now;
+            trim_heap();
+        }
+        max_bytes
+    }
+
+    /// Measures whether the process can grow by `byte_count`.
+    pub fn has_room_for(&self, byte_count: u64) -> bool {
+        let resident_bytes = self.read_resident_bytes().unwrap_or(0);
+        resident_bytes + byte_count + MIN_FREE_BYTES * self.worker_count <= self.limit_bytes
     }
 
     fn compute_limit(&mut self, unevictable_bytes: u64, now: Instant) -> u64 {
@@ -119,6 +148,37 @@ impl MemoryGovernor {
         let length = self.statm_file.read_at(&mut buffer, 0).ok()?;
         let field = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?;
         Some(field.parse::<u64>().ok()? * rustix::param::page_size() as u64)
+    }
+}
+
+/// Shrinks the page caches ahead of a job that allocates `byte_count` faster than they could follow.
+/// They grow back with [`PEAK_DECAY_TIME`]. Returns whether the process has that much room.
+pub(crate) async fn make_room(server: &PageServerConfig, byte_count: u64) -> io::Result<bool> {
+    struct MemoryRequest(u64);
+
+    impl Drop for MemoryRequest {
+        fn drop(&mut self) {
+            REQUESTED_BYTES.fetch_sub(self.0, Relaxed);
+        }
+    }
+
+    let governor = MemoryGovernor::new(server, Instant::now())?;
+    REQUESTED_BYTES.fetch_add(byte_count, Relaxed);
+    let _request = MemoryRequest(byte_count);
+    for _ in 0..MAX_ROOM_POLL_COUNT {
+        tokio::time::sleep(ROOM_POLL_INTERVAL).await;
+        if governor.has_room_for(REQUESTED_BYTES.load(Relaxed)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn trim_heap() {
+    // SAFETY: `malloc_trim` takes no pointers, and locks the heap itself.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
 

@@ -115,6 +115,12 @@ impl Ingest {
         self.limit_spare_slots(pages);
         self.truncations_start = self.truncations_start.max(horizon);
         while self.truncations.pop_front_if(|(position, _)| *position <= horizon).is_some() {}
+        if self.truncations.capacity() > 3 * self.truncations.len() {
+            self.truncations.shrink_to(2 * self.truncations.len());
+        }
+        // The capacity itself would make the memory usage jump.
+        pages.retained_truncation_bytes =
+            3 * self.truncations.len() * size_of::<(Position, Truncation)>();
     }
 
     /// Caps the spare image slots once the retained log has doubled behind a horizon that stands

@@ -22,6 +22,7 @@ mod catalog;
 mod checksum;
 mod config;
 mod error;
+mod expiry_queue;
 mod ingest;
 mod location;
 mod maintenance;

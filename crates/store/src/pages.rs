@@ -12,9 +12,9 @@ use crate::backlog::Backlog;
 use crate::catalog::{
     Catalog, Ordinal, PageChange, ShardStripe, StripeDirectory, Update, Version, get_first_page,
 };
+use crate::expiry_queue::ExpiryQueue;
 use crate::location::Content;
 use crate::memory::{Admission, PageCache};
-use crate::position_queue::PositionQueue;
 use crate::prefetch::prefetch_bytes;
 use crate::record::{get_first_position, split_records, sum_cost_nanos};
 use crate::storage::{ImageLifetime, RunLifetime, Storage};
@@ -45,8 +45,9 @@ pub(crate) struct Pages {
     pub storage: Storage,
     pub backlog: Backlog,
     /// Each version's position and page. Its predecessor expires when the horizon gets there.
-    /// The order is only roughly by position, which can delay an expiry by up to `history`.
-    pub expiry_queue: PositionQueue,
+    pub expiry_queue: ExpiryQueue,
+    /// The memory of [`crate::ingest::Ingest::truncations`].
+    pub retained_truncation_bytes: usize,
     /// The next stripe of each shard whose pages have yet to follow a change of its state.
     pub shard_sweeps: BTreeMap<ShardId, ShardStripe>,
     pub damaged_pages: BTreeSet<PageId>,
@@ -124,7 +125,8 @@ impl Pages {
 
     #[inline]
     pub fn expire_page(&mut self, ordinal: Ordinal) {
-        if let Some(position) = self.catalog.expire_page(ordinal, self.get_expiry_horizon()) {
+        let (horizon, settle_horizon) = (self.get_oldest_needed(), self.get_expiry_horizon());
+        if let Some(position) = self.catalog.expire_page(ordinal, horizon, settle_horizon) {
             self.cache.remove_older_page(ordinal, position, &mut self.catalog.table);
         }
     }

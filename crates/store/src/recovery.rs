@@ -21,7 +21,6 @@ use crate::migration::migrate_store;
 use crate::open_checks::{check_length, check_shard_count, read_bytes};
 use crate::ordinal::list_masked_ordinals;
 use crate::pages::Pages;
-use crate::position_queue::PositionQueue;
 use crate::prefetch::BATCH_PAGES;
 use crate::storage::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, Entry, ImageMarker, IoKind, JournalCursor,
@@ -87,7 +86,8 @@ pub(crate) fn recover_pages(
         cache: PageCache::default(),
         storage,
         backlog: Backlog::new(),
-        expiry_queue: PositionQueue::default(),
+        expiry_queue: Default::default(),
+        retained_truncation_bytes: 0,
         shard_sweeps: Default::default(),
         damaged_pages: BTreeSet::new(),
         counters: StoreCounters::default(),
@@ -253,7 +253,7 @@ fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError>
         for &ordinal in batch {
             // A page that the journal has unpacked has no queue entry yet either.
             catalog.table.activate_page(ordinal).queue_state = QueueState::Unqueued;
-            catalog.expire_page(ordinal, horizon);
+            catalog.expire_page(ordinal, manifest.horizon, horizon);
             catalog.table.get_content(ordinal).get_slot().map_or(Ok(()), &mut claim_slot)?;
             let Some(page) = catalog.table.get_active(ordinal) else { continue };
             pending_pages
@@ -275,7 +275,7 @@ fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError>
     versions.sort_unstable_by_key(|entry| entry.0);
     versions
         .into_iter()
-        .for_each(|(position, ordinal)| _ = pages.expiry_queue.push_entry(position, ordinal));
+        .for_each(|(position, ordinal)| pages.expiry_queue.push_entry(position, ordinal));
     enqueue_pending_pages(pages, pending_pages);
     Ok(run_bytes)
 }

@@ -168,11 +168,19 @@ impl Store {
 
 /// Ingest.
 impl Store {
-    /// Returns whether writes and eviction keep up. While they do not, more input only costs memory.
+    /// Returns whether writes, eviction and the compaction of buffers keep up. While they do not,
+    /// more input only costs memory.
     pub fn can_ingest(&self) -> bool {
         let Catalog { buffers, arena, .. } = &self.pages.catalog;
         self.pages.storage.io.has_room_for_writes()
             && buffers.get_used_bytes() < arena.get_limit_bytes()
+            && !buffers.is_compaction_overdue(arena)
+    }
+
+    /// Returns whether the index has an entry for the page.
+    pub fn has_page(&self, page_id: PageId) -> bool {
+        let ordinal = self.pages.directory.find_page(page_id);
+        ordinal.is_some_and(|ordinal| self.pages.catalog.table.has_history(ordinal))
     }
 
     /// Returns the bytes of the writes that have not completed.

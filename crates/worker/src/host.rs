@@ -34,6 +34,8 @@ pub trait Host {
     fn punch_hole(&mut self, file: StoreFile, range: Range<u64>) -> io::Result<()>;
     /// Takes the store's `evictable_bytes`, and returns how many it may have.
     fn update_evictable_limit(&mut self, evictable_bytes: u64, now: Instant) -> u64;
+    /// Measures whether the process can grow without reaching its memory limit.
+    fn has_spare_memory(&self) -> bool;
 }
 
 /// The sending half of a client's connection.

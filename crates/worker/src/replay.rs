@@ -208,7 +208,10 @@ impl ReplayDriver {
             cache_miss_count: state.store.get_counters().cache_miss_reads,
             run_read_count: state.store.get_counters().client_runs_read,
             read_waits: counters.statistics.waits,
-            memory_usage: state.store.compute_memory_usage(),
+            memory_usage: state
+                .store
+                .compute_memory_usage()
+                .max(state.is_memory_exhausted(&io.host).into()),
             max_record_memory_bytes: usage.max_record_memory_bytes,
             record_memory_usage: usage.record_memory_bytes as f64
                 / usage.max_record_memory_bytes as f64,

@@ -12,9 +12,13 @@ use surgepage_store::Store;
 use crate::assignment::Assignment;
 use crate::commits::CommitPacer;
 use crate::disk_space::DiskSpaceMonitor;
+use crate::host::Host;
 use crate::log_state::LogState;
 use crate::output::Outbox;
 use crate::readiness::Readiness;
+
+/// Below this memory usage a store is not why the process is full, and its leases do not end.
+const MIN_EXHAUSTED_MEMORY_USAGE: f64 = 0.7;
 
 pub(crate) struct SharedState {
     pub id: WorkerId,
@@ -42,6 +46,11 @@ impl SharedState {
         }
         // The log compares only the epoch of a term that it has forgotten.
         lineage.find_origin(received).or(lineage.get_epoch_start())
+    }
+
+    /// Returns whether the store must not grow, because the process is at `memory_limit`.
+    pub fn is_memory_exhausted(&self, host: &dyn Host) -> bool {
+        self.store.compute_memory_usage() >= MIN_EXHAUSTED_MEMORY_USAGE && !host.has_spare_memory()
     }
 
     pub fn is_serving(&self) -> bool {

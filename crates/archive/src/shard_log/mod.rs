@@ -27,6 +27,13 @@ const BLOCK_BYTES: usize = 256 << 10;
 /// The size at which a pack takes no further block.
 const PACK_BYTES: u64 = 4 << 20;
 
+/// An index is read into memory as a whole, so a chunk with more truncations is not written.
+const MAX_TRUNCATION_COUNT: usize = 32 << 10;
+
+/// Upper bounds on what an index has for one truncation, and for the blocks of a typical shard.
+const INDEX_BYTES_PER_TRUNCATION: u64 = 49;
+const INDEX_BYTES_PER_SHARD: u64 = 32;
+
 const INDEX_DIRECTORY: &str = "shard-log/indexes";
 const PACK_DIRECTORY: &str = "shard-log/packs";
 
@@ -60,10 +67,13 @@ impl Archive {
         SegmentRange { start: Position(start), end: Position(start.saturating_add(chunk_bytes)) }
     }
 
-    /// Returns the chunks that have an index, with their ranges, in log order.
+    /// Returns the chunks that have an index of bounded size, with their ranges, in log order.
     pub(crate) async fn list_chunks(&self) -> Result<Vec<(u64, SegmentRange)>, ArchiveError> {
         let objects = self.list_directory(&INDEX_DIRECTORY.into()).await?;
-        let chunks = objects.iter().filter_map(|object| parse_name_fields(&object.location));
+        let max_bytes = MAX_TRUNCATION_COUNT as u64 * INDEX_BYTES_PER_TRUNCATION
+            + u64::from(self.identity.shard_count) * INDEX_BYTES_PER_SHARD;
+        let objects = objects.iter().filter(|object| object.size <= max_bytes);
+        let chunks = objects.filter_map(|object| parse_name_fields(&object.location));
         Ok(chunks.map(|[chunk]| (chunk, self.get_chunk_range(chunk))).collect())
     }
 

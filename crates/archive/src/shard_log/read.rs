@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Buf;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use surgepage_format::RecordSink;
+use surgepage_protocol::records::{Change, decode_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use super::{BLOCK_BYTES, ChunkIndex, PACK_BYTES, build_index_path, build_pack_path};
@@ -50,39 +52,47 @@ impl Archive {
         });
         let read_count = spill.max_buffered_bytes / BLOCK_BYTES;
         let mut bodies = reads.buffered(read_count.clamp(1, MAX_SMALL_REQUESTS_IN_FLIGHT));
-        let mut pending_truncations: BTreeMap<_, _> =
-            shards.0.iter().map(|&shard| (shard, &truncations[..])).collect();
-        while let Some((shard, body)) = bodies.try_next().await? {
-            decode_block(&body, shard, pending_truncations.entry(shard).or_default(), spill)
-                .ok_or_else(|| to_index_error("a block does not match it"))?;
-            spill.flush_if_full()?;
+        // The spill's truncation count before each of the chunk's truncations, and after the last.
+        let mut spill_counts = vec![spill.get_truncation_count()];
+        for entry in truncations {
+            let Ok((position, Change::Truncation(truncation))) = decode_entry(&mut &entry[..])
+            else {
+                return Err(to_index_error("it has an invalid truncation"));
+            };
+            spill.push_truncation(position, truncation);
+            spill_counts.push(spill.get_truncation_count());
         }
-        for (shard, truncations) in pending_truncations {
-            push_truncations(shard, truncations, spill)
-                .ok_or_else(|| to_index_error("it has an invalid truncation"))?;
-            spill.flush_if_full()?;
+        let mut remaining_counts = BTreeMap::new();
+        while let Some((shard, body)) = bodies.try_next().await? {
+            decode_block(
+                &body,
+                shard,
+                remaining_counts.entry(shard).or_insert(&spill_counts[..]),
+                spill,
+            )
+            .ok_or_else(|| to_index_error("a block does not match it"))?;
+            spill.check_writes()?;
         }
         Ok(())
     }
 }
 
-/// Adds the records of a block to `spill`, and moves the `truncations` before each of them there.
+/// Adds the records of a block to `spill`. `spill_counts` starts at the shard's previous record.
 fn decode_block(
     mut body: &[u8],
     shard: ShardId,
-    truncations: &mut &[Vec<u8>],
+    spill_counts: &mut &[usize],
     spill: &mut RecordSpill,
 ) -> Option<()> {
     body.try_get_u32_le().ok().filter(|&stored_shard| stored_shard == shard.0)?;
     while !body.is_empty() {
         let truncation_count: usize;
         (truncation_count, body) = postcard::take_from_bytes(body).ok()?;
-        push_truncations(shard, truncations.split_off(..truncation_count)?, spill)?;
-        spill.take_entry(shard, &mut body)?;
+        *spill_counts = spill_counts.get(truncation_count..)?;
+        let (position, Change::Record(page_id, payload)) = decode_entry(&mut body).ok()? else {
+            return None;
+        };
+        spill.insert_record(*spill_counts.first()?, (page_id, position), &[payload]);
     }
     Some(())
-}
-
-fn push_truncations(shard: ShardId, entries: &[Vec<u8>], spill: &mut RecordSpill) -> Option<()> {
-    entries.iter().try_for_each(|entry| spill.take_entry(shard, &mut &entry[..]))
 }

@@ -3,14 +3,17 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use object_store::PutMode;
-use surgepage_protocol::records::{Change, decode_entry};
+use surgepage_protocol::records::{encode_record_entry, encode_truncation_entry};
 use surgepage_protocol::shard::ShardId;
 
-use super::{BLOCK_BYTES, ChunkIndex, PACK_BYTES, build_index_path, build_pack_path};
+use super::{
+    BLOCK_BYTES, ChunkIndex, MAX_TRUNCATION_COUNT, PACK_BYTES, build_index_path, build_pack_path,
+};
 use crate::envelope::HEADER_BYTES;
 use crate::log_download::download_segments;
-use crate::record_spill::RecordSpill;
+use crate::record_spill::{RecordSpill, SpilledRecord, take_spilled_record};
 use crate::{Archive, ArchiveError, ReconstructOptions};
 
 const GROUP_COUNT: u32 = 512;
@@ -33,8 +36,8 @@ struct ChunkWriter {
 }
 
 impl Archive {
-    /// Writes the by-shard copy of the archived `chunk`, unless it exists or its log has expired.
-    /// It computes and does blocking file I/O, like a reconstruction.
+    /// Writes the by-shard copy of the archived `chunk`, unless it exists, its log has expired or
+    /// it has very many truncations. It computes and does blocking file I/O, like a reconstruction.
     pub async fn write_shard_log(
         &self,
         chunk: u64,
@@ -52,11 +55,19 @@ impl Archive {
         groups.clone().for_each(|group| spill.select_records(group, range.start));
         download_segments(&archive, options, &mut spill, range).await?;
         spill.flush()?;
-        let index = ChunkIndex { start: range.start, ..ChunkIndex::default() };
+        if spill.get_truncation_count() > MAX_TRUNCATION_COUNT {
+            return Ok(());
+        }
+        let mut index = ChunkIndex { start: range.start, ..ChunkIndex::default() };
+        for result in spill.read_truncations()? {
+            let ((position, truncation), mut entry) = (result?, Vec::new());
+            encode_truncation_entry(&mut entry, position, truncation);
+            index.truncations.push(entry);
+        }
         let (previous_shard, pack, pack_index) = Default::default();
         let mut writer = ChunkWriter { archive, chunk, index, previous_shard, pack, pack_index };
         for group in groups {
-            writer.write_group(spill.read_runs(group)).await?;
+            writer.write_group(spill.read_runs(group)?).await?;
         }
         writer.upload_pack().await?;
         let index = postcard::to_stdvec(&writer.index).expect("an index serializes");
@@ -65,29 +76,22 @@ impl Archive {
 }
 
 impl ChunkWriter {
-    /// `runs` holds the records of one group and all truncations, in log order.
+    /// `runs` holds the records of one group, in log order.
     async fn write_group(
         &mut self,
-        runs: impl Iterator<Item = Result<Vec<u8>, ArchiveError>>,
+        runs: impl Iterator<Item = Result<Bytes, ArchiveError>>,
     ) -> Result<(), ArchiveError> {
-        let (mut blocks, mut truncations) = (BTreeMap::<_, OpenBlock>::new(), Vec::new());
+        let mut blocks = BTreeMap::<_, OpenBlock>::new();
         for run in runs {
-            let mut entries = &run?[..];
-            while !entries.is_empty() {
-                let remainder = entries;
-                let (_, change) =
-                    decode_entry(&mut entries).expect("the run has passed its checksum");
-                let entry = &remainder[..remainder.len() - entries.len()];
-                let Change::Record(page_id, _) = change else {
-                    truncations.push(entry.to_vec());
-                    continue;
-                };
+            let mut records = &run?[..];
+            while let Some(record) = take_spilled_record(&mut records) {
+                let SpilledRecord { truncation_count, page_id, position, payload } = record;
                 let shard = ShardId::for_page(page_id, self.archive.identity.shard_count);
                 let block = blocks.entry(shard).or_default();
-                postcard::to_io(&(truncations.len() - block.truncation_count), &mut block.records)
+                postcard::to_io(&(truncation_count - block.truncation_count), &mut block.records)
                     .expect("a vector accepts every write");
-                block.truncation_count = truncations.len();
-                block.records.extend_from_slice(entry);
+                block.truncation_count = truncation_count;
+                encode_record_entry(&mut block.records, page_id, position, &[payload]);
                 if block.records.len() >= BLOCK_BYTES {
                     self.write_block(shard, std::mem::take(&mut block.records)).await?;
                 }
@@ -96,7 +100,6 @@ impl ChunkWriter {
         for (shard, block) in blocks.into_iter().filter(|(_, block)| !block.records.is_empty()) {
             self.write_block(shard, block.records).await?;
         }
-        self.index.truncations = truncations;
         Ok(())
     }
 

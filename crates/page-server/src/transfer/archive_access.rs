@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use surgepage_archive::{Archive, ArchiveError};
+use surgepage_archive::{Archive, ArchiveError, ReconstructOptions, SEGMENT_BYTES};
 use surgepage_format::Position;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::problem::{Impact, Problem};
@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::TransferError;
+use crate::memory::make_room;
 use crate::server::Server;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -65,6 +66,16 @@ pub(super) async fn wait_until_archived(
         sleep(POLL_INTERVAL).await;
     }
     Ok(())
+}
+
+/// Frees the memory for reading the archived log with `options`. Returns whether there is enough.
+pub(super) async fn make_room_for_download(
+    server: &Server,
+    options: &ReconstructOptions,
+) -> Result<bool, TransferError> {
+    // A segment ends with a whole batch, so it can be longer than its nominal size.
+    let byte_count = options.memory_limit_bytes as u64 + 2 * SEGMENT_BYTES;
+    Ok(make_room(&server.own_config, byte_count).await?)
 }
 
 /// Runs a reconstruction away from the main thread, which accepts connections.

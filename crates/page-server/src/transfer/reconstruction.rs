@@ -11,7 +11,9 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 
 use super::TransferError;
-use super::archive_access::{open_archive, run_on_new_thread, wait_until_archived};
+use super::archive_access::{
+    make_room_for_download, open_archive, run_on_new_thread, wait_until_archived,
+};
 use crate::server::Server;
 use crate::worker::WorkerHandle;
 
@@ -33,6 +35,10 @@ impl ReconstructionHandle {
             let archive = open_archive(&server).await?;
             wait_until_archived(&server, &archive, *range.end()).await?;
             let options = build_reconstruct_options(&server);
+            // Shards without a copy are worse than a smaller margin, so the load starts regardless.
+            if *range.end() > server.config.start_position {
+                make_room_for_download(&server, &options).await?;
+            }
             run_on_new_thread(async move || {
                 let reconstruction = archive.reconstruct_history(&shards, range, options).await?;
                 worker
@@ -62,7 +68,7 @@ impl ReconstructionHandle {
     }
 }
 
-fn build_reconstruct_options(server: &Server) -> ReconstructOptions {
+pub(super) fn build_reconstruct_options(server: &Server) -> ReconstructOptions {
     ReconstructOptions {
         format: server.format.clone(),
         scratch_directory: server.directory.get_path().to_owned(),

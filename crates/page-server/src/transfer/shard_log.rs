@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use surgepage_archive::{ReconstructOptions, compute_chunk_bytes};
+use surgepage_archive::compute_chunk_bytes;
 use surgepage_format::Position;
 use tokio::time::sleep;
 
 use super::TransferError;
 use super::archive_access::{
-    is_large_cluster, open_archive, report_result, run_on_new_thread, wait_until_archived,
+    is_large_cluster, make_room_for_download, open_archive, report_result, run_on_new_thread,
+    wait_until_archived,
 };
+use super::reconstruction::build_reconstruct_options;
 use crate::server::Server;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,11 +56,15 @@ async fn write_chunks(server: &Server, chunk: u64, chunk_bytes: u64) -> Result<(
     }
     let archive = open_archive(server).await?;
     wait_until_archived(server, &archive, Position((chunk + 1) * chunk_bytes)).await?;
-    let options = ReconstructOptions {
-        format: server.format.clone(),
-        scratch_directory: server.directory.get_path().to_owned(),
-        memory_limit_bytes: MEMORY_LIMIT_BYTES,
-    };
+    let mut options = build_reconstruct_options(server);
+    options.memory_limit_bytes = options.memory_limit_bytes.min(MEMORY_LIMIT_BYTES);
+    if !make_room_for_download(server, &options).await? {
+        tracing::warn!(
+            chunk,
+            "memory_limit leaves no room to sort a chunk; rebuilds read its segments"
+        );
+        return Ok(());
+    }
     run_on_new_thread(async move || {
         for chunk in [chunk].into_iter().chain(chunk.checked_sub(STANDBY_CHUNK_DISTANCE)) {
             archive.write_shard_log(chunk, &options).await?;

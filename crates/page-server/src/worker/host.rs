@@ -128,4 +128,8 @@ impl Host for MachineHost {
     fn update_evictable_limit(&mut self, evictable_bytes: u64, now: Instant) -> u64 {
         self.memory_governor.update_limit(evictable_bytes, now)
     }
+
+    fn has_spare_memory(&self) -> bool {
+        self.memory_governor.has_room_for(0)
+    }
 }

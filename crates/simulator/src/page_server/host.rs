@@ -150,4 +150,8 @@ impl Host for SimulatedHost {
     fn update_evictable_limit(&mut self, _: u64, _: Instant) -> u64 {
         if self.has_memory_pressure { 0 } else { u64::MAX }
     }
+
+    fn has_spare_memory(&self) -> bool {
+        true
+    }
 }

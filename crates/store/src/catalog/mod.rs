@@ -154,13 +154,13 @@ impl Catalog {
 
     /// Returns the position of the range drop that empties `file`, if its sizes do not show it yet.
     pub fn find_unapplied_drop(&self, file: FileId) -> Option<Position> {
-        let mut positions = (self.truncations.range_drops.iter())
-            .filter(|range_drop| (range_drop.first_file..=range_drop.last_file).contains(&file.0))
+        let range_drops = &self.truncations.range_drops;
+        range_drops.first()?;
+        let position = self.file_sizes.find_nonempty_since(file)? + 1;
+        range_drops
+            .range(RangeDrop { position, first_file: 0, last_file: 0 }..)
+            .find(|range_drop| (range_drop.first_file..=range_drop.last_file).contains(&file.0))
             .map(|range_drop| range_drop.position)
-            .peekable();
-        positions.peek()?;
-        let changed_position = self.file_sizes.find_nonempty_since(file)?;
-        positions.find(|position| *position > changed_position)
     }
 
     pub fn get_file_size(&self, file: FileId, position: Position) -> u64 {
@@ -274,12 +274,19 @@ impl Catalog {
     }
 
     /// Removes what no read at or after `horizon` needs. If that settles the page, returns the
-    /// position of its remaining version, which the table then forgets.
-    pub fn expire_page(&mut self, ordinal: Ordinal, horizon: Position) -> Option<Position> {
+    /// position of its remaining version, which the table then forgets. A page that exists
+    /// settles only if that version is also at or before `settle_horizon`.
+    pub fn expire_page(
+        &mut self,
+        ordinal: Ordinal,
+        horizon: Position,
+        settle_horizon: Position,
+    ) -> Option<Position> {
         let page = self.table.get_active_mut(ordinal)?;
         self.totals.heap_bytes -= page.get_heap_bytes() as u64;
         page.expire_history(horizon, &mut self.retired);
-        if page.has_pending_records() || page.latest.position > horizon {
+        let max_position = if page.is_present() { settle_horizon } else { horizon };
+        if page.has_pending_records() || page.latest.position > max_position {
             self.totals.heap_bytes += page.get_heap_bytes() as u64;
             return None;
         }

@@ -1,7 +1,7 @@
 //! An ordered map from a file and a position to a block count.
 //!
 //! A growing file has a change for each new page. Consecutive ones share a B-tree entry, which
-//! takes a fifth of the memory.
+//! takes a tenth of the memory.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -18,8 +18,9 @@ const MAX_LATER_CHANGES: usize = 64;
 
 pub(crate) type SizeKey = (FileId, Position);
 
+/// Each change's distance from the start of its group, and its block count.
 #[derive(Default)]
-struct LaterChanges(Vec<(Position, u64)>);
+struct LaterChanges(Vec<(u32, u32)>);
 
 /// Consecutive changes of one file. The first is at the group's key.
 struct ChangeGroup {
@@ -28,14 +29,21 @@ struct ChangeGroup {
 }
 
 impl ChangeGroup {
-    fn get_later_changes(&self) -> &[(Position, u64)] {
+    fn get_later_changes(&self) -> &[(u32, u32)] {
         self.later_changes.as_ref().map_or(&[], |changes| &changes.0)
+    }
+
+    /// Returns all the changes of the group at `start`.
+    fn iter_changes(&self, start: Position) -> impl DoubleEndedIterator<Item = (Position, u64)> {
+        let later = self.get_later_changes().iter();
+        std::iter::once((start, self.first_block_count))
+            .chain(later.map(move |&(distance, count)| (start + u64::from(distance), count.into())))
     }
 
     fn get_memory_bytes(&self) -> usize {
         let capacity = self.later_changes.as_ref().map(|changes| changes.0.capacity());
         ENTRY_MEMORY_BYTES
-            + capacity.map_or(0, |count| LIST_MEMORY_BYTES + count * size_of::<(Position, u64)>())
+            + capacity.map_or(0, |count| LIST_MEMORY_BYTES + count * size_of::<(u32, u32)>())
     }
 }
 
@@ -51,17 +59,16 @@ impl SizeMap {
     pub fn find_change(&self, file: FileId, position: Position) -> Option<(Position, u64)> {
         let entry = self.groups.range(..=(file, position)).next_back();
         let (key, group) = entry.filter(|(key, _)| key.0 == file)?;
-        let change = group.get_later_changes().iter().rfind(|change| change.0 <= position);
-        Some(change.copied().unwrap_or((key.1, group.first_block_count)))
+        group.iter_changes(key.1).rfind(|change| change.0 <= position)
     }
 
     /// Returns the changes from `first_key` on.
     pub fn iter_changes(&self, first_key: SizeKey) -> impl Iterator<Item = (SizeKey, u64)> {
         let start = self.groups.range(..=first_key).next_back().map_or(first_key, |(key, _)| *key);
         let changes = self.groups.range(start..).flat_map(|(&key, group)| {
-            let later = group.get_later_changes().iter();
-            std::iter::once((key, group.first_block_count))
-                .chain(later.map(move |&(position, block_count)| ((key.0, position), block_count)))
+            group
+                .iter_changes(key.1)
+                .map(move |(position, block_count)| ((key.0, position), block_count))
         });
         changes.skip_while(move |(key, _)| *key < first_key)
     }
@@ -69,13 +76,16 @@ impl SizeMap {
     pub fn insert_change(&mut self, key @ (file, position): SizeKey, block_count: u64) {
         let entry = self.groups.range_mut(..=key).next_back().filter(|(start, _)| start.0 == file);
         if let Some((start, group)) = entry {
-            if group.get_later_changes().last().map_or(start.1, |change| change.0) >= position {
+            if group.iter_changes(start.1).next_back().is_some_and(|last| last.0 >= position) {
                 self.remove_changes(file, position..=position);
                 return self.insert_change(key, block_count);
             }
-            if group.get_later_changes().len() < MAX_LATER_CHANGES {
+            if group.get_later_changes().len() < MAX_LATER_CHANGES
+                && let Ok(distance) = position.bytes_since(start.1).try_into()
+                && let Ok(block_count) = block_count.try_into()
+            {
                 self.memory_bytes -= group.get_memory_bytes();
-                group.later_changes.get_or_insert_default().0.push((position, block_count));
+                group.later_changes.get_or_insert_default().0.push((distance, block_count));
                 self.memory_bytes += group.get_memory_bytes();
                 self.change_count += 1;
                 return;
@@ -98,12 +108,17 @@ impl SizeMap {
     /// Makes the file's first change after `position` the start of a group.
     fn split_group(&mut self, key @ (file, position): SizeKey) {
         let entry = self.groups.range_mut(..=key).next_back().filter(|(start, _)| start.0 == file);
-        let Some(changes) = entry.and_then(|(_, group)| group.later_changes.as_mut()) else {
+        let Some((&(_, old_start), ChangeGroup { later_changes: Some(changes), .. })) = entry
+        else {
             return;
         };
-        let mut moved = changes.0.split_off(changes.0.partition_point(|item| item.0 <= position));
+        let kept_count =
+            changes.0.partition_point(|item| old_start + u64::from(item.0) <= position);
+        let mut moved = changes.0.split_off(kept_count);
         if !moved.is_empty() {
-            let (start, first_block_count) = moved.remove(0);
+            let (distance, block_count) = moved.remove(0);
+            moved.iter_mut().for_each(|item| item.0 -= distance);
+            let (start, first_block_count) = (old_start + u64::from(distance), block_count.into());
             let later_changes = (!moved.is_empty()).then(|| Box::new(LaterChanges(moved)));
             self.insert_group((file, start), ChangeGroup { first_block_count, later_changes });
         }
@@ -143,6 +158,14 @@ mod tests {
         }
         (0..3).for_each(|file| map.remove_changes(FileId(file), Position(0)..=Position::MAX));
         assert_eq!((map.change_count, map.memory_bytes), (0, 0));
+    }
+
+    #[test]
+    fn distances_and_block_counts_above_32_bits_are_kept() {
+        let (mut map, changes) = (SizeMap::default(), [(1, 1), (2, 1 << 32), (3, 5), (1 << 40, 6)]);
+        let changes = changes.map(|(position, count)| ((FileId(1), Position(position)), count));
+        changes.iter().for_each(|&(key, block_count)| map.insert_change(key, block_count));
+        assert!(map.iter_changes((FileId(0), Position(0))).eq(changes));
     }
 
     #[test]

@@ -83,7 +83,9 @@ impl MemoryLimit {
 /// Returns the memory that replay and expiry can free, of which active pages have `active_bytes`.
 fn get_recent_bytes(pages: &Pages, active_bytes: usize) -> u64 {
     let Catalog { totals, truncations, file_sizes, .. } = &pages.catalog;
-    let queue_bytes = pages.expiry_queue.get_memory_bytes() + pages.backlog.get_memory_bytes();
+    let queue_bytes = pages.expiry_queue.get_memory_bytes()
+        + pages.backlog.get_memory_bytes()
+        + pages.retained_truncation_bytes;
     (active_bytes + queue_bytes + truncations.get_memory_bytes() + file_sizes.get_memory_bytes())
         as u64
         + totals.heap_bytes

@@ -7,9 +7,10 @@ mod memory_limit;
 mod shard_sweep;
 mod size_expiry;
 mod stripe_snapshot;
+mod truncation_sweep;
 
 use arrayvec::ArrayVec;
-use surgepage_format::{FileId, PageId, Position};
+use surgepage_format::FileId;
 use surgepage_protocol::shard::STRIPE_PAGES;
 
 pub(crate) use self::compaction::JournalCompactor;
@@ -18,12 +19,12 @@ pub(crate) use self::memory_limit::{MemoryLimit, get_index_bytes};
 pub(crate) use self::shard_sweep::finish_shard_sweep;
 use self::size_expiry::SizeExpiry;
 pub(crate) use self::stripe_snapshot::{StagedHistories, write_stripe_snapshot};
+use self::truncation_sweep::TruncationSweep;
 use crate::catalog::{ActivePage, RangeDrop, Update};
 use crate::pages::Pages;
 use crate::replay::Replay;
 
 const EXPIRED_PAGES_PER_STEP: usize = 128;
-const TRUNCATED_STRIPES_PER_STEP: usize = 4;
 
 pub(crate) struct Maintenance {
     pub memory_limit: MemoryLimit,
@@ -34,8 +35,7 @@ pub(crate) struct Maintenance {
     /// See [`crate::Store::allow_unbudgeted_replay`].
     pub allows_unbudgeted_replay: bool,
     size_expiry: SizeExpiry,
-    /// A truncation, and the block from which it has removed every page.
-    truncation_progress: Option<((Position, PageId), u32)>,
+    truncation_sweep: Option<TruncationSweep>,
     /// A range drop, and its next file.
     range_drop_progress: Option<(RangeDrop, FileId)>,
 }
@@ -49,7 +49,7 @@ impl Maintenance {
             allows_compaction: true,
             allows_unbudgeted_replay: true,
             size_expiry: SizeExpiry::default(),
-            truncation_progress: None,
+            truncation_sweep: None,
             range_drop_progress: None,
         }
     }
@@ -64,15 +64,19 @@ impl Maintenance {
         let may_compact = self.allows_compaction || !pages.catalog.staged_positions.is_empty();
         has_worked
             | (self.allows_unbudgeted_replay && self.evictor.run_step(pages, replay))
-            | (self.continue_truncation(pages) || self.continue_range_drop(pages))
+            | (truncation_sweep::run_step(&mut self.truncation_sweep, pages, &self.memory_limit)
+                || self.continue_range_drop(pages))
             | shard_sweep::run_step(pages)
             | self.size_expiry.run_step(pages)
             | (may_compact && self.compactor.run_step(pages))
     }
 
-    /// Starts the truncations of some files of the oldest range drop.
+    /// Starts the truncations of some files of the oldest range drop, once no other is unfinished.
     fn continue_range_drop(&mut self, pages: &mut Pages) -> bool {
         let Some(&range_drop) = pages.catalog.truncations.range_drops.first() else { return false };
+        if pages.catalog.truncations.get_oldest().is_some() {
+            return false;
+        }
         let progress = self.range_drop_progress.take().filter(|(other, _)| *other == range_drop);
         let first_file = progress.map_or(FileId(range_drop.first_file), |(_, file)| file);
         match pages.continue_range_drop(range_drop, first_file) {
@@ -81,39 +85,13 @@ impl Maintenance {
         }
         true
     }
-
-    /// Removes pages for the oldest unfinished truncation, from the file's end downwards.
-    fn continue_truncation(&mut self, pages: &mut Pages) -> bool {
-        let Some(truncation @ (position, PageId { file, block })) =
-            pages.catalog.truncations.get_oldest()
-        else {
-            return false;
-        };
-        let progress = self.truncation_progress.take().filter(|(other, _)| *other == truncation);
-        let mut end_block = progress.map_or(u32::MAX, |(_, end_block)| end_block);
-        for _ in 0..TRUNCATED_STRIPES_PER_STEP {
-            let stripe = pages.directory.find_stripe_before(file, end_block);
-            let Some(first_page) = stripe.filter(|_| end_block > block || block == u32::MAX) else {
-                pages.update_catalog(Update::FinishTruncation { file: file.0, position });
-                return true;
-            };
-            let first_ordinal =
-                pages.directory.find_page(first_page).expect("the stripe is in use");
-            let ordinals = first_ordinal..first_ordinal + STRIPE_PAGES;
-            pages.catalog.table.prefetch_pages(ordinals.clone());
-            ordinals.for_each(|ordinal| pages.apply_truncations(ordinal));
-            end_block = first_page.block;
-        }
-        self.truncation_progress = Some((truncation, end_block));
-        true
-    }
 }
 
 fn expire_history(pages: &mut Pages) -> bool {
     let horizon = pages.get_expiry_horizon();
-    let entries = std::iter::from_fn(|| pages.expiry_queue.pop_entry(horizon));
+    let entries = std::iter::from_fn(|| pages.expiry_queue.pop_page(horizon));
     let ordinals: ArrayVec<_, EXPIRED_PAGES_PER_STEP> =
-        entries.take(EXPIRED_PAGES_PER_STEP).map(|(_, ordinal)| ordinal).collect();
+        entries.take(EXPIRED_PAGES_PER_STEP).collect();
     pages.catalog.table.prefetch_pages(ordinals.iter().copied());
     ordinals
         .iter()

@@ -160,6 +160,14 @@ impl RecordBuffers {
         self.used_bytes
     }
 
+    /// Returns whether the buffers occupy more slabs than `arena` allows, and compaction can free some.
+    pub fn is_compaction_overdue(&self, arena: &Arena) -> bool {
+        arena.get_used_count() > arena.max_used_count
+            && self.classes.iter().map(|class| class.slabs.len()).sum::<usize>()
+                > arena.max_used_count
+            && self.classes.iter().any(SizeClass::needs_compaction)
+    }
+
     /// Returns a length such that the longer buffers occupy at least half of the used memory.
     pub fn find_median_length(&self) -> usize {
         let mut larger_bytes = 0;

@@ -12,3 +12,4 @@ mod random_history;
 mod restart;
 mod scenarios;
 mod steps;
+mod truncations;

@@ -179,3 +179,22 @@ fn new_file_reuses_the_index_of_a_dropped_one_after_small_files_took_its_stripes
         assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
     }
 }
+
+#[test]
+fn holes_between_record_buffers_pause_ingest_until_they_are_compacted() {
+    let mut harness = Harness::new(27, 32 << 20);
+    let max_bytes = harness.store.get_usage().max_record_memory_bytes;
+    // The buffers grow together, so each size class is left with holes only.
+    for block in (0..500).cycle() {
+        if !harness.store.can_ingest() {
+            break;
+        }
+        harness.log.append_synthetic_record(PageId::new(1, block), 1000, 0);
+        harness.ingest_frame(usize::MAX);
+        while harness.complete_request() {}
+    }
+    let byte_count = harness.store.get_evictable_bytes();
+    assert!(byte_count <= max_bytes + (1 << 20), "{byte_count} bytes exceed {max_bytes}");
+    harness.run_until_idle(Position(0));
+    assert!(harness.store.can_ingest());
+}

@@ -79,7 +79,7 @@ impl Indexer {
             // With few shards, a frame can span more log than the lag bound.
             let max_end = frame.header.start + state.config.max_apply_lag.as_u64().div_ceil(4);
             let (step, rest) = split_step(frame, self.step_bytes, max_end)?;
-            if !has_room_for_step(&step, state, limits.fetch_limit) {
+            if !has_room_for_step(&step, state, limits) {
                 break;
             }
             let start_time = limits.host.read_clock();
@@ -150,27 +150,44 @@ fn split_step(
     frame.split_at(max_end)
 }
 
-fn has_room_for_step(step: &RecordsFrame, state: &SharedState, fetch_limit: Position) -> bool {
-    let (positions, mut entries) = (state.store.get_positions(), step.entries);
+fn has_room_for_step(step: &RecordsFrame, state: &SharedState, limits: IndexingLimits) -> bool {
+    let positions = state.store.get_positions();
     // An empty frame carries the horizon, which frees memory. With nothing pending, waiting cannot
-    // make more room.
+    // shorten the lag.
     let is_within_bounds = step.header.end <= positions.received
-        || positions.applied == positions.received
         || PlantedBug::IgnoreLagBound.is_active()
-        || (step.header.end <= fetch_limit && has_memory(state));
-    let mut changes = std::iter::from_fn(|| Some(decode_entry(&mut entries).ok()?.1));
+        || ((positions.applied == positions.received || step.header.end <= limits.fetch_limit)
+            && has_memory(step, state, limits.host));
     // Truncations free disk space, so they do not wait for it.
     is_within_bounds
         && (!state.disk_space.budget.is_exhausted()
-            || changes.all(|change| matches!(change, Change::Truncation(_))))
+            || iter_changes(step.entries).all(|change| matches!(change, Change::Truncation(_))))
 }
 
-/// Past the limit, a worker in sync has stopped the writers. It takes what they had already saved as
-/// fast as it replays, since reads wait for that and only history then grows.
-fn has_memory(state: &SharedState) -> bool {
-    state.store.compute_memory_usage() < 1.0
-        || (state.log.progress.is_in_sync
-            && state.store.get_replayed_position() == state.get_received_position())
+/// Past the store's share of memory, a worker in sync has stopped the writers. It takes what they
+/// had already saved, since reads wait for that, until the process is full.
+///
+/// A full process waits for its history to expire. It then takes only steps that add no page to the
+/// index, which leads it to a truncation that frees memory.
+fn has_memory(step: &RecordsFrame, state: &SharedState, host: &dyn Host) -> bool {
+    let (store, positions) = (&state.store, state.store.get_positions());
+    if step.entries.is_empty() {
+        true
+    } else if state.is_memory_exhausted(host) {
+        positions.applied.min(positions.horizon) == positions.received
+            && iter_changes(step.entries).all(|change| match change {
+                Change::Record(page_id, _) => store.has_page(page_id),
+                Change::Truncation(_) => true,
+            })
+    } else {
+        state.log.progress.is_in_sync
+            || positions.applied == positions.received
+            || store.compute_memory_usage() < 1.0
+    }
+}
+
+fn iter_changes(mut entries: &[u8]) -> impl Iterator<Item = Change<'_>> {
+    std::iter::from_fn(move || Some(decode_entry(&mut entries).ok()?.1))
 }
 
 #[cfg(test)]

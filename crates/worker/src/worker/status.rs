@@ -153,6 +153,11 @@ impl<H: Host> Worker<H> {
                 format!("the disk of {} fails reads: {error}", self.data_directory.display());
             problems.push(Problem::new("page_disk_unreadable", Impact::Degraded, cause));
         }
+        if self.state.is_memory_exhausted(&self.io.host) {
+            let cause = "its index and history fill `memory_limit`, so it indexes the log only as \
+                         history expires; if this lasts, raise `memory_limit`";
+            problems.push(Problem::new("page_memory_full", Impact::Degraded, cause));
+        }
         if self.is_disk_full() {
             let cause = format!(
                 "the disk of {} is full; free space, shorten `history` or add page servers",

@@ -1,5 +1,6 @@
 //! A page server runs out of memory or disk space under load, and recovers without a restart.
 
+mod memory_limit;
 mod shard_loads;
 
 use std::cell::Cell;
@@ -205,7 +206,7 @@ async fn history_that_fills_memory_stops_writes_only_until_it_expires() {
 
 #[tokio::test]
 async fn batch_over_600_000_pages_stays_within_the_memory_limit() {
-    let memory_limit = ByteSize::mib(168);
+    let memory_limit = ByteSize::mib(128);
     let mut scenario = start_with_memory(memory_limit, LONG_HISTORY).await;
     let page_ids = (0..600_000).map(|block| PageId::new(2, block));
     let batch: Vec<_> =

@@ -1,0 +1,129 @@
+//! Valid input whose index or history is larger than `memory_limit`.
+
+use surgepage_client::FileId;
+use surgepage_protocol::control::archive::ChangeServers;
+use surgepage_protocol::shard::ServerEntry;
+
+use super::*;
+
+const MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+
+fn encode_truncation(file: u128, block_count: u32) -> Vec<u8> {
+    let mut record = Vec::new();
+    encode_record(&mut record, PageId::new(file, block_count), Operation::Truncate).unwrap();
+    record
+}
+
+/// Returns a batch that writes and drops `file_count` files, and then writes a page of file 2.
+fn encode_temporary_files(file_count: u128) -> Vec<u8> {
+    let records = (3..3 + file_count)
+        .flat_map(|file| [encode_write(PageId::new(file, 0), 0, &[1]), encode_truncation(file, 0)]);
+    records.chain([encode_write(PageId::new(2, 0), 0, &[7])]).flatten().collect()
+}
+
+impl Scenario {
+    pub(super) async fn assert_memory_within_limit(&self) {
+        let status = self.client.call_worker(WORKER, &GetServerStatus {}).await.unwrap();
+        assert!(
+            status.process.peak_memory_bytes <= status.memory_limit_bytes,
+            "{:?}",
+            status.process
+        );
+    }
+
+    /// Waits until the server under test has indexed the log, and checks its peak memory meanwhile.
+    async fn assert_log_is_indexed_within_limit(&self) {
+        let mut received = Position(0);
+        while received < self.history.end {
+            let status =
+                self.wait_for_status("indexing advances", |status| status.received > received);
+            received = status.await.received;
+            self.assert_memory_within_limit().await;
+        }
+        assert_eq!(self.client.get_file_size(FileId(2), received).await.unwrap(), 1);
+    }
+}
+
+#[tokio::test]
+async fn batch_whose_history_exceeds_the_memory_limit_is_indexed_as_it_expires() {
+    let mut scenario = start_with_memory(MEMORY_LIMIT, SHORT_HISTORY).await;
+    scenario.append_batch(&encode_temporary_files(420_000)).await;
+    scenario.assert_log_is_indexed_within_limit().await;
+    scenario.assert_full_service(1 << 20).await;
+}
+
+#[tokio::test]
+async fn truncations_that_remove_no_page_stay_within_the_memory_limit() {
+    let mut scenario = start_with_memory(MEMORY_LIMIT, SHORT_HISTORY).await;
+    scenario.append_batch(&encode_write(PageId::new(2, 0), 0, &[7])).await;
+    scenario.append_batch(&encode_truncation(2, 1).repeat(900_000)).await;
+    scenario.assert_log_is_indexed_within_limit().await;
+}
+
+#[tokio::test]
+async fn smaller_server_stops_catching_up_at_its_memory_limit() {
+    let mut scenario = Scenario::start_with(2, LONG_HISTORY, |config| {
+        config.page_servers[0].memory_limit = ByteSize::mib(52);
+        config.page_servers[1].memory_limit = ByteSize::gib(1);
+        config.policy = "idle".to_owned();
+    })
+    .await;
+    scenario.cluster.stop(SERVER).await.unwrap();
+    scenario.append_batch(&encode_temporary_files(150_000)).await;
+    scenario.cluster.start(SERVER).unwrap();
+    let has_problem = |status: &WorkerStatus| {
+        status.problems.iter().any(|problem| problem.cause.contains("memory_limit"))
+    };
+    let mut received = Position(0);
+    loop {
+        let is_met = |status: &WorkerStatus| status.received > received || has_problem(status);
+        let worker = scenario.wait_for_status("indexing advances or is reported", is_met).await;
+        scenario.assert_memory_within_limit().await;
+        if has_problem(&worker) {
+            break;
+        }
+        received = worker.received;
+    }
+    scenario.append_batch(&encode_write(PageId::new(2, 0), 0, &[8])).await;
+}
+
+#[tokio::test]
+async fn rebuild_from_the_archive_stores_each_truncation_once() {
+    let mut scenario = start_only_copy(|config| {
+        config.page_servers[0].memory_limit = MEMORY_LIMIT;
+        (config.history, config.shard_count) = (MIN_HISTORY, 4096);
+    })
+    .await;
+    scenario.append_batch(&encode_temporary_files(2000)).await;
+    wait_until("the log is archived", async || {
+        let status = scenario.client.call_leader(&GetReplicaStatus {}).await.unwrap();
+        (status.archive?.archived >= scenario.history.end).then_some(())
+    })
+    .await;
+    scenario.wait_until_history_expires().await;
+    scenario.cluster.kill(SERVER);
+    fs::remove_dir_all(scenario.get_data_directory()).unwrap();
+    scenario.cluster.start_and_wait().await;
+    scenario.assert_log_is_indexed_within_limit().await;
+}
+
+#[tokio::test]
+async fn sorting_the_archived_log_takes_its_memory_from_the_cache() {
+    let mut scenario = start_only_copy(|config| {
+        config.page_servers[0].memory_limit = ByteSize::mib(80);
+        (config.history, config.shard_count, config.copies) = (MIN_HISTORY, 2048, 1);
+    })
+    .await;
+    // The workers need only be in the shard map, so this server never answers.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (id, address) = (ServerId(9), listener.local_addr().unwrap().to_string());
+    let server = ServerEntry { id, address, zone: None, worker_count: 64, is_draining: false };
+    scenario.client.call_leader(&ChangeServers::Add(server)).await.unwrap();
+    let directory = scenario.cluster.directory.path().join("archive/shard-log/indexes");
+    while !directory.exists() {
+        assert!(scenario.history.end < Position(1 << 30), "no chunk is written");
+        scenario.append_records(8 << 20).await;
+        scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+    }
+    scenario.assert_memory_within_limit().await;
+}
