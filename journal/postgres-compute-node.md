@@ -89,7 +89,6 @@ These defaults differ from stock PostgreSQL's:
 
 | Default | Reason |
 |---|---|
-| `full_page_writes = off` | No page is ever torn. |
 | `checkpoint_timeout = 30s`, `checkpoint_completion_target = 0` | A checkpoint writes almost nothing, and bounds the WAL that a new node replays. |
 | `wal_buffers = 16MB`, `wal_writer_delay = 10ms` | WAL is saved in the background, so bulk loads and evictions wait less for the log. |
 | `io_workers = 4`, `io_combine_limit = 256kB` | Scans prefetch through PostgreSQL's I/O workers, 32 pages a request. More workers speed up uncached sequential scans, and slow down cached bitmap scans. |

@@ -3,6 +3,7 @@
 
 mod aligned_buffer;
 mod checksum;
+mod file_copy;
 mod ids;
 pub mod native;
 mod record_format;

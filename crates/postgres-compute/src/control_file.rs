@@ -10,6 +10,9 @@ use crate::error::{Result, WithPath, refuse};
 
 pub const CONTROL_FILE_PATH: &str = "global/pg_control";
 
+/// The directory of this major version inside a tablespace.
+pub const TABLESPACE_VERSION_DIRECTORY: &str = "PG_18_202506291";
+
 const STATE_OFFSET: usize = 16;
 const CHECKPOINT_OFFSET: usize = 32;
 const REDO_OFFSET: usize = 40;
@@ -25,8 +28,9 @@ const STATE_SHUT_DOWN: u32 = 1;
 const STATE_IN_PRODUCTION: u32 = 6;
 
 /// Fields that describe the build, with their offsets and supported values.
-const BUILD_FIELDS: [(&str, usize, u32); 4] = [
+const BUILD_FIELDS: [(&str, usize, u32); 5] = [
     ("version", 8, 1800),
+    ("catalog version", 12, 202_506_291),
     ("block size", 216, 8192),
     ("blocks per segment", 220, SEGMENT_BLOCKS),
     ("WAL block size", 224, 8192),
@@ -42,7 +46,7 @@ const CAPACITY_SETTINGS: [(&str, usize); 5] = [
 ];
 
 /// A control file with a valid CRC, from a supported build.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct ControlFile {
     bytes: Vec<u8>,
 }
@@ -50,7 +54,12 @@ pub struct ControlFile {
 impl ControlFile {
     pub fn read(data_directory: &Path) -> Result<Self> {
         let path = data_directory.join(CONTROL_FILE_PATH);
-        let file = Self { bytes: fs::read(&path).with_path(&path)? };
+        Self::decode(fs::read(&path).with_path(&path)?, &path)
+    }
+
+    /// Validates `bytes`. Errors name `path`.
+    pub fn decode(bytes: Vec<u8>, path: &Path) -> Result<Self> {
+        let file = Self { bytes };
         if !file.bytes.get(..CRC_OFFSET + 4).is_some_and(has_valid_trailing_crc) {
             refuse!("{} has an invalid CRC", path.display());
         }
@@ -93,6 +102,10 @@ impl ControlFile {
         self.read_u32(STATE_OFFSET) == STATE_IN_PRODUCTION
     }
 
+    pub fn has_minimal_wal_level(&self) -> bool {
+        self.read_u32(WAL_LEVEL_OFFSET) == 0
+    }
+
     pub fn has_page_checksums(&self) -> bool {
         self.read_u32(CHECKSUM_VERSION_OFFSET) != 0
     }
@@ -120,6 +133,12 @@ impl ControlFile {
     /// skips recovery, but saves a record of the changed setting before it accepts a connection.
     pub fn encode_for_clean_start(mut self) -> Vec<u8> {
         self.write_field(WAL_LOG_HINTS_OFFSET, &[0]);
+        self.encode()
+    }
+
+    /// Returns the file with `timeline` as its checkpoint's timeline and the previous one.
+    pub fn encode_with_timeline(mut self, timeline: u32) -> Vec<u8> {
+        self.write_field(TIMELINE_OFFSET, [timeline.to_le_bytes(); 2].as_flattened());
         self.encode()
     }
 

@@ -19,5 +19,7 @@ mod xlog_record;
 pub use error::ComputeError;
 pub use import::Backup;
 pub use node::{ComputeNode, NodeOptions, Role, request_promotion};
-pub use replication::{ConnectionParameters, StreamOptions, stream_wal};
+pub use replication::{
+    ConnectionParameters, StreamOptions, end_stream, is_server_stopped, stream_wal,
+};
 pub use restore::RestoredDatabase;

@@ -8,7 +8,7 @@ use surgepage_archive::{ArchiveError, Batch};
 use surgepage_client::{Client, ClientError, ServiceError, Subscription};
 use surgepage_format::Position;
 use surgepage_postgres::large_record::{decode_part, find_incomplete_record};
-use surgepage_postgres::wal::WAL_PAGE_BYTES;
+use surgepage_postgres::wal::{WAL_PAGE_BYTES, replace_timeline};
 use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
 
 use crate::error::{ComputeError, Result, refuse};
@@ -105,7 +105,13 @@ impl LogReader {
         let position = self.position;
         let Batch { start, bytes } = self.read_encoded_batch().await?;
         let offset = position.bytes_since(start);
-        Ok(decode_part(start, &bytes).map_or(bytes, Bytes::from).slice(offset as usize..))
+        let mut wal = decode_part(start, &bytes).map_or(bytes, Bytes::from);
+        if let Some(&timeline) = self.store.timeline.get() {
+            let mut bytes = Vec::from(wal);
+            replace_timeline(start, &mut bytes, timeline);
+            wal = bytes.into();
+        }
+        Ok(wal.slice(offset as usize..))
     }
 
     /// Like [`Self::read_wal`], but returns the whole batch as the log stores it.

@@ -41,6 +41,8 @@ impl RestoredDatabase {
                 result => break result.map(|()| snapshot)?,
             }
         };
+        // A forced recovery can lie between the snapshot and `position`.
+        source.timeline.get_or_init(|| snapshot.identity.timeline);
         let mut log = LogReader::new(None, &source, snapshot.redo_start);
         while log.read_records_until(position, snapshot.identity).await?.is_some() {}
         let end = log.get_record_end();
@@ -72,6 +74,7 @@ impl RestoredDatabase {
     /// Returns the first end of a record from `start` on that recovery from a snapshot reaches.
     async fn find_record_end(source: &MetadataStore, start: Position) -> Result<Option<Position>> {
         let snapshot = source.load_snapshot(start).await?;
+        source.timeline.get_or_init(|| snapshot.identity.timeline);
         let mut log = LogReader::new(None, source, snapshot.redo_start);
         let mut cutter = WalCutter::new(snapshot.identity, snapshot.redo_start);
         while cutter.get_position() < start {
@@ -111,6 +114,7 @@ impl RestoredDatabase {
         store.delete_inherited_objects().await?;
         let objects = LocalObjects { directory: self.chunk_directory.path().to_owned() };
         objects.upload_chunks(&store, &self.snapshot.list_file_sets()).await?;
+        store.record_restore().await?;
         store.publish_initial_snapshot(self.snapshot).await
     }
 }

@@ -37,6 +37,8 @@ pub struct WalShipper {
     /// Each has the prefix that it completes. The writer's window bounds the unfinished ones.
     pending_appends: VecDeque<(PendingAppend, WalPrefix)>,
     saved: WalPrefix,
+    /// The WAL so far, for as long as its `wal_level` is `minimal`.
+    pub minimal_wal: WalSummary,
 }
 
 impl WalShipper {
@@ -46,11 +48,19 @@ impl WalShipper {
         store: &MetadataStore,
         identity: WalIdentity,
     ) -> Result<Self> {
+        store.record_epoch(client).await?;
         let writer = client.open_persistent_exclusive_writer().await?;
         let saved = find_last_record_end(client, store, writer.get_initial_log_end()).await?;
         let cutter = WalCutter::new(identity, saved);
         let saved = WalPrefix { record_end: saved, identifying_record: None };
-        Ok(Self { writer, cutter, identity, pending_appends: VecDeque::new(), saved })
+        Ok(Self {
+            writer,
+            cutter,
+            identity,
+            pending_appends: VecDeque::new(),
+            saved,
+            minimal_wal: WalSummary::default(),
+        })
     }
 
     /// Returns the end of the previous writer's WAL, which can be inside a large record.
@@ -93,6 +103,11 @@ impl WalShipper {
                 return Ok(());
             }
             let mut batch = wal.split_to(batch_bytes);
+            // The log itself refuses a change to that level.
+            if self.minimal_wal.has_minimal_level {
+                self.minimal_wal.add_batch(start, &batch);
+                self.minimal_wal.check_wal_level()?;
+            }
             if self.cutter.get_last_unsupported_record() >= Some(start) {
                 let mut summary = WalSummary::default();
                 summary.add_batch(start, &batch);

@@ -4,15 +4,12 @@ use std::ffi::c_int;
 
 use crate::postgres;
 
-const CONTROL_FILE_BYTES: usize = 296;
-/// The offset of `checkPointCopy` in `ControlFileData`.
-const CHECKPOINT_OFFSET: usize = 40;
-/// The offset of `fullPageWrites` in `CheckPoint`.
-const FULL_PAGE_WRITES_OFFSET: usize = 16;
-
 unsafe extern "C" {
-    static mut am_walsender: bool;
+    static mut fullPageWrites: bool;
 
+    fn XLogBeginInsert();
+    fn XLogInsert(resource_manager: u8, info: u8) -> u64;
+    fn XLogRegisterData(data: *const bool, length: u32);
     safe fn GetCurrentReplayRecPtr(timeline: Option<&mut u32>) -> u64;
     safe fn get_backup_status() -> c_int;
 }
@@ -29,25 +26,16 @@ pub fn advance_min_recovery_point() {
     }
 }
 
-/// Lets a backup start at `checkpoint` even with `full_page_writes = off` on the primary. A stock
-/// standby refuses that because the backup could copy a torn page, but a fetched page is whole.
-///
-/// # Safety
-/// `checkpoint` must point to a writable `CheckPoint`.
-pub unsafe fn allow_backup_from(checkpoint: *mut u8) {
-    // SAFETY: guaranteed by the caller.
-    unsafe { checkpoint.add(FULL_PAGE_WRITES_OFFSET).write_volatile(1) };
-}
-
-/// Covers the checkpoint at which recovery started. Later ones pass through redo.
-pub fn allow_backup_from_initial_checkpoint() {
-    // SAFETY: PostgreSQL has created the entry, and checks its size.
-    // After recovery has started, only the start of a backup reads the flag.
+/// Runs once a primary has opened. PostgreSQL logs a change of `full_page_writes` only at a reload, so
+/// until the next checkpoint a read node would allow a backup of WAL without images.
+pub fn log_disabled_full_page_writes() {
+    const XLOG_FPW_CHANGE: (u8, u8) = (0, 0x80);
+    // SAFETY: no other record is being assembled, and the data is static.
     unsafe {
-        if am_walsender && postgres::RecoveryInProgress() {
-            let control_file =
-                postgres::ShmemInitStruct(c"Control File".as_ptr(), CONTROL_FILE_BYTES, &mut false);
-            allow_backup_from(control_file.cast::<u8>().add(CHECKPOINT_OFFSET));
+        if !fullPageWrites {
+            XLogBeginInsert();
+            XLogRegisterData(&raw const fullPageWrites, 1);
+            XLogInsert(XLOG_FPW_CHANGE.0, XLOG_FPW_CHANGE.1);
         }
     }
 }

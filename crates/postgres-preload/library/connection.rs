@@ -3,8 +3,8 @@
 use std::ffi::c_int;
 use std::sync::OnceLock;
 
+use crate::missing_database;
 use crate::postgres::Opaque;
-use crate::{backup, missing_database};
 
 type AuthenticationHook = Option<unsafe extern "C" fn(Opaque, c_int)>;
 
@@ -25,6 +25,5 @@ unsafe extern "C" fn prepare_connection(port: Opaque, status: c_int) {
         // SAFETY: the arguments are forwarded unchanged.
         unsafe { previous_hook(port, status) };
     }
-    backup::allow_backup_from_initial_checkpoint();
     missing_database::explain_connection_failure();
 }

@@ -18,10 +18,15 @@ const START_INTERVAL: Duration = Duration::from_millis(5);
 extern "C" fn surgepage_run_heartbeat(_argument: usize) {
     let shared = get_shared_state();
     reader_xmin::register_process();
+    let mut was_primary = false;
     run_worker_loop(|| {
         let phase = get_server_phase();
         let replayed = postgres::GetXLogReplayRecPtr(None);
         if phase == ServerPhase::Primary {
+            if !std::mem::replace(&mut was_primary, true) {
+                crate::backup::log_disabled_full_page_writes();
+                crate::restored_pages::log_restored_pages();
+            }
             postgres::XLogFlush(postgres::get_inserted_wal_end());
         }
         if phase == ServerPhase::Standby {
@@ -52,6 +57,9 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
     });
     // The server is shutting down, so it runs no more queries.
     shared.has_reader_xmin.store(true, SeqCst);
+    if !postgres::RecoveryInProgress() {
+        crate::restored_pages::log_restored_pages();
+    }
 }
 
 fn get_server_phase() -> ServerPhase {

@@ -8,7 +8,9 @@ use std::{io, slice};
 
 use crate::cancellation::crash_if_page_is_locked;
 use crate::descriptor::{OpenFile, Segment, get_open_file, set_open_file};
+use crate::direct_reads::refuse_direct_read;
 use crate::libc::{self, IoVector, SparseFile};
+use crate::page_images::record_file_creation;
 use crate::retention::PAGE_BYTES;
 use crate::{agent, cache, overlay, postgres, redo, slots, slru_history, unlogged, wal_history};
 
@@ -19,7 +21,9 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
     let open_file = || unsafe { libc::open(path, flags, mode) };
     // SAFETY: the caller passes a C string.
     let path = unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default();
-    if !slru_history::wait_for_segment(path) {
+    if !slru_history::wait_for_segment(path)
+        || (flags & libc::O_ACCMODE == 0 && refuse_direct_read(path))
+    {
         return -1;
     }
     let mut descriptor = open_file();
@@ -39,7 +43,9 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
             && flags & libc::O_CREAT != 0
         {
             overlay::exclude_removed_pages();
-            if postgres::RecoveryInProgress() && unlogged::is_unlogged(path) {
+            if !postgres::RecoveryInProgress() {
+                record_file_creation(path);
+            } else if unlogged::is_unlogged(path) {
                 file = Some(OpenFile::InitForkCopy(segment));
             }
         }

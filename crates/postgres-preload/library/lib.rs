@@ -15,6 +15,7 @@ mod configuration_check;
 mod conflict;
 mod connection;
 mod descriptor;
+mod direct_reads;
 mod dry_run;
 mod durable_files;
 mod heartbeat;
@@ -29,6 +30,7 @@ mod overlay;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/page_cache/mod.rs"]
 mod page_cache;
+mod page_images;
 #[path = "../src/polling.rs"]
 mod polling;
 mod postgres;
@@ -40,6 +42,8 @@ mod refusal;
 mod replay_delay;
 mod reply_polling;
 mod report;
+mod restored_pages;
+#[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/retention.rs"]
 mod retention;
 #[path = "../src/scan_detector.rs"]
@@ -96,6 +100,7 @@ extern "C" fn _PG_init() {
     configuration_check::check_startup_files();
     std::sync::LazyLock::force(&durable_files::ORIGINAL_KILL);
     primary_lease::install_lease_hook();
+    page_images::install_transaction_hooks();
     memory_hooks::install_memory_hooks();
     cache::attach_cache();
     reply_polling::enable_polling();

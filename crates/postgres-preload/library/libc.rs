@@ -4,6 +4,7 @@ use std::ffi::{c_char, c_int, c_void};
 use std::io;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
+pub const O_ACCMODE: c_int = 3;
 pub const O_CREAT: c_int = 0o100;
 pub const SIGQUIT: c_int = 3;
 pub const SIGTERM: c_int = 15;
@@ -81,6 +82,7 @@ macro_rules! declare_originals {
 }
 
 declare_originals! {
+    fopen(path: *const c_char, mode: *const c_char) -> *mut c_void;
     opendir(path: *const c_char) -> *mut c_void;
     open(path: *const c_char, flags: c_int, mode: u32) -> c_int;
     close(descriptor: c_int) -> c_int;

@@ -1,11 +1,13 @@
 //! A streamed primary can copy a database's files without WAL. Page servers lack that copy, so its
 //! directory gets a marker file and no `PG_VERSION`, and every use of it fails.
 
+use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int};
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
 
 use crate::message::{MISSING_DATABASE_MARKER, MISSING_DATABASE_REASON};
 use crate::postgres::{self, Locator, Opaque};
@@ -19,12 +21,13 @@ unsafe extern "C" {
     fn DropDatabaseBuffers(database: u32);
     fn EmitProcSignalBarrier(kind: c_int) -> u64;
     fn GetDatabasePath(database: u32, tablespace: u32) -> *mut c_char;
+    safe fn TransactionIdDidCommit(xid: u32) -> bool;
     fn WaitForProcSignalBarrier(generation: u64);
     fn pfree(pointer: *mut c_char);
 }
 
 /// Replaces the redo of `XLOG_DBASE_CREATE_FILE_COPY`, which would copy holes.
-pub fn mark_database_missing(database: u32, tablespace: u32) {
+pub fn mark_database_missing(database: u32, tablespace: u32, xid: u32) {
     const PROCSIGNAL_BARRIER_SMGRRELEASE: c_int = 0;
     // SAFETY: as in the redo of a drop, no process may keep a buffer or a file of the directory.
     unsafe {
@@ -34,6 +37,26 @@ pub fn mark_database_missing(database: u32, tablespace: u32) {
     let result = create_marker(&get_directory(database, tablespace))
         .map_err(|error| format!("cannot mark database {database} as missing: {error}"));
     result.unwrap_or_else(raise_error);
+    lock_copies().insert((database, tablespace), xid);
+}
+
+/// Runs at a shutdown checkpoint, which every transaction that copies a database precedes. One that
+/// has not committed leaves no database that could be dropped.
+pub fn remove_abandoned_copies() {
+    let take_copy = || lock_copies().pop_first();
+    while let Some(((database, tablespace), xid)) = take_copy() {
+        if is_database_missing(Locator([tablespace, database, 0])) && !TransactionIdDidCommit(xid) {
+            fs::remove_dir_all(get_directory(database, tablespace))
+                .map_err(|error| format!("cannot remove the copy of database {database}: {error}"))
+                .unwrap_or_else(raise_error);
+        }
+    }
+}
+
+/// Returns the transaction of each copy since the last shutdown checkpoint.
+fn lock_copies() -> MutexGuard<'static, BTreeMap<(u32, u32), u32>> {
+    static COPIES: Mutex<BTreeMap<(u32, u32), u32>> = Mutex::new(BTreeMap::new());
+    COPIES.lock().expect("a panic aborts the process")
 }
 
 pub fn is_database_missing(Locator([tablespace, database, _]): Locator) -> bool {

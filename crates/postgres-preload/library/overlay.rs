@@ -20,8 +20,10 @@ use crate::cancellation::can_read_fail;
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
 use crate::message::{PAUSE_FILE_VARIABLE, Request};
+use crate::page_images::is_image_pending;
 use crate::postgres::{self, BufferTag, LockMode};
 use crate::read_ahead;
+use crate::restored_pages::wait_for_restored_pages;
 use crate::retention::{
     BUILD_LSN, PAGE_BYTES, Page, find_retention_rule, get_page_lsn, is_page_new,
 };
@@ -33,7 +35,7 @@ use crate::visibility_map::is_fork_retained;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[repr(align(8))]
-struct AlignedPage(Page);
+pub struct AlignedPage(pub Page);
 
 /// Reads consecutive `pages`, and returns how many of them are before the end of the file.
 pub fn read_pages(
@@ -41,6 +43,7 @@ pub fn read_pages(
     first_index: u64,
     mut pages: Vec<&mut Page>,
 ) -> io::Result<usize> {
+    wait_for_restored_pages()?;
     pages.truncate(count_pages(segment)?.saturating_sub(first_index) as usize);
     let indexes = first_index..first_index + pages.len() as u64;
     let mut is_cached = cache::read_pages(segment, first_index, &mut pages);
@@ -289,6 +292,7 @@ struct UnloggedRelation;
 
 fn is_page_retained(segment: &Segment, page: &Page) -> bool {
     is_fork_retained(segment.first_page.fork)
+        || is_image_pending(page)
         || find_retention_rule(page, &RunningServer::default()).is_some()
         || (is_segment_unlogged(segment).unwrap_or(true) && is_rule_enabled(UnloggedRelation))
 }

@@ -79,7 +79,9 @@ pub struct DecodedBlock {
 /// `DecodedXLogRecord`.
 #[repr(C)]
 pub struct DecodedRecord {
-    _queue_and_header: [u8; 56],
+    _queue_and_length: [u8; 44],
+    pub transaction_id: u32,
+    _previous_record: u64,
     pub info: u8,
     pub resource_manager: u8,
     _checksum_and_origin: [u8; 14],
@@ -221,6 +223,7 @@ unsafe extern "C" {
     pub fn pg_checksum_page(page: *mut u8, block: u32) -> u16;
     pub fn pqsignal_be(signal: c_int, handler: unsafe extern "C" fn(c_int));
     pub fn smgrcreate(relation: Opaque, fork: c_int, is_redo: bool);
+    pub fn smgrexists(relation: Opaque, fork: c_int) -> bool;
     pub fn smgrnblocks(relation: Opaque, fork: c_int) -> u32;
     pub fn smgropen(locator: Locator, backend: c_int) -> Opaque;
     pub fn smgrzeroextend(relation: Opaque, fork: c_int, block: u32, count: c_int, skip_sync: bool);

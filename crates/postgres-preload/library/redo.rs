@@ -14,10 +14,11 @@ use std::slice;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::backup::allow_backup_from;
 use crate::cache::invalidate_replayed_pages;
 use crate::conflict::find_snapshot_conflict;
-use crate::missing_database::{is_database_missing, mark_database_missing};
+use crate::missing_database::{
+    is_database_missing, mark_database_missing, remove_abandoned_copies,
+};
 use crate::postgres::{
     self, BUILTIN_RESOURCE_MANAGER_COUNT, BufferTag, DecodedBlock, INIT_FORK, Locator, LockMode,
     MAIN_FORK, PaddedLock, RedoFunction, VISIBILITY_MAP_FORK, WalReader,
@@ -27,7 +28,7 @@ use crate::shared::{get_catch_up_end, get_shared_state};
 use crate::visibility_map::{clears_map_bits, get_map_tag};
 
 // Record types, as the resource manager's id and the high bits of `xl_info`.
-const XLOG_CHECKPOINTS: [(u8, u8); 2] = [(0, 0x00), (0, 0x10)];
+const SHUTDOWN_CHECKPOINT: (u8, u8) = (0, 0x00);
 const XLOG_SWITCH: (u8, u8) = (0, 0x40);
 const SMGR_TRUNCATE: (u8, u8) = (2, 0x20);
 const DATABASE_FILE_COPY: (u8, u8) = (4, 0x00);
@@ -116,7 +117,7 @@ unsafe extern "C" fn redo_record(reader: *mut WalReader) {
     // SAFETY: the stock function gets the reader that it expects. A truncation's data is a block
     // number and a locator.
     unsafe {
-        if adapt_record(kind, (*record).main_data) {
+        if adapt_record(kind, (*record).transaction_id, (*record).main_data) {
             STOCK_REDO.get().expect("the hook is installed")[usize::from(kind.0)](reader);
         }
         if kind == SMGR_TRUNCATE && is_catching_up {
@@ -138,7 +139,7 @@ unsafe extern "C" fn redo_record(reader: *mut WalReader) {
 ///
 /// # Safety
 /// `main_data` must be the writable main data of a record of `kind`.
-unsafe fn adapt_record(kind: (u8, u8), main_data: *mut u8) -> bool {
+unsafe fn adapt_record(kind: (u8, u8), xid: u32, main_data: *mut u8) -> bool {
     // SAFETY: guaranteed by the caller. The variables are private to this process.
     unsafe {
         // At a fixed position no open transaction ever ends, so it counts as aborted: it holds no
@@ -155,10 +156,10 @@ unsafe fn adapt_record(kind: (u8, u8), main_data: *mut u8) -> bool {
             }
             DATABASE_FILE_COPY => {
                 let [database, tablespace] = main_data.cast::<[u32; 2]>().read();
-                mark_database_missing(database, tablespace);
+                mark_database_missing(database, tablespace, xid);
                 return false;
             }
-            _ if XLOG_CHECKPOINTS.contains(&kind) => allow_backup_from(main_data),
+            SHUTDOWN_CHECKPOINT => remove_abandoned_copies(),
             _ => {}
         }
     }
@@ -228,7 +229,7 @@ fn evict_buffer(buffer: c_int) -> bool {
 }
 
 /// Returns the number of the buffer that held `tag` a moment ago.
-fn find_buffer(tag: &BufferTag) -> Option<c_int> {
+pub fn find_buffer(tag: &BufferTag) -> Option<c_int> {
     let hash = postgres::BufTableHashCode(tag);
     let lock = get_mapping_lock(hash % postgres::BUFFER_PARTITION_COUNT);
     // SAFETY: the tag's mapping lock is held during the lookup.

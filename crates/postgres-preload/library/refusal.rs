@@ -5,11 +5,11 @@ use std::sync::OnceLock;
 
 use crate::descriptor::has_seen_open;
 use crate::postgres::{self, List, Node, Opaque, PlannedStatement, UtilityFunction};
-use crate::primary_lease;
 use crate::report::{convert_text, raise_error};
 use crate::setting_check::get_setting;
 use crate::shared::get_catch_up_end;
 use crate::visibility_map::set_server_version;
+use crate::{page_images, primary_lease};
 
 /// The build that the declarations in [`postgres`] describe. PostgreSQL checks the major version,
 /// and the dynamic linker checks every symbol.
@@ -79,6 +79,8 @@ unsafe extern "C" fn check_object_access(
     sub_id: c_int,
     argument: Opaque,
 ) {
+    const OAT_POST_CREATE: c_int = 0;
+    const DATABASE_RELATION_ID: u32 = 1262;
     const OAT_FUNCTION_EXECUTE: c_int = 4;
     const PG_BACKUP_START: u32 = 2172;
     const PG_PROMOTE: u32 = 3436;
@@ -93,6 +95,9 @@ unsafe extern "C" fn check_object_access(
     };
     if let Some(refusal) = refusal {
         raise_error(format!("surgepage does not support {refusal}"));
+    }
+    if (access, class_id) == (OAT_POST_CREATE, DATABASE_RELATION_ID) {
+        page_images::record_database_creation(object_id);
     }
     if access == OAT_FUNCTION_EXECUTE {
         primary_lease::check_function_call();

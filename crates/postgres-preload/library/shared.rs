@@ -39,6 +39,9 @@ pub struct SharedState {
     pub is_promotion_pending: AtomicBool,
     /// 0 before the first record is replayed.
     pub startup_process_id: AtomicU32,
+    /// How many `CREATE DATABASE` are running.
+    pub database_copy_count: AtomicU32,
+    pub has_logged_restored_pages: AtomicBool,
     pub polling_backend_count: AtomicU32,
     /// When backends may poll again, in nanoseconds since the postmaster started.
     pub polling_resume_time: AtomicU64,

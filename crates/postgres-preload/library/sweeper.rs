@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use crate::descriptor::Segment;
 use crate::overlay::sweep_next_page;
+use crate::restored_pages::are_pages_pending;
 use crate::unlogged::is_unlogged;
 use crate::worker::{is_shutdown_requested, run_worker_loop};
 use crate::{cache, postgres};
@@ -22,44 +23,52 @@ const MAX_PAUSE: Duration = Duration::from_secs(10);
 extern "C" fn surgepage_run_sweeper(_argument: usize) {
     run_worker_loop(|| {
         let start_time = Instant::now();
-        if !postgres::RecoveryInProgress() {
-            for directory in ["base", "global", "pg_tblspc"] {
-                report_failure(Path::new(directory), sweep_directory);
-            }
+        if !postgres::RecoveryInProgress() && !are_pages_pending() {
+            visit_local_files(sweep_file);
         }
         (start_time.elapsed() * 10).clamp(MIN_PAUSE, MAX_PAUSE)
     });
 }
 
-fn report_failure(path: &Path, sweep_path: fn(&Path) -> io::Result<()>) {
-    // Relations and databases are dropped during a sweep.
-    if let Err(error) = sweep_path(path)
-        && error.kind() != io::ErrorKind::NotFound
-    {
-        eprintln!("surgepage: cannot remove evicted pages from {}: {error}", path.display());
+type Visitor = fn(&Path, Segment) -> io::Result<()>;
+
+/// Calls `visit` for each overlay file of a permanent relation that holds a page.
+pub fn visit_local_files(visit: Visitor) {
+    for directory in ["base", "global", "pg_tblspc"].map(Path::new) {
+        report_failure(directory, visit_directory(directory, visit));
     }
 }
 
-fn sweep_directory(directory: &Path) -> io::Result<()> {
+fn report_failure(path: &Path, result: io::Result<()>) {
+    // Relations and databases are dropped during a sweep.
+    if let Err(error) = result
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        eprintln!("surgepage: cannot process the local pages of {}: {error}", path.display());
+    }
+}
+
+fn visit_directory(directory: &Path, visit: Visitor) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
-        match entry.metadata() {
-            Ok(metadata) if metadata.is_dir() => report_failure(&entry.path(), sweep_directory),
-            Ok(metadata) if metadata.blocks() > 0 => report_failure(&entry.path(), sweep_file),
-            _ => {}
-        }
+        let result = match entry.metadata() {
+            Ok(metadata) if metadata.is_dir() => visit_directory(&entry.path(), visit),
+            Ok(metadata) if metadata.blocks() > 0 => visit_file(&entry.path(), visit),
+            _ => continue,
+        };
+        report_failure(&entry.path(), result);
     }
     Ok(())
 }
 
-fn sweep_file(path: &Path) -> io::Result<()> {
-    let path = path.to_str().unwrap_or_default();
-    let segment = Segment::from_path(-1, path);
-    let Some(mut segment) = segment
-        .filter(|segment| segment.first_page.fork != postgres::INIT_FORK && !is_unlogged(path))
-    else {
-        return Ok(());
-    };
+fn visit_file(path: &Path, visit: Visitor) -> io::Result<()> {
+    let name = path.to_str().unwrap_or_default();
+    Segment::from_path(-1, name)
+        .filter(|segment| segment.first_page.fork != postgres::INIT_FORK && !is_unlogged(name))
+        .map_or(Ok(()), |segment| visit(path, segment))
+}
+
+fn sweep_file(path: &Path, mut segment: Segment) -> io::Result<()> {
     let file = File::options().read(true).write(true).open(path)?;
     segment.file.0 = file.as_raw_fd();
     let mut start_index = 0;

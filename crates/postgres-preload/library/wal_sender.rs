@@ -18,15 +18,19 @@ type SendFunction = unsafe extern "C" fn(tag: c_char, body: *const u8, length: u
 #[derive(Clone, Copy)]
 #[repr(C)]
 struct ConnectionMethods {
-    _other_methods: [usize; 5],
+    _reset_and_flush: [usize; 3],
+    has_pending_output: extern "C" fn() -> bool,
+    _send_message: usize,
     /// Only WAL senders call it.
     queue_message: SendFunction,
 }
 
-static STOCK_FUNCTION: OnceLock<SendFunction> = OnceLock::new();
+static STOCK_METHODS: OnceLock<ConnectionMethods> = OnceLock::new();
 
 unsafe extern "C" {
     static mut PqCommMethods: &'static ConnectionMethods;
+    static mut am_cascading_walsender: bool;
+    fn SyncRepInitConfig();
 }
 
 /// A WAL sender also reads WAL buffers directly, so a hook on `pread` would miss some WAL.
@@ -34,9 +38,23 @@ pub fn install_send_hook() {
     // SAFETY: the postmaster has one thread and no children yet.
     unsafe {
         let methods = *PqCommMethods;
-        STOCK_FUNCTION.get_or_init(|| methods.queue_message);
-        PqCommMethods = Box::leak(Box::new(ConnectionMethods { queue_message, ..methods }));
+        STOCK_METHODS.get_or_init(|| methods);
+        PqCommMethods =
+            Box::leak(Box::new(ConnectionMethods { queue_message, has_pending_output, ..methods }));
     }
+}
+
+/// A WAL sender calls this before each send. It would take a promotion for the end of its timeline,
+/// so it is made a primary's sender first.
+extern "C" fn has_pending_output() -> bool {
+    // SAFETY: the variable is private to this process, and only a WAL sender sets it.
+    unsafe {
+        if am_cascading_walsender && !postgres::RecoveryInProgress() {
+            am_cascading_walsender = false;
+            SyncRepInitConfig();
+        }
+    }
+    (STOCK_METHODS.get().expect("the hook is installed").has_pending_output)()
 }
 
 unsafe extern "C" fn queue_message(tag: c_char, body: *const u8, length: usize) {
@@ -54,7 +72,7 @@ unsafe extern "C" fn queue_message(tag: c_char, body: *const u8, length: usize) 
                 postgres::XLogFlush(postgres::get_inserted_wal_end());
             }
         }
-        STOCK_FUNCTION.get().expect("the hook is installed")(tag, body, length);
+        (STOCK_METHODS.get().expect("the hook is installed").queue_message)(tag, body, length);
     }
 }
 

@@ -74,6 +74,30 @@ pub fn is_sequence_page(page: &Page) -> bool {
         && read_u32(page, PAGE_BYTES - 8) == SEQUENCE_MAGIC
 }
 
+/// Zeroes `log_cnt`, the number of values that the sequence on `page` can give out without WAL.
+/// Returns whether `page` has changed.
+pub fn clear_sequence_reserve(page: &mut Page) -> bool {
+    if !is_sequence_page(page) {
+        return false;
+    }
+    // It follows the only tuple's header and `last_value`.
+    let offset = usize::from(read_u16(page, HEADER_BYTES) & 0x7fff) + 32;
+    let field = page.get_mut(offset..).and_then(<[u8]>::first_chunk_mut);
+    field.is_some_and(|field| std::mem::take(field) != [0; 8])
+}
+
+/// Returns whether `page` has data in the space that its header calls free, as the pages of a
+/// visibility map and of a BRIN range map do.
+pub fn has_contents_in_hole(page: &Page) -> bool {
+    let hole = page.get(HEADER_BYTES..read_u16(page, 14).into()).unwrap_or_default();
+    usize::from(read_u16(page, 12)) == HEADER_BYTES && hole.iter().any(|&byte| byte != 0)
+}
+
+/// Returns whether `page` is the first of a BRIN index.
+pub fn is_brin_metapage(page: &Page) -> bool {
+    read_u16(page, PAGE_BYTES - 2) == 0xf091 && read_u32(page, HEADER_BYTES) == 0xa810_9cfa
+}
+
 /// Returns a rule that retains `page`, of a main fork or a visibility map. With `None`, the page
 /// servers' version at the page's LSN or later can replace it, now and at any later time.
 pub fn find_retention_rule(page: &Page, server: &impl ServerState) -> Option<Rule> {

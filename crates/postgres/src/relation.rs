@@ -88,7 +88,7 @@ impl RelationFile {
     /// Returns the page that exists while the fork's database directory is a copy made without WAL,
     /// so that none of its pages can be trusted. PostgreSQL never uses relation file number 0.
     pub const fn get_file_copy_marker(self) -> PageId {
-        Self { relation: 0, fork: Fork::Main, ..self }.get_page_id(0)
+        self.to_file_id().get_file_copy_marker()
     }
 
     /// Returns another fork of the same relation.

@@ -11,6 +11,7 @@ use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::GetFileSize;
 use tokio::time::{Instant, timeout};
 
+use super::{Read, ReadOptions};
 use crate::client::retry_until_timeout;
 use crate::machines::{REPLY_TIMEOUT, RoundFailure};
 use crate::routing::Routes;
@@ -26,7 +27,8 @@ impl Client {
         position: Position,
     ) -> Result<u64, ClientError> {
         let start_time = Instant::now();
-        retry_until_timeout(self.timeout, || async {
+        let read = Read::new(self, position, 1, ReadOptions::default());
+        let block_count = retry_until_timeout(self.timeout, || async {
             let routes = self.wait_for_routes(self.timeout).await?;
             self.wait_for_epoch(start_time, self.timeout).await?;
             let epoch = self.shared.log_service.knowledge.epoch.get_epoch();
@@ -41,7 +43,8 @@ impl Client {
                 self.shared.router.refresh_in_background(REFRESH_INTERVAL);
             })
         })
-        .await
+        .await?;
+        read.check_file_copies([file]).await.map(|()| block_count)
     }
 }
 

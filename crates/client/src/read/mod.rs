@@ -1,5 +1,6 @@
 //! Page reads: grouping pages by their copies, and retrying until the timeout.
 
+mod file_copy;
 mod file_size;
 mod probe;
 mod round_driver;
@@ -74,8 +75,10 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Option<Bytes>, ClientError> {
         let mut slot = PageSlot { page_id, caller_index: 0, body: None };
-        Read::new(self, position, 1, options).fill_slots(std::slice::from_mut(&mut slot)).await?;
-        Ok(slot.into_page())
+        let read = Read::new(self, position, 1, options);
+        read.fill_slots(std::slice::from_mut(&mut slot)).await?;
+        let page = slot.into_page();
+        read.check_file_copies(page.is_none().then_some(page_id.file)).await.map(|()| page)
     }
 
     /// Reads any number of pages at one position, from all their servers at once. The results are
@@ -111,7 +114,10 @@ impl Client {
         }
         try_join_all(requests).await?;
         slots.sort_unstable_by_key(|slot| slot.caller_index);
-        Ok(slots.into_iter().map(PageSlot::into_page).collect())
+        let pages: Vec<_> = slots.into_iter().map(PageSlot::into_page).collect();
+        let unwritten = page_ids.iter().zip(&pages).filter(|(_, page)| page.is_none());
+        let files: Vec<_> = unwritten.map(|(page_id, _)| page_id.file).collect();
+        read.check_file_copies(files).await.map(|()| pages)
     }
 }
 

@@ -5,10 +5,11 @@
 
 mod manifest;
 mod pages;
+mod source;
 mod wal;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{TryStreamExt, stream};
@@ -19,21 +20,20 @@ use surgepage_postgres::Lsn;
 use surgepage_postgres_process::MAJOR_VERSION;
 
 use self::pages::BackupPages;
+pub(crate) use self::source::SourceDirectory;
 use self::wal::BackupWal;
 use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
-use crate::snapshot::{
-    FileKind, FileSet, ListedFile, MetadataStore, ShutdownFiles, Snapshot, list_files,
-};
+use crate::snapshot::{FileKind, FileSet, MetadataStore, ShutdownFiles, Snapshot, list_files};
 use crate::xlog_record::{WalSummary, contains_backup_end};
 
 const CONCURRENT_WAL_UPLOADS: usize = 6;
 
 /// A plain-format `pg_basebackup` with its WAL, or the data directory of a cleanly stopped server.
 pub struct Backup {
-    directory: PathBuf,
+    source: SourceDirectory,
+    /// It names the checkpoint at which the backup started.
     control_file: ControlFile,
-    files: Vec<ListedFile>,
     pages: Arc<BackupPages>,
     end: Position,
     /// Whether the source is a stopped server, which has state that a base backup omits.
@@ -44,15 +44,19 @@ impl Backup {
     /// Validates the backup in `directory`, and replays its WAL into a temporary file.
     pub fn open(directory: &Path) -> Result<Self> {
         check_version(directory)?;
-        let mut control_file = ControlFile::read(directory)?;
+        let source = SourceDirectory::open(directory)?;
+        let mut control_file = source.control_file.clone();
         let consistent_position = apply_backup_label(directory, &mut control_file)?;
         let is_stopped_server = !directory.join("backup_label").exists();
+        source.check_tablespaces()?;
+        // A server that was started from a backup removes the label, and keeps the obsolete manifest.
         if is_stopped_server {
             check_slots(directory)?;
+            source.check_relation_files()?;
+        } else {
+            manifest::check_files(directory, &source.files)?;
         }
-        manifest::check_file_lengths(directory)?;
-        let files = list_files(directory, FileKind::Database, true)?;
-        let mut pages = BackupPages::new(directory, &files, &control_file)?;
+        let mut pages = BackupPages::new(directory, &source.files, &control_file)?;
         let redo_start = control_file.get_redo_start();
         let mut wal = BackupWal::new(directory, &control_file);
         let (mut end, mut is_consistent) = (redo_start, false);
@@ -75,15 +79,15 @@ impl Backup {
                 Lsn(end)
             );
         }
-        pages.apply_pending_records()?;
-        Ok(Self {
-            directory: directory.to_owned(),
-            control_file,
-            files,
-            pages: pages.into(),
-            end,
-            is_stopped_server,
-        })
+        if is_stopped_server && summary.final_shutdown != Some(control_file.get_checkpoint()) {
+            refuse!(
+                "the WAL in {} continues after the shutdown checkpoint: the server ran while it was \
+                 copied or read",
+                directory.join("pg_wal").display()
+            );
+        }
+        pages.finish_replay(end)?;
+        Ok(Self { source, control_file, pages: pages.into(), end, is_stopped_server })
     }
 
     /// Sets the keys of `config` that the backup determines.
@@ -95,8 +99,12 @@ impl Backup {
     /// Writes the backup to the archive of `config`, after [`Self::configure_cluster`]. Repeating
     /// an interrupted call resumes it.
     pub async fn upload(self, config: &ClusterConfig) -> Result<TransferSummary> {
-        let Self { directory, control_file, files, pages, end, is_stopped_server } = self;
-        let summary = import_pages(config, pages).await?;
+        let Self { source, control_file, pages, end, is_stopped_server } = self;
+        let (directory, files) = (source.path.clone(), source.files.clone());
+        // A change of the source explains any other failure.
+        let summary = import_pages(config, pages).await;
+        source.check_unchanged()?;
+        let summary = summary?;
         let store = MetadataStore::open(config).await?;
         if let Some((start, prefix)) = wal::read_segment_prefix(&directory, &control_file)? {
             store.store_initial_wal(start, prefix).await?;
@@ -117,6 +125,7 @@ impl Backup {
         }
         let user_files = list_files(&directory, FileKind::User, true)?;
         snapshot.user_files = store.upload_files(&directory, &user_files, &no_files).await?;
+        source.check_unchanged()?;
         store.publish_initial_snapshot(snapshot).await?;
         Ok(summary)
     }

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::{io, thread};
 
 use surgepage_archive::{Extent, PageSource};
 use surgepage_format::{PAGE_SIZE, Page, PageId, Position, RecordFormat, RecordSink, Truncation};
 use surgepage_postgres::{Fork, Lsn, PostgresFormat, RelationFile};
-use surgepage_postgres_preload::retention::is_page_new;
+use surgepage_postgres_preload::retention::{get_page_lsn, is_page_new};
 use surgepage_protocol::records::{Change, decode_entry, encode_record_entry};
 
+use super::source::compute_fingerprint;
 use crate::control_file::ControlFile;
 use crate::error::{Result, refuse};
 use crate::snapshot::ListedFile;
@@ -36,6 +38,11 @@ pub struct BackupPages {
     /// Each page's records that are not applied yet, from [`encode_record_entry`].
     pending_records: BTreeMap<PageId, Vec<u8>>,
     pending_wal_bytes: usize,
+    /// Why each of these pages is invalid. A later truncation, drop or image makes that irrelevant:
+    /// the backup may have copied the file after it.
+    invalid_pages: Mutex<BTreeMap<PageId, String>>,
+    /// The end of the backup's WAL, which no page's LSN may exceed.
+    wal_end: Position,
 }
 
 impl BackupPages {
@@ -57,7 +64,11 @@ impl BackupPages {
         let (system_id, checkpoint) =
             (control_file.get_identity().system_id, control_file.get_checkpoint());
         Ok(Self {
-            description: format!("PostgreSQL system {system_id} at checkpoint {}", Lsn(checkpoint)),
+            description: format!(
+                "PostgreSQL system {system_id} at checkpoint {} with files {}",
+                Lsn(checkpoint),
+                compute_fingerprint(files)
+            ),
             has_checksums: control_file.has_page_checksums(),
             segments: segments.collect(),
             changed_offsets: BTreeMap::new(),
@@ -65,10 +76,12 @@ impl BackupPages {
             changed_file_bytes: 0,
             pending_records: BTreeMap::new(),
             pending_wal_bytes: 0,
+            invalid_pages: Mutex::default(),
+            wal_end: Position::MAX,
         })
     }
 
-    /// Adds `batch`, which begins at `start`. Call [`Self::apply_pending_records`] after the last.
+    /// Adds `batch`, which begins at `start`. Call [`Self::finish_replay`] after the last.
     pub fn add_batch(&mut self, start: Position, batch: &[u8]) -> Result<()> {
         if let Err(error) = PostgresFormat.split_batch(start, batch, self) {
             refuse!("the backup's WAL cannot be replayed: {}", error.reason);
@@ -80,8 +93,18 @@ impl BackupPages {
         Ok(())
     }
 
+    /// Applies the remaining records of the WAL, which ends at `wal_end`.
+    pub fn finish_replay(&mut self, wal_end: Position) -> Result<()> {
+        self.apply_pending_records()?;
+        self.wal_end = wal_end;
+        match self.invalid_pages.get_mut().expect("redo does not panic").first_key_value() {
+            Some((_, reason)) => refuse!("the backup's WAL cannot be replayed: {reason}"),
+            None => Ok(()),
+        }
+    }
+
     /// Rewrites each page that has pending records, on every core.
-    pub fn apply_pending_records(&mut self) -> Result<()> {
+    fn apply_pending_records(&mut self) -> Result<()> {
         let pages = Vec::from_iter(std::mem::take(&mut self.pending_records));
         self.pending_wal_bytes = 0;
         for (page_id, _) in &pages {
@@ -105,15 +128,22 @@ impl BackupPages {
     /// Applies `records`. The first `written_bytes` of `changed_file` hold pages already.
     fn rewrite_page(&self, page_id: PageId, mut records: &[u8], written_bytes: u64) -> Result<()> {
         let (mut page, offset) = ([0; PAGE_SIZE], self.changed_offsets[&page_id]);
-        if offset < written_bytes {
+        let lock_invalid_pages = || self.invalid_pages.lock().expect("redo does not panic");
+        let mut failure = if offset < written_bytes {
             self.changed_file.read_exact_at(&mut page, offset)?;
+            lock_invalid_pages().remove(&page_id)
         } else {
             self.read_original_pages(page_id, std::slice::from_mut(&mut page))?;
-        }
+            self.verify_checksum(page_id, &mut page).err().map(|error| error.to_string())
+        };
         while let Ok((position, Change::Record(_, payload))) = decode_entry(&mut records) {
-            if let Err(error) = PostgresFormat.apply_record(page_id, position, payload, &mut page) {
-                refuse!("the backup's WAL cannot be replayed: {error}");
+            if failure.is_none() || PostgresFormat.describe_record(payload).initializes_page {
+                let result = PostgresFormat.apply_record(page_id, position, payload, &mut page);
+                failure = result.err().map(|error| error.to_string());
             }
+        }
+        if let Some(reason) = failure {
+            lock_invalid_pages().insert(page_id, reason);
         }
         self.changed_file
             .write_all_at(&page, offset)
@@ -136,19 +166,27 @@ impl BackupPages {
     }
 
     fn verify_checksum(&self, page_id: PageId, page: &mut Page) -> io::Result<()> {
-        if !self.has_checksums || is_page_new(page) {
-            return Ok(());
-        }
-        let stored_checksum = [page[8], page[9]];
-        PostgresFormat.finish_page(page_id, page);
-        match self.find_segment(page_id) {
-            // Serving the page would give the damage a valid checksum.
-            Some((segment, index)) if stored_checksum != page[8..10] => {
-                let path = segment.path.display();
-                Err(io::Error::other(format!("page {index} of {path} fails its checksum")))
+        // PostgreSQL accepts a page without a header only if all of it is zeros.
+        let is_valid = if is_page_new(page) {
+            *page == [0; PAGE_SIZE]
+        } else if self.has_checksums {
+            let stored_checksum = [page[8], page[9]];
+            PostgresFormat.finish_page(page_id, page);
+            stored_checksum == page[8..10]
+        } else {
+            true
+        };
+        // Serving the page would give the damage a valid checksum.
+        if is_valid { Ok(()) } else { Err(self.create_page_error(page_id, "fails its checksum")) }
+    }
+
+    fn create_page_error(&self, page_id: PageId, problem: &str) -> io::Error {
+        io::Error::other(match self.find_segment(page_id) {
+            Some((segment, index)) => {
+                format!("page {index} of {} {problem}", segment.path.display())
             }
-            _ => Ok(()),
-        }
+            None => format!("page {page_id} {problem}"),
+        })
     }
 }
 
@@ -168,6 +206,9 @@ impl RecordSink for BackupPages {
                 segment.page_count.min(truncation.block_count.saturating_sub(first.block));
         }
         self.pending_records
+            .extract_if(range.clone(), |&page_id, _| truncation.removes_page(page_id))
+            .for_each(drop);
+        (self.invalid_pages.get_mut().expect("redo does not panic"))
             .extract_if(range.clone(), |&page_id, _| truncation.removes_page(page_id))
             .for_each(drop);
         self.changed_offsets
@@ -197,9 +238,14 @@ impl PageSource for BackupPages {
         pages.iter_mut().zip(first.block..).try_for_each(|(page, block)| {
             let page_id = PageId { block, ..first };
             match self.changed_offsets.get(&page_id) {
-                Some(&offset) => self.changed_file.read_exact_at(page, offset),
-                None => self.verify_checksum(page_id, page),
+                Some(&offset) => self.changed_file.read_exact_at(page, offset)?,
+                None => self.verify_checksum(page_id, page)?,
             }
+            if get_page_lsn(page) > self.wal_end.0 {
+                let problem = format!("was changed after the WAL's end, {}", Lsn(self.wal_end));
+                return Err(self.create_page_error(page_id, &problem));
+            }
+            Ok(())
         })
     }
 }

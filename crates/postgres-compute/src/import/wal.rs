@@ -36,6 +36,8 @@ impl BackupWal {
             match self.cutter.cut_batch(&self.buffer, BATCH_BYTES) {
                 Ok(0) => {}
                 Ok(length) => return Ok(Some((start, self.buffer.split_to(length).freeze()))),
+                // A standby can copy a recycled segment before it has received the padding.
+                Err(_) if self.cutter.clear_padding(&mut self.buffer) => continue,
                 Err(WalError::Corrupt { .. }) => return Ok(None),
                 Err(error) => return Err(error.into()),
             }

@@ -32,7 +32,8 @@ impl<'a> WalDownload<'a> {
         wal_history::restore_segment_prefix(context, redo_start).await?;
         let directory = WalDirectory::open_for_writing(&context.data_directory, context.identity);
         let log = LogReader::new(Some(&context.client), &context.store, redo_start);
-        Ok(Self { context, progress, directory, log, summary: WalSummary::default() })
+        let summary = WalSummary::new(&ControlFile::read(&context.data_directory)?);
+        Ok(Self { context, progress, directory, log, summary })
     }
 
     /// Downloads up to `end`, and no record that ends after `limit`. Returns the last record's end.

@@ -116,9 +116,11 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     // A state that the node cannot use is refused before the fence.
     let state = load_state(store, &store.load_snapshot(Position::MAX).await?).await?;
     check_slots(context, &state.replication_files).await?;
+    store.check_stream_end(context.client.get_saved_position().await?).await?;
     context.metadata_backup.prepare_takeover().await?;
     let predecessor = store.find_last_primary().await?;
     let (log_end, writer) = context.flusher.open_writer(context).await?;
+    store.check_stream_end(log_end).await?;
     let primary = store.register_primary(predecessor, writer).await?;
     durable_files.primary.send_replace(Some(primary));
     store.delete_orphaned_snapshots(primary, log_end).await?;

@@ -176,6 +176,12 @@ impl ComputeNode {
             .await?;
         // The previous run's files stay unless the archive can replace them.
         durable_files::load_state(&store, &store.load_snapshot(position).await?).await?;
+        store.select_timeline(&client, &store.load_snapshot(Position::MAX).await?).await?;
+        // This precedes the choice of the snapshot, but incomplete WAL is the more useful error.
+        let stream_check = match options.role {
+            Role::Primary => store.check_stream_end(position).await,
+            _ => Ok(()),
+        };
         directory.reset_data_directory()?;
         let snapshot = durable_files::restore_files(&store, &user_files, position).await?;
         // Bad options are refused before the current primary is fenced.
@@ -215,6 +221,7 @@ impl ComputeNode {
             if options.role == Role::Primary {
                 download.download_wal(position, Position::MAX).await?;
                 download.summary.check_completeness()?;
+                stream_check?;
             }
             Ok(download)
         };

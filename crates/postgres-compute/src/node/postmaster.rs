@@ -29,9 +29,9 @@ use crate::error::{ComputeError, Result, refuse};
 
 pub const CONFIG_FILE_NAME: &str = "surgepage.conf";
 
-/// Page servers never tear a page, and a checkpoint writes almost nothing.
+/// A checkpoint writes almost nothing. `full_page_writes` stays on: page servers do not need it, but
+/// stock standbys and backups do.
 const DEFAULT_SETTINGS: &str = "\
-full_page_writes = off
 checkpoint_timeout = 30s
 checkpoint_completion_target = 0
 checkpoint_warning = 0

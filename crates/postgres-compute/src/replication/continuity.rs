@@ -48,8 +48,8 @@ impl SavedWal {
         match self.compare_wal(&mut connection, start..log_end).await {
             Err(ComputeError::Primary { code, .. }) if code == UNDEFINED_FILE => refuse!(
                 "the primary has removed its WAL at {}, which must prove that it continues the \
-                 cluster's log: connect to the server that has the stream's slot, or import a new \
-                 base backup",
+                 cluster's log: connect to the server that has the stream's slot, or create the \
+                 slot and then import a new base backup that does not use it",
                 Lsn(start)
             ),
             result => result.map(|()| (connection, record_start)),

@@ -9,8 +9,10 @@ mod parameters;
 pub mod sender;
 mod socket;
 mod stream;
+mod stream_end;
 mod wire;
 
 pub use connection::StreamOptions;
 pub use parameters::ConnectionParameters;
 pub use stream::stream_wal;
+pub use stream_end::{end_stream, is_server_stopped};

@@ -4,6 +4,8 @@
 //! `synchronous_standby_names` slows down with it.
 
 use std::io;
+use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -17,34 +19,48 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use super::connection::{PrimaryConnection, SILENCE_TIMEOUT, StreamMessage, StreamOptions};
 use super::continuity::SavedWal;
 use super::wire::get_timestamp;
+use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, refuse};
+use crate::log_reader::LogReader;
 use crate::node::watch_reader_xmin;
 use crate::shipper::WalShipper;
-use crate::snapshot::MetadataStore;
+use crate::snapshot::{MetadataStore, Snapshot};
+use crate::xlog_record::WalSummary;
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
 /// Appends the primary's WAL to the log, and reconnects after the primary fails. Returns only when
 /// continuing is impossible, as when another writer has fenced this one.
-pub async fn stream_wal(config: &ClusterConfig, options: &StreamOptions) -> Result<()> {
-    let store = MetadataStore::open(config).await?;
-    let snapshot = store.load_snapshot(Position::MAX).await?;
-    // Compute nodes keep the timeline, so the identity does not show that histories have forked.
-    if snapshot.redo_start >= config.start_position {
-        refuse!(
-            "a compute node has been this cluster's primary, so no other server's WAL can follow"
-        );
-    }
-    let client = Client::new(config)?;
+///
+/// `local_directory` receives the primary's data directory, if that is readable on this machine.
+pub async fn stream_wal(
+    config: &ClusterConfig,
+    options: &StreamOptions,
+    local_directory: &OnceLock<PathBuf>,
+) -> Result<()> {
+    let (store, client) = (MetadataStore::open(config).await?, Client::new(config)?);
     let log_end = client.get_saved_position().await?;
+    let snapshot = load_stock_snapshot(&store, log_end).await?;
+    let control_file = store.read_control_file(&snapshot.files).await?;
     let saved_wal =
         SavedWal { client, store, identity: snapshot.identity, start: snapshot.redo_start };
     // A wrong primary is refused before the current writer is fenced.
-    saved_wal.connect_to_primary(options, log_end).await?;
+    let (connection, _) = saved_wal.connect_to_primary(options, log_end).await?;
+    if let Some(path) = find_local_directory(connection, saved_wal.identity).await {
+        local_directory.get_or_init(|| path);
+    }
+    saved_wal.store.store_stream_end(None).await?;
 
     let mut shipper =
         WalShipper::open(&saved_wal.client, &saved_wal.store, saved_wal.identity).await?;
+    shipper.minimal_wal = WalSummary::new(&control_file);
+    let mut log = LogReader::new(Some(&saved_wal.client), &saved_wal.store, saved_wal.start);
+    while shipper.minimal_wal.has_minimal_level && log.get_position() < shipper.get_saved_position()
+    {
+        shipper.minimal_wal.add_batch(log.get_position(), &log.read_wal().await?);
+    }
+    shipper.minimal_wal.check_wal_level()?;
     let reader_xmin = watch_reader_xmin(saved_wal.client.clone()).await;
     loop {
         match follow_primary(options, &saved_wal, &mut shipper, &reader_xmin).await {
@@ -54,6 +70,29 @@ pub async fn stream_wal(config: &ClusterConfig, options: &StreamOptions) -> Resu
         }
         sleep(RECONNECT_DELAY).await;
     }
+}
+
+/// Returns the last snapshot of the stock server up to `log_end`.
+pub(super) async fn load_stock_snapshot(
+    store: &MetadataStore,
+    log_end: Position,
+) -> Result<Snapshot> {
+    // Compute nodes keep the timeline, so the identity does not show that histories have forked.
+    if store.is_compute_snapshot(&store.load_snapshot(Position::MAX).await?) {
+        refuse!(
+            "a compute node has been this cluster's primary, so no other server's WAL can follow"
+        );
+    }
+    store.load_snapshot(log_end).await
+}
+
+/// The setting is visible only to a role with `pg_read_all_settings`.
+async fn find_local_directory(
+    mut connection: PrimaryConnection,
+    identity: WalIdentity,
+) -> Option<PathBuf> {
+    let path = PathBuf::from(connection.run_command("SHOW data_directory").await.ok()?.pop()?);
+    (ControlFile::read(&path).ok()?.get_identity() == identity).then_some(path)
 }
 
 fn is_transient(error: &ComputeError) -> bool {

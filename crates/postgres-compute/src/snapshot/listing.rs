@@ -6,6 +6,7 @@ use std::path::Path;
 
 use walkdir::{DirEntry, WalkDir};
 
+use crate::control_file::TABLESPACE_VERSION_DIRECTORY;
 use crate::error::{Result, WithPath};
 
 /// What preserves a file.
@@ -44,6 +45,8 @@ pub fn classify_path(path: &str) -> FileKind {
         }
         ["pg_logical", "snapshots", _, ..] => FileKind::Transient,
         [root, _, ..] if EMPTIED_DIRECTORIES.contains(&root) => FileKind::Transient,
+        // `pg_upgrade` leaves the old server's files beside these, with the same numbers.
+        ["pg_tblspc", _, name, ..] if name != TABLESPACE_VERSION_DIRECTORY => FileKind::Transient,
         ["base" | "global" | "pg_tblspc", .., name] if is_temporary_file(name) => {
             FileKind::Transient
         }

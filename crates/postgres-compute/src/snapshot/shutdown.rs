@@ -5,13 +5,15 @@
 //! saves a WAL record before it accepts a connection, so they are restored at most once.
 
 use std::collections::HashSet;
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 use surgepage_postgres::{Fork, RelationFile};
-use surgepage_postgres_preload::retention::{PAGE_BYTES, is_sequence_page};
+use surgepage_postgres_preload::retention::{PAGE_BYTES, is_brin_metapage, is_sequence_page};
 
 use super::file_set::{Contents, FileSet};
 use super::listing::{FileKind, ListedFile, list_files};
@@ -44,6 +46,28 @@ impl ShutdownFiles {
         let control_file = Contents::from_bytes(&control_file.encode_for_clean_start())?;
         files.insert(CONTROL_FILE_PATH.to_owned(), control_file);
         Ok(Self { log_end, files })
+    }
+
+    /// Adds the BRIN indexes among a stock server's `files`. Its `CREATE DATABASE` logs their range
+    /// maps as empty, and the primary that restores them logs them again.
+    pub async fn add_brin_indexes(
+        &mut self,
+        store: &MetadataStore,
+        data_directory: &Path,
+        files: &[ListedFile],
+    ) -> Result<()> {
+        let mut indexes = Vec::new();
+        for file in files {
+            if get_fork(&file.path) == Some(Fork::Main) && file.length > Some(PAGE_BYTES as u64) {
+                let (path, mut page) = (data_directory.join(&file.path), [0; PAGE_BYTES]);
+                File::open(&path)
+                    .and_then(|mut file| file.read_exact(&mut page))
+                    .with_path(&path)?;
+                indexes.extend(is_brin_metapage(&page).then(|| file.clone()));
+            }
+        }
+        self.files.extend(store.upload_files(data_directory, &indexes, &FileSet::new()).await?);
+        Ok(())
     }
 
     /// Writes the files if nothing has followed the shutdown in the fenced log up to `log_end`.

@@ -5,6 +5,8 @@
 //! | `snapshots/CONSISTENT-REDO-TIME` | A [`Snapshot`] that is usable from `CONSISTENT` on. |
 //! | `state/GENERATION-WRITER-SEQUENCE` | The current [`super::DurableState`]. |
 //! | `primaries/GENERATION-WRITER` | Empty. It fences earlier primaries. |
+//! | `epochs/EPOCH` | Empty. The database was written in that epoch, or restored if it is 0. |
+//! | `stream` | Whether, and where, the last stream has ended. |
 //! | `free-space` | Recent free space maps. |
 //! | `chunks/UPLOADER-SEQUENCE` | A piece of a file that the objects above refer to. |
 //! | `damaged/UPLOADER-SEQUENCE` | Empty. A running node found no usable copy of that chunk. |
@@ -64,6 +66,8 @@ pub struct MetadataStore {
     archive: Arc<RwLock<Archive>>,
     /// The cluster's `start_position`.
     pub log_start: Position,
+    /// If set, every snapshot and all WAL that is read has this timeline. All clones share it.
+    pub timeline: Arc<std::sync::OnceLock<u32>>,
     pub(super) prefix: String,
     pub(super) uploader: u64,
     pub(super) next_chunk_sequence: Arc<AtomicU64>,
@@ -82,6 +86,7 @@ impl MetadataStore {
         Ok(Self {
             archive: Arc::new(archive.into()),
             log_start: config.start_position,
+            timeline: Arc::default(),
             prefix: format!("postgres/{}", config.cluster_id),
             uploader: uuid::Uuid::new_v4().as_u64_pair().1,
             next_chunk_sequence: Arc::default(),
@@ -120,6 +125,9 @@ impl MetadataStore {
         let mut first_damage = None;
         for name in names[..usable_count].iter().rev() {
             let mut result = self.load_manifest::<Snapshot>(&name.to_object_name()).await;
+            if let Ok(Some(snapshot)) = &mut result {
+                self.apply_timeline(snapshot).await?;
+            }
             if let (Ok(Some(snapshot)), Some(path)) = (&result, data_directory) {
                 result = snapshot.restore(self, path).await.and(result);
             }

@@ -81,6 +81,29 @@ impl WalCutter {
         }
     }
 
+    /// Zeroes the padding in `bytes`, which begin at [`Self::get_position`], if the next or the last
+    /// record is a segment switch. PostgreSQL never reads padding. Returns whether a byte changed.
+    pub fn clear_padding(&mut self, bytes: &mut [u8]) -> bool {
+        let CutState { position, allows_padding, last_record_start, .. } = self.state;
+        let segment_bytes = u64::from(self.identity.segment_bytes);
+        let mut reader = WalReader::new(position, bytes, Some(self.identity));
+        let is_in_padding = allows_padding
+            && last_record_start.is_some()
+            && !position.0.is_multiple_of(segment_bytes);
+        if !is_in_padding
+            && !matches!(reader.read_frame(&mut self.scratch), Ok(Frame::Record { bytes, .. })
+                if RecordType::from_record(bytes) == RecordType::SEGMENT_SWITCH)
+        {
+            return false;
+        }
+        let start = reader.get_offset();
+        let end = start + (reader.get_position().0.wrapping_neg() % segment_bytes) as usize;
+        let end = end.min(bytes.len());
+        let has_data = bytes[start..end].iter().any(|&byte| byte != 0);
+        bytes[start..end].fill(0);
+        has_data
+    }
+
     /// Advances `reader` to the next position at which a batch may end.
     fn read_next_state(&mut self, reader: &mut WalReader) -> Result<Option<CutState>, WalError> {
         let mut state = self.state;

@@ -4,6 +4,7 @@ mod cutter;
 mod reader;
 mod record;
 mod record_type;
+mod timeline;
 
 use std::fmt;
 use std::str::FromStr;
@@ -17,6 +18,7 @@ pub use record_type::RecordType;
 pub(crate) use record_type::{manager, transaction};
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+pub use timeline::replace_timeline;
 
 use crate::bytes::Fields;
 pub use crate::bytes::InvalidField;

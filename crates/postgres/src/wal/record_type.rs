@@ -86,12 +86,18 @@ pub struct RecordType {
 }
 
 impl RecordType {
+    /// The last record of a server that has stopped cleanly. It also ends crash recovery.
+    pub const SHUTDOWN_CHECKPOINT: Self = Self { manager: manager::XLOG, opcode: 0 };
+    /// The record that creates a fork of a relation.
+    pub const CREATE_FORK: Self = Self { manager: manager::STORAGE, opcode: 1 };
     /// The record that ends a WAL segment early.
     pub(crate) const SEGMENT_SWITCH: Self = Self { manager: manager::XLOG, opcode: 4 };
     /// The record from which a base backup is consistent.
     pub const BACKUP_END: Self = Self { manager: manager::XLOG, opcode: 5 };
     /// The record of a change to a setting that standbys depend on.
     pub const PARAMETER_CHANGE: Self = Self { manager: manager::XLOG, opcode: 6 };
+    /// The record that commits a transaction that was not prepared.
+    pub const COMMIT: Self = Self { manager: manager::TRANSACTION, opcode: transaction::COMMIT };
     /// The record of `PREPARE TRANSACTION`.
     pub const PREPARE_TRANSACTION: Self = Self { manager: manager::TRANSACTION, opcode: 1 };
     /// The record of a copy of a database's directory, whose pages are not in the WAL.

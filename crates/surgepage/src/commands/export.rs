@@ -1,10 +1,10 @@
 //! `surgepage export`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use surgepage_archive::{export_pages, find_interrupted_export};
-use surgepage_format::Position;
+use surgepage_format::{FileId, Position};
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::transfer::{build_reconstruct_options, format_summary, open_archive_at};
@@ -36,5 +36,20 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let position = position.or(find_interrupted_export(&output_directory)?);
     let (archive, position) = open_archive_at(&config, position).await?;
     let summary = export_pages(&archive, position, &output_directory, options).await?;
+    if config.record_format == "postgres" {
+        check_file_copies(&output_directory)?;
+    }
     output.print(&summary, |summary| format_summary("exported", summary, start_time))
+}
+
+/// Fails if the export has the marker of a database whose pages the cluster lacks.
+fn check_file_copies(output_directory: &Path) -> anyhow::Result<()> {
+    for entry in output_directory.read_dir()? {
+        if let Ok(file) = entry?.file_name().to_string_lossy().parse().map(FileId)
+            && file == file.get_file_copy_marker().file
+        {
+            anyhow::bail!("the export is incomplete: {}", file.describe_file_copy());
+        }
+    }
+    Ok(())
 }

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use surgepage_format::{PageId, Position};
-use surgepage_postgres::RelationFile;
 
 use super::postgres::relation::RelationArguments;
 use crate::arguments::{ClientArguments, OutputArguments};
@@ -55,16 +54,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     // A position from the command line may never arrive, so its refusal is not retried.
     let position_wait_timeout = requested_position.map(|_| client.get_timeout() / 2);
     let options = surgepage_client::ReadOptions { timeout: None, position_wait_timeout };
-    if let Some(file) = RelationFile::from_file_id(page_id.file).filter(|_| format == "postgres") {
-        let marker_id = file.get_file_copy_marker();
-        ensure!(
-            client.get_page_with_options(marker_id, position, options).await?.is_none(),
-            "the pages of database {} in tablespace {} are not in the cluster, because STRATEGY \
-             FILE_COPY or ALTER DATABASE SET TABLESPACE copied them without WAL",
-            file.database,
-            file.tablespace
-        );
-    }
     let page = client.get_page_with_options(page_id, position, options).await?;
     let title = format!("page {page_id} at position {position}");
     if let Some(path) = &arguments.output_path {

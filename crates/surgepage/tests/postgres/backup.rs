@@ -72,3 +72,61 @@ fn backups_from_a_primary_a_read_node_and_a_promoted_primary_restore() -> Result
     assert_error_contains(result, "use pg_basebackup");
     Ok(())
 }
+
+#[test]
+fn stock_servers_replay_the_wal_of_a_rebuilt_brin_index() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-ccheckpoint_timeout=1h"])?;
+    let read_node = database.start_node(&["--read-node"])?;
+    let mut standby = primary.endpoint.take_base_backup(&["--write-recovery-conf"])?;
+    standby.append_settings(&["fsync = off"])?;
+    standby.start()?;
+    // Without an image, BRIN's redo crashes on a record whose file is already dropped.
+    primary.endpoint.run_sql(
+        "create table t as select 1 n; create index on t using brin (n); checkpoint;
+         insert into t select generate_series(2, 100000); vacuum t; reindex table t",
+    )?;
+    read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+    standby.endpoint.wait_for_replay(&primary.endpoint)?;
+    standby.stop()?;
+    for mut server in [standby, read_node.endpoint.take_base_backup(&[])?] {
+        server.append_settings(&["fsync = off"])?;
+        server.start()?;
+        wait_until_true(&server.endpoint, "select count(*) = 100000 from t")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn wal_receiver_of_a_read_node_keeps_its_stream_through_the_promotion() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let node = database.start_node(&["--read-node"])?;
+    let directory = tempfile::tempdir()?;
+    database.installation.account.take_ownership(directory.path())?;
+    let mut command = node.endpoint.create_command("pg_receivewal");
+    command.args(["--no-loop", "--synchronous", "--directory"]).arg(directory.path());
+    let mut receiver = ChildGuard::spawn(&mut command)?;
+    wait_until_true(
+        &node.endpoint,
+        "select flush_lsn = sent_lsn from pg_stat_replication where state = 'streaming'",
+    )?;
+    database.runtime.block_on(request_promotion(&node.endpoint.socket_directory))?;
+    let lsn = node.endpoint.run_sql("select pg_logical_emit_message(true, '', '')")?;
+    crate::harness::wait_until("the receiver has the new WAL", || {
+        ensure!(receiver.0.try_wait()?.is_none(), "the receiver has exited");
+        Ok(node
+            .endpoint
+            .run_sql(&format!("select flush_lsn >= '{lsn}' from pg_stat_replication"))?
+            == "t")
+    })
+}
+
+#[test]
+fn read_node_refuses_a_backup_without_full_page_writes() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-cfull_page_writes=off"])?;
+    primary.endpoint.run_sql("create table t ()")?;
+    let read_node = database.start_node(&["--read-node"])?;
+    assert_error_contains(read_node.endpoint.take_base_backup(&[]), "full_page_writes=off");
+    Ok(())
+}

@@ -107,3 +107,26 @@ fn failed_read_in_a_btree_split_stops_the_node() -> Result<()> {
     assert!(!primary.wait_for_exit()?.success());
     check_index_after_vacuum(&database, &database.start_node(&[])?)
 }
+
+#[test]
+fn redo_outlasts_the_read_timeout() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-cautovacuum=off", "-cfull_page_writes=off"])?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    // The in-place update of `pg_class` is never skipped.
+    let update_statistics = "insert into t values (1); analyze t";
+    session.run_sql("create table t (n int)")?;
+    (0..3).try_for_each(|_| session.run_sql(update_statistics).map(drop))?;
+    let read_node = database.start_node(&["--read-node", WITHOUT_CACHE])?;
+    let nodes = database.cluster.list_nodes();
+    let page_servers = &nodes[database.cluster.get_config().log_replicas.len()..];
+    page_servers.iter().for_each(|&server| database.cluster.pause(server));
+    session.run_sql(update_statistics)?;
+    wait_until("the read has timed out", || {
+        Ok(read_node.read_log().contains("cannot read pages"))
+    })?;
+    page_servers.iter().for_each(|&server| database.cluster.resume(server));
+    read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+    assert_eq!(read_node.endpoint.run_sql("select count(*) from t")?, "4");
+    Ok(())
+}

@@ -6,13 +6,8 @@ use surgepage_protocol::ReplicaId;
 
 use crate::harness::{BINARY, TestDatabase, wait_until};
 
-#[test]
-fn node_exits_after_a_forced_recovery_of_the_log() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
-    let primary = database.start_node(&[])?;
-    let lsn = primary.endpoint.run_sql("create table t (); select pg_current_wal_flush_lsn()")?;
-    let mut node = database.start_node(&["--lsn", &lsn])?;
-    drop(primary);
+/// Wipes two log replicas, and recovers the whole log from the third.
+pub fn force_recovery(database: &TestDatabase) -> Result<()> {
     let (cluster, client) = (&database.cluster, database.cluster.create_client()?);
     let get_survivor_status = || {
         let mut status = database.runtime.block_on(client.get_cluster_status());
@@ -29,7 +24,17 @@ fn node_exits_after_a_forced_recovery_of_the_log() -> Result<()> {
         let mut command = std::process::Command::new(BINARY);
         command.args(["log", "force-recover", "--accept-loss-after", &status.log_end.to_string()]);
         Ok(command.arg("--cluster").arg(cluster.get_config_path()).output()?.status.success())
-    })?;
+    })
+}
+
+#[test]
+fn node_exits_after_a_forced_recovery_of_the_log() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let lsn = primary.endpoint.run_sql("create table t (); select pg_current_wal_flush_lsn()")?;
+    let mut node = database.start_node(&["--lsn", &lsn])?;
+    drop(primary);
+    force_recovery(&database)?;
     wait_until("the node names the cause", || Ok(node.read_log().contains("has ended: a forced")))?;
     assert!(!node.wait_for_exit()?.success());
     Ok(())

@@ -40,8 +40,10 @@ fn import_updates_the_configuration_and_refuses_unusable_backups() -> Result<()>
     let backup = primary.take_base_backup()?;
     let backup = &backup.data_directory;
     assert_error_contains(import_backup(backup, "a"), "an unused archive");
+    let table = fs::read(backup.join(&table_path))?;
     File::options().write(true).open(backup.join(&table_path))?.write_all_at(b"damage", 8180)?;
     assert_error_contains(import_backup(backup, "b"), &format!("{table_path} fails its checksum"));
+    fs::write(backup.join(&table_path), table)?;
     fs::remove_dir_all(backup.join("pg_wal"))?;
     assert_error_contains(import_backup(backup, "b"), "before the backup is consistent");
     fs::write(backup.join(&table_path), "")?;

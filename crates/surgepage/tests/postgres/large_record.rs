@@ -43,6 +43,7 @@ fn new_or_promoted_primary_abandons_a_partly_saved_record() -> Result<()> {
         let log_end = database.runtime.block_on(client.get_saved_position())?;
         let fixed_node = database.start_node(&["--lsn", &Lsn(log_end).to_string()])?;
         let read_node = database.start_node(&["--read-node"])?;
+        crate::stream_end::end_stream(&database, "--accept-loss")?;
         let options = ["-cmax_worker_processes=8", "--read-node"];
         let primary = database.start_node(&options[..=usize::from(is_promoted)])?;
         if is_promoted {

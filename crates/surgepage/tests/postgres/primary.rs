@@ -157,6 +157,7 @@ fn nodes_start_on_a_log_that_ends_inside_the_padding_of_a_segment_switch() -> Re
         .runtime
         .block_on(async { client.open_exclusive_writer().await?.append(batch).await })?;
 
+    crate::stream_end::end_stream(&database, "--accept-loss")?;
     let (read_node, primary) = (database.start_node(&["--read-node"])?, database.start_node(&[])?);
     primary.endpoint.run_sql("insert into t values (2)")?;
     read_node.endpoint.wait_for_replay(&primary.endpoint)?;

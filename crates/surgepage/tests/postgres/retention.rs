@@ -54,6 +54,8 @@ fn each_scenario_passes_with_its_rule_and_fails_without_it() -> Result<()> {
         command
             .env("SURGEPAGE_TEST_DISABLED_RULE", disabled_rule)
             .args(["-cautovacuum=off", "-cmax_worker_processes=3"])
+            // An image would hide a missing rule.
+            .arg("-cfull_page_writes=off")
             .args(options);
         NodeProcess::start(command, &database.installation)
     };
@@ -137,7 +139,8 @@ fn read_new_index_during_log_outage(scenario: &mut Scenario) -> Result<()> {
 }
 
 fn advance_sequence(scenario: &mut Scenario) -> Result<()> {
-    scenario.session.run_sql("create sequence s; select nextval('s')")?;
+    scenario.session.run_sql("create sequence s")?;
+    scenario.session.run_sql("select nextval('s')")?;
     scenario.evict_relation("s")?;
     scenario.session.check_rows("select nextval('s')", "2")
 }

@@ -73,6 +73,7 @@ fn stream_saves_every_synchronous_commit_of_a_stock_primary() -> Result<()> {
     let read_node = database.start_node(&["--read-node"])?;
     assert_eq!(read_node.endpoint.verify_pgbench_balances()?, transaction_count);
 
+    crate::stream_end::end_stream(&database, "--accept-loss")?;
     let compute_primary = database.start_node(&[])?;
     assert_eq!(compute_primary.endpoint.verify_pgbench_balances()?, transaction_count);
     assert_eq!(compute_primary.endpoint.run_sql("select * from notes")?, "first\nsecond");

@@ -4,6 +4,8 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
+use surgepage_client::Client;
+use surgepage_postgres::RelationFile;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 
 use crate::harness::{
@@ -46,17 +48,43 @@ fn run_confirmed_sql(primary: &TemporaryServer, script: &str) -> Result<()> {
     )
 }
 
+fn check_readers_refuse_copy(database: &TestDatabase, primary: &TemporaryServer) -> Result<()> {
+    let path = primary
+        .endpoint
+        .run_sql("\\connect copied\n select pg_relation_filepath('pg_am_oid_index')")?;
+    let page_id = RelationFile::parse_path(&path).unwrap().0.get_page_id(0);
+    database.runtime.block_on(async {
+        let client = Client::new(database.cluster.get_config())?;
+        let position = client.get_saved_position().await?;
+        assert_error_contains(client.get_page(page_id, position).await, "FILE_COPY");
+        assert_error_contains(client.get_pages(&[page_id], position).await, "FILE_COPY");
+        assert_error_contains(client.get_file_size(page_id.file, position).await, "FILE_COPY");
+        anyhow::Ok(())
+    })?;
+    let output_directory = tempfile::tempdir()?;
+    let mut command = Command::new(BINARY);
+    command.args(["export", "--cluster"]).arg(database.cluster.get_config_path());
+    let result = run_command(command.arg("--output").arg(output_directory.path()));
+    assert_error_contains(result, "FILE_COPY");
+    Ok(())
+}
+
 #[test]
 fn file_copy_on_a_streamed_primary_affects_only_the_copy() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
-    let primary =
-        TemporaryServer::start_new(&installation, &["fsync = off", "full_page_writes = off"])?;
+    let primary = TemporaryServer::start_new(&installation, &["fsync = off"])?;
     let (database, _stream) = start_stream(&primary)?;
     let read_node = database.start_node(&["--read-node"])?;
     run_confirmed_sql(&primary, "create database copied strategy file_copy")?;
     read_node.endpoint.wait_for_replay(&primary.endpoint)?;
     assert!(read_node.endpoint.take_base_backup(&[]).is_err());
     assert!(read_node.read_log().contains("copied_without_wal"));
+    check_readers_refuse_copy(&database, &primary)?;
+    primary.endpoint.run_sql("alter system set full_page_writes = off; select pg_reload_conf()")?;
+    wait_until_true(
+        &primary.endpoint,
+        "checkpoint; select not full_page_writes from pg_control_checkpoint()",
+    )?;
     run_confirmed_sql(
         &primary,
         "\\connect copied
@@ -74,6 +102,7 @@ fn file_copy_on_a_streamed_primary_affects_only_the_copy() -> Result<()> {
     assert_error_contains(promote_node(&database, &read_node), "FILE_COPY");
 
     run_confirmed_sql(&primary, "create database logged template copied; drop database copied")?;
+    crate::stream_end::end_stream(&database, "--accept-loss")?;
     promote_node(&database, &read_node)?;
     let new_primary = database.start_node(&[])?;
     assert_eq!(new_primary.endpoint.run_sql("\\connect logged\nselect * from u")?, "1");

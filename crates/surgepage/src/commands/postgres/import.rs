@@ -17,7 +17,7 @@ use crate::transfer::{prepare_local_cluster, update_config_file};
 /// import resumes it.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  pg_basebackup --pgdata ./backup --create-slot --slot surgepage
+  pg_basebackup --pgdata ./backup
   surgepage postgres import ./backup --cluster cluster.toml
   surgepage postgres import ./backup --dir ./dev")]
 pub struct Arguments {

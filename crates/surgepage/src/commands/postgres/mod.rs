@@ -1,6 +1,7 @@
 //! `surgepage postgres`.
 
 pub mod demo;
+mod end_stream;
 mod import;
 mod promote;
 pub mod relation;
@@ -24,6 +25,7 @@ pub struct Arguments {
 enum Action {
     Import(import::Arguments),
     Stream(stream::Arguments),
+    EndStream(end_stream::Arguments),
     Start(start::Arguments),
     Promote(promote::Arguments),
 }
@@ -32,6 +34,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.action {
         Action::Import(arguments) => import::run(arguments),
         Action::Stream(arguments) => stream::run(arguments),
+        Action::EndStream(arguments) => end_stream::run(arguments),
         Action::Start(arguments) => start::run(arguments),
         Action::Promote(arguments) => promote::run(arguments),
     }

@@ -1,7 +1,9 @@
 //! `surgepage postgres stream`.
 
 use anyhow::Context;
-use surgepage_postgres_compute::{ConnectionParameters, StreamOptions, stream_wal};
+use surgepage_postgres_compute::{
+    ConnectionParameters, StreamOptions, end_stream, is_server_stopped, stream_wal,
+};
 
 use crate::arguments::ClusterArguments;
 use crate::exit_status::UsageError;
@@ -38,8 +40,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .context(UsageError("--primary is invalid".to_owned()))?;
     let options = StreamOptions { primary, slot };
     let (config, mut wait_for_signal) = (cluster.load_config()?, super::catch_stop_signals()?);
+    let local_directory = std::sync::OnceLock::new();
     tokio::select! {
-        result = stream_wal(&config, &options) => Ok(result?),
+        result = stream_wal(&config, &options, &local_directory) => return Ok(result?),
+        () = wait_for_signal() => {}
+    }
+    let Some(path) = local_directory.get().filter(|path| is_server_stopped(path)) else {
+        return Ok(());
+    };
+    eprintln!("Archiving the files of the stopped primary. Another signal skips that.");
+    tokio::select! {
+        result = end_stream(&config, Some(path)) => Ok(result.map(drop)?),
         () = wait_for_signal() => Ok(()),
     }
 }

@@ -1,0 +1,23 @@
+//! The marker of a PostgreSQL database that was copied without WAL, and whose pages are absent.
+//!
+//! It is here because clients must check it, and do not link the record formats.
+
+use crate::{FileId, PageId};
+
+impl FileId {
+    /// With the record format `postgres`, returns the page that exists while the file's database and
+    /// tablespace, its high 64 bits, are such a copy.
+    pub const fn get_file_copy_marker(self) -> PageId {
+        PageId { file: Self(self.0 >> 64 << 64), block: 0 }
+    }
+
+    /// Returns why the file's pages are absent while that marker exists.
+    pub fn describe_file_copy(self) -> String {
+        format!(
+            "the pages of database {} in tablespace {} are not in the cluster, because STRATEGY \
+             FILE_COPY or ALTER DATABASE SET TABLESPACE copied them without WAL",
+            self.0 >> 96,
+            (self.0 >> 64) as u32
+        )
+    }
+}

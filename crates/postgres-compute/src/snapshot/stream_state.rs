@@ -1,0 +1,85 @@
+//! Records whether the log has everything that a streamed primary wrote.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
+use surgepage_postgres::Lsn;
+
+use super::objects::Manifest;
+use super::{MetadataStore, PrimaryId, Snapshot};
+use crate::control_file::ControlFile;
+use crate::error::{Result, refuse};
+
+const OBJECT_NAME: &str = "stream";
+
+/// The position at which a stream was proven complete, or at which the operator accepted its loss.
+#[derive(Serialize, Deserialize)]
+pub struct StreamEnd {
+    pub position: Position,
+    /// The stopped server's data directory, on the machine that read it.
+    pub data_directory: Option<PathBuf>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StreamState {
+    /// The last compute node that had registered. One can fail before it writes any WAL.
+    last_primary: Option<PrimaryId>,
+    end: Option<StreamEnd>,
+}
+
+impl Manifest for StreamState {}
+
+impl MetadataStore {
+    /// With `None`, records that a stream runs.
+    pub async fn store_stream_end(&self, end: Option<StreamEnd>) -> Result<()> {
+        let last_primary = self.find_last_primary().await?;
+        self.store_manifest(OBJECT_NAME, StreamState { last_primary, end }).await
+    }
+
+    /// Returns whether a compute node took `snapshot`. Those of format version 1 have no durable
+    /// state, and unlike one from the end of a stream, no files of a shutdown.
+    pub fn is_compute_snapshot(&self, snapshot: &Snapshot) -> bool {
+        snapshot.state_version.is_some()
+            || (snapshot.redo_start >= self.log_start && snapshot.shutdown.is_none())
+    }
+
+    /// Fails if a stream was the log's last writer, and is not known to be complete at `log_end`.
+    pub async fn check_stream_end(&self, log_end: Position) -> Result<()> {
+        let last_primary = self.find_last_primary().await?;
+        let end = match self.load_manifest::<StreamState>(OBJECT_NAME).await {
+            Ok(Some(state)) if state.last_primary == last_primary => state.end,
+            // Earlier releases did not record their streams.
+            Ok(None) if last_primary.is_none() && log_end > self.log_start => None,
+            Err(error) if last_primary.is_none() || !super::is_damage(&error) => return Err(error),
+            _ => return Ok(()),
+        };
+        let snapshot = self.load_snapshot(log_end).await?;
+        if self.is_compute_snapshot(&snapshot) {
+            return Ok(());
+        }
+        let Some(end) = end.filter(|end| end.position == log_end) else {
+            refuse!(
+                "the streamed primary is not known to have shut down at LSN {}, so a new primary \
+                 could lose its last commits, its unlogged tables and its configuration: shut it \
+                 down cleanly while the stream runs, and run `surgepage postgres end-stream \
+                 DATA_DIRECTORY`. If it is lost, run `surgepage postgres end-stream --accept-loss`",
+                Lsn(log_end)
+            );
+        };
+        // Only a node on the server's own machine can see this.
+        if let Some(path) = end.data_directory
+            && let Ok(control_file) = ControlFile::read(&path)
+            && control_file.get_identity().system_id == snapshot.identity.system_id
+            && (control_file.is_in_production() || control_file.get_checkpoint() >= log_end)
+        {
+            refuse!(
+                "the streamed primary in {} has run since it shut down at LSN {}: stream the rest \
+                 of its WAL, or run `surgepage postgres end-stream --accept-loss`",
+                path.display(),
+                Lsn(log_end)
+            );
+        }
+        Ok(())
+    }
+}

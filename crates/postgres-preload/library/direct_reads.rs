@@ -1,0 +1,53 @@
+//! Refuses to open a relation's file for SQL functions that read any file, such as
+//! `pg_read_binary_file` and `lo_import`. They bypass the overlay, and would get zeros for pages.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::{env, fs};
+
+use crate::descriptor::OpenFile;
+use crate::{libc, postgres};
+
+/// Returns whether a session must not open `path` read-only, and then sets `errno`. PostgreSQL's
+/// storage manager opens every file for writing.
+pub fn refuse_direct_read(path: &str) -> bool {
+    const CLIENT_BACKEND: c_int = 1;
+    const EOPNOTSUPP: c_int = 95;
+    unsafe extern "C" {
+        static mut ParallelWorkerNumber: c_int;
+    }
+    let find_file = || {
+        let path = fs::canonicalize(path).ok()?;
+        OpenFile::from_path(-1, path.strip_prefix(env::current_dir().ok()?).ok()?.to_str()?)
+    };
+    // SAFETY: the variables are private to this process, and the pointer is this thread's `errno`.
+    unsafe {
+        let is_refused = (postgres::MyBackendType == CLIENT_BACKEND || ParallelWorkerNumber >= 0)
+            && ["base/", "global/", "pg_tblspc/"].iter().any(|name| path.contains(name))
+            && matches!(find_file(), Some(OpenFile::Relation(_)));
+        if is_refused {
+            *libc::__errno_location() = EOPNOTSUPP;
+        }
+        is_refused
+    }
+}
+
+/// # Safety
+/// Both arguments must be C strings.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fopen(path: *const c_char, mode: *const c_char) -> *mut c_void {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        if refuse_direct_read(CStr::from_ptr(path).to_str().unwrap_or_default()) {
+            return std::ptr::null_mut();
+        }
+        libc::fopen(path, mode)
+    }
+}
+
+/// # Safety
+/// As for [`fopen`].
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fopen64(path: *const c_char, mode: *const c_char) -> *mut c_void {
+    // SAFETY: guaranteed by the caller.
+    unsafe { fopen(path, mode) }
+}

@@ -1,0 +1,66 @@
+//! Logs the pages of permanent relations that a primary has restored from a clean shutdown.
+//!
+//! A stock server lacks [`crate::page_images`], so after a move these can be the only complete
+//! versions. No process reads a page before they are logged.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use crate::descriptor::Segment;
+use crate::libc::SparseFile;
+use crate::overlay::AlignedPage;
+use crate::postgres::{self, BufferTag};
+use crate::retention::{
+    PAGE_BYTES, clear_sequence_reserve, has_contents_in_hole, is_sequence_page,
+};
+use crate::shared::get_shared_state;
+use crate::sweeper::visit_local_files;
+
+unsafe extern "C" {
+    safe fn PostmasterIsAliveInternal() -> bool;
+}
+
+/// Returns whether the server has opened without recovery, and has not yet logged the pages.
+pub fn are_pages_pending() -> bool {
+    !get_shared_state().has_logged_restored_pages.load(SeqCst)
+        && !postgres::RecoveryInProgress()
+        && postgres::GetXLogReplayRecPtr(None) == 0
+}
+
+/// Runs in the heartbeat worker.
+pub fn log_restored_pages() {
+    if are_pages_pending() {
+        visit_local_files(log_file);
+    }
+    get_shared_state().has_logged_restored_pages.store(true, SeqCst);
+}
+
+pub fn wait_for_restored_pages() -> io::Result<()> {
+    while are_pages_pending() {
+        if !PostmasterIsAliveInternal() {
+            return Err(io::Error::other("the postmaster has ended"));
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    Ok(())
+}
+
+fn log_file(path: &Path, segment: Segment) -> io::Result<()> {
+    let (file, AlignedPage(page)) = (File::open(path)?, &mut AlignedPage([0; PAGE_BYTES]));
+    let BufferTag { locator, fork, block } = segment.first_page;
+    for index in 0..file.metadata()?.len() / PAGE_BYTES as u64 {
+        SparseFile(file.as_raw_fd()).read_at(page, index * PAGE_BYTES as u64)?;
+        let is_sequence = is_sequence_page(page);
+        if is_sequence || has_contents_in_hole(page) {
+            clear_sequence_reserve(page);
+            let block = block + index as u32;
+            // SAFETY: the buffer is one aligned, writable page.
+            unsafe { postgres::log_newpage(&locator, fork, block, page.as_mut_ptr(), is_sequence) };
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,152 @@
+//! The move from a streamed primary keeps everything, or is refused.
+
+use std::process::Stdio;
+
+use anyhow::Result;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
+
+use crate::harness::{
+    ChildGuard, Session, TestDatabase, assert_error_contains, wait_until, wait_until_true,
+};
+use crate::incomplete_wal::{COPY_QUERY, COPY_RESULT, COPY_SCRIPT};
+use crate::stream::create_stream_command;
+use crate::takeover::promote_node;
+
+const UNKNOWN_END: &str = "not known to have shut down";
+
+fn import_server(
+    installation: &Installation,
+    settings: &[&str],
+) -> Result<(TemporaryServer, TestDatabase)> {
+    let settings = [&["fsync = off", "autovacuum = off", "wal_keep_size = 1GB"], settings].concat();
+    let mut server = TemporaryServer::start_new(installation, &settings)?;
+    server.stop()?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    Ok((server, database))
+}
+
+fn start_stream(database: &TestDatabase, server: &mut TemporaryServer) -> Result<ChildGuard> {
+    server.start()?;
+    let stream = ChildGuard::spawn(&mut create_stream_command(database, &server.endpoint))?;
+    wait_until_true(
+        &server.endpoint,
+        "select state = 'streaming' from pg_replication_slots join pg_stat_replication on pid = active_pid",
+    )?;
+    Ok(stream)
+}
+
+fn stop_stream(mut stream: ChildGuard) -> Result<()> {
+    kill(Pid::from_raw(stream.0.id().cast_signed()), Signal::SIGTERM)?;
+    anyhow::ensure!(stream.0.wait()?.success(), "the stream has failed");
+    Ok(())
+}
+
+pub fn end_stream(database: &TestDatabase, argument: impl AsRef<std::ffi::OsStr>) -> Result<()> {
+    Ok(run_command(database.create_command("end-stream").arg(argument)).map(drop)?)
+}
+
+#[test]
+fn move_keeps_what_the_wal_lacks() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = import_server(&installation, &[])?;
+    let stream = start_stream(&database, &mut server)?;
+    server.stop()?;
+    stop_stream(stream)?;
+    server.start()?;
+    server
+        .endpoint
+        .run_sql("create unlogged table cache as select 7; alter system set work_mem = '9MB'")?;
+    server.endpoint.run_sql(COPY_SCRIPT)?;
+    server.stop()?;
+    assert_error_contains(database.start_node(&[]), "has run since it shut down");
+    assert_error_contains(end_stream(&database, &server.data_directory), "but the log ends at");
+
+    let stream = start_stream(&database, &mut server)?;
+    server.stop()?;
+    stop_stream(stream)?;
+    let primary = database.start_node(&[])?;
+    assert_eq!(
+        primary.endpoint.run_sql("table cache; show work_mem; create table t ()")?,
+        "7\n9MB"
+    );
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(COPY_QUERY)?, COPY_RESULT);
+    Ok(())
+}
+
+#[test]
+fn takeover_after_a_stream_needs_its_end_or_an_accepted_loss() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    for is_clean in [true, false] {
+        let (mut server, database) = import_server(&installation, &[])?;
+        let stream = start_stream(&database, &mut server)?;
+        let read_node = database.start_node(&["--read-node"])?;
+        server.endpoint.run_sql("create table t as select 1; alter system set work_mem = '9MB'")?;
+        read_node.endpoint.wait_for_replay(&server.endpoint)?;
+        assert_error_contains(end_stream(&database, &server.data_directory), "is running");
+        if is_clean {
+            server.stop()?
+        } else {
+            server.stop_immediately()?
+        }
+        drop(stream);
+        assert_error_contains(database.start_node(&[]), UNKNOWN_END);
+        assert_error_contains(promote_node(&database, &read_node), UNKNOWN_END);
+        end_stream(
+            &database,
+            if is_clean { server.data_directory.as_os_str() } else { "--accept-loss".as_ref() },
+        )?;
+        promote_node(&database, &read_node)?;
+        let expected = if is_clean { "1\n9MB" } else { "1\n4MB" };
+        assert_eq!(read_node.endpoint.run_sql("table t; show work_mem")?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn stream_refuses_a_table_that_was_loaded_at_the_minimal_level() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) =
+        import_server(&installation, &["wal_level = minimal", "max_wal_senders = 0"])?;
+    server.start()?;
+    server.endpoint.run_sql("create table t as select generate_series(1, 100000)")?;
+    server.stop()?;
+    server.append_settings(&["wal_level = replica", "max_wal_senders = 10"])?;
+    server.start()?;
+    let mut command = create_stream_command(&database, &server.endpoint);
+    let mut stream = ChildGuard::spawn(command.stderr(Stdio::piped()))?;
+    wait_until("the stream exits", || Ok(stream.0.try_wait()?.is_some()))?;
+    let message = std::io::read_to_string(stream.0.stderr.take().unwrap())?;
+    assert!(message.contains("wal_level = minimal"), "{message}");
+    assert_error_contains(database.start_node(&["-cwal_level=replica"]), UNKNOWN_END);
+    Ok(())
+}
+
+#[test]
+fn file_copy_that_never_committed_does_not_block_the_move() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = import_server(&installation, &[])?;
+    let stream = start_stream(&database, &mut server)?;
+    let read_node = database.start_node(&["--read-node"])?;
+    // The copy of the default tablespace is logged, and then that of the second one fails.
+    let directory = server.endpoint.run_sql(
+        "set allow_in_place_tablespaces = on; create tablespace other location '';
+         create database original; \\connect original
+         create table t () tablespace other; select pg_relation_filepath('t')",
+    )?;
+    let path = server.data_directory.join(directory);
+    let permissions = path.metadata()?.permissions();
+    std::fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o000))?;
+    let statement = "create database copied template original strategy file_copy";
+    assert_error_contains(
+        Session::connect(&server.endpoint)?.run_sql(statement),
+        "Permission denied",
+    );
+    std::fs::set_permissions(&path, permissions)?;
+    server.stop()?;
+    stop_stream(stream)?;
+    promote_node(&database, &read_node)?;
+    database.start_node(&[])?.endpoint.run_sql("create table u ()")?;
+    Ok(())
+}
