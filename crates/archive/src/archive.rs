@@ -101,6 +101,11 @@ impl Archive {
         self.identity.import_source.as_deref()
     }
 
+    /// Returns where the archived log begins, if [`Self::create_at`] created the archive.
+    pub fn get_first_archived(&self) -> Option<Position> {
+        self.identity.first_archived
+    }
+
     /// Returns the counters of this handle and its clones.
     pub fn get_read_counters(&self) -> &ReadCounters {
         &self.backend.read_counters

@@ -1,6 +1,8 @@
 //! The leader's placement driver: it turns workers' reports into the planner's input, proposes the
 //! planner's maps, and measures redundancy. Its timers restart with each term.
 
+mod stalled_workers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,6 +18,7 @@ use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{NodeId, ServerId, ServiceError, WorkerId};
 
+use self::stalled_workers::StallDetector;
 use crate::LogHandle;
 use crate::reachability::AddressProber;
 
@@ -87,6 +90,9 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
         }
         driver.reports = reports.into_iter().map(|entry| (entry.1.worker, entry)).collect();
         driver.probe_addresses(handle);
+        let mut stalls = std::mem::take(&mut driver.stalls);
+        stalls.record_reports(Instant::now(), status.saved, driver.list_recent_reports());
+        driver.stalls = stalls;
         let input = driver.build_planner_input(handle.get_config(), &status);
         handle.0.placement_status.send_replace(Some(driver.compute_status(handle.get_config())));
         match find_empty_server_problem(&driver.map, &status) {
@@ -157,6 +163,7 @@ struct PlacementDriver {
     /// When the number of copies to load was last at its largest, and that number.
     load_peak: (Instant, u64),
     prober: AddressProber,
+    stalls: StallDetector,
 }
 
 impl PlacementDriver {
@@ -172,6 +179,7 @@ impl PlacementDriver {
             planned_input,
             load_peak: (now, 0),
             prober: AddressProber::default(),
+            stalls: StallDetector::default(),
         }
     }
 
@@ -229,7 +237,12 @@ impl PlacementDriver {
             .collect::<Vec<_>>();
         let ready_reports =
             loaded_reports.iter().filter(|report| report.oldest_readable <= status.horizon);
+        let stall_timeout = config.rereplication_timeout.max(SILENCE_TIMEOUT);
         PlannerInput {
+            stalled_servers: match config.archive {
+                Some(_) => BTreeSet::new(),
+                None => self.stalls.list_stalled_servers(Instant::now(), stall_timeout, &self.map),
+            },
             silent_servers: (self.list_silent_servers().map(|(id, _)| id))
                 .chain(self.list_unreachable_servers())
                 .collect(),
@@ -246,6 +259,9 @@ impl PlacementDriver {
             may_rebalance: !is_rebalancing_paused(status)
                 && self.term_start.elapsed() >= SILENCE_TIMEOUT,
             has_archive: config.archive.is_some(),
+            is_log_complete: config.archive.is_none()
+                && !config.is_imported
+                && status.trimmed.max(status.trim_limit) <= config.start_position,
             // The previous leader may have trimmed since this replica started.
             copy_count: (!crate::startup::is_copy_count_unsafe(config, status.trimmed))
                 .then_some(config.copies as usize),

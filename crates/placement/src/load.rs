@@ -63,12 +63,22 @@ impl LoadTable {
     /// Returns the least loaded worker on a server that holds none of `other_copies`, in a zone
     /// that holds none of them if there is such a zone.
     pub fn choose_worker(&self, other_copies: &[WorkerId]) -> Option<WorkerId> {
+        self.choose_eligible_worker(other_copies, |_| true)
+    }
+
+    /// Like [`Self::choose_worker`], among the servers that pass `is_eligible`.
+    pub fn choose_eligible_worker(
+        &self,
+        other_copies: &[WorkerId],
+        is_eligible: impl Fn(ServerId) -> bool,
+    ) -> Option<WorkerId> {
         let used_zones: Vec<&str> =
             other_copies.iter().filter_map(|copy| self.get_zone(copy.server)).collect();
         let mut candidates = self
             .ranking
             .iter()
             .map(|&(_, _, index)| &self.servers[index])
+            .filter(|server| is_eligible(server.entry.id))
             .filter(|server| other_copies.iter().all(|copy| copy.server != server.entry.id));
         let is_in_unused_zone = |server: &&ServerLoad| {
             server.entry.zone.as_deref().is_none_or(|zone| !used_zones.contains(&zone))

@@ -21,6 +21,8 @@ pub struct PlannerInput {
     pub silent_servers: BTreeSet<ServerId>,
     /// The silent servers that have exceeded `rereplication_timeout`. Their copies are replaced.
     pub failed_servers: BTreeSet<ServerId>,
+    /// The servers that report, but no longer store the log. They are drained.
+    pub stalled_servers: BTreeSet<ServerId>,
     /// The servers that are not known to answer at their address. No copy is dropped for theirs.
     pub unverified_servers: BTreeSet<ServerId>,
     /// The servers that lack the spare capacity to load their new shards.
@@ -35,6 +37,8 @@ pub struct PlannerInput {
     pub may_rebalance: bool,
     /// Whether a shard can be rebuilt when none of its copies answers.
     pub has_archive: bool,
+    /// Whether a server without shards can rebuild any shard from the replicas' log.
+    pub is_log_complete: bool,
     /// How many copies each shard should have, or `None` to keep their number.
     pub copy_count: Option<usize>,
 }
@@ -42,7 +46,9 @@ pub struct PlannerInput {
 /// Returns the next version of `current`, or `None` if there is nothing to change.
 pub fn plan_next_map(current: &ShardMap, input: &PlannerInput) -> Option<ShardMap> {
     let mut loads = LoadTable::new(current, |server| {
-        !server.is_draining && !input.failed_servers.contains(&server.id)
+        !server.is_draining
+            && !input.failed_servers.contains(&server.id)
+            && !input.stalled_servers.contains(&server.id)
     });
     for copies in &current.shards {
         let workers = copies.serving.iter().chain(&copies.loading);
@@ -50,7 +56,16 @@ pub fn plan_next_map(current: &ShardMap, input: &PlannerInput) -> Option<ShardMa
             loads.adjust_count(worker, 1);
         }
     }
-    let mut planner = Planner { input, loads };
+    let mut replay_servers = BTreeSet::new();
+    if input.is_log_complete {
+        replay_servers.extend(current.servers.iter().map(|server| server.id));
+        for copies in &current.shards {
+            for worker in copies.serving.iter().chain(&copies.loading).chain(&copies.leaving) {
+                replay_servers.remove(&worker.server);
+            }
+        }
+    }
+    let mut planner = Planner { input, loads, replay_servers };
     let mut shards = current.shards.clone();
     shards.iter_mut().for_each(|copies| planner.advance_move(copies));
     planner.loads.exclude_targets(&input.silent_servers);
@@ -84,6 +99,8 @@ struct Planner<'a> {
     input: &'a PlannerInput,
     /// The copy counts after every started move.
     loads: LoadTable,
+    /// The servers that can replay the log from its start, because they hold no shard.
+    replay_servers: BTreeSet<ServerId>,
 }
 
 impl Planner<'_> {
@@ -211,9 +228,10 @@ impl Planner<'_> {
 
     fn start_repair(&mut self, copies: &mut ShardCopies) {
         let has_failed = |worker: &WorkerId| self.input.failed_servers.contains(&worker.server);
-        if !self.input.has_archive && copies.serving.iter().all(has_failed) {
-            return;
-        }
+        let is_silent = |worker: &WorkerId| self.input.silent_servers.contains(&worker.server);
+        let needs_replay = !self.input.has_archive
+            && copies.serving.iter().all(|worker| has_failed(worker) || is_silent(worker));
+        let is_eligible = |server| !needs_replay || self.replay_servers.contains(&server);
         // A failed copy goes before a draining one, which still answers. A zone conflict is
         // ended at the more loaded worker.
         let mut sources = copies.serving.clone();
@@ -221,7 +239,8 @@ impl Planner<'_> {
             (!has_failed(worker), self.loads.get_copy_count(*worker).map(Reverse))
         });
         for source in sources {
-            if let Some(target) = self.loads.choose_worker(&list_other_copies(copies, source))
+            if let Some(target) =
+                self.loads.choose_eligible_worker(&list_other_copies(copies, source), is_eligible)
                 && self.is_repair(copies, source, target)
             {
                 return self.start_move(copies, source, target);

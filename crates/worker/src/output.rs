@@ -71,8 +71,9 @@ pub enum Call {
     CopyIntervals { peer: WorkerId, ids: Vec<IntervalId>, epoch: u64 },
     /// Asks a worker for its [`CallReply::PeerLoad`].
     GetPeerLoad(WorkerId),
-    /// Asks how far the archive holds this cluster's log, for [`CallReply::ArchiveEnd`].
-    FindArchiveEnd,
+    /// Asks for the positions of this cluster's log that a load from the archive can start at, for
+    /// [`CallReply::ArchiveRange`].
+    FindArchiveRange,
     /// Checks that the archive can restore every shard at its end, for [`CallReply::Done`].
     CheckArchiveRestorable,
     /// Deletes the directory of a corrupt store if it exists, for [`CallReply::Done`].
@@ -112,7 +113,7 @@ define_replies! {
     PageList(PageList),
     Intervals(Vec<Result<PageInterval, ServiceError>>),
     PeerLoad(EndLoad),
-    ArchiveEnd(Position),
+    ArchiveRange(RangeInclusive<Position>),
     Histories(PageHistories),
 }
 

@@ -97,9 +97,15 @@ impl CallRunner {
                     .ok_or_else(|| ServiceError::invalid(format!("the status has no {peer}")))?;
                 CallReply::PeerLoad(status.into())
             }
-            Call::FindArchiveEnd => CallReply::ArchiveEnd(
-                find_verified_end(server, &open_archive(server).await?).await?,
-            ),
+            Call::FindArchiveRange => {
+                let archive = open_archive(server).await?;
+                // Retention keeps the history from the horizon on, but a new archive never had it.
+                let oldest = match archive.get_first_archived() {
+                    Some(_) => archive.find_restorable_range().await?.oldest.unwrap_or_default(),
+                    None => Default::default(),
+                };
+                CallReply::ArchiveRange(oldest..=find_verified_end(server, &archive).await?)
+            }
             Call::CheckArchiveRestorable => {
                 CallReply::Done(check_archive_restorable(server).await?)
             }

@@ -13,7 +13,7 @@ use surgepage_protocol::WorkerId;
 use surgepage_protocol::page_listing::PageListing;
 use surgepage_protocol::shard::{ShardId, ShardMap, ShardSet};
 use surgepage_worker::SnapshotPages;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::TransferError;
 use super::archive_access::{
@@ -27,6 +27,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 const PAGES_PER_READ: usize = 32;
 const PACING_INTERVAL: Duration = Duration::from_millis(10);
 
+/// How often a worker checks whether the archive was replaced, and all workers together at most.
+const IDENTITY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const CLUSTER_IDENTITY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The rate of a snapshot while the log is idle.
 const MIN_BYTES_PER_SECOND: f64 = 4e6;
 
@@ -37,9 +41,15 @@ struct Snapshotter {
     server: Arc<Server>,
     worker: WorkerHandle,
     min_distance_bytes: u64,
-    /// Whether the store had pages when the process started. The archive may then be a new one
-    /// that lacks their log, so a shard without any snapshot is due at once.
+    /// Whether the store had pages when the process started. A shard without any snapshot is then
+    /// due at once.
     has_old_pages: bool,
+    /// The archive that the fields below describe.
+    archive_id: Option<u128>,
+    next_identity_check_time: Instant,
+    /// See [`Archive::get_first_archived`]. Every shard, even an empty one, needs a snapshot that
+    /// starts there or later.
+    first_archived: Option<Position>,
     /// The start of each shard's newest known snapshot.
     replay_starts: BTreeMap<ShardId, Position>,
     /// The shards that are known to depend on no unverified snapshot.
@@ -55,6 +65,9 @@ pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandl
         worker,
         min_distance_bytes,
         has_old_pages,
+        archive_id: None,
+        next_identity_check_time: Instant::now(),
+        first_archived: None,
         replay_starts: BTreeMap::new(),
         verified_shards: BTreeSet::new(),
     };
@@ -86,6 +99,7 @@ fn compute_first_interval(map: &ShardMap, worker: WorkerId, interval_bytes: u64)
 impl Snapshotter {
     async fn run_pass(&mut self) -> Result<(), TransferError> {
         let map = self.server.cluster.shard_map.borrow().clone();
+        self.poll_archive_identity(&map).await;
         self.retake_unverified_snapshots(&map).await?;
         let shards = self.list_due_shards(&map).await;
         if shards.is_empty() {
@@ -93,10 +107,33 @@ impl Snapshotter {
         }
         // An earlier process or another copy may have written newer snapshots.
         let archive = open_archive(&self.server).await?;
+        self.adopt_archive(&archive);
         self.replay_starts
             .extend(archive.find_replay_starts(&ShardSet(shards.into_iter().collect())).await?);
         let shards = self.list_due_shards(&map).await;
         self.write_snapshots(&archive, &map, shards).await
+    }
+
+    /// The log replicas report an archive that cannot be opened, so this only tries again later.
+    async fn poll_archive_identity(&mut self, map: &ShardMap) {
+        if Instant::now() < self.next_identity_check_time {
+            return;
+        }
+        if let Ok(Ok(archive)) = timeout(RETRY_DELAY, Archive::open(&self.server.config)).await {
+            self.adopt_archive(&archive);
+        }
+        let worker_count: u32 =
+            map.servers.iter().map(|server| u32::from(server.worker_count)).sum();
+        self.next_identity_check_time = Instant::now()
+            + IDENTITY_CHECK_INTERVAL.max(CLUSTER_IDENTITY_CHECK_INTERVAL * worker_count);
+    }
+
+    fn adopt_archive(&mut self, archive: &Archive) {
+        let id = archive.get_id().as_u128();
+        if self.archive_id.replace(id) != Some(id) {
+            self.first_archived = archive.get_first_archived();
+            self.replay_starts.clear();
+        }
     }
 
     /// Writes the snapshots that an earlier release may have left incomplete. The first copy does so.
@@ -150,7 +187,7 @@ impl Snapshotter {
     /// Returns the shards that need a snapshot, the one with the oldest snapshot first.
     async fn list_due_shards(&self, map: &ShardMap) -> Vec<ShardId> {
         let status = self.worker.get_status().await;
-        if !status.is_serving {
+        if !status.is_serving || Some(status.received) < self.first_archived {
             return Vec::new();
         }
         let shard_bytes = status.stored_page_count * PAGE_SIZE as u64
@@ -171,8 +208,11 @@ impl Snapshotter {
                 _ => (log_start, first_interval_bytes),
             };
             let distance_bytes = status.received.bytes_since(start);
-            let is_missing = replay_start.is_none() && self.has_old_pages && interval_count == 1;
-            if is_missing || distance_bytes / interval_bytes >= interval_count {
+            let is_missing = (replay_start.is_none() && self.has_old_pages)
+                || replay_start < self.first_archived;
+            if (is_missing && interval_count == 1)
+                || distance_bytes / interval_bytes >= interval_count
+            {
                 due_shards.push((replay_start, shard));
             }
         }

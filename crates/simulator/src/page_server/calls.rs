@@ -163,7 +163,9 @@ impl CallRunner {
             }
             Call::GetPeerLoad(_) => CallReply::PeerLoad(Default::default()),
             Call::CheckArchiveRestorable | Call::DeleteCorruptStore(_) => CallReply::Done(()),
-            Call::FindArchiveEnd => CallReply::ArchiveEnd(environment.log.archived),
+            Call::FindArchiveRange => {
+                CallReply::ArchiveRange(Position(0)..=environment.log.archived)
+            }
             Call::StartReconstruction { range, .. } if *range.end() > environment.log.archived => {
                 return None;
             }

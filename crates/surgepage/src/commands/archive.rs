@@ -91,8 +91,8 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             Archive::create_at(config, start).await?;
             common.output.print(&start, |start| {
                 format!(
-                    "the archive starts at position {start}; restart the page servers one at a \
-                     time, so that they write snapshots"
+                    "the archive starts at position {start}; if [archive] has changed, restart the \
+                     page servers one at a time, so that they write snapshots"
                 )
             })
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde_json::json;
-use surgepage_client::ClusterStatus;
+use surgepage_client::{Client, ClusterStatus, Position};
 use surgepage_protocol::control::problem::Impact;
 use surgepage_protocol::duration::parse_duration;
 use surgepage_protocol::{NodeId, WorkerId};
@@ -14,6 +14,9 @@ use crate::arguments::{ClientArguments, OutputArguments};
 use crate::exit_status::UsageError;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A node counts only if it makes the saved log durable within this time.
+const MAX_NODE_LAG: Duration = Duration::from_secs(3);
 
 /// Say whether reads and writes go on if nodes stop now. The exit status is 0 if so, and 1 if not
 #[derive(clap::Args)]
@@ -44,8 +47,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 client.get_config().find_node(node).map_err(UsageError)?;
             }
         }
-        let results = [check_log_majority(&status, nodes), check_shard_copies(&status, nodes)];
-        let reasons: Vec<String> = results.into_iter().filter_map(Result::err).collect();
+        let reasons = match status.find_leader() {
+            Some(leader) => poll_refusal_reasons(&client, nodes, leader.saved).await,
+            None => list_refusal_reasons(&status, nodes, Position(0)),
+        };
         if reasons.is_empty() || start_time.elapsed() >= arguments.wait {
             break reasons;
         }
@@ -59,13 +64,56 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn check_log_majority(cluster: &ClusterStatus, stopping: &[NodeId]) -> Result<(), String> {
+/// Returns why `stopping` is unsafe, once the other nodes have had [`MAX_NODE_LAG`] to reach `saved`.
+async fn poll_refusal_reasons(
+    client: &Client,
+    stopping: &[NodeId],
+    saved: Position,
+) -> Vec<String> {
+    let start_time = Instant::now();
+    loop {
+        let is_last_poll = start_time.elapsed() >= MAX_NODE_LAG;
+        let status = client.get_cluster_status().await;
+        let reasons = list_refusal_reasons(&status, stopping, Position(0));
+        if !reasons.is_empty() {
+            return reasons;
+        }
+        let reasons = list_refusal_reasons(&status, stopping, saved);
+        if reasons.is_empty() || is_last_poll {
+            let add_cause = |reason| {
+                format!(
+                    "{reason}: another node has not stored position {saved} in {MAX_NODE_LAG:?}"
+                )
+            };
+            return reasons.into_iter().map(add_cause).collect();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn list_refusal_reasons(
+    cluster: &ClusterStatus,
+    stopping: &[NodeId],
+    saved: Position,
+) -> Vec<String> {
+    let results = [
+        check_log_majority(cluster, stopping, saved),
+        check_shard_copies(cluster, stopping, saved),
+    ];
+    results.into_iter().filter_map(Result::err).collect()
+}
+
+fn check_log_majority(
+    cluster: &ClusterStatus,
+    stopping: &[NodeId],
+    saved: Position,
+) -> Result<(), String> {
     let leader = cluster.find_leader().ok_or("the log has no reachable leader")?;
     let replicas = cluster.log_replicas.iter().filter_map(|replica| replica.status.as_ref());
     let remaining_count = replicas
         .filter(|status| !stopping.contains(&NodeId::LogReplica(status.id)))
         .filter(|status| status.leader == Some(leader.id) && status.is_current)
-        .filter(|status| !status.is_recovering && !status.is_disk_full)
+        .filter(|status| !status.is_recovering && !status.is_disk_full && status.saved >= saved)
         .filter(|status| {
             status.problems.iter().all(|problem| problem.impact != Impact::NodeUnavailable)
         })
@@ -79,14 +127,19 @@ fn check_log_majority(cluster: &ClusterStatus, stopping: &[NodeId]) -> Result<()
     Ok(())
 }
 
-fn check_shard_copies(cluster: &ClusterStatus, stopping: &[NodeId]) -> Result<(), String> {
+fn check_shard_copies(
+    cluster: &ClusterStatus,
+    stopping: &[NodeId],
+    saved: Position,
+) -> Result<(), String> {
     let map = cluster.shard_map.as_ref().ok_or("no log replica returned the shard map")?;
     let is_stopping = |worker: &WorkerId| stopping.contains(&NodeId::PageServer(worker.server));
     let mut remaining_workers = BTreeSet::new();
     for server in cluster.page_servers.iter().filter_map(|server| server.status.as_ref()) {
         for (index, status) in (0..).zip(&server.workers) {
             let worker = WorkerId { server: server.id, index };
-            if status.is_healthy() && !is_stopping(&worker) {
+            let is_current = status.checkpointed >= saved && !status.is_disk_full;
+            if status.is_healthy() && is_current && !is_stopping(&worker) {
                 remaining_workers.insert(worker);
             }
         }

@@ -4,7 +4,8 @@
 //! later position. Shards are copied in batches, each of which starts only if the worker has the
 //! capacity for its records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use surgepage_controller::transfer::TransferPacer;
@@ -59,7 +60,7 @@ enum Phase {
     /// Checks that a peer can answer at the saved position, before the store is changed.
     CheckingPeer(WorkerId, PendingCall<PageList>),
     CopyingFromPeer(BatchCopy),
-    CheckingArchive(PendingCall<Position>),
+    CheckingArchive(PendingCall<RangeInclusive<Position>>),
     LoadingFromArchive(ArchiveLoad),
     /// Makes shards readable that are empty at the start of the log.
     CreatingEmptyShards,
@@ -88,6 +89,8 @@ pub(crate) struct ShardLoader {
     failed_peers: BTreeSet<WorkerId>,
     /// Since when no peer has provided the missing shards.
     peer_outage_start: Option<Instant>,
+    /// Since when each peer has failed all its checks.
+    peer_failure_times: BTreeMap<WorkerId, Instant>,
     /// The peers' shards that have a damaged page.
     damaged_copies: BTreeSet<(ShardId, WorkerId)>,
     /// The shards that peers have reported as not loaded.
@@ -117,6 +120,7 @@ impl ShardLoader {
             random,
             failed_peers: BTreeSet::new(),
             peer_outage_start: None,
+            peer_failure_times: BTreeMap::new(),
             damaged_copies: BTreeSet::new(),
             missing_copies: BTreeSet::new(),
             shortfall: None,
@@ -232,12 +236,14 @@ impl ShardLoader {
                 Some(Err(error)) => {
                     tracing::info!(%peer, %error, "a peer cannot provide shards");
                     self.failed_peers.insert(*peer);
+                    self.peer_failure_times.entry(*peer).or_insert(now);
                     if error.0.contains(SHARD_NOT_LOADED_REASON) {
                         self.missing_copies.insert((self.shards[0], *peer));
                     }
                     Phase::Planning
                 }
                 Some(Ok(_)) => {
+                    self.peer_failure_times.remove(peer);
                     start_load(state, &self.shards, self.leader.saved, self.leader.horizon, false);
                     self.archive_failure.take_if(|_| state.config.archive.is_none());
                     let is_last_resort = self.damaged_copies.contains(&(self.shards[0], *peer));
@@ -249,11 +255,17 @@ impl ShardLoader {
                 return batch.run_step(context, &mut self.pacer, &mut self.copied_shards);
             }
             Phase::CheckingArchive(call) => {
-                let Some(archive_end) = call.take_result() else { return Ok(Progress::Blocked) };
+                let Some(result) = call.take_result() else { return Ok(Progress::Blocked) };
+                let (oldest, archive_end) = result?.into_inner();
                 // An empty store replays its history from the log, so it need not wait for the archive.
-                let (horizon, shard_count) = (self.leader.horizon, self.shards.len());
-                let position =
-                    start_load(state, &self.shards, horizon.min(archive_end?), horizon, true);
+                let (horizon, shard_count) = (self.leader.horizon.max(oldest), self.shards.len());
+                let position = start_load(
+                    state,
+                    &self.shards,
+                    horizon.min(archive_end),
+                    self.leader.horizon,
+                    true,
+                );
                 tracing::info!(worker = state.id.index, shard_count, %position, "loading from the archive");
                 let range = horizon.min(position)..=position;
                 Phase::LoadingFromArchive(ArchiveLoad::start(
@@ -325,6 +337,7 @@ impl ShardLoader {
         self.failed_peers.clear();
         self.damaged_copies.clear();
         self.missing_copies.clear();
+        self.peer_failure_times.clear();
         self.deferral = None;
         Phase::Idle
     }
@@ -380,7 +393,11 @@ impl ShardLoader {
         // all, and a store that has skipped ahead to copy the others could never create it.
         let may_lack_copies = state.config.archive.is_none()
             && leader.trim_limit <= log_start
-            && !assigned.serving.is_empty();
+            && (!assigned.serving.is_empty()
+                || leader
+                    .placement
+                    .as_ref()
+                    .is_some_and(|status| status.unavailable_shard_count > 0));
         let is_new_cluster =
             can_replay_whole_log && (leader.horizon <= log_start || may_lack_copies);
         let has_outage_timed_out = self
@@ -428,11 +445,23 @@ impl ShardLoader {
             return Ok(Phase::CreatingEmptyShards);
         }
         // A load from the archive takes much longer than a copy. So a store that has shards first
-        // waits for its peers to return.
+        // waits for each peer that may have a copy to return.
         if !is_new_cluster && !has_outage_timed_out && state.assignment.get_ready_count() > 0 {
-            return Err(TransferError::NoPeer);
+            let rebuilding_peers =
+                BTreeSet::from_iter(self.missing_copies.iter().map(|(_, peer)| *peer));
+            let is_lost = |peer| {
+                rebuilding_peers.contains(&peer)
+                    || self
+                        .peer_failure_times
+                        .get(&peer)
+                        .is_some_and(|start| now - *start >= state.config.rereplication_timeout)
+            };
+            self.shards.retain(|shard| assigned.list_peers(*shard, state.id).all(is_lost));
+            if self.shards.is_empty() {
+                return Err(TransferError::NoPeer);
+            }
         }
-        Ok(Phase::CheckingArchive(state.outbox.start_call(Call::FindArchiveEnd)))
+        Ok(Phase::CheckingArchive(state.outbox.start_call(Call::FindArchiveRange)))
     }
 
     fn record_failure(

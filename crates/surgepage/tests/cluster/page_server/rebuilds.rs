@@ -1,6 +1,8 @@
 //! Restarts, and lost or old disks.
 
+mod archive_loads;
 mod last_copies;
+mod stalled_copies;
 
 use surgepage_client::native::{Operation, encode_record};
 

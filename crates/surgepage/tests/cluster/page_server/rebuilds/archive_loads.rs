@@ -1,0 +1,87 @@
+//! A new archive becomes restorable, and shards that no server has are loaded from it promptly.
+
+use surgepage_archive::Archive;
+
+use super::*;
+use crate::archive::wait_until_archived;
+
+impl Scenario {
+    async fn remove_archive(&self) {
+        wait_until_archived(&self.client, self.history.end).await;
+        let directory = self.cluster.directory.path();
+        fs::rename(directory.join("archive"), directory.join("lost")).unwrap();
+    }
+
+    async fn wait_for_oldest_restorable(&self) -> Position {
+        let archive = Archive::open(self.cluster.get_config()).await.unwrap();
+        wait_until("the archive has a range", async || {
+            archive.find_restorable_range().await.unwrap().oldest
+        })
+        .await
+    }
+}
+
+#[tokio::test]
+async fn new_archive_gets_snapshots_of_workers_without_pages() {
+    let mut scenario = Scenario::start_with(3, LONG_HISTORY, |_| {}).await;
+    scenario.append_records(1).await;
+    scenario.remove_archive().await;
+    scenario.cluster.run_command(&["archive", "create"]).expect_success();
+    assert_eq!(scenario.wait_for_oldest_restorable().await, scenario.history.end);
+}
+
+#[tokio::test]
+async fn snapshot_from_before_a_new_archive_is_taken_again() {
+    let mut scenario = Scenario::start_with(1, LONG_HISTORY, |_| {}).await;
+    scenario.append_records(40_000).await;
+    let end = scenario.history.end;
+    scenario.wait_for_status("the log is received", |status| status.received == end).await;
+    scenario.cluster.stop(SERVER).await.unwrap();
+    scenario.remove_archive().await;
+    Archive::create_at(scenario.cluster.get_config(), end).await.unwrap();
+    let archive = Archive::open(scenario.cluster.get_config()).await.unwrap();
+    let mut snapshot = surgepage_archive::SnapshotWriter::new(archive, Position(0));
+    for shard in (0..64).map(surgepage_protocol::shard::ShardId) {
+        snapshot.write_pages(shard, Position(0), &[]).await.unwrap();
+    }
+    snapshot.publish(end).await.unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    assert_eq!(scenario.wait_for_oldest_restorable().await, end);
+}
+
+#[tokio::test]
+async fn lease_from_before_a_new_archive_does_not_block_a_rebuild() {
+    let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |_| {}).await;
+    scenario.append_records(40_000).await;
+    scenario.append_leased_records(40_000).await;
+    let end = scenario.history.end;
+    scenario.wait_for_status("the log is received", |status| status.received == end).await;
+    scenario.remove_archive().await;
+    scenario.cluster.run_command(&["archive", "create"]).expect_success();
+    scenario.cluster.stop(SERVER).await.unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    scenario.wait_for_oldest_restorable().await;
+    scenario.append_records(40_000).await;
+
+    scenario.cluster.wipe(SERVER).unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    for position in [end, scenario.history.end] {
+        scenario.history.assert_pages_match(&scenario.client, position).await;
+    }
+    let client = scenario.cluster.connect().with_timeout(Duration::from_secs(1));
+    client.get_page(PageId::new(1, 0), scenario.leased_positions[0]).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn shards_of_two_lost_disks_do_not_wait_for_rereplication_timeout() {
+    let mut scenario = Scenario::start_with(3, SHORT_HISTORY, |config| {
+        config.rereplication_timeout = 10 * TIMEOUT
+    })
+    .await;
+    scenario.append_records(1 << 20).await;
+    scenario.wait_until_history_expires().await;
+    scenario.cluster.wipe(SERVER).unwrap();
+    scenario.cluster.wipe(OTHER_SERVER).unwrap();
+    scenario.cluster.start_and_wait().await;
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+}
