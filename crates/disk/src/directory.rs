@@ -78,7 +78,7 @@ impl DataDirectory {
             if let Some(file_name) = directory.find_data_file().map_err(to_error)? {
                 return Err(DirectoryError::MissingIdentity { path: path.into(), file_name });
             }
-            directory.write_metadata(IDENTITY_FILE, identity).map_err(to_error)?;
+            directory.write_identity(identity).map_err(to_error)?;
             directory = directory.load_owner();
             sync_directory(&path.join("..")).map_err(to_error)?;
         }
@@ -139,6 +139,11 @@ impl DataDirectory {
             || io::Error::new(io::ErrorKind::NotFound, format!("no {IDENTITY_FILE}"));
         (self.read_metadata(IDENTITY_FILE).and_then(|identity| identity.ok_or_else(missing_error)))
             .map_err(|error| DirectoryError::Io { path: self.path.clone(), error })
+    }
+
+    /// Replaces the identity file, atomically and durably.
+    pub fn write_identity(&self, identity: &Identity) -> io::Result<()> {
+        self.write_metadata(IDENTITY_FILE, identity)
     }
 
     /// Returns the directory's path.

@@ -11,11 +11,16 @@ use bytes::{BufMut, Bytes};
 use surgepage_config::ClusterConfig;
 use surgepage_disk::{AlignedBuffer, DataDirectory, DiskFile, Identity, Operation};
 use surgepage_format::compute_checksum;
-use surgepage_log::storage::{BLOCK_BYTES, FORMAT_VERSION, LogDisk, LogFile, RECORD_BYTES};
+use surgepage_log::storage::{BLOCK_BYTES, LogDisk, LogFile, RECORD_BYTES};
 use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::get_disk_delay;
 
 use crate::LogServerError;
+
+/// The version in `identity.toml`. Releases that know only version 1 take what they cannot decode
+/// for a torn write, and state no disk proof, so they must refuse the directory.
+const DIRECTORY_VERSION: u32 = 2;
+const FIRST_DIRECTORY_VERSION: u32 = 1;
 
 const SEGMENT_SUFFIX: &str = ".segment";
 
@@ -76,6 +81,16 @@ impl FileDisk {
         })
     }
 
+    /// Makes earlier releases refuse the directory. Call it before the first write.
+    pub fn raise_version(&self) -> Result<(), LogServerError> {
+        let identity = self.directory.read_identity()?;
+        if identity.format_version < DIRECTORY_VERSION {
+            self.directory
+                .write_identity(&Identity { format_version: DIRECTORY_VERSION, ..identity })?;
+        }
+        Ok(())
+    }
+
     /// Returns how many bytes all segment files together may have.
     pub(crate) fn compute_capacity(&self, segment_bytes: usize) -> io::Result<u64> {
         let allocated_bytes = (self.list_segment_files()?.len() * segment_bytes) as u64;
@@ -104,8 +119,14 @@ fn describe_directory(
 ) -> Result<(&Path, Identity), LogServerError> {
     let replica = config.log_replicas.iter().find(|replica| replica.id == id);
     let node = NodeId::LogReplica(id).to_string();
-    let identity = Identity { format_version: FORMAT_VERSION, cluster_id: config.cluster_id, node };
-    Ok((&replica.ok_or(LogServerError::UnknownReplica(id))?.data_directory, identity))
+    let path = &replica.ok_or(LogServerError::UnknownReplica(id))?.data_directory;
+    // Opening the directory reports any error of this read.
+    let format_version =
+        match DataDirectory::open_existing(path).and_then(|directory| directory.read_identity()) {
+            Ok(Identity { format_version: FIRST_DIRECTORY_VERSION, .. }) => FIRST_DIRECTORY_VERSION,
+            _ => DIRECTORY_VERSION,
+        };
+    Ok((path, Identity { format_version, cluster_id: config.cluster_id, node }))
 }
 
 /// Opens the mark. Its directory is writable by everybody, so the file must be this user's own.

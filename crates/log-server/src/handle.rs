@@ -321,6 +321,11 @@ async fn copy_entry(
         let peer_start = parse_reply(&frame)?;
         let log_start =
             handle.inspect_replica(|replica| replica.get_log().clamp_to_segments(peer_start));
+        if log_start.position > handle.inspect_replica(Replica::get_trim_position) {
+            let reason =
+                format!("its log starts at {}, past this replica's trim limit", log_start.position);
+            return Err(ServiceError::unavailable(reason).into());
+        }
         handle.0.storage.advance_log_start(log_start);
         return Ok(());
     }

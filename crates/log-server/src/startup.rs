@@ -70,6 +70,7 @@ pub(crate) async fn open_log(
             )));
         }
     }
+    disk.raise_version()?;
     let segment_writer = storage.start_writer(&recovered, writer_seed)?;
     if !has_settings {
         save_fixed_settings(&disk.directory, config)?;

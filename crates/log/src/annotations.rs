@@ -17,8 +17,8 @@ use surgepage_protocol::message::MAX_APPENDS_IN_FLIGHT;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{DecodeError, LeaseId, ReplicaId, WriterId};
 
-use crate::DiskProof;
 use crate::shard_map::{COMPACT_MARKER, EncodedShardMap};
+use crate::{DiskProof, MAX_SESSIONS};
 
 /// A change to [`Annotations`]. A replica ignores a variant that it does not know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,7 @@ pub(crate) enum Annotation {
     Lease(LeaseId, String),
     ClientLimit(String, ClientLimit),
     DiskProof(ReplicaId, DiskProof),
+    EndedKey(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,6 +46,10 @@ pub(crate) struct Annotations {
     pub client_limits: BTreeMap<String, ClientLimit>,
     /// The latest proof of each replica's disk.
     pub disk_proofs: BTreeMap<ReplicaId, DiskProof>,
+    /// The keys of recently cancelled or ended sessions, whose late requests open nothing.
+    pub ended_keys: VecDeque<u64>,
+    /// The last id that version 1 gave a lease. It counted from 1.
+    pub last_version_1_lease: u64,
     pub batch_checksums: BTreeMap<WriterId, BatchChecksums>,
 }
 
@@ -80,6 +85,10 @@ impl Annotations {
             }
             Annotation::ClientLimit(name, limit) => _ = self.client_limits.insert(name, limit),
             Annotation::DiskProof(id, proof) => _ = self.disk_proofs.insert(id, proof),
+            Annotation::EndedKey(key) => {
+                self.ended_keys.truncate(MAX_SESSIONS - 1);
+                self.ended_keys.push_front(key);
+            }
         }
     }
 

@@ -18,7 +18,7 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ServiceError, WriterId};
 
-use crate::annotations::{Annotations, JsonState};
+use crate::annotations::{Annotation, Annotations, JsonState};
 use crate::entry::{Batch, Command, ControlCommand, Entry, Lease};
 use crate::shard_map::EncodedShardMap;
 
@@ -100,6 +100,12 @@ impl LogState {
     /// recovery may have started from the same disk. Ids stay below 2^53.
     pub(crate) fn compute_first_id(&self, term: u64) -> u64 {
         self.lineage.get_first_epoch() / 2 + (term << 20) + self.lineage.get_epoch() % (1 << 39)
+    }
+
+    /// Returns the last of the small ids that version 1 gave leases, or 0.
+    pub(crate) fn get_last_version_1_lease(&self) -> u64 {
+        let is_small = self.last_lease.0 < self.compute_first_id(0).min(u32::MAX.into());
+        if is_small { self.last_lease.0 } else { self.get_annotations().last_version_1_lease }
     }
 
     /// Returns whether the session `writer` is open and not fenced.
@@ -226,6 +232,7 @@ impl LogState {
             }
             ControlCommand::CloseWriter(writer) => self.close_session(writer),
             ControlCommand::SetLease(id, lease) => {
+                self.json.annotations.last_version_1_lease = self.get_last_version_1_lease();
                 self.last_lease = self.last_lease.max(id);
                 self.leases.insert(id, lease);
             }
@@ -238,7 +245,9 @@ impl LogState {
             ControlCommand::StartTerm(start, origin) => {
                 if !self.lineage.includes_epoch(origin.epoch) {
                     // Their acknowledged appends may be lost.
-                    self.sessions.clear();
+                    std::mem::take(&mut self.sessions)
+                        .into_keys()
+                        .for_each(|writer| self.close_session(writer));
                     // The state may come from a snapshot that is ahead of the surviving log.
                     self.horizon = self.horizon.min(start);
                     self.json.annotations.applied = self.json.annotations.applied.min(start);
@@ -259,7 +268,10 @@ impl LogState {
 
     fn close_session(&mut self, writer: WriterId) {
         self.sessions.remove(&writer);
-        self.json.annotations.writers.remove(&writer);
+        let holder = self.json.annotations.writers.remove(&writer);
+        if let Some(key) = holder.and_then(|holder| holder.request_key) {
+            self.json.annotations.apply_annotation(Annotation::EndedKey(key));
+        }
         self.json.annotations.batch_checksums.remove(&writer);
     }
 

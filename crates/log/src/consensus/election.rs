@@ -25,6 +25,8 @@ pub(super) struct Election {
     voters: BTreeMap<ReplicaId, DiskTrust>,
     /// The processes that were known before the requests left.
     incarnations: BTreeMap<ReplicaId, u64>,
+    /// In a pre-vote, this term's election that has timed out. A slow disk's vote can still win it.
+    timed_out_election: Option<Box<Election>>,
 }
 
 impl Consensus {
@@ -72,7 +74,15 @@ impl Consensus {
         };
         let mut incarnations = self.peer_incarnations.clone();
         incarnations.insert(self.id, self.incarnation);
+        let timed_out_election = match std::mem::replace(&mut self.role, Role::Leaderless) {
+            Role::Candidate(election) if is_pre_vote && election.is_pre_vote => {
+                election.timed_out_election
+            }
+            Role::Candidate(election) if is_pre_vote => Some(Box::new(election)),
+            _ => None,
+        };
         self.role = Role::Candidate(Election {
+            timed_out_election,
             is_pre_vote,
             id: election_id,
             voters: BTreeMap::new(),
@@ -136,6 +146,11 @@ impl Consensus {
         is_granted: bool,
     ) {
         let Role::Candidate(election) = &mut self.role else { return };
+        if let Some(resumed) =
+            election.timed_out_election.take_if(|earlier| is_granted && earlier.id == election_id)
+        {
+            *election = *resumed;
+        }
         if election.id != election_id {
             return;
         }

@@ -1,5 +1,6 @@
 //! The follower's side of replication.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use surgepage_protocol::ReplicaId;
@@ -18,6 +19,8 @@ const STEADY_ELECTION_TIMEOUT: Duration = Duration::from_millis(170);
 /// The followers then start this far apart, in id order.
 const STEADY_ELECTION_SPACING: Duration = Duration::from_millis(15);
 
+const MAX_PROBED_COMMITS: usize = 1024;
+
 /// What a follower knows about the leader of its term.
 #[derive(Default)]
 pub(super) struct Follower {
@@ -30,6 +33,9 @@ pub(super) struct Follower {
     acknowledged_index: u64,
     leader_commit_index: u64,
     conditional_commit_index: u64,
+    /// The leader's commit indexes that probes have found and the log lacks, each with its time. A
+    /// message can queue for any time, so its own commit index does not show that the log is current.
+    probed_commits: VecDeque<(Duration, u64)>,
     proof_index: Option<u64>,
     needs_reply: bool,
 }
@@ -54,6 +60,19 @@ impl Consensus {
             follower.gap_end_time = now;
             self.election_deadline =
                 self.election_deadline.max(follower.last_contact_time + ELECTION_TIMEOUT);
+        }
+    }
+
+    /// Takes the `commit_index` that `peer` has named in `term`, outside the queue of its messages.
+    pub fn handle_probed_commit(&mut self, peer: ReplicaId, term: u64, commit_index: u64) {
+        if let Role::Follower(follower) = &mut self.role
+            && (peer, term) == (follower.leader, self.vote.term)
+            && commit_index
+                > follower.probed_commits.back().map_or(follower.matched_index, |last| last.1)
+        {
+            let probes = &mut follower.probed_commits;
+            let merged_probe = probes.remove(MAX_PROBED_COMMITS - 1);
+            probes.push_back((merged_probe.map_or(self.now, |(time, _)| time), commit_index));
         }
     }
 
@@ -97,8 +116,10 @@ impl Consensus {
             Some(matched_index) => {
                 follower.matched_index = follower.matched_index.max(matched_index);
                 follower.needs_reply |= replicate.needs_reply;
+                follower.probed_commits.retain(|(_, index)| *index > matched_index);
                 if matched_index >= replicate.commit.index {
-                    self.last_current_time = Some(self.now);
+                    let oldest_probe = follower.probed_commits.front();
+                    self.last_current_time = Some(oldest_probe.map_or(self.now, |(time, _)| *time));
                 }
             }
             None => self.send_rejection(leader, &replicate),

@@ -77,7 +77,13 @@ impl Consensus {
             && self.log.get_stable_index() >= index
             && !self.log.get_latest_proof(self.id).supersedes(proof)
         {
-            self.save_vote(VoteRecord { trust: DiskTrust::Proven, proof, ..self.vote });
+            let first_epoch = self.log.get_state().get_lineage().get_first_epoch();
+            self.save_vote(VoteRecord {
+                trust: DiskTrust::Proven,
+                proof,
+                first_epoch,
+                ..self.vote
+            });
         }
     }
 }

@@ -25,6 +25,8 @@ struct Cluster {
     sync_millis: u64,
     /// Whether every vote needs a sync of its own.
     syncs_each_vote: bool,
+    /// A replica whose incoming messages arrive at half their rate, and since when.
+    slow_link: Option<(ReplicaId, u64)>,
     request_interval_millis: u64,
     messages: Vec<(u64, ReplicaId, Message)>,
 }
@@ -54,6 +56,7 @@ impl Cluster {
             millis: 0,
             sync_millis,
             syncs_each_vote: false,
+            slow_link: None,
             request_interval_millis,
             messages: Vec::new(),
         }
@@ -102,8 +105,11 @@ impl Cluster {
                 let start = syncs.front().map_or(millis, |sync| sync.0);
                 syncs.push_back((start + self.sync_millis, output.writes.len()));
             }
-            let messages = output.messages.into_iter();
-            self.messages.extend(messages.map(|entry| (millis + *send_millis, entry.0, entry.1)));
+            for (receiver, message) in output.messages {
+                let slow_link = self.slow_link.filter(|(id, _)| *id == receiver);
+                let queue_millis = slow_link.map_or(0, |(_, start)| millis - start);
+                self.messages.push((millis + *send_millis + queue_millis, receiver, message));
+            }
             has_committed |= output.replies.iter().any(|(_, reply)| reply.is_ok());
         }
         has_committed
@@ -205,7 +211,7 @@ fn election_ends_with_syncs_of_several_seconds() {
         (cluster.sync_millis, cluster.nodes[leader].is_paused) = (sync_millis, true);
         cluster.syncs_each_vote = true;
         let millis = cluster.measure_millis_to_commit();
-        assert!(millis <= 20 * sync_millis, "{millis} ms with syncs of {sync_millis} ms");
+        assert!(millis <= 7 * sync_millis, "{millis} ms with syncs of {sync_millis} ms");
     }
 }
 
@@ -221,4 +227,15 @@ fn empty_disk_that_has_heard_no_peer_counts_in_a_second_forced_recovery() {
         cluster.nodes[..2].iter_mut().for_each(|node| node.replica.force_trust());
         cluster.measure_millis_to_commit();
     }
+}
+
+#[test]
+fn follower_behind_a_long_queue_is_not_current() {
+    let mut cluster = Cluster::new(0, 2, 10);
+    cluster.run_for(1000);
+    let follower = (cluster.find_leader() + 1) % 3;
+    cluster.slow_link = Some((ReplicaId(follower as u32), cluster.millis));
+    cluster.run_for(3000);
+    let status = cluster.nodes[follower].replica.get_status();
+    assert!(status.leader.is_some() && !status.is_current, "{status:?}");
 }

@@ -50,6 +50,7 @@ impl LeaderObserver {
         required_peer_count: usize,
     ) -> LeaderHealth {
         LeaderHealth {
+            commit_index: 0,
             term,
             is_leaderless: false,
             is_link_slow: self.links.is_faulty(now, leader, required_peer_count),

@@ -51,7 +51,13 @@ impl Replica {
             let is_leaderless = self.get_log().get_end().term == term;
             return LeaderHealth { term, is_leaderless, ..LeaderHealth::default() };
         };
-        self.leader_observer.assess_leader(now, leader, term, self.consensus.peer_ids.len() / 2)
+        let health = self.leader_observer.assess_leader(
+            now,
+            leader,
+            term,
+            self.consensus.peer_ids.len() / 2,
+        );
+        LeaderHealth { commit_index: self.get_log().get_commit().index, ..health }
     }
 
     /// Takes the result of [`Self::assess_leader`] on `peer`, and the `sample` that fetched it.
@@ -62,6 +68,7 @@ impl Replica {
         health: LeaderHealth,
     ) {
         self.leader_observer.links.add_sample(self.consensus.get_time(), peer, sample);
+        self.consensus.handle_probed_commit(peer, health.term, health.commit_index);
         if health.is_leaderless {
             self.consensus.handle_resignation(peer, health.term);
         }

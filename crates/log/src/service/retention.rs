@@ -94,7 +94,9 @@ impl LeaseDeadlines {
             [lineage.get_epoch_start(), lineage.get_newest_origin()]
                 .map(|origin| LeaseId(state.compute_first_id(origin.unwrap_or_default().term)));
         if let Some(lease) = lease.filter(|lease| !state.leases.contains_key(lease)) {
-            if !(epoch_first_id..=state.last_lease).contains(&lease) {
+            if !(epoch_first_id..=state.last_lease).contains(&lease)
+                && !(1..=state.get_last_version_1_lease()).contains(&lease.0)
+            {
                 let reason = format!("lease {lease} was never granted in this epoch of the log");
                 return Err(ServiceError::Invalid { reason });
             }

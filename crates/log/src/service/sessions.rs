@@ -3,7 +3,7 @@
 //! Only an exclusive session blocks other clients. It ends for silence only when a shared writer
 //! asks to open, so a pause costs its holder nothing while no other client needs the log.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surgepage_protocol::control::holders::{Holder, WithHolder, WriterEntry};
@@ -12,9 +12,9 @@ use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::{ServiceError, WriterId};
 
 use super::proposer::Proposer;
+use crate::LogState;
 use crate::annotations::Annotation;
 use crate::entry::ControlCommand;
-use crate::{LogState, MAX_SESSIONS};
 
 /// A holder without an append or a renewal for this long is presumed dead.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,8 +33,6 @@ pub(super) struct SessionTracker {
     activity: BTreeMap<WriterId, (u64, Duration)>,
     /// The `clock` at the latest refusal of a shared writer.
     refusal_time: Option<Duration>,
-    /// The keys of recently cancelled or closed sessions, whose late requests open nothing.
-    ended_keys: VecDeque<u64>,
 }
 
 impl SessionTracker {
@@ -63,7 +61,7 @@ impl SessionTracker {
     ) -> Result<WriterId, ServiceError> {
         holder.validate()?;
         if let Some(key) = holder.request_key {
-            if self.ended_keys.contains(&key) {
+            if proposer.state.get_annotations().ended_keys.contains(&key) {
                 let reason = format!("the session of request_key {key} was cancelled or closed");
                 return Err(ServiceError::Fenced { reason });
             }
@@ -84,8 +82,6 @@ impl SessionTracker {
     }
 
     pub fn close_writer(&mut self, writer: WriterId, proposer: &mut Proposer) {
-        let holder = proposer.state.get_annotations().writers.get(&writer);
-        holder.and_then(|holder| holder.request_key).inspect(|key| self.end_key(*key));
         proposer.propose_control(ControlCommand::CloseWriter(writer));
     }
 
@@ -104,7 +100,8 @@ impl SessionTracker {
     pub fn cancel_open_writer(&mut self, request_key: u64, proposer: &mut Proposer) {
         match find_writer_by_key(&proposer.state, request_key) {
             Some(writer) => self.close_writer(writer, proposer),
-            None => self.end_key(request_key),
+            None => proposer
+                .propose_control(ControlCommand::Annotate(Annotation::EndedKey(request_key))),
         }
     }
 
@@ -158,11 +155,6 @@ impl SessionTracker {
 
     fn get_idle_time(&self, writer: WriterId) -> Duration {
         self.activity.get(&writer).map_or(Duration::ZERO, |(_, time)| self.clock - *time)
-    }
-
-    fn end_key(&mut self, request_key: u64) {
-        self.ended_keys.push_front(request_key);
-        self.ended_keys.truncate(MAX_SESSIONS);
     }
 }
 

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_format::native::{NativeFormat, Operation, encode_record};
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::control::holders::WithHolder;
+use surgepage_protocol::control::holders::{CancelOpenWriter, Holder, WithHolder};
 use surgepage_protocol::control::log::AcquireLease;
 use surgepage_protocol::message::{Append, MAX_BATCH_BYTES};
-use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
+use surgepage_protocol::{LeaseId, ReplicaId, ServerId, WorkerId};
 
 use super::*;
 use crate::storage::RecoveredLog;
@@ -21,6 +21,14 @@ const TOKEN: RequestToken = RequestToken(0);
 const START_TIME: Duration = Duration::from_millis(1200);
 
 fn create_replica(id: u32, replica_count: u32) -> Replica {
+    recover_replica(id, replica_count, |_| {})
+}
+
+fn recover_replica(
+    id: u32,
+    replica_count: u32,
+    edit_log: impl FnOnce(&mut RecoveredLog),
+) -> Replica {
     let create_config = |id| LogReplicaConfig { id: ReplicaId(id), ..Default::default() };
     let config = ClusterConfig {
         log_replicas: (0..replica_count).map(create_config).collect(),
@@ -29,7 +37,7 @@ fn create_replica(id: u32, replica_count: u32) -> Replica {
         ..ClusterConfig::default()
     };
     let (vote, commit, entries) = Default::default();
-    let recovered = RecoveredLog {
+    let mut recovered = RecoveredLog {
         vote,
         state: LogState::new(Position(0)),
         commit,
@@ -37,6 +45,7 @@ fn create_replica(id: u32, replica_count: u32) -> Replica {
         damage: None,
         segment_start: None,
     };
+    edit_log(&mut recovered);
     let format = Arc::new(NativeFormat::default());
     Replica::new(config.into(), ReplicaId(id), format, Limits::default(), recovered, 1 + id as u64)
 }
@@ -273,4 +282,57 @@ fn resent_sequence_number_gets_a_true_reply() {
     let snapshot = crate::encode_postcard(replica.get_log().get_state());
     let state: LogState = postcard::from_bytes(&snapshot).unwrap();
     assert!(state.check_append(&Append { sequence: 2, batch: other_batch, ..append }).is_err());
+}
+
+/// Returns the leader of the next term, which starts from an edited snapshot of `replica`.
+fn restart_leader(replica: &Replica, edit_state: impl FnOnce(&mut LogState)) -> Replica {
+    let log = replica.get_log();
+    let mut replica = recover_replica(0, 1, |recovered| {
+        (recovered.vote, recovered.commit) = (log.get_durable_vote(), log.get_commit());
+        recovered.state = postcard::from_bytes(&crate::encode_postcard(log.get_state())).unwrap();
+        edit_state(&mut recovered.state);
+    });
+    run_timers(&mut replica, Duration::ZERO..Duration::from_secs(1));
+    replica
+}
+
+#[test]
+fn late_request_for_an_ended_session_opens_nothing_in_a_later_term() {
+    let open_session = |replica: &mut Replica, key| {
+        let holder = Holder { request_key: Some(key), ..Holder::default() };
+        let request = OpenWriter { is_exclusive: true };
+        send_request(replica, Request::OpenWriter(WithHolder { request, holder }))
+    };
+    let (mut replica, _) = start_leader();
+    open_session(&mut replica, 1).unwrap();
+    for request_key in [1, 2] {
+        send_request(&mut replica, Request::CancelOpenWriter(CancelOpenWriter { request_key }))
+            .unwrap();
+    }
+    let mut replica = restart_leader(&replica, |_| {});
+    for key in [1, 2] {
+        assert!(matches!(open_session(&mut replica, key), Err(ServiceError::Fenced { .. })));
+    }
+}
+
+#[test]
+fn ended_lease_of_version_1_is_known_to_have_been_granted() {
+    let mut replica = restart_leader(&start_leader().0, |state| state.last_lease = LeaseId(1));
+    let mut acquire_lease = |lease| {
+        let request = AcquireLease {
+            lease,
+            position: Position(0),
+            duration: Duration::from_secs(1),
+            tag: None,
+        };
+        send_request(
+            &mut replica,
+            Request::AcquireLease(WithHolder { request, holder: Holder::default() }),
+        )
+    };
+    for _ in 0..2 {
+        assert!(matches!(acquire_lease(Some(LeaseId(1))), Err(ServiceError::LeaseEnded { .. })));
+        assert!(matches!(acquire_lease(Some(LeaseId(2))), Err(ServiceError::Invalid { .. })));
+        acquire_lease(None).unwrap();
+    }
 }

@@ -82,6 +82,9 @@ pub struct VoteRecord {
     /// What has made the disk proven. Only the mark stores it.
     #[serde(skip)]
     pub proof: DiskProof,
+    /// The first epoch of the log that has proven it, or 0. Only the mark stores it.
+    #[serde(skip)]
+    pub first_epoch: u64,
 }
 
 /// The contents of the vote file.
@@ -108,6 +111,8 @@ pub(super) struct HighWaterMark {
     pub last_index: u64,
     /// [`VoteRecord::proof`].
     pub proof: DiskProof,
+    /// [`VoteRecord::first_epoch`].
+    pub first_epoch: u64,
 }
 
 impl MetadataRecord for HighWaterMark {

@@ -40,6 +40,9 @@ pub enum StorageError {
     /// A newer release wrote the files.
     #[error("the log has format version {0}, but this release reads version {FORMAT_VERSION}")]
     UnknownVersion(u32),
+    /// A snapshot passes its checksum, so it is no torn write, but has another format.
+    #[error("the snapshot in {0} cannot be decoded; use the release that wrote it")]
+    UnknownSnapshot(LogFile),
     /// A file was written with another `cluster_id`.
     #[error("the file {0} belongs to another cluster; delete it")]
     OtherCluster(LogFile),

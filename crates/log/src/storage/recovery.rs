@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use surgepage_config::ClusterConfig;
 use surgepage_format::compute_checksum;
 use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::catalog::{Catalog, Segment};
@@ -50,9 +51,13 @@ impl RecoveredLog {
 
     /// Returns the epoch of the whole log, uncommitted entries included.
     pub fn compute_epoch(&self) -> u64 {
+        self.compute_lineage().get_epoch()
+    }
+
+    fn compute_lineage(&self) -> Lineage {
         let mut state = self.state.clone();
         self.entries.iter().for_each(|entry| state.apply_entry(entry));
-        state.get_lineage().get_epoch()
+        state.get_lineage().clone()
     }
 
     /// Returns the end of the log, committed or not.
@@ -97,6 +102,13 @@ impl LogStorage {
             }
         }
         let mark = HighWaterMark::decode_record(&storage.disk.read_mark()?)?;
+        // A log that began on the empty mount point has left a mark that says nothing about this disk.
+        let first_epoch = recovered.compute_lineage().get_first_epoch();
+        let mark = mark.filter(|mark| {
+            first_epoch == ANY_EPOCH || [ANY_EPOCH, first_epoch].contains(&mark.first_epoch)
+        });
+        recovered.vote.first_epoch =
+            mark.filter(|mark| mark.first_epoch == first_epoch).map_or(ANY_EPOCH, |_| first_epoch);
         let end_damage = storage.find_missing_end(&recovered, vote_file, mark)?;
         recovered.vote.trust = match (mark, recovered.vote.trust) {
             _ if PlantedBug::TrustStaleDisk.is_active() => DiskTrust::Proven,
@@ -216,7 +228,13 @@ impl LogStorage {
         self.recycle_retired_files()?;
         self.disk.allocate_file(LogFile::Vote, FILE_HEADER_BYTES)?;
         let (vote, last_index) = (recovered.vote, recovered.get_end().index);
-        let mark = HighWaterMark { vote, segment_salt, last_index, proof: vote.proof };
+        let mark = HighWaterMark {
+            vote,
+            segment_salt,
+            last_index,
+            proof: vote.proof,
+            first_epoch: vote.first_epoch,
+        };
         let damage =
             recovered.damage.filter(|damage| !matches!(damage, LogDamage::MissingStart { .. }));
         let mut writer = SegmentWriter::new(self.clone(), mark, damage, seed);
@@ -284,10 +302,11 @@ fn load_snapshot(
     let header @ SegmentHeader { previous, commit, is_base, .. } = segment.record.header;
     let snapshot =
         disk.read_bytes(segment.file, FILE_HEADER_BYTES, header.snapshot_bytes as usize)?;
-    let is_intact = compute_checksum(&snapshot) == header.snapshot_checksum;
-    let Some(Ok(state)) = is_intact.then(|| postcard::from_bytes(&snapshot)) else {
+    if compute_checksum(&snapshot) != header.snapshot_checksum {
         return Ok(false);
-    };
+    }
+    let state =
+        postcard::from_bytes(&snapshot).map_err(|_| StorageError::UnknownSnapshot(segment.file))?;
     (recovered.state, recovered.commit) = (state, commit);
     recovered.segment_start =
         Some(SegmentStart { previous, commit, is_base, snapshot, retained_entries: None });

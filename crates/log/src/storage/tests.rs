@@ -1,4 +1,4 @@
-//! Directories that the first release has written.
+//! Directories that other releases have written.
 
 use super::format::{MetadataRecord, SegmentRecord};
 use super::*;
@@ -17,4 +17,21 @@ fn missing_oldest_segment_of_a_long_version_1_log_is_damage() {
     disk.0.lock().unwrap().remove(&Some(LogFile::Segment(0)));
     let damage = open_storage(&disk).unwrap().1.damage;
     assert!(matches!(damage, Some(LogDamage::MissingStart { .. })), "{damage:?}");
+}
+
+#[test]
+fn intact_snapshot_of_another_format_is_refused() {
+    let disk = Arc::<MemoryDisk>::default();
+    let (storage, recovered) = open_storage(&disk).unwrap();
+    let (previous, commit, is_base, retained_entries) = Default::default();
+    let start = SegmentStart {
+        previous,
+        commit,
+        is_base,
+        snapshot: vec![0xff; 64].into(),
+        retained_entries,
+    };
+    let mut writer = storage.start_writer(&recovered, 1).unwrap();
+    writer.perform_writes(&[StorageWrite::StartSegment(start)]).unwrap();
+    assert!(matches!(open_storage(&disk), Err(StorageError::UnknownSnapshot(_))));
 }

@@ -45,6 +45,8 @@ define_method!(GetLeaderHealth, "get_leader_health", Node, LeaderHealth);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct LeaderHealth {
+    /// The index of its last committed entry.
+    pub commit_index: u64,
     /// Its term.
     pub term: u64,
     /// Whether it has lost the leader of that term. From the leader itself, this is a resignation.

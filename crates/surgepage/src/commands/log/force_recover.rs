@@ -49,6 +49,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             replica.log_end
         );
     }
+    ensure!(
+        !has_quorum(replicas.iter().map(|replica| replica.disk_trust), replicas.len(), false),
+        "enough log disks have survived: the log service needs no forced recovery"
+    );
     let can_rebuild = check_archive(&client, replicas[0]).await?;
     let newest_map = check_page_servers(&client, replicas[0], &lineage, can_rebuild).await?;
     ensure!(
@@ -85,17 +89,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-/// Returns the replicas by their logs, the most up-to-date first, if they cannot elect a leader.
+/// Returns the replicas by their logs, the most up-to-date first.
 fn rank_replicas(status: &ClusterStatus) -> anyhow::Result<Vec<&ReplicaStatus>> {
     let replicas = status.log_replicas.iter().map(|NodeStatus { id, status, error, .. }| {
         let reason = error.as_deref().unwrap_or_default();
         status.as_ref().with_context(|| format!("log replica {id} must be running: {reason}"))
     });
     let mut replicas = replicas.collect::<anyhow::Result<Vec<_>>>()?;
-    ensure!(
-        !has_quorum(replicas.iter().map(|replica| replica.disk_trust), replicas.len(), false),
-        "enough log disks have survived: the log service needs no forced recovery"
-    );
     replicas.sort_by_key(|replica| std::cmp::Reverse((replica.last_term, replica.last_index)));
     Ok(replicas)
 }

@@ -205,18 +205,42 @@ async fn segment_that_no_replica_has_is_refused_until_the_loss_is_accepted() {
     let message = scenario.wait_for_exit().await;
     assert!(message.contains(".segment was deleted"), "{message}");
 
+    let _process = start_accepting_loss(&scenario).await;
+    cluster.assert_replica_holds(DAMAGED_REPLICA, &scenario.batches[34..]).await;
+}
+
+async fn start_accepting_loss(scenario: &LogReplicaScenario) -> tokio::process::Child {
+    let cluster = &scenario.cluster;
     cluster.start_replica(DAMAGED_REPLICA);
     let message = scenario.wait_for_exit().await;
     assert!(message.contains(".segment is missing"), "{message}");
     let option = message.split(' ').skip_while(|word| *word != "--accept-loss-before").take(2);
-    let _process = tokio::process::Command::new(BINARY)
+    tokio::process::Command::new(BINARY)
         .args(["log-server", "--id", "0", "--log-filter", "off", "--cluster"])
         .arg(cluster.get_config_path())
         .args(option)
         .kill_on_drop(true)
         .spawn()
-        .unwrap();
-    cluster.assert_replica_holds(DAMAGED_REPLICA, &scenario.batches[34..]).await;
+        .unwrap()
+}
+
+#[tokio::test]
+async fn repair_does_not_adopt_the_start_of_a_peer_that_has_lost_log() {
+    let scenario = LogReplicaScenario::start(3, 72).await;
+    scenario.wait_for_every_disk().await;
+    let (cluster, repairing_replica) = (&scenario.cluster, ReplicaId(1));
+    cluster.kill_all();
+    let find_path = |id| OLDEST_SEGMENT.find_files(&cluster.get_data_directory(id)).remove(0);
+    fs::remove_file(find_path(DAMAGED_REPLICA)).unwrap();
+    let file = File::options().write(true).open(find_path(repairing_replica)).unwrap();
+    file.write_all_at(b"damage", 500_000).unwrap();
+    let _process = start_accepting_loss(&scenario).await;
+    cluster.wait_for_status(DAMAGED_REPLICA, "answers", |_| true).await;
+    [ReplicaId(2), repairing_replica].into_iter().for_each(|id| cluster.start_replica(id));
+    let status = cluster
+        .wait_for_status(repairing_replica, "is repaired", |status| status.repair_count > 0)
+        .await;
+    assert_eq!(status.trimmed.0, 0);
 }
 
 #[tokio::test]

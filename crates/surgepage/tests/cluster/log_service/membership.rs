@@ -203,3 +203,21 @@ async fn older_disks_give_no_position_while_a_writer_knows_of_more() {
     wait_for_problem(&cluster.client, "writer_ahead_of_log").await;
     cluster.assert_no_leader().await;
 }
+
+#[tokio::test]
+async fn disks_continue_after_another_log_has_replaced_their_marks() {
+    let cluster = LogCluster::start().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    for id in cluster.list_replicas() {
+        copy_host(&cluster, id);
+    }
+    cluster.list_replicas().into_iter().for_each(|id| cluster.wipe_replica(id));
+    cluster.start_all_replicas().await;
+    for id in cluster.list_replicas() {
+        cluster.wipe_replica(id);
+        let directory = cluster.get_data_directory(id);
+        fs::rename(directory.with_extension("copy"), directory).unwrap();
+    }
+    cluster.start_all_replicas().await;
+    assert_eq!(cluster.connect().get_saved_position().await.unwrap(), end);
+}
