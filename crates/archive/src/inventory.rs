@@ -2,10 +2,12 @@
 
 use std::time::{Duration, SystemTime};
 
+use object_store::ObjectMeta;
 use serde::Serialize;
 use surgepage_format::Position;
 
-use crate::log_segment::SegmentRange;
+use crate::log_segment::{LOG_START_PATH, SegmentRange};
+use crate::paths::IDENTITY_PATH;
 use crate::{Archive, ArchiveError};
 
 /// The positions that an archive can restore.
@@ -73,7 +75,7 @@ impl Archive {
         }))
     }
 
-    /// Returns the end of the newest segment that was uploaded by `time`, if one is retained.
+    /// Returns the end of the archived log at `time`, if that position is retained.
     /// It fails if later log was uploaded late.
     pub async fn find_position_at(
         &self,
@@ -84,12 +86,7 @@ impl Archive {
         while low < high {
             let middle = low.midpoint(high);
             let mut objects = self.list_directory(&directories[middle]).await?;
-            objects.retain(|object| {
-                // S3 rounds a modification time down to whole seconds.
-                let is_rounded = object.last_modified.timestamp_subsec_nanos() == 0;
-                SystemTime::from(object.last_modified) + Duration::from_secs(is_rounded.into())
-                    <= time
-            });
+            objects.retain(|object| is_written_by(object, time));
             match objects
                 .iter()
                 .filter_map(|object| SegmentRange::from_path(&object.location))
@@ -99,9 +96,24 @@ impl Archive {
                 None => high = middle,
             }
         }
+        if position.is_none() {
+            // The log had reached its start by the time that the start was recorded.
+            let log_start = self.read_log_start().await?;
+            let object = match self.backend.find_metadata(&LOG_START_PATH.into()).await? {
+                None => self.backend.find_metadata(&IDENTITY_PATH.into()).await?,
+                object => object,
+            };
+            position = object.filter(|object| is_written_by(object, time)).map(|_| log_start);
+        }
         if let Some(position) = position {
             self.check_upload_delays(position).await?;
         }
         Ok(position)
     }
+}
+
+fn is_written_by(object: &ObjectMeta, time: SystemTime) -> bool {
+    // S3 rounds a modification time down to whole seconds.
+    let is_rounded = object.last_modified.timestamp_subsec_nanos() == 0;
+    SystemTime::from(object.last_modified) + Duration::from_secs(is_rounded.into()) <= time
 }

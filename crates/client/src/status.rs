@@ -129,8 +129,18 @@ impl ClusterStatus {
     }
 }
 
+/// Repeats `call` once if its connection broke, which may have happened long before the call.
+async fn retry_broken_connection<T, Call: Future<Output = Result<T, ClientError>>>(
+    call: impl Fn() -> Call,
+) -> Result<T, ClientError> {
+    match call().await {
+        Err(ClientError::Connection { .. }) => call().await,
+        result => result,
+    }
+}
+
 impl Client {
-    /// Fetches the shard map and asks every node for its state, without retries.
+    /// Fetches the shard map and asks every node for its state. It waits for no node to return.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
         let client = &self.with_timeout(self.timeout.min(STATUS_TIMEOUT));
         if !self.has_polled() {
@@ -164,7 +174,9 @@ impl Client {
         let replicas =
             self.shared.config.log_replicas.iter().zip(&self.shared.log_service.replicas);
         replicas.map(move |(replica, channel)| async move {
-            let reply = self.call_replica(replica.id, &GetReplicaStatus {}).await;
+            let reply =
+                retry_broken_connection(|| self.call_replica(replica.id, &GetReplicaStatus {}))
+                    .await;
             NodeStatus::new(replica.id, &channel.target.get_address(), reply)
         })
     }
@@ -172,7 +184,9 @@ impl Client {
     async fn query_page_servers(
         &self,
     ) -> (Option<ShardMap>, Vec<NodeStatus<ServerId, ServerStatus>>) {
-        let reply = timeout(self.timeout, self.shared.router.fetch_shard_map()).await;
+        let reply =
+            timeout(self.timeout, retry_broken_connection(|| self.shared.router.fetch_shard_map()))
+                .await;
         let shard_map = reply.ok().and_then(Result::ok);
         let configured_servers = &self.shared.config.page_servers;
         let addresses: BTreeMap<ServerId, String> = match &shard_map {
@@ -185,7 +199,10 @@ impl Client {
                 .collect(),
         };
         let calls = addresses.into_iter().map(|(server, address)| async move {
-            let reply = self.call_worker(WorkerId { server, index: 0 }, &GetServerStatus {}).await;
+            let reply = retry_broken_connection(|| {
+                self.call_worker(WorkerId { server, index: 0 }, &GetServerStatus {})
+            })
+            .await;
             NodeStatus::new(server, &address, reply)
         });
         (shard_map, join_all(calls).await)

@@ -5,6 +5,8 @@ use std::io::{self, IsTerminal};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use crate::log_output::LineWriter;
+
 /// The logging options of every command.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
@@ -27,7 +29,7 @@ impl LoggingArguments {
     /// Sends the process's `tracing` events to standard error.
     pub fn install_subscriber(self) {
         let registry = tracing_subscriber::registry().with(self.log_filter);
-        let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+        let layer = tracing_subscriber::fmt::layer().with_writer(|| LineWriter);
         match self.log_format {
             LogFormat::Text => registry.with(layer.with_ansi(io::stderr().is_terminal())).init(),
             LogFormat::Json => registry.with(layer.json()).init(),

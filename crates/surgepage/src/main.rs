@@ -4,6 +4,7 @@ mod arguments;
 mod commands;
 mod descriptor_table;
 mod exit_status;
+mod log_output;
 mod logging;
 mod record_format;
 mod table;
@@ -29,7 +30,10 @@ fn main() -> ExitCode {
     command_line.logging.install_subscriber();
     raise_open_file_limit();
     descriptor_table::reserve_descriptors();
-    match command_line.command.run() {
+    let result = log_output::spawn_output_thread().map_err(anyhow::Error::from);
+    let result = result.and_then(|()| command_line.command.run());
+    log_output::flush_lines();
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_status::report_error(&error),
     }

@@ -1,9 +1,11 @@
 //! The connecting side of the handshake.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::Deserialize;
 use socket2::SockRef;
 use surgepage_config::{ClusterConfig, FixedSettings};
@@ -28,6 +30,8 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The limit on the TCP handshake, for the same reason.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(100);
 
 const MISMATCH_PREFIX: &str = "a fixed setting differs";
 
@@ -103,7 +107,8 @@ impl Connector {
     }
 
     async fn open_stream(&self, address: &str, endpoint: Endpoint) -> io::Result<Stream> {
-        let mut socket = timeout(CONNECT_TIMEOUT, connect_socket(address)).await??;
+        let connect = async { connect_socket(lookup_host(address).await?.collect()).await };
+        let mut socket = timeout(CONNECT_TIMEOUT, connect).await??;
         configure_socket(&socket)?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
         let Some(tls) = &self.tls else { return Ok(Stream::without_tls(socket)) };
@@ -117,14 +122,42 @@ impl Connector {
     }
 }
 
-/// Connects to the first of the resolved addresses of `address` that accepts.
-async fn connect_socket(address: &str) -> io::Result<TcpStream> {
-    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in lookup_host(address).await? {
-        result = async { create_socket(address)?.connect(address).await }.await;
-        if result.is_ok() {
-            break;
+/// Connects to the first of `addresses` that accepts. Each attempt starts when an earlier one fails,
+/// or after [`NEXT_ADDRESS_DELAY`].
+async fn connect_socket(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+    loop {
+        attempts.extend(
+            addresses
+                .next()
+                .map(|address| async move { create_socket(address)?.connect(address).await }),
+        );
+        match timeout(NEXT_ADDRESS_DELAY, attempts.next()).await {
+            Ok(Some(Ok(socket))) => return Ok(socket),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
         }
     }
-    result
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_address_does_not_hide_the_next_one() {
+        // A listener with a full queue drops connection requests.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let listeners =
+            [socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        let _queued = TcpStream::connect(addresses[0]).await.unwrap();
+        let stream = timeout(Duration::from_secs(30), connect_socket(addresses.into())).await;
+        assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), addresses[1]);
+    }
 }

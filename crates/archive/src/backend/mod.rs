@@ -248,6 +248,19 @@ impl Backend {
         }
     }
 
+    /// Returns the metadata of the object at `path`, if it exists.
+    pub async fn find_metadata(&self, path: &Path) -> Result<Option<ObjectMeta>, ArchiveError> {
+        let request = |timeout| async move {
+            match wait_for_reply(timeout, self.store.head(path)).await {
+                Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {
+                    self.confirm_absence(path, timeout).await.map(|()| None)
+                }
+                result => result.map(Some),
+            }
+        };
+        self.retry_request(STALL_TIMEOUT, request).await
+    }
+
     /// Fails if S3 lists `path`, because a gateway can answer 404 for an object that exists.
     async fn confirm_absence(&self, path: &Path, timeout: Duration) -> Result<(), ArchiveError> {
         // Without an identity, the bucket may not exist yet. A conditional write protects it.

@@ -16,6 +16,7 @@ use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::shard::ShardId;
 
 use crate::fixture::{Fixture, Pages, SHARD_COUNT, assert_error};
+use crate::pages::expire_log;
 use crate::transfer::build_target;
 
 async fn export_records(fixture: &Fixture, record_count: usize) -> Result<PathBuf, ArchiveError> {
@@ -137,5 +138,20 @@ async fn position_at_a_time_is_never_late_with_whole_second_timestamps() -> Resu
         let position = fixture.archive.find_position_at(build_time(millis)).await?;
         assert_eq!(position, Some(fixture.get_position(record_count)), "{millis}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn position_at_a_time_before_the_first_retained_segment_is_the_log_start() -> Result<()> {
+    let fixture = create_with_log().await?;
+    let time = SystemTime::now() + Duration::from_hours(1);
+    for path in fixture.list_files("log") {
+        File::open(path)?.set_modified(time + Duration::from_hours(1))?;
+    }
+    assert_eq!(fixture.archive.find_position_at(time).await?, Some(fixture.get_position(0)));
+    fixture.write_snapshot(0..SHARD_COUNT, 60..60).await?;
+    expire_log(&fixture.archive, Position::MAX).await?;
+    assert_eq!(fixture.archive.find_position_at(time).await?, Some(fixture.get_position(60)));
+    assert_eq!(fixture.archive.find_position_at(time - Duration::from_hours(2)).await?, None);
     Ok(())
 }

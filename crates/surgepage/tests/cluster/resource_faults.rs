@@ -1,5 +1,8 @@
 //! Slow disks, scarce memory and idle shards: faults that other page servers have had.
 
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -9,7 +12,7 @@ use surgepage_protocol::control::node::{InjectFault, InjectedFault};
 use surgepage_protocol::control::page_server::{GetServerStatus, ServerStatus};
 use surgepage_protocol::{ServerId, WorkerId};
 
-use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
+use crate::harness::{BINARY, TIMEOUT, TestCluster, encode_write, wait_until};
 use crate::page_history::PageHistory;
 
 const WORKER: WorkerId = WorkerId { server: ServerId(0), index: 0 };
@@ -114,4 +117,22 @@ async fn server_without_records_stays_readable_and_holds_nothing_back() {
         (client.get_cluster_status().await.find_leader()?.trimmed > Position(0)).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn replica_serves_while_nobody_reads_its_standard_error() {
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let cluster = TestCluster::create(layout, |_| {});
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0; 1024]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let _replica = tokio::process::Command::new(BINARY)
+        .args(["log-server", "--id", "0", "--cluster"])
+        .arg(cluster.get_config_path())
+        .stderr(OwnedFd::from(writer))
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    cluster.connect().open_writer().await.unwrap();
 }
