@@ -54,8 +54,9 @@ pub struct Subscription {
     /// When the replica counts as silent, unless the connection's buffered bytes have changed.
     silence_check: Option<(Instant, usize)>,
     failures: FailureRun,
-    /// The entries that [`Self::read_batch`] has yet to return.
+    /// The entries that [`Self::read_batch`] has yet to return, and their range.
     unread_entries: Bytes,
+    unread_header: RecordsHeader,
 }
 
 /// The failures since the subscription last advanced or was at the end of the log.
@@ -79,6 +80,7 @@ impl Client {
             silence_check: None,
             failures: FailureRun::default(),
             unread_entries: Bytes::new(),
+            unread_header: RecordsHeader::default(),
         }
     }
 
@@ -94,7 +96,8 @@ impl Subscription {
     /// Waits for the next batch, for as long as the log is idle. It is cancel-safe.
     pub async fn read_batch(&mut self) -> Result<SavedBatch, ClientError> {
         while self.unread_entries.is_empty() {
-            self.unread_entries = self.read_range().await?.entries;
+            SavedRange { header: self.unread_header, entries: self.unread_entries } =
+                self.read_range().await?;
         }
         let mut remainder = &self.unread_entries[..];
         match decode_entry(&mut remainder).map_err(ServiceError::from)? {
@@ -102,6 +105,7 @@ impl Subscription {
                 let start = Position(end.0.saturating_sub(records.len() as u64));
                 let records = self.unread_entries.slice_ref(records);
                 self.unread_entries = self.unread_entries.slice_ref(remainder);
+                self.unread_header.start = end;
                 Ok(SavedBatch { start, end, records })
             }
             _ => Err(ServiceError::invalid("a subscription to shards has no whole batches").into()),
@@ -112,6 +116,10 @@ impl Subscription {
     ///
     /// It fails when every replica has refused for good, or after the client's timeout.
     pub async fn read_range(&mut self) -> Result<SavedRange, ClientError> {
+        if !self.unread_entries.is_empty() {
+            let entries = std::mem::take(&mut self.unread_entries);
+            return Ok(SavedRange { header: self.unread_header, entries });
+        }
         let log_service = self.client.shared.log_service.clone();
         self.client.start_polling();
         loop {

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustix::process::{Signal, kill_process};
-use surgepage_certificates::CertificateAuthority;
+use surgepage_certificates::{CertificateAuthority, DEFAULT_VALIDITY};
 use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_log_server::{get_mark_path, get_witness_path};
+use surgepage_protocol::control::Role;
 use surgepage_protocol::{NodeId, ServerId};
 
 use crate::process::{find_process, has_stopped_thread, spawn_process};
@@ -124,6 +125,18 @@ impl LocalCluster {
     fn create_certificates(&self) -> Result {
         if self.config.tls.is_some() {
             CertificateAuthority::initialize(&self.config)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the certificates that an interrupted [`Self::create`] has not written.
+    pub fn complete_certificates(&self) -> Result {
+        let Some(tls) = &self.config.tls else { return Ok(()) };
+        let authority = CertificateAuthority::initialize(&self.config)?;
+        for role in [Role::Reader, Role::Writer, Role::Admin] {
+            if !tls.get_credential_path(&role.to_string()).exists() {
+                authority.issue_credential(&role.to_string(), role, DEFAULT_VALIDITY)?;
+            }
         }
         Ok(())
     }

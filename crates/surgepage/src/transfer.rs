@@ -130,5 +130,6 @@ pub fn prepare_local_cluster(
     } else {
         LocalCluster::create(&binary, directory, &ClusterLayout::default(), edit_config)?
     };
+    cluster.complete_certificates()?;
     Ok(cluster.get_config_path())
 }

@@ -7,7 +7,7 @@ use surgepage_client::{Position, ServiceError};
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::frame::WHOLE_REQUEST;
-use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
 use tokio::time::{sleep, timeout};
 
 use crate::{MockCluster, Request};
@@ -76,4 +76,28 @@ async fn refusals_after_heartbeats_end_the_read() {
     };
     let result = cluster.run_with(subscription.read_batch(), handle_request).await;
     assert!(result.unwrap_err().is_retryable());
+}
+
+#[tokio::test]
+async fn range_continues_after_the_last_batch_that_was_read() {
+    let mut cluster = MockCluster::start().await;
+    let mut subscription = cluster.client.subscribe(Position(0));
+    let entries = [Position(50), SAVED].map(|end| {
+        let mut entry = Vec::new();
+        encode_record_entry(&mut entry, Default::default(), end, &[&[1; 50]]);
+        entry
+    });
+    let header = RecordsHeader { end: SAVED, saved: SAVED, ..Default::default() };
+    let handle_request = |request: Request| {
+        accept_subscription(&request, SAVED);
+        let frame = RecordsFrame { header, entries: &entries.concat() };
+        request.sender.send(|output| frame.encode(output, request.frame.request_id));
+    };
+    let scenario = async {
+        assert_eq!(subscription.read_batch().await.unwrap().end, Position(50));
+        subscription.read_range().await.unwrap()
+    };
+    let range = cluster.run_with(scenario, handle_request).await;
+    assert_eq!(range.header, RecordsHeader { start: Position(50), ..header });
+    assert_eq!(range.entries, entries[1]);
 }

@@ -70,6 +70,11 @@ async fn archive_commands_need_no_certificates_and_restore_keeps_tls() {
         .expect_error(1, &format!("--position {position}"));
     source.run_command(&["export", "--output", &export, "--position", &position]).expect_success();
     source.run_command(&["restore", "--dir", &restored, "--position", &position]).expect_success();
+    // A run that was killed early has written only some certificates.
+    for name in ["admin", "page-server-1"] {
+        fs::remove_file(format!("{restored}/certificates/{name}.pem")).unwrap();
+    }
+    source.run_command(&["restore", "--dir", &restored, "--position", &position]).expect_success();
     let restored = start_restored_cluster(&restored).await;
     assert!(restored.get_config().tls.is_some());
     let client = restored.create_client().unwrap().with_timeout(TIMEOUT);
