@@ -84,6 +84,12 @@ impl Client {
         }
     }
 
+    /// Returns the origins of the saved log. It needs only the reader role.
+    pub async fn get_lineage(&self) -> Result<Lineage, ClientError> {
+        let mut subscription = self.subscribe(self.get_saved_position().await?);
+        subscription.read_range().await.map(|_| subscription.lineage)
+    }
+
     /// Follows the records of `shards` after `start`. Use [`Subscription::read_range`].
     pub fn subscribe_to_shards(&self, start: Position, shards: ShardSet) -> Subscription {
         let mut subscription = self.subscribe(start);

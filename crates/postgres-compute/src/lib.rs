@@ -13,6 +13,7 @@ mod replication;
 mod restore;
 mod shipper;
 mod snapshot;
+mod symbolic_links;
 mod wal_directory;
 mod xlog_record;
 

@@ -26,7 +26,7 @@ impl RestoredDatabase {
             return Ok(None);
         }
         let source = MetadataStore::open(source).await?;
-        let chunk_directory = TempDir::new()?;
+        let chunk_directory = TempDir::new_in(std::env::temp_dir().canonicalize()?)?;
         let objects = LocalObjects { directory: chunk_directory.path().to_owned() };
         let snapshot = loop {
             let positions = source.list_consistent_positions().await?;

@@ -8,6 +8,7 @@ use surgepage_format::Position;
 use surgepage_postgres::WalIdentity;
 
 use crate::error::{Result, WithPath};
+use crate::symbolic_links::open_without_links;
 
 pub struct WalDirectory {
     path: PathBuf,
@@ -72,7 +73,13 @@ impl WalDirectory {
         let path = self.get_segment_path(position);
         let mut options = File::options();
         options.read(true).write(self.is_writable).create(self.is_writable);
-        let file = options.open(&path).with_path(&path)?;
+        // The `pg_wal` of an imported server can be a link.
+        let file = if self.is_writable {
+            open_without_links(&mut options, &path)
+        } else {
+            options.open(&path)
+        };
+        let file = file.with_path(&path)?;
         if self.is_writable {
             file.set_len(segment_bytes).with_path(&path)?;
         }

@@ -13,7 +13,7 @@ unsafe extern "C" {
 
     safe fn _exit(status: c_int) -> !;
     safe fn atexit(handler: Handler) -> c_int;
-    safe fn proc_exit(status: c_int) -> !;
+    pub safe fn proc_exit(status: c_int) -> !;
     safe fn pthread_atfork(prepare: Handler, parent: Handler, child: Handler) -> c_int;
 }
 

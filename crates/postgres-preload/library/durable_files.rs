@@ -9,9 +9,10 @@ use std::sync::LazyLock;
 use std::{fs, io};
 
 use crate::agent::send_request;
-use crate::message::{AUTO_CONFIGURATION_PATH, FileChange, Request};
+use crate::message::{AUTO_CONFIGURATION_PATH, FileChange, INVALID_CONFIGURATION, Request};
+use crate::report::raise_error;
 use crate::slot_state::{SLOT_DIRECTORY, SlotState};
-use crate::{libc, postgres, reader_xmin, slots};
+use crate::{file_journal, libc, postgres, reader_xmin, slots};
 
 unsafe extern "C" {
     static IsUnderPostmaster: bool;
@@ -53,10 +54,13 @@ extern "C" fn kill(process_id: c_int, signal: c_int) -> c_int {
 unsafe extern "C" fn rename(source: *const c_char, target: *const c_char) -> c_int {
     const AT_FDCWD: c_int = -100;
     // SAFETY: guaranteed by the caller.
-    let rename_path = |source, target| unsafe { renameat(AT_FDCWD, source, AT_FDCWD, target) };
-    // SAFETY: guaranteed by the caller.
-    let [source_path, target_path] =
-        [source, target].map(|path| unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default());
+    let decode_path = |path| unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default();
+    let rename_path = |source, target| {
+        // SAFETY: guaranteed by the caller.
+        let rename = || unsafe { renameat(AT_FDCWD, source, AT_FDCWD, target) };
+        file_journal::rename_and_record(decode_path(source), decode_path(target), rename)
+    };
+    let [source_path, target_path] = [source, target].map(decode_path);
     if source_path.starts_with(SLOT_DIRECTORY) {
         // A process saves a slot before it releases it.
         reader_xmin::protect_worker_flags();
@@ -75,14 +79,26 @@ unsafe extern "C" fn rename(source: *const c_char, target: *const c_char) -> c_i
     }
     let previous_contents = fs::read(target_path);
     let result = rename_path(source, target);
-    if result != 0 || save_change(change).is_ok() {
+    if result != 0 {
         return result;
     }
+    let is_invalid = match save_change(change) {
+        Ok(INVALID_CONFIGURATION) => true,
+        Ok(_) => return 0,
+        Err(_) => false,
+    };
     // PostgreSQL assumes that a failed call has changed nothing.
     match previous_contents {
         Ok(contents) => _ = fs::write(source_path, contents).map(|()| rename_path(source, target)),
         Err(_) => _ = rename_path(target, source),
     }
+    if is_invalid {
+        raise_error(
+            "no compute node would start with this configuration: the node's log has the reason"
+                .to_owned(),
+        );
+    }
+    slots::undo_slot_advance();
     report_failure()
 }
 
@@ -103,8 +119,8 @@ fn sync_local_file(path: &str) -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-fn save_change(change: FileChange) -> io::Result<()> {
-    send_request(Request::SaveFiles { change }, &mut []).map(drop)
+fn save_change(change: FileChange) -> io::Result<u64> {
+    send_request(Request::SaveFiles { change }, &mut [])
 }
 
 fn report_failure() -> c_int {

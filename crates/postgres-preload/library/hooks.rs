@@ -12,13 +12,15 @@ use crate::direct_reads::refuse_direct_read;
 use crate::libc::{self, IoVector, SparseFile};
 use crate::page_images::record_file_creation;
 use crate::retention::PAGE_BYTES;
-use crate::{agent, cache, overlay, postgres, redo, slots, slru_history, unlogged, wal_history};
+use crate::{
+    agent, cache, file_journal, overlay, postgres, redo, slots, slru_history, unlogged, wal_history,
+};
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int {
     // SAFETY: the arguments are the caller's.
-    let open_file = || unsafe { libc::open(path, flags, mode) };
+    let open_with_flags = |flags| unsafe { libc::open(path, flags, mode) };
     // SAFETY: the caller passes a C string.
     let path = unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default();
     if !slru_history::wait_for_segment(path)
@@ -26,6 +28,7 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
     {
         return -1;
     }
+    let open_file = || file_journal::open_and_record(path, flags, open_with_flags);
     let mut descriptor = open_file();
     if descriptor < 0
         && (wal_history::fetch_missing_segment(path, flags) || unlogged::remove_stale_forks(path))
@@ -49,6 +52,9 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
                 file = Some(OpenFile::InitForkCopy(segment));
             }
         }
+        if matches!(file, Some(OpenFile::Wal { .. })) && flags & libc::O_ACCMODE == 0 {
+            slots::record_decoding_start();
+        }
         set_open_file(descriptor, file);
     }
     descriptor
@@ -58,9 +64,11 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
 unsafe extern "C" fn opendir(path: *const c_char) -> *mut c_void {
     // SAFETY: the caller passes a C string.
     unsafe {
-        if !slru_history::wait_for_directory(CStr::from_ptr(path).to_str().unwrap_or_default()) {
+        let directory = CStr::from_ptr(path).to_str().unwrap_or_default();
+        if !slru_history::wait_for_directory(directory) {
             return std::ptr::null_mut();
         }
+        file_journal::record_checkpoint_end(directory);
         libc::opendir(path)
     }
 }
@@ -233,9 +241,11 @@ unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
         if slots::is_needed_after_promotion(CStr::from_ptr(path).to_bytes()) {
             return 0;
         }
-        if !slru_history::wait_for_segment(CStr::from_ptr(path).to_str().unwrap_or_default()) {
+        let file_path = CStr::from_ptr(path).to_str().unwrap_or_default();
+        if !slru_history::wait_for_segment(file_path) {
             return -1;
         }
+        file_journal::record_removal(file_path);
         libc::unlink(path)
     }
 }

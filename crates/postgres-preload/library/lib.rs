@@ -18,6 +18,7 @@ mod descriptor;
 mod direct_reads;
 mod dry_run;
 mod durable_files;
+mod file_journal;
 mod heartbeat;
 mod hooks;
 mod libc;

@@ -75,6 +75,9 @@ pub fn explain_connection_failure() {
 /// The marker is unreadable, so that a base backup fails instead of omitting the database.
 fn create_marker(directory: &Path) -> io::Result<()> {
     if directory.exists() {
+        for entry in fs::read_dir(directory)? {
+            crate::file_journal::record_removal(&entry?.path().to_string_lossy());
+        }
         fs::remove_dir_all(directory)?;
     }
     DirBuilder::new().mode(0o700).recursive(true).create(directory)?;

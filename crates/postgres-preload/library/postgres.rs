@@ -246,6 +246,13 @@ pub fn is_startup_process() -> bool {
     unsafe { MyBackendType == STARTUP_BACKEND }
 }
 
+/// Returns whether this process performs checkpoints.
+pub fn is_checkpointer() -> bool {
+    const CHECKPOINTER_BACKEND: c_int = 11;
+    // SAFETY: the variable is constant after the process has started.
+    unsafe { MyBackendType == CHECKPOINTER_BACKEND }
+}
+
 /// Returns whether this process performs the asynchronous reads of others.
 pub fn is_io_worker() -> bool {
     const IO_WORKER_BACKEND: c_int = 12;

@@ -1,12 +1,14 @@
 //! Replication slots on read nodes. Persistent slots belong to the primary, and a read node loads
 //! them when it is promoted.
 
-use std::ffi::{OsStr, c_char, c_int};
+use std::cell::Cell;
+use std::ffi::{c_char, c_int};
 use std::fs;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::time::Duration;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
+use crate::message::PENDING_PROMOTION_PATH;
 use crate::postgres;
 use crate::report::raise_error;
 use crate::slot_state::{SLOT_DIRECTORY, SlotState, read_slots};
@@ -14,13 +16,16 @@ use crate::slot_state::{SLOT_DIRECTORY, SlotState, read_slots};
 /// `ReplicationSlot`.
 #[repr(C)]
 struct Slot {
-    _ownership: [u8; 12],
+    spin_lock: AtomicU8,
+    _ownership: [u8; 11],
     effective_xmins: [u32; 2],
     state: SlotState,
 }
 
 unsafe extern "C" {
     static mut MyReplicationSlot: *mut Slot;
+    static am_walsender: bool;
+    safe fn GetCurrentStatementStartTimestamp() -> i64;
     fn ReplicationSlotCreate(
         name: *const c_char,
         is_logical: bool,
@@ -40,6 +45,42 @@ unsafe extern "C" {
 pub fn is_decoding() -> bool {
     // SAFETY: the pointer is null or this process's slot, whose database is constant.
     unsafe { !MyReplicationSlot.is_null() && (*MyReplicationSlot).state.is_logical() }
+}
+
+thread_local! {
+    /// The start time of the last statement that decoded WAL, and its slot's state before that.
+    static DECODING_START: Cell<Option<(i64, SlotState)>> = const { Cell::new(None) };
+}
+
+/// Runs when a WAL segment is opened for reading, which an SQL function does before it advances
+/// its slot.
+pub fn record_decoding_start() {
+    // SAFETY: the variable is constant, and only this process changes the slot that it has acquired.
+    unsafe {
+        if is_decoding() && !am_walsender {
+            let state = (*MyReplicationSlot).state;
+            DECODING_START.set(Some((GetCurrentStatementStartTimestamp(), state)));
+        }
+    }
+}
+
+/// Runs when a slot cannot be saved. PostgreSQL has already advanced it in shared memory, past the
+/// changes that the failing SQL function will not return.
+pub fn undo_slot_advance() {
+    let Some((start_time, state)) = DECODING_START.take().filter(|_| is_decoding()) else { return };
+    // SAFETY: this process has acquired the slot, and holds its spin lock during the write.
+    unsafe {
+        let slot = MyReplicationSlot;
+        if start_time == GetCurrentStatementStartTimestamp()
+            && state.get_name() == (*slot).state.get_name()
+        {
+            while (*slot).spin_lock.swap(1, Acquire) != 0 {
+                std::thread::yield_now();
+            }
+            (*slot).state = state;
+            (*slot).spin_lock.store(0, Release);
+        }
+    }
 }
 
 /// Adds the slots whose files the agent has restored to shared memory. Runs in the startup process
@@ -93,11 +134,8 @@ pub fn check_slot_creation(source: &str) {
 /// loaded. They need mappings to read rewritten catalogs, and the decoding snapshots that the agent
 /// restores shortly before a promotion.
 pub fn is_needed_after_promotion(path: &[u8]) -> bool {
-    let is_recent_snapshot = || {
-        let time = fs::metadata(OsStr::from_bytes(path)).and_then(|metadata| metadata.modified());
-        time.is_ok_and(|time| time.elapsed().unwrap_or_default() < Duration::from_hours(24))
-    };
+    let is_promoting = || Path::new(PENDING_PROMOTION_PATH).exists();
     let is_snapshot = path.starts_with(b"pg_logical/snapshots/") && path.ends_with(b".snap");
-    (path.starts_with(b"pg_logical/mappings/") || (is_snapshot && is_recent_snapshot()))
+    (path.starts_with(b"pg_logical/mappings/") || (is_snapshot && is_promoting()))
         && postgres::RecoveryInProgress()
 }

@@ -12,13 +12,12 @@ use crate::{libc, postgres};
 /// fetched. Otherwise `errno` has the reason.
 pub fn fetch_missing_segment(path: &str, flags: c_int) -> bool {
     const ENOENT: c_int = 2;
-    const O_ACCMODE: c_int = 3;
     // SAFETY: the pointer is this thread's `errno`, and the variables are constant in a process
     // that reads WAL.
     unsafe {
         let errno = libc::__errno_location();
         // Recovery opens segments to find the end of the WAL.
-        if *errno != ENOENT || flags & O_ACCMODE != 0 || postgres::is_startup_process() {
+        if *errno != ENOENT || flags & libc::O_ACCMODE != 0 || postgres::is_startup_process() {
             return false;
         }
         let Some(OpenFile::Wal { high_bits, index }) = OpenFile::from_path(-1, path) else {

@@ -22,6 +22,11 @@ pub const WAL_START_PATH: &str = "surgepage/wal-start";
 /// A file that exists while a read node prepares to fence the primary.
 pub const PENDING_PROMOTION_PATH: &str = "surgepage/pending-promotion";
 
+/// The file to which the library appends a line for each file that PostgreSQL creates (`+PATH`),
+/// replaces (`=PATH`) or is about to remove (`-PATH`), and for each checkpoint that has removed the
+/// files of dropped relations (`@REDO_START`).
+pub const FILE_JOURNAL_PATH: &str = "surgepage/file-journal";
+
 /// A file in the directory of a database whose pages the cluster does not have.
 pub const MISSING_DATABASE_MARKER: &str = "copied_without_wal";
 
@@ -51,6 +56,9 @@ pub const FAILURE: u64 = u64::MAX;
 
 /// This value reports that no page server has answered a read in time. A repetition can succeed.
 pub const UNAVAILABLE: u64 = FAILURE - 1;
+
+/// The reply to [`FileChange::AlterSystem`] if PostgreSQL would not start with the new file.
+pub const INVALID_CONFIGURATION: u64 = 1;
 
 /// Consecutive pages of one fork.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -30,6 +30,8 @@ pub enum ProcessError {
     Failed {
         /// The program's path.
         program: String,
+        /// Absent if it is unknown, or the program did not start, or a signal ended it.
+        exit_code: Option<i32>,
         /// Its exit status and error output.
         output: String,
     },
@@ -41,7 +43,9 @@ pub enum ProcessError {
 /// Runs `command` and returns its standard output without trailing white space.
 pub fn run_command(command: &mut Command) -> Result<String, ProcessError> {
     let program = command.get_program().display().to_string();
-    let output = match command.output() {
+    let result = command.output();
+    let exit_code = result.as_ref().ok().and_then(|output| output.status.code());
+    let output = match result {
         Ok(output) if output.status.success() => {
             return Ok(String::from_utf8_lossy(&output.stdout).trim_end().to_owned());
         }
@@ -50,5 +54,5 @@ pub fn run_command(command: &mut Command) -> Result<String, ProcessError> {
         }
         Err(error) => error.to_string(),
     };
-    Err(ProcessError::Failed { program, output })
+    Err(ProcessError::Failed { program, exit_code, output })
 }

@@ -22,7 +22,11 @@ impl Endpoint {
                 transactions_per_second: find_value("tps = ")?.parse().ok()?,
             })
         };
-        parse_output().ok_or(ProcessError::Failed { program: "pgbench".to_owned(), output })
+        parse_output().ok_or(ProcessError::Failed {
+            exit_code: None,
+            program: "pgbench".to_owned(),
+            output,
+        })
     }
 
     /// Checks that every account, teller and branch has the balance that the history gives it.
@@ -41,6 +45,7 @@ impl Endpoint {
         ))?;
         row.strip_prefix("0|").and_then(|count| count.parse().ok()).ok_or_else(|| {
             ProcessError::Failed {
+                exit_code: None,
                 program: "the balance check".to_owned(),
                 output: format!("wrong balances|transactions: {row}"),
             }

@@ -138,7 +138,11 @@ impl TemporaryServer {
     }
 
     fn describe_failure(&self) -> ProcessError {
-        ProcessError::Failed { program: "postgres".to_owned(), output: self.read_log() }
+        ProcessError::Failed {
+            exit_code: None,
+            program: "postgres".to_owned(),
+            output: self.read_log(),
+        }
     }
 }
 

@@ -73,10 +73,10 @@ impl<'a> WalDownload<'a> {
 ///
 /// That is safe without locks: the maps are unlogged hints, so PostgreSQL verifies every entry
 /// that it uses, and treats an invalid page as empty.
-pub async fn restore_free_space_maps(context: Arc<NodeContext>) -> Result<()> {
+pub async fn restore_free_space_maps(context: Arc<NodeContext>, log_end: Position) -> Result<()> {
     let restore_maps = async {
         let maps = context.store.load_free_space_maps().await?;
-        context.store.overwrite_files(&context.data_directory, &maps).await
+        context.store.overwrite_files(&context.data_directory, &maps, log_end).await
     };
     if let Err(error) = restore_maps.await {
         tracing::warn!(%error, "cannot restore the free space maps; VACUUM rebuilds them");

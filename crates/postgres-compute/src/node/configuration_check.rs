@@ -5,14 +5,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use surgepage_postgres_preload::message::LIBRARY_PATH;
-use surgepage_postgres_process::Account;
+use surgepage_postgres_process::{Account, ProcessError};
 use tempfile::TempDir;
 
 use super::directory::CHECK_DIRECTORY_PREFIX;
 use super::postmaster::{CONFIG_FILE_NAME, Launcher};
 use crate::control_file::CONTROL_FILE_PATH;
 use crate::error::{ComputeError, Result, WithPath};
-use crate::snapshot::{Contents, FileSet, MetadataStore, run_blocking};
+use crate::snapshot::{Contents, FileSet, MetadataStore, list_changed_paths, run_blocking};
 
 pub struct ConfigurationChecker {
     launcher: Launcher,
@@ -45,42 +45,38 @@ impl ConfigurationChecker {
         mut accepted: FileSet,
         edited: FileSet,
     ) -> Result<FileSet> {
-        let find_digest = |files: &FileSet, path| files.get(path).map(Contents::compute_digest);
-        let mut changed_paths: Vec<String> = (accepted.keys().chain(edited.keys()))
-            .filter(|path| find_digest(&accepted, *path) != find_digest(&edited, *path))
-            .cloned()
-            .collect();
+        let mut changed_paths = Vec::from_iter(list_changed_paths(&accepted, &edited));
         if changed_paths.is_empty() || self.find_error(store, &edited).await?.is_none() {
             return Ok(edited);
         }
-        // Configuration files go last, because they refer to the others.
-        changed_paths.sort_by_key(|path| (is_configuration_file(path), path.clone()));
-        changed_paths.dedup();
-        // ALTER SYSTEM can store a value that fails only at the next start.
-        let mut accepted_error = self.find_error(store, &accepted).await?;
-        for path in changed_paths {
-            let mut candidate = accepted.clone();
-            match edited.get(&path) {
-                Some(contents) => drop(candidate.insert(path.clone(), contents.clone())),
-                None => drop(candidate.remove(&path)),
-            }
-            if candidate.get(&path) != Some(&Contents::Directory) {
-                candidate.retain(|other, _| !other.starts_with(&format!("{path}/")));
-            }
-            for (index, _) in path.match_indices('/').filter(|_| edited.contains_key(&path)) {
-                candidate.insert(path[..index].to_owned(), Contents::Directory);
-            }
-            match self.find_error(store, &candidate).await? {
-                Some(error) if accepted_error.is_none() || is_configuration_file(&path) => {
-                    tracing::warn!(file = path, %error, "later nodes do not get an invalid edit");
-                }
-                error => (accepted, accepted_error) = (candidate, error),
-            }
+        if let Some(error) = self.find_error(store, &accepted).await? {
+            // No edit can be shown to be invalid, and dropping one could revert an access rule.
+            tracing::warn!(%error, "the saved configuration fails its check, so edits are unchecked");
+            return Ok(edited);
         }
-        Ok(accepted)
+        // Configuration files go last, because they refer to the others.
+        changed_paths.sort_by_key(|path| is_configuration_file(path));
+        // An edit can become valid with a later one.
+        loop {
+            let mut rejections = Vec::new();
+            for path in &changed_paths {
+                let candidate = apply_edit(accepted.clone(), &edited, path);
+                match self.find_error(store, &candidate).await? {
+                    Some(error) => rejections.push((path.clone(), error)),
+                    None => accepted = candidate,
+                }
+            }
+            if rejections.len() == changed_paths.len() {
+                for (file, error) in rejections {
+                    tracing::warn!(file, %error, "later nodes do not get an invalid edit");
+                }
+                return Ok(accepted);
+            }
+            changed_paths = rejections.into_iter().map(|(path, _)| path).collect();
+        }
     }
 
-    /// Returns PostgreSQL's objection to starting with `user_files`.
+    /// Returns PostgreSQL's objection to starting with `user_files`. Fails if the check cannot run.
     async fn find_error(
         &self,
         store: &MetadataStore,
@@ -102,11 +98,35 @@ impl ConfigurationChecker {
         let (launcher, account) = (self.launcher.clone(), self.account.clone());
         run_blocking(move || {
             account.take_ownership(&path).with_path(&path)?;
-            let error = launcher.check_configuration(&path).err();
-            directory.close().with_path(&path).map(|()| error)
+            let result = launcher.check_configuration(&path);
+            directory.close().with_path(&path)?;
+            match result {
+                Err(
+                    error @ ComputeError::Process(ProcessError::Failed {
+                        exit_code: Some(1 | 2),
+                        ..
+                    }),
+                ) => Ok(Some(error)),
+                result => result.map(|()| None),
+            }
         })
         .await
     }
+}
+
+/// Returns `files` with the version of `path` that `edited` has, or without it.
+fn apply_edit(mut files: FileSet, edited: &FileSet, path: &str) -> FileSet {
+    match edited.get(path) {
+        Some(contents) => drop(files.insert(path.to_owned(), contents.clone())),
+        None => drop(files.remove(path)),
+    }
+    if files.get(path) != Some(&Contents::Directory) {
+        files.retain(|other, _| !other.starts_with(&format!("{path}/")));
+    }
+    for (index, _) in path.match_indices('/').filter(|_| edited.contains_key(path)) {
+        files.insert(path[..index].to_owned(), Contents::Directory);
+    }
+    files
 }
 
 pub fn is_configuration_file(path: &str) -> bool {

@@ -1,6 +1,7 @@
 //! A node's private directory: a lock file, PostgreSQL's socket, and the data directory.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -10,6 +11,7 @@ use tokio::net::UnixListener;
 
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{FileKind, classify_path, get_segment_cache_directory};
+use crate::symbolic_links::{open_without_links, refuse_links};
 
 pub const DATA_DIRECTORY_NAME: &str = "data";
 
@@ -41,9 +43,11 @@ impl NodeDirectory {
         if !lock_path.exists() && path.read_dir().with_path(&path)?.next().is_some() {
             refuse!("{} is neither empty nor the directory of a compute node", path.display());
         }
-        // Appending never truncates, whatever the path refers to.
-        let lock_file =
-            File::options().append(true).create(true).open(&lock_path).with_path(&lock_path)?;
+        for entry in path.read_dir().with_path(&path)? {
+            entry.and_then(|entry| refuse_links(&entry.path())).with_path(&path)?;
+        }
+        let lock_file = open_without_links(File::options().append(true).create(true), &lock_path)
+            .with_path(&lock_path)?;
         match lock_file.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => {
@@ -74,11 +78,14 @@ impl NodeDirectory {
         UnixListener::bind(&path).with_path(&path)
     }
 
-    /// Writes the file `name` in the data directory.
+    /// Creates the file `name` in the data directory.
     pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) -> Result<()> {
         let path = self.data_directory.join(name);
+        refuse_links(&path).with_path(&path)?;
         path.parent().map_or(Ok(()), fs::create_dir_all).with_path(&path)?;
-        fs::write(&path, contents).with_path(&path)
+        File::create_new(&path)
+            .and_then(|mut file| file.write_all(contents.as_ref()))
+            .with_path(&path)
     }
 
     /// Gives every file to PostgreSQL's account.

@@ -10,16 +10,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use surgepage_format::Position;
-use surgepage_postgres_preload::message::{AUTO_CONFIGURATION_PATH, FAILURE, FileChange};
-use surgepage_postgres_preload::slot_state::SlotState;
+use surgepage_postgres_preload::message::{
+    AUTO_CONFIGURATION_PATH, FAILURE, FileChange, INVALID_CONFIGURATION,
+};
 use tokio::sync::{Mutex, watch};
 
 use super::configuration_check::{ConfigurationChecker, is_configuration_file};
 use super::postmaster::Launcher;
+use super::slot_files::{install_replication_files, upload_replication_files};
 use super::slot_limits::check_slots;
-use super::user_files::UserFiles;
+use super::user_files::{UserFiles, upload_user_files};
 use super::{NodeContext, archive_watcher};
-use crate::error::{Result, WithPath, refuse};
+use crate::error::{Result, refuse};
 use crate::snapshot::{
     Contents, DurableState, FileKind, FileSet, FileVersion, MetadataStore, PIECE_BYTES, PrimaryId,
     ProtectedChunks, Snapshot, StateVersion, compute_digests, list_changed_paths, list_chunks,
@@ -44,6 +46,12 @@ pub struct DurableFiles {
     primary: watch::Sender<Option<PrimaryId>>,
     /// Counts the saved changes of configuration files.
     configuration_version: AtomicU64,
+}
+
+enum SaveOutcome {
+    Saved,
+    /// Nothing was saved, because PostgreSQL would not start with the new settings.
+    InvalidAlterSystem,
 }
 
 struct PublishedState {
@@ -110,7 +118,7 @@ pub async fn load_state(store: &MetadataStore, snapshot: &Snapshot) -> Result<Du
 /// Fences the previous primary in the log and in the archive, and writes its last files to the data
 /// directory. Returns the end of its WAL.
 pub async fn take_over(context: &NodeContext) -> Result<Position> {
-    let NodeContext { store, data_directory, durable_files, .. } = context;
+    let NodeContext { store, durable_files, .. } = context;
     archive_watcher::confirm_archive(context).await?;
     let mut published = durable_files.published.lock().await;
     // A state that the node cannot use is refused before the fence.
@@ -124,9 +132,18 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     let primary = store.register_primary(predecessor, writer).await?;
     durable_files.primary.send_replace(Some(primary));
     store.delete_orphaned_snapshots(primary, log_end).await?;
-    let mut state = load_state(store, &store.load_snapshot(log_end).await?).await?;
-    if state.saved_position > log_end && !state.replication_files.is_empty() {
-        tracing::error!("dropping the replication slots: a forced recovery has lost their WAL");
+    let snapshot = store.load_snapshot(log_end).await?;
+    let mut state = load_state(store, &snapshot).await?;
+    let has_all_wal = snapshot.shutdown.is_some()
+        && snapshot.state_version.map(|version| version.primary) == predecessor;
+    if !state.replication_files.is_empty()
+        && (state.saved_position > log_end
+            || (!has_all_wal && is_of_earlier_epoch(context, state.saved_position).await?))
+    {
+        // A consumer would skip the new commits up to its position in the lost WAL.
+        tracing::error!(
+            "dropping the replication slots: a forced recovery may have lost their WAL"
+        );
         state.replication_files.clear();
     }
     state.saved_position = log_end;
@@ -134,11 +151,8 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     let version = StateVersion { primary, sequence: 0 };
     store_state(context, version, &state, true).await?;
     durable_files.user_files.merge_cluster_files(store, &state.user_files).await?;
-    store.download_files(data_directory, &state.replication_files).await?;
-    for name in state.replication_files.keys() {
-        let path = data_directory.join(name);
-        durable_files.user_files.account.take_ownership(&path).with_path(&path)?;
-    }
+    let account = &durable_files.user_files.account;
+    install_replication_files(context, account, &state.replication_files).await?;
     let checked_digests = compute_digests(&state.user_files);
     let history_times = BTreeMap::new();
     *published = Some(PublishedState {
@@ -150,7 +164,19 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
         has_unrecorded_change: false,
     });
     drop(published);
-    save_files(context, None, None).await.map(|()| log_end)
+    if let Err(error) = save_files(context, None, None).await {
+        // The node stays a read node, whose changes are its own.
+        *durable_files.published.lock().await = None;
+        return Err(error);
+    }
+    Ok(log_end)
+}
+
+async fn is_of_earlier_epoch(context: &NodeContext, position: Position) -> Result<bool> {
+    let lineage = context.client.get_lineage().await?;
+    let epoch =
+        lineage.find_origin(position).map_or(lineage.get_first_epoch(), |origin| origin.epoch);
+    Ok(epoch != lineage.get_epoch())
 }
 
 /// Fails unless the node is the last primary that has registered in the archive.
@@ -165,11 +191,14 @@ pub async fn check_registration(context: &NodeContext) -> Result<()> {
 pub async fn handle_request(context: &NodeContext, change: FileChange) -> u64 {
     let result =
         tokio::time::timeout(REQUEST_TIMEOUT, save_files(context, Some(change), None)).await;
-    let Err(error) = result.unwrap_or_else(|error| Err(std::io::Error::from(error).into())) else {
-        return 0;
-    };
-    tracing::error!(?change, %error, "cannot save a changed file in the archive");
-    FAILURE
+    match result.unwrap_or_else(|error| Err(std::io::Error::from(error).into())) {
+        Ok(SaveOutcome::Saved) => 0,
+        Ok(SaveOutcome::InvalidAlterSystem) => INVALID_CONFIGURATION,
+        Err(error) => {
+            tracing::error!(?change, %error, "cannot save a changed file in the archive");
+            FAILURE
+        }
+    }
 }
 
 /// Saves the changes that PostgreSQL does not report, such as an editor's.
@@ -252,11 +281,11 @@ async fn save_files(
     context: &NodeContext,
     change: Option<FileChange>,
     large_files: Option<&FileSet>,
-) -> Result<()> {
+) -> Result<SaveOutcome> {
     let NodeContext { store, durable_files, .. } = context;
     let mut published = durable_files.published.lock().await;
     // A read node's changes stay in its directory.
-    let Some(published) = &mut *published else { return Ok(()) };
+    let Some(published) = &mut *published else { return Ok(SaveOutcome::Saved) };
     let mut state = published.state.clone();
     let mut checked_digests = published.checked_digests.clone();
     let mut reusable = state.clone();
@@ -265,22 +294,27 @@ async fn save_files(
         store.retain_complete_files(&mut reusable.replication_files).await?;
     }
     if change != Some(FileChange::Slot) {
-        let edited = upload_user_files(context, &reusable.user_files, large_files).await?;
+        let edited =
+            upload_user_files(context, &state.user_files, &reusable.user_files, large_files)
+                .await?;
         checked_digests = compute_digests(&edited);
         for (path, contents) in &mut state.user_files {
             if checked_digests.get(path) == Some(&contents.compute_digest()) {
                 *contents = edited[path].clone();
             }
         }
-        if let Some(contents) = edited.get(AUTO_CONFIGURATION_PATH)
-            && change == Some(FileChange::AlterSystem)
+        if checked_digests != published.checked_digests || large_files.is_some() || change.is_some()
         {
-            state.user_files.insert(AUTO_CONFIGURATION_PATH.to_owned(), contents.clone());
-        }
-        if checked_digests != published.checked_digests || large_files.is_some() {
             let checker = &durable_files.checker;
             state.user_files =
                 checker.exclude_invalid_edits(store, state.user_files, edited).await?;
+        }
+        let auto_configuration = state.user_files.get(AUTO_CONFIGURATION_PATH);
+        if change == Some(FileChange::AlterSystem)
+            && auto_configuration.map(Contents::compute_digest).as_ref()
+                != checked_digests.get(AUTO_CONFIGURATION_PATH)
+        {
+            return Ok(SaveOutcome::InvalidAlterSystem);
         }
     }
     // Until the end of recovery, a promotion is still recreating the slots.
@@ -302,7 +336,7 @@ async fn save_files(
         let version = StateVersion { sequence: published.attempted_sequence, ..published.version };
         store_state(context, version, &state, records_history).await?;
         published.has_unrecorded_change &= !records_history;
-        durable_files.user_files.write_baseline(&state.user_files).await?;
+        durable_files.user_files.write_baseline(store, &state.user_files).await?;
         (published.state, published.version) = (state, version);
         let [new, old] = [digests, published_digests].map(|[user_digests, _]| {
             user_digests.into_iter().filter(|(path, _)| is_configuration_file(path))
@@ -310,46 +344,5 @@ async fn save_files(
         durable_files.configuration_version.fetch_add(new.ne(old).into(), Relaxed);
     }
     published.checked_digests = checked_digests;
-    Ok(())
-}
-
-async fn upload_user_files(
-    context: &NodeContext,
-    published_files: &FileSet,
-    large_files: Option<&FileSet>,
-) -> Result<FileSet> {
-    let NodeContext { store, data_directory, .. } = context;
-    let (small, large): (Vec<_>, Vec<_>) = list_node_files(data_directory, FileKind::User)
-        .await?
-        .into_iter()
-        .partition(|file| file.length <= Some(PIECE_BYTES) || is_configuration_file(&file.path));
-    let mut files = store.upload_files(data_directory, &small, published_files).await?;
-    for file in large {
-        let contents = large_files.unwrap_or(published_files).get(&file.path);
-        files.extend(contents.map(|contents| (file.path, contents.clone())));
-    }
-    Ok(files)
-}
-
-/// Slots are read first, because a slot needs decoding snapshots that were written before it.
-async fn upload_replication_files(context: &NodeContext, previous: &FileSet) -> Result<FileSet> {
-    let NodeContext { store, data_directory, .. } = context;
-    let mut files = FileSet::new();
-    for kind in [FileKind::Slot, FileKind::DecodingSnapshot] {
-        let listed_files = list_node_files(data_directory, kind).await?;
-        files.extend(store.upload_files(data_directory, &listed_files, previous).await?);
-    }
-    for (path, contents) in files.clone() {
-        if path.ends_with("/state")
-            && !SlotState::decode(&store.read_file(&contents).await?)
-                .is_some_and(|state| state.is_persistent())
-            && contents != Contents::Directory
-        {
-            files.remove(&path);
-        }
-    }
-    // PostgreSQL does not start with a slot's empty directory.
-    let is_complete =
-        |path: &str| path.matches('/').count() > 1 || files.contains_key(&format!("{path}/state"));
-    Ok(files.clone().into_iter().filter(|(path, _)| is_complete(path)).collect())
+    Ok(SaveOutcome::Saved)
 }

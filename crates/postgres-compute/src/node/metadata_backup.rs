@@ -14,7 +14,6 @@ use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
 use surgepage_postgres_preload::message::ServerPhase;
 use surgepage_protocol::control::holders::{ListWriters, WriterMode};
-use surgepage_protocol::control::log::GetLineage;
 use tokio::sync::watch;
 
 use super::NodeContext;
@@ -41,7 +40,7 @@ pub struct MetadataBackup {
 impl MetadataBackup {
     /// Opens the copy of this cluster and epoch. Another epoch's WAL may be of another history.
     pub async fn open(client: &Client, store: &MetadataStore, directory: &Path) -> Result<Self> {
-        let epoch = client.call_leader(&GetLineage {}).await?.get_epoch();
+        let epoch = client.get_lineage().await?.get_epoch();
         let name = format!("{}-{epoch}", client.get_config().cluster_id);
         let copy = LocalCopy::open(&directory.join(METADATA_DIRECTORY_NAME).join(name)).await?;
         let (client, store) = (client.clone(), store.clone());
@@ -215,7 +214,7 @@ impl MetadataBackup {
 /// Copies the primary's new WAL, and then the older WAL that it retains, and trims the copy.
 pub async fn copy_saved_wal(context: Arc<NodeContext>) -> Result<()> {
     let (backup, identity) = (&context.metadata_backup, context.identity);
-    // The cluster lacks some WAL of each retained segment before this position.
+    // The cluster lacks some of the retained WAL before this position.
     let mut available_start = Position(0);
     let mut delay = COPY_INTERVAL;
     loop {
@@ -233,7 +232,9 @@ pub async fn copy_saved_wal(context: Arc<NodeContext>) -> Result<()> {
             let start = retained_start.max(available_start);
             match backup.copy_first_gap(start..redo_start).await {
                 Err(error) if is_expired(&error) => {
-                    available_start = start + u64::from(identity.segment_bytes);
+                    let end = identity.get_segment_start(start) + u64::from(identity.segment_bytes);
+                    let stored_start = backup.store.find_stored_wal_start(start + 1..end).await?;
+                    available_start = stored_start.unwrap_or(end);
                     Ok(true)
                 }
                 result => result,

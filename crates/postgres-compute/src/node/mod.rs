@@ -9,6 +9,7 @@ mod catch_up;
 mod configuration_check;
 mod directory;
 mod durable_files;
+mod file_inventory;
 mod flusher;
 mod follower;
 mod lease;
@@ -24,12 +25,14 @@ mod promotion;
 mod promotion_check;
 mod publisher;
 mod service;
+mod slot_files;
 mod slot_limits;
 mod slru_history;
 mod user_files;
 mod wal_history;
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -51,19 +54,24 @@ use self::archive_watcher::ArchiveWatcher;
 use self::catch_up::WalDownload;
 use self::directory::NodeDirectory;
 use self::durable_files::DurableFiles;
+use self::file_inventory::FileInventory;
 use self::flusher::WalFlusher;
 use self::lease::ReaderLease;
 use self::metadata_backup::MetadataBackup;
-use self::postmaster::{Launcher, Postmaster};
+use self::postmaster::{Launcher, Postmaster, is_postmaster_ready};
 use self::progress::{StartStep, monitor_start};
 use self::publisher::Publisher;
 use self::service::Heartbeat;
 use self::slot_limits::SlotLimits;
 use self::slru_history::SlruHistory;
 use self::user_files::UserFiles;
+use crate::control_file::ControlFile;
 use crate::error::{Result, refuse};
 use crate::replication::sender::Feedback;
 use crate::snapshot::{MetadataStore, create_relation_files, run_blocking};
+
+/// How long a start that has timed out may take to shut PostgreSQL down cleanly.
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a compute node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +117,7 @@ struct NodeContext {
     page_cache: Option<Arc<PageCache>>,
     flusher: WalFlusher,
     durable_files: DurableFiles,
+    file_inventory: FileInventory,
     publisher: Mutex<Publisher>,
     archive_watcher: ArchiveWatcher,
     metadata_backup: MetadataBackup,
@@ -128,30 +137,58 @@ pub struct ComputeNode {
     /// The failure of any task ends the node.
     tasks: JoinSet<Result<()>>,
     start_position: Position,
+    /// Whether the node started with the unlogged tables of a clean shutdown.
+    has_shutdown_files: bool,
     directory: NodeDirectory,
 }
 
 impl ComputeNode {
     /// Starts a node, and returns once it accepts connections. It then has every transaction that
-    /// was committed before the call, or up to its fixed position.
+    /// was committed before the call, or up to its fixed position. If `stop_request` completes
+    /// first, it shuts the node down cleanly and returns `None`.
     pub async fn start(
         config: &ClusterConfig,
         installation: &Installation,
         options: &NodeOptions,
-    ) -> Result<Self> {
+        stop_request: impl Future<Output = ()>,
+    ) -> Result<Option<Self>> {
         let progress = watch::Sender::new(StartStep::RestoringFiles);
+        let mut stop_request = pin!(stop_request);
+        let mut monitor = pin!(monitor_start(&progress, options.timeout));
+        let mut may_repeat = true;
+        let mut node = loop {
+            let steps = Self::run_start_steps(config, installation, options, &progress, may_repeat);
+            tokio::select! {
+                result = steps => match result? {
+                    Some(node) => break node,
+                    None => may_repeat = false,
+                },
+                error = &mut monitor => return Err(error),
+                () = &mut stop_request => return Ok(None),
+            }
+        };
         tokio::select! {
-            result = Self::run_start_steps(config, installation, options, &progress) => result,
-            error = monitor_start(&progress, options.timeout) => Err(error),
+            result = node.wait_until_ready(options.role, &progress) => result.map(|()| Some(node)),
+            () = stop_request => node.abandon_start(options.role).await.map(|()| None),
+            error = monitor => {
+                let shutdown = node.abandon_start(options.role);
+                if !matches!(tokio::time::timeout(ABANDON_TIMEOUT, shutdown).await, Ok(Ok(()))) {
+                    tracing::error!("the node ends as in a crash, which discards unlogged tables");
+                }
+                Err(error)
+            }
         }
     }
 
+    /// With `may_repeat`, returns `None` if the previous primary has shut down cleanly since the
+    /// choice of the snapshot, so that only a new start gets its unlogged tables.
     async fn run_start_steps(
         config: &ClusterConfig,
         installation: &Installation,
         options: &NodeOptions,
         progress: &watch::Sender<StartStep>,
-    ) -> Result<Self> {
+        may_repeat: bool,
+    ) -> Result<Option<Self>> {
         let store = MetadataStore::open(config).await?;
         let directory = NodeDirectory::create(&options.directory, &installation.account)?;
         let page_cache = page_cache::create_cache(&directory.path, options.page_cache_size)?;
@@ -182,6 +219,9 @@ impl ComputeNode {
             Role::Primary => store.check_stream_end(position).await,
             _ => Ok(()),
         };
+        if !file_inventory::appears_intact(&data_directory) {
+            user_files.forget_missing_files()?;
+        }
         directory.reset_data_directory()?;
         let snapshot = durable_files::restore_files(&store, &user_files, position).await?;
         // Bad options are refused before the current primary is fenced.
@@ -195,6 +235,7 @@ impl ComputeNode {
         let (flusher, heartbeat, restored_wal_phase) = Default::default();
         let identity = snapshot.identity;
         let slru_history = SlruHistory::new(&store, &data_directory, &snapshot.files);
+        let file_inventory = FileInventory::open(&data_directory, &snapshot)?;
         let publisher = Publisher::new(&snapshot.files, store.get_archive().get_id()).into();
         let context = Arc::new(NodeContext {
             client,
@@ -204,6 +245,7 @@ impl ComputeNode {
             page_cache: page_cache.clone(),
             flusher,
             durable_files: DurableFiles::new(user_files, launcher.clone())?,
+            file_inventory,
             publisher,
             archive_watcher: ArchiveWatcher::new(config, options.config_path.clone()),
             metadata_backup,
@@ -232,16 +274,26 @@ impl ComputeNode {
             start_download,
         )?;
         let _ = context.slot_limits.set(SlotLimits::new(&settings)?);
-        tasks.spawn(catch_up::restore_free_space_maps(context.clone()));
+        tasks.spawn(catch_up::restore_free_space_maps(context.clone(), position));
         if options.role == Role::Primary {
             progress.send_replace(StartStep::RestoringFiles);
             context.slru_history.restore_before_takeover().await?;
             progress.send_replace(StartStep::Fencing);
         }
         let target = find_catch_up_target(&context, options.role).await?;
-        if let Some(files) = snapshot.shutdown.filter(|_| options.role == Role::Primary) {
-            files.restore(&context.store, &context.data_directory, target).await?;
+        if options.role == Role::Primary {
+            let newest_snapshot = context.store.load_snapshot(target).await?;
+            if may_repeat
+                && newest_snapshot.shutdown.is_some()
+                && newest_snapshot.redo_start > snapshot.redo_start
+            {
+                return Ok(None);
+            }
+            if let Some(files) = snapshot.shutdown {
+                files.restore(&context.store, &context.data_directory, target).await?;
+            }
         }
+        let has_shutdown_files = ControlFile::read(&context.data_directory)?.is_shut_down();
         let feedback = watch::Sender::new(Feedback { flushed: target, replayed: target, xmin: 0 });
         if options.role != Role::Primary {
             let lease = ReaderLease::acquire(&context.client, target).await?;
@@ -284,6 +336,7 @@ impl ComputeNode {
         tasks.spawn(promoter.serve_requests(promotion_listener));
         tasks.spawn(durable_files::save_edits(context.clone()));
         tasks.spawn(publisher::publish_checkpoints(context.clone()));
+        tasks.spawn(file_inventory::check_periodically(context.clone()));
         tasks.spawn(archive_watcher::watch_archive(context.clone()));
         tasks.spawn(metadata_backup::copy_saved_wal(context.clone()));
         tasks.spawn(flusher::poll_during_flushes(context.clone()));
@@ -292,8 +345,24 @@ impl ComputeNode {
         tasks.spawn(wal_history::pin_retained_wal(context.clone()));
         tasks.spawn(slru_history::restore_old_segments(context.clone()));
 
-        let mut node = Self { postmaster, context, tasks, start_position, directory };
-        node.wait_until_ready(options.role, progress).await.map(|()| node)
+        Ok(Some(Self { postmaster, context, tasks, start_position, has_shutdown_files, directory }))
+    }
+
+    /// Ends a node that has not reported that it is ready. A primary shuts down cleanly if it has,
+    /// or its clients may have written, files that a crash would discard.
+    async fn abandon_start(mut self, role: Role) -> Result<()> {
+        let data_directory = &self.context.data_directory;
+        if role != Role::Primary
+            || !(self.has_shutdown_files || is_postmaster_ready(data_directory))
+        {
+            return Ok(());
+        }
+        tokio::select! {
+            Err(error) = wait_for_failure(&mut self.tasks) => return Err(error),
+            result = self.postmaster.wait_until_ready(data_directory) => result?,
+        }
+        self.request_shutdown();
+        self.wait_for_exit().await
     }
 
     async fn wait_until_ready(

@@ -15,8 +15,8 @@ use nix::unistd::Pid;
 use surgepage_format::Position;
 use surgepage_postgres_preload::LIBRARY;
 use surgepage_postgres_preload::message::{
-    CATCH_UP_END_VARIABLE, CHECK_FILES_VARIABLE, DISABLED_RULE_VARIABLE, LIBRARY_PATH,
-    PAUSE_FILE_VARIABLE,
+    CATCH_UP_END_VARIABLE, CHECK_FILES_VARIABLE, DISABLED_RULE_VARIABLE, FILE_JOURNAL_PATH,
+    LIBRARY_PATH, PAUSE_FILE_VARIABLE,
 };
 use surgepage_postgres_preload::page_cache::PageCache;
 use surgepage_postgres_preload::settings::{DRY_RUN_VARIABLE, RESTRICTED_SETTINGS, Restriction};
@@ -44,11 +44,11 @@ io_combine_limit = 256kB
 io_max_combine_limit = 256kB
 hot_standby_feedback = on
 wal_receiver_status_interval = 1s
-include_if_exists 'postgresql.conf'
 ";
 
-/// For a backup of a server that keeps its configuration outside the data directory.
-const DEFAULT_AUTHENTICATION: &str = "local all all peer\nhost all all all scram-sha-256\n";
+/// For a backup of a server that keeps its configuration outside the data directory. Its rules are
+/// unknown, so only the owner of the node's directory can connect.
+const DEFAULT_AUTHENTICATION: &str = "local all all peer\n";
 
 /// The values of the settings that a dry run has printed.
 pub struct ReportedSettings(String);
@@ -83,9 +83,17 @@ impl Launcher {
     ) -> Result<Self> {
         check_port(options)?;
         directory.write_file(LIBRARY_PATH, LIBRARY)?;
-        directory.write_file(CONFIG_FILE_NAME, DEFAULT_SETTINGS)?;
+        directory.write_file(FILE_JOURNAL_PATH, "")?;
+        let has_file = |name| directory.data_directory.join(name).symlink_metadata().is_ok();
+        // `include_if_exists` also skips a file that it cannot read.
+        let directive = if has_file("postgresql.conf") { "include" } else { "include_if_exists" };
+        directory.write_file(
+            CONFIG_FILE_NAME,
+            format!("{DEFAULT_SETTINGS}{directive} 'postgresql.conf'\n"),
+        )?;
         for (name, contents) in [("pg_hba.conf", DEFAULT_AUTHENTICATION), ("pg_ident.conf", "")] {
-            if !directory.data_directory.join(name).exists() {
+            if !has_file(name) {
+                tracing::warn!("the database has no {name}; creating one with {contents:?}");
                 directory.write_file(name, contents)?;
             }
         }
@@ -106,9 +114,7 @@ impl Launcher {
     /// Fails unless the postmaster gets as far as the start of recovery.
     pub fn perform_dry_run(&self) -> Result<ReportedSettings> {
         let mut command = self.create_command(Position(0));
-        command
-            .env(DRY_RUN_VARIABLE, "1")
-            .args(["-clogging_collector=off", "-clog_destination=stderr"]);
+        command.env(DRY_RUN_VARIABLE, "1").arg("-clog_destination=stderr");
         Ok(ReportedSettings(run_command(&mut command)?))
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use surgepage_format::Position;
+use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres_preload::message::ServerPhase;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -21,6 +22,7 @@ use super::{NodeContext, Role, durable_files, wal_history};
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, WithPath, refuse};
 use crate::replication::sender::Feedback;
+use crate::wal_directory::WalDirectory;
 
 pub const SOCKET_NAME: &str = "control.sock";
 
@@ -82,6 +84,10 @@ impl Promoter {
             .wait_for(|feedback| feedback.flushed >= log_end)
             .await
             .map_err(io::Error::other)?;
+        // A recycled segment has old bytes there, which could pass for the start of a record.
+        let zeros = vec![0; (log_end.0.next_multiple_of(WAL_PAGE_BYTES) - log_end.0) as usize];
+        WalDirectory::open_for_writing(&self.context.data_directory, self.context.identity)
+            .write_at(log_end, &zeros)?;
         // PostgreSQL removes this file only if it starts a new timeline.
         let standby_path = self.context.data_directory.join("standby.signal");
         std::fs::remove_file(&standby_path).or_else(|error| match error.kind() {

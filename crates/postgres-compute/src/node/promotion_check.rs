@@ -40,6 +40,7 @@ pub async fn prepare_promotion(
 ) -> Result<PendingPromotion> {
     check_server(&context.data_directory, capacity_settings)?;
     context.slru_history.restore_before_takeover().await?;
+    context.file_inventory.check_files(|_| true).await?;
     let mut target = find_replay_target(context).await?;
     let promotion = PendingPromotion(context.data_directory.join(PENDING_PROMOTION_PATH));
     std::fs::File::create_new(&promotion.0).with_path(&promotion.0)?;

@@ -3,6 +3,7 @@
 //! A snapshot is published only after all WAL that was inserted during its copy is saved. It then
 //! holds no trace of WAL that a crash or a fence could still discard.
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -42,6 +43,7 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
     let mut next_free_space_time = Instant::now();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
+        let completed_redo_start = context.file_inventory.find_completed_redo_start().await?;
         // A read that overlaps PostgreSQL's write fails its CRC.
         let Ok(control_file) = ControlFile::read(&context.data_directory) else { continue };
         let checkpoint = control_file.get_checkpoint();
@@ -50,7 +52,9 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
         let configuration_version = context.durable_files.get_configuration_version();
         let version =
             Some((checkpoint, configuration_version, context.store.get_archive().get_id()));
-        if !is_primary || version == published_version {
+        // No replay would remove the dropped relations that the checkpoint is still removing.
+        let is_complete = completed_redo_start >= control_file.get_redo_start();
+        if !is_primary || !is_complete || version == published_version {
             continue;
         }
         if let Err(error) = publisher.publish_running_snapshot(&context, control_file).await {
@@ -149,6 +153,10 @@ impl Publisher {
             return Err(ArchiveError::Invalid(reason.to_owned()).into());
         }
         context.store.publish_snapshot(snapshot.clone(), consistent).await?;
+        if snapshot.shutdown.is_some() {
+            // A primary that has registered by now may have started without the unlogged tables.
+            durable_files::check_registration(context).await?;
+        }
         context.metadata_backup.save_snapshot(&snapshot, consistent).await
     }
 
@@ -189,6 +197,8 @@ impl Publisher {
         let mut snapshot =
             Snapshot::capture(store, data_directory, control_file, files, &self.previous_files)
                 .await?;
+        let captured_paths: HashSet<_> = snapshot.files.keys().cloned().collect();
+        context.file_inventory.check_files(move |path| !captured_paths.contains(path)).await?;
         self.previous_files = select_reusable_files(&snapshot.files);
         durable_files::save_all_files(context, &mut snapshot).await?;
         Ok(snapshot)

@@ -5,6 +5,7 @@ use surgepage_postgres_preload::slot_state::{SlotState, read_slots};
 
 use super::NodeContext;
 use super::postmaster::ReportedSettings;
+use super::slot_files::is_slot_state;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::FileSet;
 
@@ -30,7 +31,7 @@ pub async fn check_slots(context: &NodeContext, replication_files: &FileSet) -> 
         *context.slot_limits.get().expect("the dry run precedes a takeover");
     let mut slots = read_slots(&context.data_directory).with_path(&context.data_directory)?;
     slots.retain(|slot| !slot.is_persistent());
-    for (path, contents) in replication_files.iter().filter(|(path, _)| path.ends_with("/state")) {
+    for (path, contents) in replication_files.iter().filter(|(path, _)| is_slot_state(path)) {
         let Some(slot) = SlotState::decode(&context.store.read_file(contents).await?) else {
             refuse!("the archived file {path} is not the state of a replication slot");
         };

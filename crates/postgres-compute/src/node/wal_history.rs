@@ -1,7 +1,8 @@
 //! Gives `pg_wal` the WAL from before the node's start that slots and `wal_keep_size` retain.
 //!
-//! An old segment file is either absent or complete. The agent restores the retained segments in
-//! the background, and fetches any old segment at once when PostgreSQL tries to open it.
+//! An old segment file is absent, or has all of its WAL that the cluster has. The agent restores
+//! the retained segments in the background, and fetches any old segment at once when PostgreSQL
+//! tries to open it.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -38,10 +39,38 @@ pub async fn restore_segment_prefix(context: &NodeContext, redo_start: Position)
         Some(wal) => WalDirectory::open_for_writing(&context.data_directory, context.identity)
             .write_at(start, &wal),
         None => {
-            let path = context.data_directory.join(WAL_START_PATH);
-            fs::write(&path, redo_start.0.to_string()).with_path(&path)
+            let (stored_start, wal) = read_partial_segment(context, start, redo_start)
+                .await?
+                .unwrap_or((redo_start, Vec::new()));
+            write_wal_start(context, stored_start)?;
+            WalDirectory::open_for_writing(&context.data_directory, context.identity)
+                .write_at(start, &wal)
         }
     }
+}
+
+/// Reads a segment whose `start` the cluster lacks, up to `end`. Returns the first position that it
+/// has, and the WAL from `start` on, with only page headers before that position.
+async fn read_partial_segment(
+    context: &NodeContext,
+    start: Position,
+    end: Position,
+) -> Result<Option<(Position, Vec<u8>)>> {
+    let Some(stored_start) = context.store.find_stored_wal_start(start..end).await? else {
+        return Ok(None);
+    };
+    let wal = create_reader(context, stored_start).read_range(end).await?;
+    Ok(wal.map(|wal| {
+        (stored_start, [context.identity.build_empty_prefix(stored_start), wal].concat())
+    }))
+}
+
+/// Makes physical replication refuse the WAL before `position`.
+fn write_wal_start(context: &NodeContext, position: Position) -> Result<()> {
+    let path = context.data_directory.join(WAL_START_PATH);
+    let text = position.0.to_string();
+    create_complete_file(&path, &context.data_directory.join("pg_wal"), text.as_bytes(), None)
+        .with_path(&path)
 }
 
 /// Restores the retained segments when the server opens, and again after its promotion.
@@ -103,7 +132,7 @@ pub async fn fetch_segment(context: &NodeContext, start: Position) -> u64 {
     })
 }
 
-/// Creates the segment at `start`, unless it exists or the cluster does not have all of it.
+/// Creates the segment at `start`, unless it exists or has expired.
 async fn restore_segment(
     context: &NodeContext,
     log: &mut LogReader,
@@ -118,7 +147,13 @@ async fn restore_segment(
         *log = create_reader(context, start);
     }
     let end = start + u64::from(context.identity.segment_bytes);
-    let Some(wal) = log.read_range(end).await? else { return Ok(()) };
+    let wal = match log.read_range(end).await? {
+        Some(wal) => wal,
+        None => match read_partial_segment(context, start, end).await? {
+            Some((stored_start, wal)) => write_wal_start(context, stored_start).map(|()| wal)?,
+            None => return Ok(()),
+        },
+    };
     let directory = context.data_directory.join("pg_wal");
     run_blocking(move || create_complete_file(&path, &directory, &wal, None).with_path(&path)).await
 }

@@ -10,10 +10,13 @@ use std::time::SystemTime;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use surgepage_format::Position;
+use surgepage_postgres_preload::retention::get_page_lsn;
 
 use super::file_set::{CONCURRENT_PIECE_COUNT, Contents, FileSet, PIECE_BYTES};
 use super::{MetadataStore, run_blocking};
 use crate::error::{Result, WithPath, refuse};
+use crate::symbolic_links::{open_without_links, refuse_links};
 
 impl MetadataStore {
     /// Creates or replaces `files` in `directory`.
@@ -26,10 +29,21 @@ impl MetadataStore {
         visit_files(directory, files, finish_file).await
     }
 
-    /// Overwrites those of `files` that exist in `directory`, up to their current lengths.
-    pub async fn overwrite_files(&self, directory: &Path, files: &FileSet) -> Result<()> {
-        self.download_pieces(directory, files, |path, offset, bytes| {
-            let Ok(file) = build_open_options().open(path) else { return Ok(()) };
+    /// Overwrites those of `files` that exist in `directory`, up to their current lengths. A page
+    /// whose LSN is past `log_end` becomes empty: PostgreSQL could not flush its WAL.
+    pub async fn overwrite_files(
+        &self,
+        directory: &Path,
+        files: &FileSet,
+        log_end: Position,
+    ) -> Result<()> {
+        self.download_pieces(directory, files, move |path, offset, bytes| {
+            let mut bytes = bytes.to_vec();
+            let pages = bytes.as_chunks_mut().0.iter_mut();
+            pages.filter(|page| get_page_lsn(page) > log_end.0).for_each(|page| page.fill(0));
+            let Ok(file) = open_without_links(&mut build_open_options(), path) else {
+                return Ok(());
+            };
             let length = bytes.len().min(file.metadata()?.len().saturating_sub(offset) as usize);
             file.write_all_at(&bytes[..length], offset)
         })
@@ -49,7 +63,7 @@ impl MetadataStore {
         &self,
         directory: &Path,
         files: &FileSet,
-        write_piece: fn(&Path, u64, &[u8]) -> io::Result<()>,
+        write_piece: impl Fn(&Path, u64, &[u8]) -> io::Result<()> + Copy + Send + 'static,
     ) -> Result<()> {
         let mut pieces = Vec::new();
         for (path, contents) in files {
@@ -106,6 +120,7 @@ pub fn create_complete_file(
     bytes: &[u8],
     contents: Option<&Contents>,
 ) -> io::Result<()> {
+    refuse_links(staging_directory).and_then(|()| refuse_links(path))?;
     let mut file = tempfile::NamedTempFile::with_prefix_in("xlogtemp.", staging_directory)?;
     let owner = path.with_file_name(".").metadata()?;
     fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
@@ -133,6 +148,7 @@ async fn visit_files(
 }
 
 fn create_file(path: &Path, contents: &Contents) -> io::Result<()> {
+    refuse_links(path)?;
     let open_empty_file = || build_open_options().create(true).truncate(true).open(path);
     match contents {
         Contents::Directory => DirBuilder::new().mode(0o700).recursive(true).create(path),

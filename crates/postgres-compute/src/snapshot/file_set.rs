@@ -87,14 +87,6 @@ impl Contents {
         if let Self::File { pieces, .. } = self { pieces } else { &[] }
     }
 
-    /// Returns the text of a file that is small enough to be inline.
-    pub fn read_inline_text(&self) -> Option<String> {
-        let [Piece { location: PieceLocation::Inline(compressed), .. }] = self.get_pieces() else {
-            return None;
-        };
-        String::from_utf8(decompress_piece(compressed).ok()?).ok()
-    }
-
     pub fn list_chunks(&self) -> impl Iterator<Item = ChunkId> {
         self.get_pieces().iter().filter_map(|piece| match piece.location {
             PieceLocation::Chunk(id) => Some(id),

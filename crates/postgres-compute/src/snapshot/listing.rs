@@ -8,6 +8,7 @@ use walkdir::{DirEntry, WalkDir};
 
 use crate::control_file::TABLESPACE_VERSION_DIRECTORY;
 use crate::error::{Result, WithPath};
+use crate::symbolic_links::refuse_links;
 
 /// What preserves a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,6 +137,9 @@ pub fn list_files(
         FileKind::Statistics => "pg_stat",
         _ => "",
     });
+    if !follows_links {
+        refuse_links(root.components().as_path()).with_path(&root)?;
+    }
     let find_relative_path = |entry: &DirEntry| {
         let path = entry.path().strip_prefix(data_directory).ok()?.to_str()?;
         (classify_path(path) == kind).then(|| path.to_owned())

@@ -14,6 +14,7 @@ use super::objects::{
 };
 use super::{MetadataStore, run_blocking};
 use crate::error::{Result, WithPath};
+use crate::symbolic_links::refuse_links;
 
 pub struct LocalObjects {
     pub directory: PathBuf,
@@ -53,12 +54,12 @@ impl LocalObjects {
     pub(super) async fn delete_objects(&self, names: Vec<String>) -> Result<()> {
         let directory = self.directory.clone();
         run_blocking(move || {
-            names.iter().map(|name| directory.join(name)).try_for_each(
-                |path| match fs::remove_file(&path) {
+            names.iter().map(|name| directory.join(name)).try_for_each(|path| {
+                match refuse_links(&path).and_then(|()| fs::remove_file(&path)) {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
                     result => result.with_path(&path),
-                },
-            )
+                }
+            })
         })
         .await
     }
@@ -118,6 +119,7 @@ fn index_chunks(file_sets: &[&FileSet]) -> BTreeMap<String, Piece> {
 }
 
 fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
+    refuse_links(path).with_path(path)?;
     let missing_directories: Vec<_> =
         path.ancestors().skip(1).take_while(|directory| !directory.exists()).collect();
     for directory in missing_directories.into_iter().rev() {

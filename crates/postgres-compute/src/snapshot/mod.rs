@@ -47,6 +47,7 @@ pub use upload::{compute_local_digest, read_identical_file};
 
 use crate::control_file::{CONTROL_FILE_PATH, ControlFile, has_valid_trailing_crc};
 use crate::error::{Result, WithPath};
+use crate::symbolic_links::refuse_links;
 use crate::wal_directory::WalDirectory;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -111,6 +112,7 @@ impl Snapshot {
 /// Creates a temporary directory among the transient files of `data_directory`.
 pub fn create_staging_directory(data_directory: &Path) -> Result<tempfile::TempDir> {
     let parent = data_directory.join("surgepage");
+    refuse_links(&parent).with_path(&parent)?;
     fs::create_dir_all(&parent).and_then(|()| tempfile::tempdir_in(&parent)).with_path(&parent)
 }
 

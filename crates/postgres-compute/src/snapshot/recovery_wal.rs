@@ -132,6 +132,15 @@ impl MetadataStore {
         Ok(batches.0.into_iter().map(|(start, bytes)| Batch { start, bytes }).collect())
     }
 
+    /// Returns the first position in `range` at which an import's or a primary's WAL objects start.
+    pub async fn find_stored_wal_start(&self, range: Range<Position>) -> Result<Option<Position>> {
+        let (initial_names, ranges) =
+            tokio::try_join!(self.list_names("initial-wal"), self.list_names(WAL_DIRECTORY))?;
+        let initial_starts = initial_names.into_iter().map(|[start]| start);
+        let starts = initial_starts.chain(ranges.into_iter().map(|[start, _]| start));
+        Ok(starts.map(Position).filter(|start| range.contains(start)).min())
+    }
+
     /// Returns the names of the objects once log after them has expired, which pins prevent.
     pub(super) async fn list_expired_recovery_wal(&self) -> Result<Vec<String>> {
         let ranges = self.list_names(WAL_DIRECTORY).await?;

@@ -18,6 +18,30 @@ const LONG_HEADER: u16 = 0x2;
 /// The record that reached this page was cut short by a crash, and must be ignored.
 const ABANDONS_RECORD: u16 = 0x8;
 
+impl WalIdentity {
+    /// Returns a substitute for the WAL from the start of the segment of `end` up to `end`. It has
+    /// no record, but the page headers with which PostgreSQL can read from `end` on.
+    pub fn build_empty_prefix(&self, end: Position) -> Vec<u8> {
+        let (start, mut prefix) = (self.get_segment_start(end), Vec::new());
+        for address in (start.0..end.0).step_by(WAL_PAGE_BYTES as usize) {
+            let flags = if address == start.0 { LONG_HEADER } else { 0 };
+            prefix.extend([PAGE_MAGIC, flags].map(u16::to_le_bytes).as_flattened());
+            prefix.extend(self.timeline.to_le_bytes());
+            prefix.extend([address, 0].map(u64::to_le_bytes).as_flattened());
+            if flags == LONG_HEADER {
+                prefix.extend(self.system_id.to_le_bytes());
+                prefix.extend(
+                    [self.segment_bytes, WAL_PAGE_BYTES as u32]
+                        .map(u32::to_le_bytes)
+                        .as_flattened(),
+                );
+            }
+            prefix.resize((end.0.min(address + WAL_PAGE_BYTES) - start.0) as usize, 0);
+        }
+        prefix
+    }
+}
+
 /// What follows the end of a record.
 #[derive(Debug)]
 pub enum Frame<'a> {

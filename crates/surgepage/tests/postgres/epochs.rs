@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use surgepage_local_cluster::NodeId;
 use surgepage_protocol::ReplicaId;
 
-use crate::harness::{BINARY, TestDatabase, wait_until};
+use crate::harness::{BINARY, TIMEOUT, TestDatabase, wait_until};
 
 /// Wipes two log replicas, and recovers the whole log from the third.
 pub fn force_recovery(database: &TestDatabase) -> Result<()> {
@@ -37,5 +37,18 @@ fn node_exits_after_a_forced_recovery_of_the_log() -> Result<()> {
     force_recovery(&database)?;
     wait_until("the node names the cause", || Ok(node.read_log().contains("has ended: a forced")))?;
     assert!(!node.wait_for_exit()?.success());
+    Ok(())
+}
+
+#[test]
+fn forced_recovery_drops_the_slots_of_a_crashed_primary_once() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let create_slot = |name| format!("select pg_create_physical_replication_slot('{name}', true)");
+    database.start_node(&[])?.endpoint.run_sql(&create_slot("earlier"))?;
+    force_recovery(&database)?;
+    database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?;
+    database.start_node(&[])?.endpoint.run_sql(&create_slot("later"))?;
+    let query = "select slot_name from pg_replication_slots";
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(query)?, "later");
     Ok(())
 }

@@ -5,6 +5,7 @@
 //! the local one is moved to `DIR/replaced`.
 
 mod auto_configuration;
+mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -15,6 +16,7 @@ use atomic_write_file::AtomicWriteFile;
 use serde::{Deserialize, Serialize};
 use surgepage_postgres_preload::message::AUTO_CONFIGURATION_PATH;
 use surgepage_postgres_process::Account;
+pub use upload::upload_user_files;
 use uuid::Uuid;
 
 use crate::error::{Result, WithPath};
@@ -22,11 +24,12 @@ use crate::snapshot::{
     Contents, FileKind, FileSet, MetadataStore, compute_digests, compute_local_digest,
     create_staging_directory, list_files, run_blocking,
 };
+use crate::symbolic_links::refuse_links;
 
 const BASELINE_FILE_NAME: &str = "baseline.json";
 const REPLACED_DIRECTORY_NAME: &str = "replaced";
 /// A start restores these if they are missing, since defaults would otherwise replace them.
-const REQUIRED_PATHS: [&str; 3] = ["postgresql.conf", "pg_hba.conf", "pg_ident.conf"];
+pub const REQUIRED_PATHS: [&str; 3] = ["postgresql.conf", "pg_hba.conf", "pg_ident.conf"];
 
 type Digests = BTreeMap<String, u64>;
 
@@ -98,22 +101,31 @@ impl UserFiles {
             added.try_for_each(|file| directory.install_file(staging.path(), &file.path))
         })
         .await?;
-        self.write_baseline(cluster_files).await
+        self.write_baseline(store, cluster_files).await
     }
 
     /// Records that the cluster has `cluster_files`.
-    pub async fn write_baseline(&self, cluster_files: &FileSet) -> Result<()> {
+    pub async fn write_baseline(
+        &self,
+        store: &MetadataStore,
+        cluster_files: &FileSet,
+    ) -> Result<()> {
         let (directory, digests) = (self.clone(), compute_digests(cluster_files));
-        let auto_configuration = (cluster_files.get(AUTO_CONFIGURATION_PATH))
-            .and_then(Contents::read_inline_text)
-            .unwrap_or_default();
+        let auto_configuration = match cluster_files.get(AUTO_CONFIGURATION_PATH) {
+            Some(contents) => {
+                String::from_utf8_lossy(&store.read_file(contents).await?).into_owned()
+            }
+            None => String::new(),
+        };
         run_blocking(move || {
-            let previous_digests = directory.read_baseline()?.map(|baseline| baseline.digests);
-            if previous_digests.as_ref() == Some(&digests) {
+            let previous = directory.read_baseline()?;
+            if previous.as_ref().is_some_and(|baseline| {
+                baseline.digests == digests && baseline.auto_configuration == auto_configuration
+            }) {
                 return Ok(());
             }
             // After a power failure, a file that had not reached the disk would pass for an edit.
-            let previous_digests = previous_digests.unwrap_or_default();
+            let previous_digests = previous.map(|baseline| baseline.digests).unwrap_or_default();
             let changed_paths: BTreeSet<_> = (digests.keys().chain(previous_digests.keys()))
                 .filter(|path| previous_digests.get(*path) != digests.get(*path))
                 .flat_map(|path| Path::new(path).ancestors())
@@ -121,14 +133,31 @@ impl UserFiles {
             for path in changed_paths {
                 sync_if_present(&directory.data_directory.join(path))?;
             }
-            let baseline =
-                Baseline { cluster_id: directory.cluster_id, digests, auto_configuration };
-            let path = directory.node_directory.join(BASELINE_FILE_NAME);
-            let mut file = AtomicWriteFile::open(&path).with_path(&path)?;
-            let text = serde_json::to_vec(&baseline).map_err(io::Error::from)?;
-            file.write_all(&text).and_then(|()| file.commit()).with_path(&path)
+            directory.store_baseline(&Baseline {
+                cluster_id: directory.cluster_id,
+                digests,
+                auto_configuration,
+            })
         })
         .await
+    }
+
+    /// Makes the next merge restore the files that the data directory lacks, instead of taking
+    /// their absence for an edit.
+    pub fn forget_missing_files(&self) -> Result<()> {
+        let Some(mut baseline) = self.read_baseline()? else { return Ok(()) };
+        baseline
+            .digests
+            .retain(|path, _| self.data_directory.join(path).symlink_metadata().is_ok());
+        self.store_baseline(&baseline)
+    }
+
+    fn store_baseline(&self, baseline: &Baseline) -> Result<()> {
+        let path = self.node_directory.join(BASELINE_FILE_NAME);
+        let mut file =
+            refuse_links(&path).and_then(|()| AtomicWriteFile::open(&path)).with_path(&path)?;
+        let text = serde_json::to_vec(baseline).map_err(io::Error::from)?;
+        file.write_all(&text).and_then(|()| file.commit()).with_path(&path)
     }
 
     fn read_baseline(&self) -> Result<Option<Baseline>> {
@@ -179,7 +208,9 @@ impl UserFiles {
     /// Saves a conflicting local file, and removes it unless a rename can replace it atomically.
     fn release_path(&self, replacement: &Replacement, downloads: &FileSet) -> Result<()> {
         let path = self.data_directory.join(&replacement.path);
-        let Ok(metadata) = path.symlink_metadata() else { return Ok(()) };
+        let metadata =
+            path.parent().map_or(Ok(()), refuse_links).and_then(|()| path.symlink_metadata());
+        let Ok(metadata) = metadata else { return Ok(()) };
         let new_contents = downloads.get(&replacement.path);
         if metadata.is_dir() {
             // A directory that still has local files stays, unless a file needs its name.
@@ -199,7 +230,7 @@ impl UserFiles {
 
     fn create_backup_path(&self, path: &Path) -> Result<PathBuf> {
         let parent = self.node_directory.join(REPLACED_DIRECTORY_NAME);
-        fs::create_dir_all(&parent).with_path(&parent)?;
+        refuse_links(&parent).and_then(|()| fs::create_dir_all(&parent)).with_path(&parent)?;
         let directory = tempfile::TempDir::with_prefix_in("", &parent).with_path(&parent)?.keep();
         let backup_path = directory.join(path.file_name().unwrap_or_default());
         tracing::warn!(
@@ -214,6 +245,7 @@ impl UserFiles {
         let source = staging_directory.join(relative_path);
         let is_directory = source.symlink_metadata().with_path(&source)?.is_dir();
         let path = self.data_directory.join(relative_path);
+        path.parent().map_or(Ok(()), refuse_links).with_path(&path)?;
         let missing_directories: Vec<_> = (path.ancestors().skip(usize::from(!is_directory)))
             .take_while(|directory| !directory.exists())
             .collect();

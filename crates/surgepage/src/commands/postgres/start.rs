@@ -1,12 +1,14 @@
 //! `surgepage postgres start`.
 
 use std::path::PathBuf;
+use std::pin::pin;
 
 use bytesize::ByteSize;
 use serde_json::json;
 use surgepage_postgres::Lsn;
 use surgepage_postgres_compute::{ComputeNode, NodeOptions, Role};
 use surgepage_postgres_process::Installation;
+use tokio::sync::Notify;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 
@@ -90,18 +92,33 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let (config, installation) = (cluster.load_config()?, Installation::find()?);
     let mut wait_for_signal = super::catch_stop_signals()?;
-    let mut node = tokio::select! {
-        node = ComputeNode::start(&config, &installation, &options) => node?,
-        () = wait_for_signal() => return Ok(()),
+    let stop_request = Notify::new();
+    let mut is_stopping = false;
+    let mut start =
+        pin!(ComputeNode::start(&config, &installation, &options, stop_request.notified()));
+    let node = loop {
+        tokio::select! {
+            node = &mut start => break node?,
+            () = wait_for_signal() => {
+                if std::mem::replace(&mut is_stopping, true) {
+                    return Ok(());
+                }
+                stop_request.notify_one();
+            }
+        }
     };
+    let Some(mut node) = node else { return Ok(()) };
     let (lsn, host) = (Lsn(node.get_start_position()).to_string(), node.get_socket_directory());
     output.print(&json!({"role": role_name, "lsn": lsn, "host": host, "port": port}), |_| {
         format!("The {role_name} is ready at LSN {lsn}: host {}, port {port}", host.display())
     })?;
-    tokio::select! {
-        result = node.wait_for_exit() => return Ok(result?),
-        () = wait_for_signal() => node.request_shutdown(),
+    if !is_stopping {
+        tokio::select! {
+            result = node.wait_for_exit() => return Ok(result?),
+            () = wait_for_signal() => {}
+        }
     }
+    node.request_shutdown();
     tokio::select! {
         result = node.wait_for_exit() => Ok(result?),
         () = wait_for_signal() => Ok(()),

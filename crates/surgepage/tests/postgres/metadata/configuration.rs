@@ -157,8 +157,7 @@ fn typo_stays_in_its_directory_and_the_correction_reaches_later_nodes() -> Resul
         primary.restart(database.create_command("start"))?;
     }
 
-    // As on a stock server, ALTER SYSTEM accepts this value, and an edit removes it.
-    primary.endpoint.run_sql("alter system set shared_preload_libraries = 'absent'")?;
+    append_line(&primary, "postgresql.auto.conf", "shared_preload_libraries = 'absent'")?;
     primary.send_signal(Signal::SIGKILL);
     assert_error_contains(primary.restart(database.create_command("start")), "absent");
     fs::write(primary.get_data_directory().join("postgresql.auto.conf"), "")?;

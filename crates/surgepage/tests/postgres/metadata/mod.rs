@@ -2,13 +2,17 @@
 
 mod configuration;
 mod damage;
+mod invalid_configuration;
+mod local_damage;
 mod new_archive;
 mod object_retention;
 mod random_ddl;
 mod restored_files;
 mod shutdown;
+mod slot_files;
 mod slru_segments;
 mod snapshots;
+mod start_and_promotion;
 
 use std::fs;
 use std::io::Write;

@@ -1,0 +1,174 @@
+//! Detects that another program has removed files from the data directory, before the node
+//! publishes their absence to every later node.
+//!
+//! The expected files are those that the start restored, with the changes in the library's journal.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use rustix::fs::{FallocateFlags, fallocate};
+use surgepage_format::Position;
+use surgepage_postgres_preload::message::{FILE_JOURNAL_PATH, LIBRARY_PATH};
+
+use super::NodeContext;
+use super::postmaster::CONFIG_FILE_NAME;
+use crate::control_file::CONTROL_FILE_PATH;
+use crate::error::{Result, WithPath, refuse};
+use crate::snapshot::{Contents, FileKind, FileSet, Snapshot, classify_path, run_blocking};
+use crate::symbolic_links::open_without_links;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(30);
+const SENTINEL_PATHS: [&str; 4] = ["PG_VERSION", CONTROL_FILE_PATH, CONFIG_FILE_NAME, LIBRARY_PATH];
+
+/// Returns whether nothing shows that the last run's `data_directory` has lost files.
+pub fn appears_intact(data_directory: &Path) -> bool {
+    SENTINEL_PATHS.iter().all(|path| data_directory.join(path).exists())
+}
+
+/// Ends a primary that has lost a file even if it publishes nothing, as when its checkpoints fail.
+pub async fn check_periodically(context: Arc<NodeContext>) -> Result<()> {
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        if context.flusher.get_saved_position().is_some() {
+            context.file_inventory.check_files(|_| true).await?;
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct FileInventory {
+    data_directory: PathBuf,
+    journal: Arc<Mutex<JournalReader>>,
+}
+
+struct JournalReader {
+    file: File,
+    offset: u64,
+    /// Each path has the journal offset of its creation, which tells it from an earlier file.
+    expected_paths: BTreeMap<String, u64>,
+    completed_redo_start: Position,
+    lost_path: Option<String>,
+}
+
+impl FileInventory {
+    /// Runs before PostgreSQL starts from `snapshot`.
+    pub fn open(data_directory: &Path, snapshot: &Snapshot) -> Result<Self> {
+        let is_expected = |(path, contents): &(&String, &Contents)| match contents {
+            // The journal has no directories, and PostgreSQL removes only these.
+            Contents::Directory => !path.starts_with("base/") && !path.starts_with("pg_tblspc/"),
+            _ => is_tracked(path),
+        };
+        let paths = snapshot.files.iter().filter(is_expected).map(|(path, _)| path.as_str());
+        let paths = paths.chain(SENTINEL_PATHS).chain([FILE_JOURNAL_PATH]);
+        let path = data_directory.join(FILE_JOURNAL_PATH);
+        let journal = JournalReader {
+            file: open_without_links(File::options().read(true).write(true), &path)
+                .with_path(&path)?,
+            offset: 0,
+            expected_paths: paths.map(|path| (path.to_owned(), 0)).collect(),
+            completed_redo_start: snapshot.redo_start,
+            lost_path: None,
+        };
+        Ok(Self { data_directory: data_directory.to_owned(), journal: Arc::new(journal.into()) })
+    }
+
+    /// Returns the redo start of the last checkpoint that has removed the files of dropped
+    /// relations. Fails once any check has found a lost file.
+    pub async fn find_completed_redo_start(&self) -> Result<Position> {
+        let inventory = self.clone();
+        run_blocking(move || inventory.visit_journal(|journal| journal.completed_redo_start)).await
+    }
+
+    /// Records that the agent has replaced the persistent slots with those in `files`.
+    pub fn replace_slots(&self, removed_paths: &[String], files: &FileSet) -> Result<()> {
+        self.visit_journal(|journal| {
+            journal.expected_paths.retain(|path, _| !removed_paths.contains(path));
+            let files = files.iter().filter(|(_, contents)| **contents != Contents::Directory);
+            journal.expected_paths.extend(files.map(|(path, _)| (path.clone(), 0)));
+        })
+    }
+
+    /// Fails if an expected file that `is_selected` accepts is missing, or was and has been
+    /// created again.
+    pub async fn check_files(
+        &self,
+        is_selected: impl Fn(&str) -> bool + Send + 'static,
+    ) -> Result<()> {
+        let inventory = self.clone();
+        run_blocking(move || {
+            let files: Vec<_> = inventory.visit_journal(|journal| {
+                let files = journal.expected_paths.iter().filter(|(path, _)| is_selected(path));
+                files.map(|(path, offset)| (path.clone(), *offset)).collect()
+            })?;
+            for (name, offset) in files {
+                let path = inventory.data_directory.join(&name);
+                if !fs::exists(&path).with_path(&path)? {
+                    // PostgreSQL records a removal before it performs it.
+                    inventory.visit_journal(|journal| {
+                        if journal.expected_paths.get(&name) == Some(&offset) {
+                            journal.lost_path = Some(name);
+                        }
+                    })?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    fn visit_journal<T>(&self, visit: impl FnOnce(&mut JournalReader) -> T) -> Result<T> {
+        let mut journal = self.journal.lock().expect("no holder of the lock panics");
+        journal.read_new_lines().with_path(&self.data_directory.join(FILE_JOURNAL_PATH))?;
+        let value = visit(&mut journal);
+        if let Some(path) = &journal.lost_path {
+            // Without this sentinel, the next start takes no missing user file for an edit.
+            let _ = fs::remove_file(self.data_directory.join(CONFIG_FILE_NAME));
+            refuse!(
+                "another program has removed {}: start the node again, which restores the file",
+                self.data_directory.join(path).display()
+            );
+        }
+        Ok(value)
+    }
+}
+
+impl JournalReader {
+    fn read_new_lines(&mut self) -> io::Result<()> {
+        let (mut reader, start_offset) = (BufReader::new(&self.file), self.offset);
+        reader.seek(SeekFrom::Start(start_offset))?;
+        let mut line = Vec::new();
+        while reader.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+            self.offset += line.len() as u64;
+            match String::from_utf8_lossy(&line).trim_end().split_at_checked(1) {
+                Some(("-", path)) => drop(self.expected_paths.remove(path)),
+                Some((operation @ ("+" | "="), path)) if is_tracked(path) => {
+                    let previous_offset = self.expected_paths.insert(path.to_owned(), self.offset);
+                    if previous_offset.is_some() && operation == "+" {
+                        self.lost_path = Some(path.to_owned());
+                    }
+                }
+                Some(("@", position)) => {
+                    let position = Position(position.parse().unwrap_or_default());
+                    self.completed_redo_start = self.completed_redo_start.max(position);
+                }
+                _ => {}
+            }
+            line.clear();
+        }
+        if self.offset > start_offset {
+            // A failure costs only disk space.
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let _ = fallocate(&self.file, flags, 0, self.offset);
+        }
+        Ok(())
+    }
+}
+
+fn is_tracked(path: &str) -> bool {
+    let kinds = [FileKind::Database, FileKind::Slot, FileKind::DecodingSnapshot];
+    kinds.contains(&classify_path(path)) && !path.starts_with("pg_wal/")
+}

@@ -1,0 +1,125 @@
+//! A configuration with which no node starts stays out of the cluster, and hides no other change.
+
+use std::fs;
+
+use anyhow::Result;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use surgepage_postgres_process::{Installation, TemporaryServer};
+
+use super::{append_line, promote_node, publish_snapshot};
+use crate::harness::{TestDatabase, assert_error_contains};
+
+const STRICT_RULES: &str = "local all contractor reject\nlocal all all trust\n";
+
+#[test]
+fn alter_system_refuses_a_value_with_which_no_node_starts() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let result = primary.endpoint.run_sql("alter system set shared_preload_libraries = 'absent'");
+    assert_error_contains(result, "no compute node would start");
+    primary.endpoint.run_sql("alter system set jit = off")?;
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("show jit")?, "off");
+    Ok(())
+}
+
+#[test]
+fn access_rule_is_saved_while_the_saved_configuration_fails_its_check() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let external_path = primary.endpoint.socket_directory.with_file_name("external");
+    fs::write(&external_path, "")?;
+    append_line(&primary, "postgresql.conf", &format!("include '{}'", external_path.display()))?;
+    primary.endpoint.run_sql("create role contractor login; select pg_reload_conf()")?;
+    let read_node = database.start_node(&["--read-node"])?;
+    fs::remove_file(&external_path)?;
+    fs::write(primary.get_data_directory().join("pg_hba.conf"), STRICT_RULES)?;
+    assert_eq!(primary.endpoint.run_sql("select pg_reload_conf()")?, "t");
+    fs::write(&external_path, "")?;
+    promote_node(&database, &read_node)?;
+    assert_error_contains(read_node.endpoint.run_sql("\\connect - contractor"), "rejects");
+    Ok(())
+}
+
+#[test]
+fn unusable_log_directory_fences_nobody_and_reaches_no_later_node() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    for setting in ["-clog_directory=missing/log", "-clog_filename=missing/log"] {
+        assert!(database.start_node(&["-clogging_collector=on", setting]).is_err());
+        primary.endpoint.run_sql("create table t (); drop table t")?;
+    }
+    append_line(
+        &primary,
+        "postgresql.conf",
+        "logging_collector = on\nlog_directory = 'missing/log'",
+    )?;
+    primary.endpoint.run_sql("select pg_reload_conf()")?;
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("show log_directory")?, "log");
+    Ok(())
+}
+
+#[test]
+fn promotion_keeps_a_reset_in_an_auto_configuration_that_is_not_inline() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let padding = "x".repeat(70_000);
+    primary
+        .endpoint
+        .run_sql(&format!("alter system set a.b = '{padding}'; alter system set geqo = off"))?;
+    let read_node = database.start_node(&["--read-node"])?;
+    read_node.endpoint.run_sql("alter system set jit = off")?;
+    primary.endpoint.run_sql("alter system reset geqo")?;
+    promote_node(&database, &read_node)?;
+    assert_eq!(read_node.endpoint.run_sql("show geqo; show jit")?, "on\noff");
+    Ok(())
+}
+
+#[test]
+fn reload_saves_a_large_file_that_the_configuration_names() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-ccheckpoint_timeout=1h"])?;
+    publish_snapshot(&primary)?;
+    append_line(&primary, "rejected", &("# padding\n".repeat(120_000) + "contractor"))?;
+    let rules = STRICT_RULES.replace("contractor", "@rejected");
+    fs::write(primary.get_data_directory().join("pg_hba.conf"), rules)?;
+    assert_eq!(
+        primary.endpoint.run_sql("create role contractor login; select pg_reload_conf()")?,
+        "t"
+    );
+    drop(primary);
+    assert_error_contains(
+        database.start_node(&[])?.endpoint.run_sql("\\connect - contractor"),
+        "rejects",
+    );
+    Ok(())
+}
+
+#[test]
+fn database_without_access_rules_accepts_no_host() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let source = TemporaryServer::create(&installation, &[])?;
+    fs::remove_file(source.data_directory.join("pg_hba.conf"))?;
+    let database = TestDatabase::import(&source, |_| {})?;
+    let primary = database.start_node(&[])?;
+    let rules = fs::read_to_string(primary.get_data_directory().join("pg_hba.conf"))?;
+    assert!(!rules.contains("host"), "{rules}");
+    Ok(())
+}
+
+#[test]
+fn reload_fails_while_the_check_cannot_run_and_a_later_one_saves_the_edit() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    publish_snapshot(&primary)?;
+    let pid_path = primary.endpoint.socket_directory.with_file_name("pid");
+    let agent_id = Pid::from_raw(fs::read_to_string(pid_path)?.trim().parse()?);
+    let limit = getrlimit(Resource::Nproc);
+    prlimit(agent_id, Resource::Nproc, Rlimit { current: Some(1), ..limit })?;
+    append_line(&primary, "postgresql.conf", "geqo = off")?;
+    assert_eq!(primary.endpoint.run_sql("select pg_reload_conf()")?, "f");
+    prlimit(agent_id, Resource::Nproc, limit)?;
+    assert_eq!(primary.endpoint.run_sql("select pg_reload_conf()")?, "t");
+    drop(primary);
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("show geqo")?, "off");
+    Ok(())
+}

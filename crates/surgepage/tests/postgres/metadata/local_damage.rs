@@ -1,0 +1,152 @@
+//! Damage to a node's directory stays in that directory.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use surgepage_local_postgres::NodeProcess;
+use surgepage_postgres_process::BIN_DIRECTORY_VARIABLE;
+
+use super::{append_line, publish_snapshot, shut_down_node, write_random_file};
+use crate::harness::{BINARY, Session, TestDatabase, assert_error_contains, wait_until};
+
+/// Runs a checkpoint, and waits until `primary` has published it or has reported damage.
+fn attempt_snapshot(primary: &NodeProcess) -> Result<()> {
+    let count_snapshots = || primary.read_log().matches("published a metadata snapshot").count();
+    let snapshot_count = count_snapshots();
+    let _ = primary.endpoint.run_sql("create table other (); checkpoint");
+    wait_until("the node publishes a snapshot or stops", || {
+        Ok(count_snapshots() > snapshot_count
+            || primary.read_log().contains("error: another program"))
+    })
+    .with_context(|| primary.read_log())
+}
+
+#[test]
+fn removed_database_file_stops_the_node_and_the_next_one_has_it() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("select pg_create_physical_replication_slot('s', true)")?;
+    for path in ["pg_relation_filepath('t')", "'pg_xact/0000'", "'pg_replslot/s'", "'pg_notify'"] {
+        let script = "drop table if exists t, other; create table t as select 7";
+        let path = primary.endpoint.run_sql(&format!("{script}; select {path}"))?;
+        publish_snapshot(&primary)?;
+        fs::rename(
+            primary.get_data_directory().join(&path),
+            primary.endpoint.socket_directory.join("moved"),
+        )?;
+        attempt_snapshot(&primary)?;
+        drop(primary);
+        primary = database.start_node(&[])?;
+        let rows =
+            primary.endpoint.run_sql("table t; select slot_name from pg_replication_slots")?;
+        assert_eq!(rows, "7\ns", "{path}");
+    }
+    Ok(())
+}
+
+#[test]
+fn user_file_is_deleted_only_from_an_intact_data_directory() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    ["key", ".hidden"].iter().try_for_each(|name| append_line(&primary, name, "text"))?;
+    publish_snapshot(&primary)?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    for name in ["pg_logical/replorigin_checkpoint", "key"] {
+        fs::remove_file(primary.get_data_directory().join(name))?;
+    }
+    let _ = session.run_sql("select pg_reload_conf()");
+    drop(primary);
+    let has_key = |node: &NodeProcess| node.get_data_directory().join("key").exists();
+    let mut primary = database.start_node(&[])?;
+    assert!(has_key(&primary));
+
+    shut_down_node(&mut primary)?;
+    fs::remove_dir_all(primary.get_data_directory())?;
+    fs::create_dir(primary.get_data_directory())?;
+    append_line(&primary, ".hidden", "text")?;
+    primary.restart(database.create_command("start"))?;
+    assert!(has_key(&primary));
+
+    fs::remove_file(primary.get_data_directory().join("key"))?;
+    assert_eq!(primary.endpoint.run_sql("select pg_reload_conf()")?, "t");
+    assert!(!has_key(&database.start_node(&[])?));
+    Ok(())
+}
+
+#[test]
+fn renamed_large_file_has_one_of_its_names_at_all_times() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-ccheckpoint_timeout=1h"])?;
+    let expected = write_random_file(&primary, "old", 2 << 20)?;
+    publish_snapshot(&primary)?;
+    fs::rename(primary.get_data_directory().join("old"), primary.get_data_directory().join("new"))?;
+    primary.endpoint.run_sql("select pg_reload_conf()")?;
+    for expected_presence in [[true, false], [false, true]] {
+        let node = database.start_node(&["--read-node"])?;
+        let has_file = |name| {
+            fs::read(node.get_data_directory().join(name)).is_ok_and(|bytes| bytes == expected)
+        };
+        assert_eq!(["old", "new"].map(has_file), expected_presence);
+        publish_snapshot(&primary)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn unreadable_files_keep_their_last_saved_version() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    // Root can read any file, so the agent runs under PostgreSQL's account.
+    let (account, config_path) =
+        (&database.installation.account, database.cluster.get_config_path());
+    let binary = config_path.with_file_name("surgepage");
+    fs::copy(BINARY, &binary)?;
+    wait_until("the account owns the archive", || {
+        Ok(account.take_ownership(&config_path.with_file_name("")).is_ok())
+    })?;
+    // A process that another test forked during the copy keeps the file open until its `exec`.
+    wait_until("the copy is executable", || Ok(Command::new(&binary).output().is_ok()))?;
+    let mut command = Command::new(binary);
+    command.args(["postgres", "start", "--cluster"]).arg(config_path);
+    command.env(BIN_DIRECTORY_VARIABLE, &database.installation.bin_directory);
+    account.configure_command(&mut command);
+    let primary = NodeProcess::start(command, &database.installation)?;
+    fs::create_dir(primary.get_data_directory().join("keys"))?;
+    append_line(&primary, "keys/key", "text")?;
+    append_line(&primary, "postgresql.conf", "geqo = off")?;
+    publish_snapshot(&primary)?;
+    let set_modes = |mode| {
+        let paths = ["keys", "postgresql.conf"].map(|name| primary.get_data_directory().join(name));
+        paths
+            .iter()
+            .try_for_each(|path| fs::set_permissions(path, fs::Permissions::from_mode(mode)))
+    };
+    set_modes(0)?;
+    publish_snapshot(&primary)?;
+    let successor = database.start_node(&[])?;
+    assert_eq!(successor.endpoint.run_sql("show geqo")?, "off");
+    assert!(successor.get_data_directory().join("keys/key").exists());
+    Ok(set_modes(0o700)?)
+}
+
+#[test]
+fn start_follows_no_link_in_the_node_directory() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    shut_down_node(&mut primary)?;
+    let (outside, data_directory) = (tempfile::tempdir()?, primary.get_data_directory());
+    let outside_path = outside.path().join("file");
+    fs::remove_file(data_directory.join("pg_ident.conf"))?;
+    symlink(&outside_path, data_directory.join("pg_ident.conf"))?;
+    primary.restart(database.create_command("start"))?;
+    assert!(!outside_path.exists());
+
+    shut_down_node(&mut primary)?;
+    fs::write(&outside_path, "")?;
+    fs::remove_dir_all(&data_directory)?;
+    symlink(outside.path(), &data_directory)?;
+    assert_error_contains(primary.restart(database.create_command("start")), "symbolic link");
+    assert!(outside_path.exists());
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! Replication slots through archive outages and promotions.
+
+use std::fs;
+use std::time::UNIX_EPOCH;
+
+use anyhow::Result;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use super::{get_archive_directory, list_objects, promote_node, publish_snapshot};
+use crate::harness::{TestDatabase, assert_error_contains, wait_until};
+
+const LOGICAL: &str = "-cwal_level=logical";
+const CREATE_SLOT: &str =
+    "create table t (n int); select pg_create_logical_replication_slot('s', 'test_decoding')";
+const COUNT_CHANGES: &str =
+    "select count(*) from pg_logical_slot_get_changes('s', null, null) where data like 'table%'";
+const LIST_SLOTS: &str = "select slot_name from pg_replication_slots";
+
+#[test]
+fn slot_named_state_passes_to_the_next_primary() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let script = "select pg_create_physical_replication_slot('state', true)";
+    database.start_node(&[])?.endpoint.run_sql(script)?;
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(LIST_SLOTS)?, "state");
+    Ok(())
+}
+
+#[test]
+fn call_that_fails_in_an_archive_outage_consumes_no_changes() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[LOGICAL])?;
+    primary
+        .endpoint
+        .run_sql(&format!("{CREATE_SLOT}; insert into t values (0); {COUNT_CHANGES}"))?;
+    primary.endpoint.run_sql(
+        "insert into t values (1); select pg_log_standby_snapshot(); insert into t values (2)",
+    )?;
+    let archive = get_archive_directory(&database);
+    fs::rename(&archive, archive.with_extension("unmounted"))?;
+    assert_error_contains(primary.endpoint.run_sql(COUNT_CHANGES), "could not rename");
+    fs::rename(archive.with_extension("unmounted"), &archive)?;
+    assert_eq!(primary.endpoint.run_sql(COUNT_CHANGES)?, "2");
+    Ok(())
+}
+
+#[test]
+fn promotion_drops_the_slot_files_of_an_earlier_attempt() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let read_node = database.start_node(&["--read-node"])?;
+    primary.endpoint.run_sql("select pg_create_physical_replication_slot('s', true)")?;
+    let [source, target] =
+        [&primary, &read_node].map(|node| node.get_data_directory().join("pg_replslot/s"));
+    fs::create_dir(&target)?;
+    fs::copy(source.join("state"), target.join("state"))?;
+    database.installation.account.take_ownership(&target)?;
+    primary.endpoint.run_sql("select pg_drop_replication_slot('s')")?;
+    promote_node(&database, &read_node)?;
+    assert_eq!(read_node.endpoint.run_sql(LIST_SLOTS)?, "");
+    Ok(())
+}
+
+#[test]
+fn restartpoint_during_a_promotion_keeps_old_decoding_snapshots() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[LOGICAL])?;
+    primary.endpoint.run_sql(&format!(
+        "{CREATE_SLOT}; insert into t values (0); select pg_log_standby_snapshot(); {COUNT_CHANGES}"
+    ))?;
+    let name = primary.endpoint.run_sql(
+        "select 'pg_logical/snapshots/' || replace(restart_lsn::text, '/', '-') || '.snap'
+         from pg_replication_slots",
+    )?;
+    fs::File::open(primary.get_data_directory().join(&name))?.set_modified(UNIX_EPOCH)?;
+    let read_node = database.start_node(&[LOGICAL, "--read-node", "-ccheckpoint_timeout=1h"])?;
+    publish_snapshot(&primary)?;
+    read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+    let query = "select pid from pg_stat_activity where backend_type = 'startup'";
+    let startup_id = Pid::from_raw(read_node.endpoint.run_sql(query)?.parse()?);
+    drop(primary);
+    std::thread::scope(|scope| {
+        kill(startup_id, Signal::SIGSTOP)?;
+        let promotion = scope.spawn(|| promote_node(&database, &read_node));
+        let signal_path = read_node.get_data_directory().join("promote");
+        let restartpoint = wait_until("the slots are restored", || Ok(signal_path.exists()))
+            .and_then(|()| Ok(read_node.endpoint.run_sql("checkpoint")?));
+        kill(startup_id, Signal::SIGCONT)?;
+        restartpoint.and(promotion.join().unwrap())
+    })?;
+    assert!(read_node.get_data_directory().join(name).exists());
+    Ok(())
+}
+
+#[test]
+fn slot_keeps_its_wal_in_a_segment_whose_start_was_not_imported() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    // An import by 0.1.0 has no object for the WAL before its redo start.
+    list_objects(&database, "initial-wal")?[..2].iter().try_for_each(fs::remove_file)?;
+    let primary = database.start_node(&[LOGICAL])?;
+    primary
+        .endpoint
+        .run_sql(&format!("{CREATE_SLOT}; insert into t values (0); select pg_switch_wal()"))?;
+    publish_snapshot(&primary)?;
+    assert_eq!(database.start_node(&[LOGICAL])?.endpoint.run_sql(COUNT_CHANGES)?, "1");
+    Ok(())
+}
