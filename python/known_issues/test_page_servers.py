@@ -1,7 +1,6 @@
 """Open bugs in the time and memory that page servers use."""
 
-import struct
-
+from compute_records import encode_compute_record
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster, poll_until, wait_until
 
@@ -11,8 +10,7 @@ from surgepage.errors import UnavailableError
 
 @known_issue
 def test_no_read_waits_for_seconds_of_redo() -> None:
-    # The compute record of docs/record-format.md, with 1 ms of redo for page (1, 0).
-    record = struct.pack("<HQQIBI", 27, 1, 0, 0, 7, 210_000)
+    record = encode_compute_record(block=0, redo_micros=1000)
     with Cluster(enable_test_features=True) as cluster:
         end = cluster.client.open_writer().append(record * 100_000).end
         cluster.wait_for_workers("has the batch", lambda worker: worker["received"] == end)
