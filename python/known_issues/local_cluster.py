@@ -2,9 +2,7 @@
 
 import json
 import os
-import secrets
 import shutil
-import socket
 import subprocess
 import tempfile
 import time
@@ -74,23 +72,25 @@ class Cluster:
     """A context manager that starts every node. `settings` are top-level keys of cluster.toml."""
 
     def __init__(self, replica_count: int = 1, server_count: int = 2, **settings: object) -> None:
-        self.id = uuid.uuid4()
+        self.id = str(settings.setdefault("cluster_id", str(uuid.uuid4())))
         self.directory = Path(tempfile.mkdtemp(prefix="surgepage-known-issue-"))
         self.config_path = self.directory / "cluster.toml"
         self.archive_directory = self.directory / "archive"
         self.archive_directory.mkdir()
         # No other test, and no outgoing connection, takes a port of this loopback address.
-        host = ".".join(["127", *(str(1 + secrets.randbelow(254)) for _ in range(3))])
-        with ExitStack() as listeners:
+        octets = [1 + byte % 254 for byte in uuid.UUID(self.id).bytes[:3]]
+        self.host = ".".join(map(str, [127, *octets]))
 
-            def create_node(command: str, node_id: int) -> Node:
-                port = listeners.enter_context(socket.create_server((host, 0))).getsockname()[1]
-                return Node(self.config_path, command, node_id, f"{host}:{port}")
+        def create_nodes(command: str, count: int, first_port: int) -> list[Node]:
+            return [
+                Node(self.config_path, command, node_id, f"{self.host}:{first_port + node_id}")
+                for node_id in range(count)
+            ]
 
-            self.replicas = [create_node("log-server", index) for index in range(replica_count)]
-            self.servers = [create_node("page-server", index) for index in range(server_count)]
+        self.replicas = create_nodes("log-server", replica_count, 31400)
+        self.servers = create_nodes("page-server", server_count, 31500)
         archive_settings = {"url": self.archive_directory.as_uri(), "upload_interval": "200ms"}
-        text = format_table("", {"cluster_id": str(self.id), "shard_count": 64, **settings})
+        text = format_table("", {"shard_count": 64, **settings})
         text += format_table("[archive]", archive_settings)
         for node in self.replicas:
             text += format_table("[[log_replica]]", node.get_settings())
@@ -114,9 +114,13 @@ class Cluster:
             node.kill_process()
         for path in self.directory.glob("*.log"):
             print(f"--- {path.name}\n{path.read_text()[-4000:]}")
-        for path in Path("/dev/shm").glob(f"surgepage-{self.id}-*"):
-            path.unlink()
+        self.remove_marks()
         shutil.rmtree(self.directory)
+
+    def remove_marks(self) -> None:
+        """Remove the log replicas' high-water marks, as a reboot does."""
+        for path in Path("/dev/shm").glob(f"surgepage-{self.id}-*"):
+            path.unlink(missing_ok=True)
 
     def create_client(self, timeout_seconds: float = TIMEOUT_SECONDS) -> Client:
         return Client(self.config_path, timeout=timeout_seconds)
@@ -142,10 +146,14 @@ class Cluster:
             lambda: sum(map(is_met, self.list_workers())) == running_count,
         )
 
+    def append_batch(self, batch: Batch) -> int:
+        """Append `batch` through a temporary client, and return its end."""
+        with self.create_client().open_writer() as writer:
+            return writer.append(batch).end
+
     def apply_batch(self, batch: Batch) -> int:
         """Append `batch`, wait until its end is every worker's only version, and return that."""
-        with self.client.open_writer() as writer:
-            end = writer.append(batch).end
+        end = self.append_batch(batch)
         keys = ["applied", "checkpointed", "oldest_readable"]
         self.wait_for_workers(f"is at {end}", lambda worker: {worker[key] for key in keys} == {end})
         return end

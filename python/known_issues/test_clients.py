@@ -78,5 +78,6 @@ def test_writers_get_equal_bytes_when_one_batch_takes_seconds_to_replay() -> Non
             is_finished = True
         task.result()
         # The first five batches use up max_apply_lag.
-        mebibytes = (samples[-1] - samples[4]) / 2**20
-        check_promise(mebibytes > 48, f"one writer got 64 MiB, and the other {mebibytes:.1f}")
+        shares = [(end - start) >> 20 for start, end in itertools.pairwise(samples[4:])]
+        is_equal = all(12 <= mebibytes <= 20 for mebibytes in shares)
+        check_promise(is_equal, f"for each 16 MiB of one writer, the other got {shares} MiB")
