@@ -8,7 +8,9 @@ use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::message::{Body, Replicate};
-use super::{Consensus, ELECTION_JITTER, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
+use super::{
+    Consensus, ELECTION_JITTER, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, MAX_TRANSFER_EXTENSION, Role,
+};
 
 /// A stream of entries is steady once it has had no gap of a heartbeat interval for this long.
 const MIN_STEADY_DURATION: Duration = Duration::from_secs(2);
@@ -28,6 +30,8 @@ pub(super) struct Follower {
     last_contact_time: Duration,
     /// The end of the last gap of a heartbeat interval.
     gap_end_time: Duration,
+    /// Since when an incomplete message has been arriving.
+    partial_message_time: Option<Duration>,
     /// The log equals the leader's up to here.
     matched_index: u64,
     acknowledged_index: u64,
@@ -45,7 +49,12 @@ impl Follower {
     pub fn is_leader_silent(&self, now: Duration) -> bool {
         let timeout =
             if self.is_stream_steady() { STEADY_ELECTION_TIMEOUT } else { ELECTION_TIMEOUT };
-        now - self.last_contact_time >= timeout - HEARTBEAT_INTERVAL
+        now - self.last_contact_time >= timeout + self.get_timeout_extension() - HEARTBEAT_INTERVAL
+    }
+
+    fn get_timeout_extension(&self) -> Duration {
+        let start_time = self.partial_message_time.unwrap_or(self.last_contact_time);
+        MAX_TRANSFER_EXTENSION.min(self.last_contact_time - start_time)
     }
 
     fn is_stream_steady(&self) -> bool {
@@ -83,7 +92,9 @@ impl Consensus {
         {
             (follower.last_contact_time, follower.gap_end_time) = (self.now, self.now);
             follower.needs_reply = true;
-            self.schedule_election(ELECTION_TIMEOUT, ELECTION_JITTER);
+            follower.partial_message_time.get_or_insert(self.now);
+            let timeout = ELECTION_TIMEOUT + follower.get_timeout_extension();
+            self.schedule_election(timeout, ELECTION_JITTER);
         }
     }
 
@@ -96,7 +107,7 @@ impl Consensus {
         if self.now - follower.last_contact_time >= HEARTBEAT_INTERVAL {
             follower.gap_end_time = self.now;
         }
-        follower.last_contact_time = self.now;
+        (follower.last_contact_time, follower.partial_message_time) = (self.now, None);
         if follower.is_stream_steady() {
             let delay = STEADY_ELECTION_SPACING * self.count_earlier_followers(leader);
             self.election_deadline = self.now + STEADY_ELECTION_TIMEOUT + delay;

@@ -7,7 +7,9 @@ use surgepage_protocol::control::log::DiskTrust;
 
 use super::message::{Body, Replicate};
 use super::peer::{EntryRead, Notification, Peer};
-use super::{Consensus, DiskProof, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
+use super::{
+    Consensus, DiskProof, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, MAX_TRANSFER_EXTENSION, Role,
+};
 use crate::entry::{Entry, LogPoint};
 use crate::storage::{ReadError, ReadStart};
 
@@ -74,7 +76,11 @@ impl Consensus {
         let Role::Leader(leader) = &self.role else { return };
         let live_peers = leader.iterate_live_peers(self.now).map(|peer| peer.trust);
         if self.has_quorum(live_peers.chain([self.vote.trust])) {
-            self.election_deadline = self.now + ELECTION_TIMEOUT;
+            let transfer_times = leader
+                .iterate_live_peers(self.now)
+                .map(|peer| peer.last_reply_time - peer.last_progress_time);
+            let extension = MAX_TRANSFER_EXTENSION.min(transfer_times.max().unwrap_or_default());
+            self.election_deadline = self.now + ELECTION_TIMEOUT + extension;
             self.last_current_time = Some(self.now);
         } else if self.now >= self.election_deadline {
             self.become_leaderless();
@@ -108,10 +114,14 @@ impl Consensus {
         proofs.filter(|(id, proof)| *proof > self.log.get_latest_proof(*id)).collect()
     }
 
-    /// Returns whether this replica leads, and `peer` has recently answered it.
+    /// Returns whether this replica leads, and `peer` has recently answered during a large message.
     pub fn has_live_follower(&self, peer: ReplicaId) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
-        leader.iterate_live_peers(self.now).any(|follower| follower.id == peer)
+        leader.peers.iter().any(|follower| {
+            follower.id == peer
+                && follower.stream.awaits_large_message()
+                && self.now - follower.last_reply_time < MAX_TRANSFER_EXTENSION - ELECTION_TIMEOUT
+        })
     }
 
     /// Returns a live follower with a committed entry that this leader lacks, and that entry's end.
@@ -191,6 +201,7 @@ impl Consensus {
         }
         (peer.trust, peer.stated_proof, peer.last_reply_time) = (trust, proof, self.now);
         peer.conflicting_commit = None;
+        let previous_index = peer.durable_index;
         match *body {
             Body::Acknowledge { durable_index, has_space } if durable_index <= leader_end.index => {
                 peer.has_space = has_space;
@@ -206,6 +217,9 @@ impl Consensus {
                 peer.stream.restart_at(if is_matching { log_end } else { commit });
             }
             _ => {}
+        }
+        if peer.durable_index > previous_index || !peer.stream.awaits_large_message() {
+            peer.last_progress_time = self.now;
         }
     }
 

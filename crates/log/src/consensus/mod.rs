@@ -39,6 +39,10 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a follower waits for a silent leader. It adds up to [`ELECTION_JITTER`].
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(450);
 
+/// An election restarts the transfer of a large message. So the time that the transfer has taken
+/// extends both sides' timeouts, by at most this much.
+const MAX_TRANSFER_EXTENSION: Duration = Duration::from_secs(3);
+
 const ELECTION_JITTER: Duration = Duration::from_millis(150);
 
 /// A longer sync is a stall, which does not predict the next one. Each failed election doubles it.

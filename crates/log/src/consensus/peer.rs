@@ -37,6 +37,8 @@ pub(super) struct Peer {
     pub proof_index: u64,
     pub has_space: bool,
     pub last_reply_time: Duration,
+    /// The time of the last reply that was not sent during a large message.
+    pub last_progress_time: Duration,
     pub next_heartbeat_time: Duration,
     /// The follower's disk equals the leader's log up to here.
     pub durable_index: u64,
@@ -55,6 +57,7 @@ impl Peer {
             proof_index: 0,
             has_space: true,
             last_reply_time: now,
+            last_progress_time: now,
             next_heartbeat_time: now,
             durable_index: 0,
             notification: Notification::default(),
@@ -117,6 +120,11 @@ impl EntryStream {
     /// Continues from `point`, and abandons everything in flight.
     pub fn restart_at(&mut self, point: LogPoint) {
         *self = Self { id: self.id + 1, sent: point, ..Self::default() };
+    }
+
+    /// Returns whether the oldest unacknowledged message is far above the usual size.
+    pub fn awaits_large_message(&self) -> bool {
+        self.in_flight.front().is_some_and(|(_, byte_count)| *byte_count > 4 * MESSAGE_BYTES)
     }
 
     pub fn release_window(&mut self, durable_index: u64) {

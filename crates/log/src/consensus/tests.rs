@@ -239,3 +239,21 @@ fn follower_behind_a_long_queue_is_not_current() {
     let status = cluster.nodes[follower].replica.get_status();
     assert!(status.leader.is_some() && !status.is_current, "{status:?}");
 }
+
+#[test]
+fn stall_during_a_long_transfer_causes_no_election() {
+    let mut cluster = Cluster::new(0, 2, 70);
+    cluster.run_for(1000);
+    let (leader, term) = (cluster.find_leader(), cluster.get_term());
+    let status = cluster.nodes[leader].replica.get_status();
+    cluster.nodes[leader].is_paused = true;
+    for _ in 0..40 {
+        cluster.run_for(50);
+        for node in &mut cluster.nodes {
+            node.replica.handle_partial_message(status.id, status.incarnation.unwrap());
+        }
+    }
+    cluster.run_for(1500);
+    assert_eq!(cluster.get_term(), term);
+    assert!(cluster.measure_millis_to_commit() < 1500);
+}

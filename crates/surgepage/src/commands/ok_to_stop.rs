@@ -41,7 +41,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (client, nodes) = (arguments.client.create_client()?, &arguments.nodes);
     let start_time = Instant::now();
     let reasons = loop {
-        let status = client.get_cluster_status().await;
+        let mut status = client.get_cluster_status().await;
+        if has_trailing_follower(&status) {
+            // A follower that has just begun to lag still reports that it is current.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            status = client.get_cluster_status().await;
+        }
         for &node in nodes {
             if !status.page_servers.iter().any(|server| node == NodeId::PageServer(server.id)) {
                 client.get_config().find_node(node).map_err(UsageError)?;
@@ -101,6 +106,13 @@ fn list_refusal_reasons(
         check_shard_copies(cluster, stopping, saved),
     ];
     results.into_iter().filter_map(Result::err).collect()
+}
+
+fn has_trailing_follower(cluster: &ClusterStatus) -> bool {
+    let mut replicas = cluster.log_replicas.iter().filter_map(|replica| replica.status.as_ref());
+    (cluster.find_leader()).is_some_and(|leader| {
+        replicas.any(|status| status.is_current && status.log_end < leader.saved)
+    })
 }
 
 fn check_log_majority(
