@@ -1,5 +1,7 @@
 //! Starts the workers and listeners of a page server, and stops them on a signal.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,6 +74,7 @@ pub fn run(
         memory,
         workers,
     });
+    transfer::check_mismatch_markers(&server)?;
     let (failure_sender, mut failures) = mpsc::channel(1);
     let mut transfer_queues = Vec::new();
     for mailbox in mailboxes {
@@ -107,7 +110,8 @@ async fn serve_until_signal(
     tracing::info!(id = %server.own_config.id, address, engine = ?server.engine, "page server is listening");
 
     let client = server.client.clone();
-    spawn_local(accept_connections(server.clone(), listener));
+    let accepts_clients = Rc::new(Cell::new(false));
+    spawn_local(accept_connections(server.clone(), listener, accepts_clients.clone()));
     spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));
     spawn_local(crate::warnings::sample_warnings(server.clone()));
     spawn_local(transfer::write_due_chunks(server.clone()));
@@ -117,6 +121,7 @@ async fn serve_until_signal(
 
     tokio::select! {
         error = cluster::watch_log_replicas(server.clone(), client) => return Err(error),
+        Err(error) = transfer::verify_migrated_stores(&server, &accepts_clients) => return Err(error),
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
@@ -130,10 +135,15 @@ async fn serve_until_signal(
     Ok(())
 }
 
-async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
+async fn accept_connections(
+    server: Arc<Server>,
+    mut listener: Listener,
+    accepts_clients: Rc<Cell<bool>>,
+) {
     loop {
         let incoming = listener.accept().await;
         match incoming.endpoint {
+            _ if !accepts_clients.get() && !incoming.is_from_node() => {}
             Endpoint::Worker(id) => {
                 server.workers[usize::from(id.index)].send_connection(incoming).await
             }

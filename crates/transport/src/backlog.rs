@@ -63,12 +63,13 @@ impl BacklogLimit {
         Arc::new(Self { max_bytes, table: Mutex::default() })
     }
 
-    /// Returns how many outputs of `byte_count` bytes fit. If none does, it first closes stalled
-    /// connections. A producer that waits for this closes no peer that is reading.
+    /// Returns how many outputs of `byte_count` bytes fit into half of the limit, which leaves the
+    /// rest to output that cannot wait. If none does, it first closes stalled connections.
     pub fn make_room(&self, byte_count: usize) -> usize {
-        let (mut table, byte_count) = (self.lock_table(), byte_count.clamp(1, self.max_bytes));
-        table.close_stalled_connections(self.max_bytes - byte_count, STALL_TIME);
-        (self.max_bytes - table.total_bytes) / byte_count
+        let (mut table, max_bytes) = (self.lock_table(), self.max_bytes / 2);
+        let byte_count = byte_count.clamp(1, max_bytes);
+        table.close_stalled_connections(max_bytes - byte_count, STALL_TIME);
+        max_bytes.saturating_sub(table.total_bytes) / byte_count
     }
 
     fn lock_table(&self) -> MutexGuard<'_, BacklogTable> {

@@ -4,6 +4,7 @@
 
 mod archive_access;
 mod calls;
+mod migrated_store;
 mod peer;
 mod reconstruction;
 mod shard_log;
@@ -12,6 +13,9 @@ mod snapshot;
 use std::time::Duration;
 
 pub(crate) use calls::{TransferRequest, serve_transfer_calls};
+pub(crate) use migrated_store::{
+    check_mismatch_markers, mark_store_unverified, verify_migrated_stores,
+};
 pub(crate) use shard_log::write_due_chunks;
 pub(crate) use snapshot::write_due_snapshots;
 use surgepage_archive::ArchiveError;

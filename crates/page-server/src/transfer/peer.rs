@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::message::GetPages;
@@ -44,6 +46,29 @@ impl Peer {
 
     pub async fn list_pages(&mut self, request: &ListPages) -> Result<PageList, TransferError> {
         run_with_timeout(REQUEST_TIMEOUT, self.0.call(request)).await
+    }
+
+    /// Returns a page as a client gets it, or `None` if it is corrupt.
+    pub async fn read_page(
+        &mut self,
+        page_id: PageId,
+        position: Position,
+        epoch: u64,
+    ) -> Result<Option<Bytes>, TransferError> {
+        let page_ids = &[page_id.to_bytes()];
+        let request = GetPages { position, epoch, wait_timeout: REQUEST_TIMEOUT, page_ids };
+        self.0.sender.send(|output| request.encode_as(FrameKind::GetPages, output, 0));
+        run_with_timeout(REQUEST_TIMEOUT, async {
+            let frame = self.0.reader.read_frame().await?;
+            if frame.kind == FrameKind::Page {
+                return Ok(Some(frame.body));
+            }
+            match frame.parse_json()? {
+                ServiceError::Corrupt { .. } => Ok(None),
+                error => Err(error.into()),
+            }
+        })
+        .await
     }
 
     /// Returns the reply for each of `ids`.

@@ -23,7 +23,7 @@ use crate::ServerError;
 use crate::layout::get_store_path;
 use crate::server::Server;
 use crate::store_files::{get_corrupt_store_path, open_store};
-use crate::transfer::TransferRequest;
+use crate::transfer::{TransferRequest, mark_store_unverified};
 
 /// Starts the worker of `mailbox`. It runs until the process ends, or sends `failures` its error.
 pub(crate) fn spawn_worker(
@@ -73,7 +73,10 @@ fn open_worker(server: &Arc<Server>, id: WorkerId) -> Result<Worker<MachineHost>
     };
     let (start, corrupt_path) = (Instant::now(), get_corrupt_store_path(&path));
     let (mut store, files, rebuild_reason) = open_store(&path, store_config, &server.format)
-        .map_err(|error| ServerError::Open { path, error })?;
+        .map_err(|error| ServerError::Open { path: path.clone(), error })?;
+    if store.has_legacy_manifest() {
+        mark_store_unverified(&path)?;
+    }
     let positions = store.get_positions();
     tracing::info!(worker = id.index, %positions.received, %positions.applied, elapsed = ?start.elapsed(), "opened the store");
     let lineage = load_lineage(server, id.index, &mut store)?;

@@ -1,6 +1,7 @@
 //! Nodes and clients that meet another log, or other fixed settings, than their own.
 
 mod epochs;
+mod migrated_stores;
 mod settings;
 mod unmounted_disks;
 

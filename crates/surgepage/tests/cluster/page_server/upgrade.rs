@@ -42,6 +42,7 @@ async fn version_1_directory_needs_its_lineage_file_only_until_its_first_commit(
         })
         .await;
         assert_eq!(page.body, [&b"version 1"[..], &[b'a'; PAGE_SIZE - 9]].concat());
+        assert!(lineage_path.with_file_name("worker-0.unverified").exists());
         cluster.stop(SERVER).await.unwrap();
         fs::remove_file(&lineage_path).unwrap();
     }
