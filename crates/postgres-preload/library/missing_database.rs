@@ -46,7 +46,7 @@ pub fn remove_abandoned_copies() {
     let take_copy = || lock_copies().pop_first();
     while let Some(((database, tablespace), xid)) = take_copy() {
         if is_database_missing(Locator([tablespace, database, 0])) && !TransactionIdDidCommit(xid) {
-            fs::remove_dir_all(get_directory(database, tablespace))
+            remove_directory(&get_directory(database, tablespace))
                 .map_err(|error| format!("cannot remove the copy of database {database}: {error}"))
                 .unwrap_or_else(raise_error);
         }
@@ -75,14 +75,18 @@ pub fn explain_connection_failure() {
 /// The marker is unreadable, so that a base backup fails instead of omitting the database.
 fn create_marker(directory: &Path) -> io::Result<()> {
     if directory.exists() {
-        for entry in fs::read_dir(directory)? {
-            crate::file_journal::record_removal(&entry?.path().to_string_lossy());
-        }
-        fs::remove_dir_all(directory)?;
+        remove_directory(directory)?;
     }
     DirBuilder::new().mode(0o700).recursive(true).create(directory)?;
     let path = directory.join(MISSING_DATABASE_MARKER);
     File::options().write(true).create_new(true).mode(0o000).open(path).map(drop)
+}
+
+fn remove_directory(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        crate::file_journal::record_removal(&entry?.path().to_string_lossy());
+    }
+    fs::remove_dir_all(directory)
 }
 
 fn get_directory(database: u32, tablespace: u32) -> PathBuf {

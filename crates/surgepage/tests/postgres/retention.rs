@@ -142,7 +142,11 @@ fn advance_sequence(scenario: &mut Scenario) -> Result<()> {
     scenario.session.run_sql("create sequence s")?;
     scenario.session.run_sql("select nextval('s')")?;
     scenario.evict_relation("s")?;
-    scenario.session.check_rows("select nextval('s')", "2")
+    scenario.session.check_rows("select nextval('s')", "2")?;
+    // The commit of this sequence's creation logs its page again.
+    scenario.session.run_sql("create sequence used; select nextval('used')")?;
+    scenario.evict_relation("used")?;
+    scenario.session.check_rows("select nextval('used')", "2")
 }
 
 fn split_btree_during_vacuum(scenario: &mut Scenario) -> Result<()> {

@@ -8,7 +8,7 @@ use nix::unistd::Pid;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 
 use crate::harness::{
-    ChildGuard, Session, TestDatabase, assert_error_contains, wait_until, wait_until_true,
+    ChildGuard, TestDatabase, assert_error_contains, wait_until, wait_until_true,
 };
 use crate::incomplete_wal::{COPY_QUERY, COPY_RESULT, COPY_SCRIPT};
 use crate::stream::create_stream_command;
@@ -127,23 +127,24 @@ fn stream_refuses_a_table_that_was_loaded_at_the_minimal_level() -> Result<()> {
 fn file_copy_that_never_committed_does_not_block_the_move() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let (mut server, database) = import_server(&installation, &[])?;
+    server.start()?;
+    let location = server.endpoint.run_sql(
+        "create extension pg_walinspect; select pg_current_wal_lsn() start \\gset
+         create database copied strategy file_copy;
+         select file_name, file_offset
+         from pg_get_wal_records_info(:'start', 'FF/0'), pg_walfile_name_offset(start_lsn)
+         where record_type = 'COMMIT'",
+    )?;
+    // The server crashes as if it had not yet written that record.
+    server.stop_immediately()?;
+    let (name, offset) = location.split_once('|').unwrap();
+    let segment = std::fs::File::options()
+        .write(true)
+        .open(server.data_directory.join("pg_wal").join(name))?;
+    segment.set_len(offset.parse()?)?;
+    segment.set_len(16 << 20)?;
     let stream = start_stream(&database, &mut server)?;
     let read_node = database.start_node(&["--read-node"])?;
-    // The copy of the default tablespace is logged, and then that of the second one fails.
-    let directory = server.endpoint.run_sql(
-        "set allow_in_place_tablespaces = on; create tablespace other location '';
-         create database original; \\connect original
-         create table t () tablespace other; select pg_relation_filepath('t')",
-    )?;
-    let path = server.data_directory.join(directory);
-    let permissions = path.metadata()?.permissions();
-    std::fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o000))?;
-    let statement = "create database copied template original strategy file_copy";
-    assert_error_contains(
-        Session::connect(&server.endpoint)?.run_sql(statement),
-        "Permission denied",
-    );
-    std::fs::set_permissions(&path, permissions)?;
     server.stop()?;
     stop_stream(stream)?;
     promote_node(&database, &read_node)?;
