@@ -114,6 +114,11 @@ impl Archive {
         Ok(self.read_owner().await?.1.is_some())
     }
 
+    /// Returns whether the log of the epoch `epoch` owns the archive.
+    pub async fn is_owned_by_epoch(&self, epoch: u64) -> Result<bool, ArchiveError> {
+        Ok(self.read_owner().await?.1.is_some_and(|owner| owner.epoch == epoch))
+    }
+
     /// Returns whether the archive holds imported pages, and has recorded each of its owners.
     pub fn is_import_with_owner_history(&self) -> bool {
         self.identity.import_source.is_some() && self.identity.archive_id.is_some()

@@ -227,6 +227,33 @@ fn truncation_follows_its_writers_appends_within_a_bounded_reserve() {
 }
 
 #[test]
+fn truncations_take_page_records_along_while_the_workers_have_reserves() {
+    let (mut limiter, log_end, writer) = (create_limiter(1), Position(0), WriterId(1));
+    let steps = [(true, 0, true); 3].into_iter().chain([
+        (true, 1 << 20, true),
+        (false, 0, true),
+        (false, 0, false),
+        (true, (1 << 20) + 1, false),
+    ]);
+    for (step, (has_truncation_reserve, queued_bytes, expected)) in (0..).zip(steps) {
+        let now = Duration::from_secs(5 * step);
+        for server in 0..2 {
+            let mut report =
+                ReportProgress { has_truncation_reserve, ..create_report(server, 2 << 20) };
+            report.limits.extend([Resource::DiskSpace, Resource::PageChain].map(|resource| {
+                ResourceLimit { resource, position_limit: log_end, window_bytes: 100 }
+            }));
+            limiter.handle_report(now, log_end, &report);
+        }
+        if queued_bytes > 0 {
+            limiter.enqueue_append(now, writer, queued_bytes, step);
+        }
+        let result = limiter.try_admit_truncation(now, log_end, writer, 200_000, true);
+        assert_eq!(result.is_some(), expected, "step {step}");
+    }
+}
+
+#[test]
 fn exhausted_resource_is_a_stall_until_it_is_freed() {
     use Resource::{DiskSpace, LogSpace, Memory, PageChain, ReceiveLag, ReplayCpu};
     for resource in [Memory, DiskSpace, PageChain, ReplayCpu, LogSpace, ReceiveLag] {

@@ -10,7 +10,9 @@ use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_log::entry::Entry;
-use surgepage_log::storage::{DamagedEntry, LogStorage, ReadError, ReadStart, StorageWrite};
+use surgepage_log::storage::{
+    BLOCK_BYTES, DamagedEntry, LogStorage, ReadError, ReadStart, StorageWrite,
+};
 use surgepage_log::{EntryRead, Replica, Reply, Request};
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::PlacementStatus;
@@ -212,8 +214,10 @@ impl LogHandle {
             let result = result.await;
             drop(permit);
             match result {
-                Err(ReadError::Damaged(damage))
-                    if damage.get_index() > repaired_index && repair_entry(self, damage).await =>
+                Err(ref error)
+                    if let Some(damage) = error.get_repairable_entry()
+                        && damage.get_index() > repaired_index
+                        && repair_entry(self, damage, error).await =>
                 {
                     repaired_index = damage.get_index()
                 }
@@ -281,7 +285,7 @@ pub(crate) async fn connect_to_peer(
 }
 
 /// Returns whether the entry was repaired, or turned out to be trimmed elsewhere.
-async fn repair_entry(handle: &LogHandle, damage: DamagedEntry) -> bool {
+async fn repair_entry(handle: &LogHandle, damage: DamagedEntry, cause: &ReadError) -> bool {
     let index = damage.get_index();
     handle.0.gauges.damage_count.fetch_add(1, Relaxed);
     for &peer in handle.0.peer_addresses.keys() {
@@ -289,15 +293,15 @@ async fn repair_entry(handle: &LogHandle, damage: DamagedEntry) -> bool {
             Ok(()) => {
                 handle.0.gauges.repair_count.fetch_add(1, Relaxed);
                 handle.0.disk_problems.clear_problem(UNREPAIRED_PROBLEM);
-                tracing::warn!(index, %peer, "repaired a damaged log entry");
+                tracing::warn!(index, %peer, %cause, "repaired a damaged log entry");
                 return true;
             }
             Err(error) => {
-                tracing::error!(index, %peer, %error, "cannot repair a damaged log entry")
+                tracing::error!(index, %peer, %cause, %error, "cannot repair a damaged log entry")
             }
         }
     }
-    let cause = format!("{}, and no other replica has supplied a copy", ReadError::Damaged(damage));
+    let cause = format!("{cause}, and no other replica has supplied a copy");
     handle.0.disk_problems.set_problem(Problem::new(
         UNREPAIRED_PROBLEM,
         Impact::NodeUnavailable,
@@ -314,9 +318,13 @@ async fn copy_entry(
     let mut connection = connect_to_peer(handle, peer).await?;
     let epoch_check = timeout(FETCH_TIMEOUT, check_peer_epoch(handle, &mut connection));
     epoch_check.await.map_err(std::io::Error::from)??;
-    connection.sender.send(|output| FetchEntry { index: damage.get_index() }.encode(output, 0));
-    let reply = timeout(FETCH_TIMEOUT, connection.reader.read_frame()).await;
-    let mut frame = reply.map_err(std::io::Error::from)??;
+    let mut fetch_entries = async |index| {
+        connection.sender.send(|output| FetchEntry { index }.encode(output, 0));
+        timeout(FETCH_TIMEOUT, connection.reader.read_frame())
+            .await
+            .map_err(std::io::Error::from)?
+    };
+    let mut frame = fetch_entries(damage.get_index()).await?;
     if frame.kind != FrameKind::Replication {
         let peer_start = parse_reply(&frame)?;
         let log_start =
@@ -329,11 +337,20 @@ async fn copy_entry(
         handle.0.storage.advance_log_start(log_start);
         return Ok(());
     }
-    let mut entries = Vec::new();
-    while !frame.body.is_empty() {
-        entries.push(Entry::decode(&mut frame.body, 0)?);
-    }
     let last_index = handle.inspect_replica(|replica| replica.get_log().get_stable_index());
+    let mut entries = Vec::new();
+    while frame.kind == FrameKind::Replication && !frame.body.is_empty() {
+        let entry = Entry::decode(&mut frame.body, 0)?;
+        let next_index = entry.end.index + 1;
+        entries.push(entry);
+        // An unreadable block is rewritten whole, which takes every entry in it.
+        if frame.body.is_empty()
+            && next_index <= last_index
+            && entries[1..].iter().map(Entry::get_byte_count).sum::<usize>() < BLOCK_BYTES
+        {
+            frame = fetch_entries(next_index).await.unwrap_or(frame);
+        }
+    }
     entries.retain(|entry| entry.end.index <= last_index);
     let write_entry = handle.run_blocking(move |node| {
         let _guard = node.maintenance_lock.lock();

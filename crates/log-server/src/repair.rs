@@ -75,7 +75,7 @@ async fn scrub_log(handle: &LogHandle) -> Result<(), ReadError> {
                 continue;
             }
             // The failed repair is logged, and the next scrub tries again.
-            Err(ReadError::Damaged(damage)) => {
+            Err(error) if let Some(damage) = error.get_repairable_entry() => {
                 index = damage.get_index().max(index + 1);
                 sleep(SCRUB_START_DELAY).await;
                 continue;

@@ -1,9 +1,11 @@
 //! Opens a replica's data directory. A log that has lost its start is copied again from the other
-//! replicas if they work without this one. Otherwise the replica refuses to start, and keeps it.
+//! replicas if they work without this one, or else counts as trimmed if the archive has that part.
+//! Otherwise the replica refuses to start, and keeps it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use surgepage_archive::{Archive, ArchiveError};
 use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
@@ -19,6 +21,8 @@ use crate::{LogHandle, LogServerError};
 
 /// How long a replica with lost files waits for the other replicas to have a leader.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
+
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(300);
 
 const DAMAGE_PROBLEM: &str = "log_file_damaged";
 
@@ -57,6 +61,10 @@ pub(crate) async fn open_log(
         } else if can_copy_log(config, disk, recovered.compute_epoch()).await? {
             tracing::warn!("discarding the damaged log, to copy it from the leader");
             storage.discard_log(&mut recovered)?;
+        } else if let Some(start) = intact_start
+            && is_archived(config, recovered.compute_epoch(), start).await
+        {
+            tracing::warn!(%start, "the archive has the lost start of this replica's log");
         } else {
             let alternative = match intact_start {
                 Some(start) => {
@@ -110,6 +118,17 @@ async fn can_copy_log(
     let client = Client::with_state_directory(config, disk.directory.get_path())?;
     let reply = client.with_timeout(LEADER_TIMEOUT).call_leader(&GetSavedPosition {}).await;
     Ok(reply.is_ok_and(|saved| [ANY_EPOCH, saved.epoch].contains(&epoch)))
+}
+
+/// Returns whether the archive is shown to restore the log `epoch` at `position` or later.
+async fn is_archived(config: &ClusterConfig, epoch: u64, position: Position) -> bool {
+    let check_archive = async {
+        let archive = Archive::open(config).await?;
+        let range = archive.find_restorable_range().await?;
+        let is_restorable = range.oldest.is_some() && range.newest >= position;
+        Ok::<_, ArchiveError>(is_restorable && archive.is_owned_by_epoch(epoch).await?)
+    };
+    matches!(tokio::time::timeout(ARCHIVE_TIMEOUT, check_archive).await, Ok(Ok(true)))
 }
 
 /// Shows `damage` in the status until the replica has recovered.

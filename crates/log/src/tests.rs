@@ -26,7 +26,15 @@ const LIMITS: Limits = Limits { segment_bytes: 12 << 10, cache_bytes: 12 << 10, 
 
 /// A disk on which every write is durable. The mark is the file `None`.
 #[derive(Default)]
-pub(crate) struct MemoryDisk(pub Mutex<BTreeMap<Option<LogFile>, Vec<u8>>>);
+pub(crate) struct MemoryDisk(pub Mutex<BTreeMap<Option<LogFile>, Vec<u8>>>, pub Mutex<DiskFaults>);
+
+#[derive(Default)]
+pub(crate) struct DiskFaults {
+    /// Every allocation fails, as on a full XFS file system.
+    pub is_full: bool,
+    /// The file and the offset of a block whose reads fail until it is written.
+    pub unreadable_block: Option<(LogFile, usize)>,
+}
 
 impl LogDisk for MemoryDisk {
     fn list_segment_files(&self) -> io::Result<Vec<u32>> {
@@ -43,6 +51,9 @@ impl LogDisk for MemoryDisk {
     }
 
     fn allocate_file(&self, file: LogFile, byte_count: usize) -> io::Result<()> {
+        if self.1.lock().unwrap().is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.0.lock().unwrap().entry(Some(file)).or_default().resize(byte_count, 0);
         Ok(())
     }
@@ -52,6 +63,12 @@ impl LogDisk for MemoryDisk {
     }
 
     fn read_bytes(&self, file: LogFile, offset: usize, byte_count: usize) -> io::Result<Bytes> {
+        if let Some((faulty_file, start)) = self.1.lock().unwrap().unreadable_block
+            && faulty_file == file
+            && offset.max(start) < (offset + byte_count).min(start + BLOCK_BYTES)
+        {
+            return Err(io::Error::other("medium error"));
+        }
         let mut contents = self.0.lock().unwrap().get(&Some(file)).cloned().unwrap_or_default();
         contents.resize(offset + byte_count, 0);
         Ok(Bytes::from(contents).slice(offset..))
@@ -60,6 +77,12 @@ impl LogDisk for MemoryDisk {
     fn write_blocks(&self, file: LogFile, offset: usize, parts: &[&[u8]]) -> io::Result<()> {
         let mut bytes = parts.concat();
         bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+        let range = offset..offset + bytes.len();
+        self.1
+            .lock()
+            .unwrap()
+            .unreadable_block
+            .take_if(|block| block.0 == file && range.contains(&block.1));
         let mut files = self.0.lock().unwrap();
         files.get_mut(&Some(file)).unwrap()[offset..][..bytes.len()].copy_from_slice(&bytes);
         Ok(())

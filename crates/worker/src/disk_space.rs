@@ -17,6 +17,9 @@ const MEASUREMENT_INTERVAL_BYTES: u64 = 1 << 20;
 /// Covers one worker's unfinished writes and a commit.
 const RESERVE_BYTES: u64 = 16 << 20;
 
+/// A file system needs some free space for the metadata of an allocation.
+const METADATA_BYTES: u64 = 256 << 10;
+
 /// The disk usage that the controller takes for the start of a shortage.
 const SCARCE_USAGE: f64 = 0.95;
 
@@ -27,6 +30,8 @@ pub(crate) struct DiskBudget {
     pub usage: f64,
     /// Replay stops last, because it frees the journal.
     pub is_replay_stopped: bool,
+    /// How much log the worker can still index to reach a truncation.
+    pub truncation_reserve_bytes: u64,
     reserve_bytes: u64,
     /// Half of this worker's share of the free space.
     max_compaction_bytes: u64,
@@ -35,9 +40,13 @@ pub(crate) struct DiskBudget {
 impl DiskBudget {
     fn compute(space: DiskSpace, store: &Store, worker_count: u64, has_reserve: bool) -> Self {
         let DiskSpace { free_bytes, total_bytes } = space;
-        let free_bytes = free_bytes.saturating_sub(store.get_unfinished_write_bytes());
         let margin_bytes = (RESERVE_BYTES * worker_count).min(total_bytes / 8).max(1);
         let missing_reserve_bytes = if has_reserve { 0 } else { margin_bytes };
+        let unfinished_bytes = store.get_unfinished_write_bytes();
+        // Half of the margin remains for the commit that frees the truncated pages.
+        let truncation_reserve_bytes = (free_bytes + margin_bytes / 2)
+            .saturating_sub(missing_reserve_bytes + unfinished_bytes);
+        let free_bytes = free_bytes.saturating_sub(unfinished_bytes);
         // Replay writes the images of pending pages before it frees the space of their records.
         let image_bytes = (store.get_usage().pending_page_count * PAGE_SIZE as u64 * worker_count)
             .min(2 * margin_bytes);
@@ -52,6 +61,7 @@ impl DiskBudget {
         Self {
             usage: 1.0 - free_fraction,
             is_replay_stopped: free_bytes < margin_bytes / 4 + missing_reserve_bytes / 2,
+            truncation_reserve_bytes: truncation_reserve_bytes / worker_count,
             reserve_bytes: margin_bytes.div_ceil(worker_count),
             max_compaction_bytes: free_bytes / worker_count / 2,
         }
@@ -73,6 +83,11 @@ impl DiskBudget {
         self.usage > SCARCE_USAGE
     }
 
+    /// Returns whether the page records that accompany another truncation would fit.
+    pub fn has_truncation_reserve(&self) -> bool {
+        self.truncation_reserve_bytes >= self.reserve_bytes / 4
+    }
+
     pub fn is_exhausted(&self) -> bool {
         self.usage >= 1.0
     }
@@ -83,6 +98,11 @@ pub(crate) struct DiskSpaceMonitor {
     /// The workers that share the disk.
     worker_count: u64,
     has_reserve: bool,
+    /// The unused part of a released reserve, and whether it is allocated again. It counts as free.
+    remainder_bytes: u64,
+    is_remainder_allocated: bool,
+    /// Whether a metadata file or a truncation has needed space since the last measurement.
+    pub is_reserve_needed: bool,
     next_measurement_time: Instant,
     next_measurement_written_bytes: u64,
 }
@@ -93,9 +113,21 @@ impl DiskSpaceMonitor {
             budget: DiskBudget::default(),
             worker_count: worker_count.into(),
             has_reserve: false,
+            remainder_bytes: 0,
+            is_remainder_allocated: false,
+            is_reserve_needed: false,
             next_measurement_time: now,
             next_measurement_written_bytes: 0,
         }
+    }
+
+    /// Counts indexed entries until the next measurement. On a full disk they lead to a truncation,
+    /// whose replay needs the reserve.
+    pub fn charge_indexed_bytes(&mut self, byte_count: u64) {
+        let budget = &mut self.budget;
+        budget.truncation_reserve_bytes =
+            budget.truncation_reserve_bytes.saturating_sub(byte_count);
+        self.is_reserve_needed |= byte_count > 0 && budget.is_replay_stopped;
     }
 
     /// `has_refused_writes` tells whether a recent write found the disk full.
@@ -117,16 +149,33 @@ impl DiskSpaceMonitor {
     }
 
     fn measure_space(&mut self, host: &mut dyn Host, store: &mut Store, has_refused_writes: bool) {
-        if has_refused_writes {
+        let is_reserve_needed = std::mem::take(&mut self.is_reserve_needed) || has_refused_writes;
+        if is_reserve_needed {
             host.release_reserved_space();
-            self.has_reserve = false;
+            (self.has_reserve, self.is_remainder_allocated) = (false, false);
         }
-        let Ok(space) = host.measure_disk_space() else { return };
+        let Ok(mut space) = host.measure_disk_space() else { return };
+        if self.is_remainder_allocated {
+            space.free_bytes += self.remainder_bytes * self.worker_count;
+        }
         self.budget = DiskBudget::compute(space, store, self.worker_count, self.has_reserve);
         self.budget.limit_background_writes(store);
-        if !self.has_reserve && !self.budget.is_exhausted() && !has_refused_writes {
-            // After a failure, the next measurement tries again.
+        if self.has_reserve || is_reserve_needed {
+            return;
+        }
+        // After a failure, the next measurement tries again.
+        if !self.budget.is_exhausted() {
+            host.release_reserved_space();
+            (self.remainder_bytes, self.is_remainder_allocated) =
+                (self.budget.reserve_bytes, false);
             self.has_reserve = host.reserve_space(self.budget.reserve_bytes).is_ok();
+        } else if !self.is_remainder_allocated {
+            // Otherwise the process that has filled the disk would take the remainder too.
+            let byte_count =
+                self.remainder_bytes.min(space.free_bytes.saturating_sub(METADATA_BYTES));
+            if byte_count > 0 && host.reserve_space(byte_count).is_ok() {
+                (self.remainder_bytes, self.is_remainder_allocated) = (byte_count, true);
+            }
         }
     }
 }

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use surgepage_format::Position;
-use surgepage_protocol::message::{Append, Appended, MAX_APPENDS_IN_FLIGHT};
+use surgepage_protocol::message::{
+    Append, Appended, MAX_APPENDS_IN_FLIGHT, MAX_EXEMPT_BATCH_BYTES, MAX_EXEMPT_PREFIX_BYTES,
+};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::{DecodeError, ServiceError, WriterId};
 use surgepage_transport::TransportError;
@@ -65,6 +67,8 @@ pub struct Window<Sink> {
     /// The limit on `sent_count`. An error lowers it to 1 and each saved batch raises it by 1, so
     /// a writer under pushback does not resend its whole window each time.
     send_limit: usize,
+    /// Whether pushback caused the last rewind.
+    is_pushed_back: bool,
     has_error_reply: bool,
     /// How long the leader asked the writer to wait before it resends.
     resend_delay: Duration,
@@ -86,6 +90,7 @@ impl<Sink: OutcomeSink> Window<Sink> {
             sent_count: 0,
             unanswered_count: 0,
             send_limit: MAX_APPENDS_IN_FLIGHT,
+            is_pushed_back: false,
             has_error_reply: false,
             resend_delay: Duration::ZERO,
             last_ambiguous_sequence: 0,
@@ -123,7 +128,9 @@ impl<Sink: OutcomeSink> Window<Sink> {
 
     /// Returns the next append to send, if one may be sent now.
     pub fn take_next_append(&mut self) -> Option<Append> {
-        if self.has_error_reply || self.sent_count >= self.send_limit {
+        if self.has_error_reply
+            || (self.sent_count >= self.send_limit && !self.may_have_unsent_exempt_batch())
+        {
             return None;
         }
         let submission = &self.entries.get(self.sent_count)?.submission;
@@ -136,6 +143,20 @@ impl<Sink: OutcomeSink> Window<Sink> {
         self.sent_count += 1;
         self.unanswered_count += 1;
         Some(append)
+    }
+
+    /// Returns whether an unsent batch would end the pushback if it had a truncation. Only the
+    /// leader knows the record format, so it must see every such batch.
+    fn may_have_unsent_exempt_batch(&self) -> bool {
+        let mut prefix_bytes = 0;
+        self.is_pushed_back
+            && self.entries.iter().take(MAX_APPENDS_IN_FLIGHT).enumerate().any(|(index, entry)| {
+                let byte_count = entry.submission.batch.len() as u64;
+                let may_be_exempt =
+                    byte_count <= MAX_EXEMPT_BATCH_BYTES && prefix_bytes <= MAX_EXEMPT_PREFIX_BYTES;
+                prefix_bytes += byte_count;
+                may_be_exempt && index >= self.sent_count
+            })
     }
 
     /// Records a reply, and reports the saved batches at the start of the window. After an error,
@@ -198,6 +219,10 @@ impl<Sink: OutcomeSink> Window<Sink> {
         {
             self.fail_entries(error.clone());
         }
+        self.is_pushed_back = matches!(
+            self.entries.front(),
+            Some(Entry { reply: Some(Err(ServiceError::Pushback { .. })), .. })
+        );
         self.entries.iter_mut().for_each(|entry| entry.reply = None);
         (self.sent_count, self.unanswered_count, self.send_limit) = (0, 0, 1);
         self.has_error_reply = false;

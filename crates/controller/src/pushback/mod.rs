@@ -148,6 +148,7 @@ impl<T> WriteLimiter<T> {
         report: &ReportProgress,
     ) -> ProgressReply {
         let next_append_bytes = self.queue.peek_next_size().unwrap_or(0);
+        self.reserve.record_report(report);
         let report_interval = self.workers.handle_report(now, saved, next_append_bytes, report);
         ProgressReply {
             is_in_sync: self.is_in_sync(report.worker),
@@ -162,6 +163,7 @@ impl<T> WriteLimiter<T> {
             saved,
             report_interval_micros: self.workers.get_report_interval().as_micros() as u64,
             next_append_bytes: self.queue.peek_next_size().unwrap_or(0),
+            truncation_end: self.reserve.truncation_end,
             ..ProgressReply::default()
         }
     }

@@ -1,20 +1,23 @@
 //! Admits truncations while memory or disk space limits writers, because they free it.
 //!
-//! Every other limit still applies, and a truncation never overtakes its writer's earlier appends.
+//! A truncation never overtakes its writer's earlier appends, so it takes them along. Such page
+//! records use reserves that the workers measure.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use surgepage_format::Position;
-use surgepage_protocol::WriterId;
-use surgepage_protocol::control::progress::{Resource, ResourceLimit};
+use surgepage_protocol::control::progress::{ReportProgress, Resource, ResourceLimit};
+use surgepage_protocol::message::{MAX_EXEMPT_BATCH_BYTES, MAX_EXEMPT_PREFIX_BYTES};
+use surgepage_protocol::{WorkerId, WriterId};
 
 use super::WriteLimiter;
 use super::lag_bound::{THROTTLE_FRACTION, allows_append};
 use crate::token_bucket::TokenBucket;
 
-/// How much log with page records may accompany truncations during one shortage. It is also the
-/// largest exempt batch.
-pub const TRUNCATION_RESERVE_BYTES: u64 = 256 << 10;
+/// How much log with page records may accompany truncations during one shortage, once a worker has
+/// no reserve left. It is also the largest exempt batch.
+pub const TRUNCATION_RESERVE_BYTES: u64 = MAX_EXEMPT_BATCH_BYTES;
 
 /// A truncation takes memory too, until it leaves `history`.
 const EXEMPT_BYTES_PER_SECOND: f64 = 65536.0;
@@ -23,13 +26,30 @@ const EXEMPT_BYTES_PER_SECOND: f64 = 65536.0;
 pub(super) struct TruncationReserve {
     used_bytes: u64,
     bucket: TokenBucket,
+    /// The workers whose latest report states no reserve.
+    exhausted_workers: BTreeSet<WorkerId>,
+    /// The end of the last exempt batch.
+    pub truncation_end: Position,
 }
 
 impl TruncationReserve {
     pub fn new(now: Duration) -> Self {
         let mut bucket = TokenBucket::new(Duration::from_secs(1));
         bucket.set_rate(now, EXEMPT_BYTES_PER_SECOND);
-        Self { used_bytes: 0, bucket }
+        Self {
+            used_bytes: 0,
+            bucket,
+            exhausted_workers: BTreeSet::new(),
+            truncation_end: Position(0),
+        }
+    }
+
+    pub fn record_report(&mut self, report: &ReportProgress) {
+        if report.has_truncation_reserve {
+            self.exhausted_workers.remove(&report.worker);
+        } else {
+            self.exhausted_workers.insert(report.worker);
+        }
     }
 }
 
@@ -57,21 +77,33 @@ impl<T> WriteLimiter<T> {
     ) -> Option<Vec<T>> {
         let queued_bytes = self.queue.sum_writer_bytes(writer);
         let total_bytes = queued_bytes + byte_count;
-        let used_bytes =
-            self.reserve.used_bytes + if has_page_records { total_bytes } else { queued_bytes };
+        let mut used_bytes = self.reserve.used_bytes;
+        if self.reserve.exhausted_workers.iter().any(|worker| self.is_in_sync(*worker)) {
+            used_bytes += if has_page_records { total_bytes } else { queued_bytes };
+        }
+        let is_space_exhausted = (self.list_limits())
+            .any(|(_, limit)| is_freed_by_truncation(&limit) && !allows_append(&limit, log_end, 1));
         let is_allowed = self.list_limits().all(|(_, limit)| match limit.resource {
+            Resource::Memory | Resource::DiskSpace => true,
             Resource::ApplyLag => log_end + total_bytes <= limit.position_limit,
-            _ => is_freed_by_truncation(&limit) || allows_append(&limit, log_end, total_bytes),
+            Resource::LogSpace => allows_append(&limit, log_end, total_bytes),
+            // A worker without space stops indexing and replay, so these end only with the shortage.
+            Resource::PageChain | Resource::ReplayCpu | Resource::ReceiveLag => {
+                is_space_exhausted || allows_append(&limit, log_end, total_bytes)
+            }
         });
         let TruncationReserve { bucket, .. } = &mut self.reserve;
         if !is_allowed
+            || queued_bytes > MAX_EXEMPT_PREFIX_BYTES
             || used_bytes > TRUNCATION_RESERVE_BYTES
             || !bucket.get_wait_time(now).is_zero()
         {
             return None;
         }
-        bucket.charge_tokens(now, total_bytes as f64);
-        self.reserve.used_bytes = used_bytes;
+        // The cap bounds the delay of other writers' truncations.
+        bucket.charge_tokens(now, total_bytes.min(MAX_EXEMPT_BATCH_BYTES) as f64);
+        (self.reserve.used_bytes, self.reserve.truncation_end) =
+            (used_bytes, log_end + total_bytes);
         Some(self.queue.take_writer_items(writer))
     }
 

@@ -91,12 +91,27 @@ impl LogStorage {
             let reason = format!("no copied entry follows {previous:?}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
-        if self.lock_catalog().find_cursor_segment(&cursor).is_some() {
+        let header =
+            self.lock_catalog().find_cursor_segment(&cursor).map(|segment| segment.record.header);
+        if let Some(header) = header {
             let (start, end) = (cursor.location.offset, cursor.location.offset + bytes.len());
             let block_start = start - start % BLOCK_BYTES;
-            let prefix = self.disk.read_bytes(cursor.file, block_start, start - block_start)?;
-            let suffix =
-                self.disk.read_bytes(cursor.file, end, end.next_multiple_of(BLOCK_BYTES) - end)?;
+            let prefix = match self.disk.read_bytes(cursor.file, block_start, start - block_start) {
+                // Only a snapshot precedes the entry, and a later segment has a newer one.
+                Err(_) if start == header.get_entries_offset() && cursor.last_index != u64::MAX => {
+                    vec![0; start - block_start].into()
+                }
+                prefix => prefix?,
+            };
+            let suffix = match self.disk.read_bytes(
+                cursor.file,
+                end,
+                end.next_multiple_of(BLOCK_BYTES) - end,
+            ) {
+                // No entry follows in this segment.
+                Err(_) if previous.index == cursor.last_index => Default::default(),
+                suffix => suffix?,
+            };
             self.write_durably(cursor.file, block_start, &[&prefix, &bytes, &suffix])?;
         }
         Ok(())
@@ -110,7 +125,7 @@ impl LogStorage {
     }
 
     /// Rewrites the header of the segment that is `age` segments before the newest, if a copy of
-    /// it is damaged. Returns whether it was, or `None` if there is no such segment.
+    /// it is damaged or unreadable. Returns whether it was, or `None` if there is no such segment.
     pub fn repair_header(&self, age: usize) -> io::Result<Option<bool>> {
         let catalog = self.lock_catalog();
         let Some(&Segment { file, record, .. }) = catalog.segments.iter().nth_back(age) else {
@@ -118,7 +133,10 @@ impl LogStorage {
         };
         let expected_bytes = record.encode_file_header();
         drop(catalog);
-        let is_damaged = self.disk.read_bytes(file, 0, FILE_HEADER_BYTES)? != expected_bytes;
+        let is_damaged = !self
+            .disk
+            .read_bytes(file, 0, FILE_HEADER_BYTES)
+            .is_ok_and(|bytes| bytes == expected_bytes);
         if is_damaged {
             self.write_durably(file, 0, &[&expected_bytes])?;
         }

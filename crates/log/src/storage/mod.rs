@@ -11,6 +11,8 @@
 mod catalog;
 mod damage;
 mod disk;
+#[cfg(test)]
+mod disk_fault_tests;
 mod format;
 mod maintenance;
 mod reader;

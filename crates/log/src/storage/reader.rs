@@ -40,6 +40,27 @@ pub enum ReadError {
     Io(#[from] io::Error),
 }
 
+/// The payload of a [`ReadError::Io`]. The entry may be intact, so recovery must not take it for the
+/// end of the log.
+#[derive(Debug, thiserror::Error)]
+#[error("log entry {} at offset {} of {} is unreadable: {}", .0.get_index(), .0.0.location.offset, .0.0.file, .1)]
+struct UnreadableEntry(DamagedEntry, io::Error);
+
+impl ReadError {
+    fn from_failed_read(cursor: &ReadCursor, error: io::Error) -> Self {
+        Self::Io(io::Error::new(error.kind(), UnreadableEntry(DamagedEntry(*cursor), error)))
+    }
+
+    /// Returns the damaged or unreadable entry, which another replica's copy can replace.
+    pub fn get_repairable_entry(&self) -> Option<DamagedEntry> {
+        match self {
+            Self::Trimmed { .. } => None,
+            Self::Damaged(damage) => Some(*damage),
+            Self::Io(error) => Some(error.get_ref()?.downcast_ref::<UnreadableEntry>()?.0),
+        }
+    }
+}
+
 impl From<ReadError> for ServiceError {
     fn from(error: ReadError) -> Self {
         match error {
@@ -70,7 +91,12 @@ impl LogStorage {
                 // The file may have been trimmed or replaced, and recycled, during the read.
                 let current_cursor = self.find_cursor(start)?;
                 if current_cursor.checksum_mask == cursor.checksum_mask {
-                    cursor.location = self.skip_damage(&cursor, start)?.ok_or(error)?;
+                    if matches!(error, ReadError::Io(_)) {
+                        return Err(error);
+                    }
+                    let location = (self.skip_damage(&cursor, start))
+                        .map_err(|error| ReadError::from_failed_read(&cursor, error))?;
+                    cursor.location = location.ok_or(error)?;
                 } else {
                     cursor = current_cursor;
                 }
@@ -96,7 +122,9 @@ impl LogStorage {
         let end_offset =
             (start_offset + 1).next_multiple_of(self.segment_bytes / READS_PER_SEGMENT);
         let byte_count = end_offset - start_offset + ENTRY_HEADER_BYTES;
-        let mut bytes = self.disk.read_bytes(cursor.file, start_offset, byte_count)?;
+        // After an error, each entry is read by itself, which finds the unreadable one.
+        let mut bytes =
+            self.disk.read_bytes(cursor.file, start_offset, byte_count).unwrap_or_default();
         while cursor.location.offset < end_offset {
             if cursor.location.previous.index >= cursor.last_index.min(last_index) {
                 return Ok(());
@@ -143,17 +171,23 @@ impl LogStorage {
         }))
     }
 
-    /// Decodes the entry at `cursor`, of which `bytes` holds at least the header.
+    /// Decodes the entry at `cursor`, of which `bytes` holds any prefix.
     fn decode_next_entry(
         &self,
         cursor: &ReadCursor,
         bytes: &mut Bytes,
     ) -> Result<Entry, ReadError> {
-        if let Some(length) = Entry::peek_length(bytes).filter(|length| *length > bytes.len()) {
-            let offset = cursor.location.offset + bytes.len();
-            let remainder = self.disk.read_bytes(cursor.file, offset, length - bytes.len())?;
-            *bytes = [&bytes[..], &remainder].concat().into();
-        }
+        let extend_bytes = |bytes: &mut Bytes, length: usize| {
+            if length > bytes.len() {
+                let offset = cursor.location.offset + bytes.len();
+                let remainder = (self.disk.read_bytes(cursor.file, offset, length - bytes.len()))
+                    .map_err(|error| ReadError::from_failed_read(cursor, error))?;
+                *bytes = [&bytes[..], &remainder].concat().into();
+            }
+            Ok::<_, ReadError>(())
+        };
+        extend_bytes(bytes, ENTRY_HEADER_BYTES)?;
+        extend_bytes(bytes, Entry::peek_length(bytes).unwrap_or(0))?;
         let entry = Entry::decode(bytes, cursor.checksum_mask).ok();
         entry
             .filter(|entry| entry.follows_point(cursor.location.previous))

@@ -226,7 +226,10 @@ impl LogStorage {
         }
         first_sequence.map_or(Ok(()), |sequence| self.save_log_start(sequence))?;
         self.recycle_retired_files()?;
-        self.disk.allocate_file(LogFile::Vote, FILE_HEADER_BYTES)?;
+        // A full XFS file system refuses to allocate even a range that is allocated.
+        if self.disk.get_file_length(LogFile::Vote)? < FILE_HEADER_BYTES {
+            self.disk.allocate_file(LogFile::Vote, FILE_HEADER_BYTES)?;
+        }
         let (vote, last_index) = (recovered.vote, recovered.get_end().index);
         let mark = HighWaterMark {
             vote,

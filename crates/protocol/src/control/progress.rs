@@ -27,6 +27,10 @@ pub struct ReportProgress {
     /// A resource for which the oldest leases must end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scarce_resource: Option<Resource>,
+    /// Whether it has reserves of memory and disk space, past its limits, for the page records
+    /// that accompany a truncation.
+    #[serde(default)]
+    pub has_truncation_reserve: bool,
     /// The version of the shard map that the worker follows.
     #[serde(default)]
     pub shard_map_version: u64,
@@ -85,6 +89,10 @@ pub struct ProgressReply {
     /// The live controls in force.
     #[serde(default)]
     pub overrides: ActiveOverrides,
+    /// The end of the last truncation that this leader has exempted from a shortage. A worker
+    /// spends its reserve of disk space to reach it.
+    #[serde(default)]
+    pub truncation_end: Position,
     /// The replicated horizon.
     #[serde(default)]
     pub horizon: Position,

@@ -113,6 +113,7 @@ impl Indexer {
         state.log.horizon = state.log.horizon.max(horizon);
         step.header.horizon = horizon.min(state.log.max_horizon);
         state.store.ingest(&step)?;
+        state.disk_space.charge_indexed_bytes(step.entries.len() as u64);
         state.log.last_frame_time = now;
         if state.readiness.advance_state(&state.store, state.log.saved, now) {
             tracing::info!(worker = state.id.index, received = %end, "caught up with the log");
@@ -158,9 +159,13 @@ fn has_room_for_step(step: &RecordsFrame, state: &SharedState, limits: IndexingL
         || PlantedBug::IgnoreLagBound.is_active()
         || ((positions.applied == positions.received || step.header.end <= limits.fetch_limit)
             && has_memory(step, state, limits.host));
-    // Truncations free disk space, so they do not wait for it.
+    // Truncations free disk space, so neither they nor the records before them wait for it.
+    let budget = &state.disk_space.budget;
+    let may_use_reserve = step.header.start < state.log.progress.truncation_end
+        && step.entries.len() as u64 <= budget.truncation_reserve_bytes;
     is_within_bounds
-        && (!state.disk_space.budget.is_exhausted()
+        && (!budget.is_exhausted()
+            || may_use_reserve
             || iter_changes(step.entries).all(|change| matches!(change, Change::Truncation(_))))
 }
 

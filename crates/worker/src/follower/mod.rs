@@ -204,6 +204,7 @@ impl LogFollower {
                 None => return,
                 Some(Ok(())) => state.log.lineage = std::mem::take(lineage),
                 Some(Err(error)) => {
+                    state.disk_space.is_reserve_needed = true;
                     let (error, now) = (SourceError::Io(error.0), limits.host.read_clock());
                     self.sources.replace_source(SourceRole::Primary, &error, state, now);
                 }

@@ -36,6 +36,8 @@ impl<H: Host> Worker<H> {
             applied: positions.applied,
             limits: self.replay.compute_limits(),
             scarce_resource: self.replay.get_sample().find_scarce_resource(state.is_serving()),
+            has_truncation_reserve: state.disk_space.budget.has_truncation_reserve()
+                && !state.is_memory_exhausted(&self.io.host),
             shard_map_version: state.assignment.shards.map.version,
             loading_shard_count: state.assignment.loading_count,
             is_load_deferred: self.loader.get_deferral_cause().is_some(),

@@ -113,3 +113,29 @@ fn log_holds_exactly_the_batches_reported_as_saved_in_order() {
     }
     assert!(saved_count > 10_000 && failed_count > 10_000, "{saved_count} and {failed_count}");
 }
+
+#[test]
+fn pushback_resends_the_batches_that_a_truncation_would_exempt() {
+    for (batch_sizes, expected_count) in [
+        (&[30, 30][..], 2),
+        (&[13_000, 329_000, 30, 300_000], 3),
+        (&[1 << 20, 30, 30], 2),
+        (&[2 << 20, 30], 1),
+    ] {
+        let mut window = Window::new(WriterId(1));
+        for &byte_count in batch_sizes {
+            window.push_submission(Submission {
+                batch: vec![0; byte_count].into(),
+                expected_start: None,
+                observed_refusal_count: 0,
+                sink: oneshot::channel().0,
+            });
+        }
+        let sequence = window.take_next_append().unwrap().sequence;
+        let error = ServiceError::Pushback { retry_after_micros: 0, reason: String::new() };
+        window.handle_reply(sequence, Err(error)).unwrap();
+        window.rewind();
+        let sent_count = std::iter::from_fn(|| window.take_next_append()).count();
+        assert_eq!(sent_count, expected_count, "{batch_sizes:?}");
+    }
+}

@@ -209,6 +209,23 @@ async fn segment_that_no_replica_has_is_refused_until_the_loss_is_accepted() {
     cluster.assert_replica_holds(DAMAGED_REPLICA, &scenario.batches[34..]).await;
 }
 
+#[tokio::test]
+async fn segment_that_only_the_archive_has_counts_as_trimmed() {
+    let cluster = LogCluster::create(3, |config| config.no_archive = false);
+    let mut scenario = LogReplicaScenario { cluster, batches: Vec::new() };
+    scenario.append_log(36).await;
+    scenario.wait_for_every_disk().await;
+    let (cluster, client) = (&scenario.cluster, scenario.cluster.connect());
+    let end = client.get_saved_position().await.unwrap();
+    crate::archive::wait_until_archived(&client, end).await;
+    cluster.kill_all();
+    scenario.delete_everywhere(&OLDEST_SEGMENT);
+    cluster.start_all_replicas().await;
+    let writer = client.open_writer().await.unwrap();
+    assert_eq!(append_megabytes(&writer, 1).await[0].start, end);
+    cluster.assert_replica_holds(DAMAGED_REPLICA, &scenario.batches).await;
+}
+
 async fn start_accepting_loss(scenario: &LogReplicaScenario) -> tokio::process::Child {
     let cluster = &scenario.cluster;
     cluster.start_replica(DAMAGED_REPLICA);

@@ -2,6 +2,7 @@
 
 mod memory_limit;
 mod shard_loads;
+mod truncations;
 
 use std::cell::Cell;
 use std::process::Command;
@@ -102,6 +103,14 @@ impl Scenario {
         timeout(2 * TIMEOUT, both).await.expect("writes did not resume");
     }
 
+    /// Takes every free block of `disk`. The server is paused, so that it frees none meanwhile.
+    fn fill_disk(&self, disk: &Path) {
+        self.cluster.pause(SERVER);
+        let error = fs::write(disk.join("filler"), vec![1; DISK_BYTES as usize]).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+        self.cluster.resume(SERVER);
+    }
+
     async fn append_batch(&mut self, batch: &[u8]) {
         let append = timeout(TIMEOUT, self.writer.append(batch.to_vec()));
         self.history.end = append.await.expect("writes have stopped").unwrap().end;
@@ -175,11 +184,7 @@ async fn disk_that_another_process_filled_is_freed_by_releasing_a_lease() {
         scenario.append_batch(&encode_images()).await;
     }
     scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
-    // The filler takes all but the lease's 100 MiB and the reserve's 16 MiB. A larger one would also
-    // take the lease's space if the shortage has already ended the lease.
-    if let Err(error) = fs::write(disk.join("filler"), vec![1; DISK_BYTES as usize - (116 << 20)]) {
-        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
-    }
+    scenario.fill_disk(&disk);
     scenario.client.release_lease(lease).await.unwrap();
     // The lease held images, but these records need the space in the journal.
     scenario.assert_full_service(DISK_BYTES).await;
