@@ -72,7 +72,7 @@ impl Client {
     pub fn subscribe(&self, start: Position) -> Subscription {
         Subscription {
             client: self.clone(),
-            request: Subscribe { start, shards: None, origin: None },
+            request: Subscribe { start, shards: None, ..Subscribe::default() },
             replica_index: fastrand::usize(..self.shared.log_service.replicas.len()),
             lineage: Lineage::default(),
             connection: None,

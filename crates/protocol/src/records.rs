@@ -70,6 +70,11 @@ impl<'a> RecordsFrame<'a> {
         Ok(Self { header, entries: body })
     }
 
+    /// Returns whether the entries belong at the start of the next frame whose `end` advances.
+    pub fn is_partial(&self) -> bool {
+        self.header.start == self.header.end && !self.entries.is_empty()
+    }
+
     /// Returns the part of the frame up to `position`, and the rest if there is any.
     pub fn split_at(self, position: Position) -> Result<(Self, Option<Self>), DecodeError> {
         if self.header.end <= position {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, RecordFormat};
+use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, RecordFormat, Truncation};
 use surgepage_protocol::control::page_server::PageList;
 use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::page_interval::PageInterval;
@@ -196,6 +196,17 @@ impl Store {
     /// Indexes `frame`, which must start at the received position and cover [`Self::list_shards`].
     pub fn ingest(&mut self, frame: &RecordsFrame<'_>) -> Result<(), IngestError> {
         self.ingest.index_frame(&mut self.pages, frame)
+    }
+
+    /// Returns whether a later frame may omit `truncation`, because the store has none of its files.
+    /// [`Self::install_page`] then refuses pages from before `position`, which it might have removed.
+    pub fn skip_truncation(&mut self, position: Position, truncation: Truncation) -> bool {
+        let files = truncation.first_file..=truncation.last_file;
+        let is_skipped = self.pages.catalog.file_sizes.find_file(files).is_none();
+        if is_skipped {
+            self.ingest.truncations_start = self.ingest.truncations_start.max(position);
+        }
+        is_skipped
     }
 
     /// Gives up the positions before `horizon`, or before the received position if that is older.

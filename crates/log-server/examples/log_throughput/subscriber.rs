@@ -61,7 +61,8 @@ impl Subscriber {
 
     fn subscribe(&mut self, start: Position) {
         self.subscription_id += 1;
-        let request = Subscribe { start, shards: Some(self.shards.clone()), origin: None };
+        let request =
+            Subscribe { start, shards: Some(self.shards.clone()), ..Subscribe::default() };
         self.channels[0].subscribe(self.subscription_id, &request);
     }
 

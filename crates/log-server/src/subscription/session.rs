@@ -75,7 +75,7 @@ impl SubscriptionSession {
         subscriptions: &Subscriptions,
         sender: &FrameSender,
         request_id: u64,
-        Subscribe { start, shards, origin }: Subscribe,
+        Subscribe { start, shards, origin, accepts_partial_frames }: Subscribe,
     ) -> Result<(), ServiceError> {
         let handle = subscriptions.handle.clone();
         let shard_count = handle.get_config().shard_count;
@@ -118,7 +118,9 @@ impl SubscriptionSession {
         };
         self.guards.insert(request_id, guard);
         sender.send(|output| Subscribe::encode_reply(output, request_id, &Ok(lineage)));
-        join_partitions(vec![Subscriber::new(target, start, shards)]).await;
+        let mut subscriber = Subscriber::new(target, start, shards);
+        subscriber.accepts_partial_frames = accepts_partial_frames;
+        join_partitions(vec![subscriber]).await;
         Ok(())
     }
 }

@@ -144,7 +144,7 @@ impl FrameTarget for Target {
     fn send_frame(&mut self, frame: &RecordsFrame<'_>) {
         if let Some(sent_bytes) = &mut self.sent_bytes {
             // In a large cluster, a round of redundant heartbeats would delay the next commit.
-            let is_heartbeat = frame.header.start == frame.header.end;
+            let is_heartbeat = frame.header.start == frame.header.end && !frame.is_partial();
             if std::mem::replace(&mut self.has_advanced, !is_heartbeat) && is_heartbeat {
                 return;
             }

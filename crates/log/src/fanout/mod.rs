@@ -19,6 +19,9 @@ use crate::entry::Entry;
 /// then still works within the CPU cache (journal/standby-source.md).
 const FULL_FRAME_BYTES: usize = 60 << 10;
 
+/// From this many bytes on, a frame that cannot end yet is sent as a partial one.
+const PARTIAL_FRAME_BYTES: usize = 400 << 10;
+
 /// The buffer that a subscriber keeps after a frame with a large batch.
 const MAX_RETAINED_BUFFER_BYTES: usize = 512 << 10;
 
@@ -51,6 +54,8 @@ pub struct LogProgress {
 pub struct Subscriber<Target> {
     /// Where its frames go.
     pub target: Target,
+    /// See [`RecordsFrame::is_partial`]. The default is `false`.
+    pub accepts_partial_frames: bool,
     /// `None` subscribes to whole batches.
     shards: Option<ShardSet>,
     shard_set_digest: u64,
@@ -64,7 +69,15 @@ impl<Target: FrameTarget> Subscriber<Target> {
     pub fn new(target: Target, start: Position, shards: Option<ShardSet>) -> Self {
         let shard_set_digest = shards.as_ref().map_or(0, ShardSet::compute_digest);
         let entries = Vec::new();
-        Self { target, shards, shard_set_digest, sent: start, entries, last_entry_position: start }
+        Self {
+            target,
+            accepts_partial_frames: false,
+            shards,
+            shard_set_digest,
+            sent: start,
+            entries,
+            last_entry_position: start,
+        }
     }
 
     /// Returns the end of the last frame.
@@ -84,6 +97,9 @@ impl<Target: FrameTarget> Subscriber<Target> {
         }
         if self.entries.len() >= FULL_FRAME_BYTES && position > self.last_entry_position {
             self.send_frame(self.last_entry_position, progress);
+            self.target.flush_frames();
+        } else if self.entries.len() >= PARTIAL_FRAME_BYTES && self.accepts_partial_frames {
+            self.send_frame(self.sent, progress);
             self.target.flush_frames();
         }
         self.last_entry_position = position;

@@ -106,7 +106,7 @@ define_method!(GetShardMapVersion, "get_shard_map_version", Reader, u64);
 /// the connection. An idle subscription gets a frame at least every 100 ms. A new subscription
 /// replaces the connection's previous one. The reply is repeated before the first frame of each
 /// new term.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Subscribe {
     /// The `start` of the first frame.
     pub start: Position,
@@ -117,6 +117,10 @@ pub struct Subscribe {
     /// rewritten before `start`, the request is refused as fenced.
     #[serde(default)]
     pub origin: Option<Origin>,
+    /// Whether very many entries at one position may arrive in several frames. See
+    /// [`crate::records::RecordsFrame::is_partial`].
+    #[serde(default)]
+    pub accepts_partial_frames: bool,
 }
 define_method!(Subscribe, "subscribe", Reader, Lineage);
 

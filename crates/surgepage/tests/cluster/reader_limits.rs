@@ -25,7 +25,7 @@ async fn append_for_subscribers(cluster: &LogCluster) -> (Vec<Connection>, Posit
     let writer = cluster.connect().open_writer().await.unwrap();
     let subscribe = async |_| {
         let mut connection = cluster.connect_to_replica(REPLICA).await;
-        let request = Subscribe { start: Position(0), shards: None, origin: None };
+        let request = Subscribe { start: Position(0), shards: None, ..Subscribe::default() };
         connection.call(&request).await.unwrap();
         connection
     };
@@ -59,7 +59,7 @@ async fn subscribers_that_read_get_a_large_batch_in_turns() {
         // A starved test counts as stalled, and subscribes again as the client library does.
         while read_batch(&mut connection).await.is_err() {
             connection = cluster.connect_to_replica(REPLICA).await;
-            let request = Subscribe { start: Position(0), shards: None, origin: None };
+            let request = Subscribe { start: Position(0), shards: None, ..Subscribe::default() };
             connection.sender.send(|output| request.encode(output, 0));
         }
     });

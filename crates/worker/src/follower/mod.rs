@@ -12,6 +12,7 @@ mod event;
 mod health;
 mod hedging;
 mod indexing;
+mod partial_frames;
 mod scan;
 mod selection;
 mod source;
@@ -22,7 +23,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use surgepage_format::Position;
 use surgepage_protocol::lineage::Lineage;
-use surgepage_protocol::records::RecordsHeader;
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
 use surgepage_protocol::{ReplicaId, ServiceError};
 
 pub use self::event::{LogEvent, SubscriptionMessage};
@@ -239,7 +240,17 @@ impl LogFollower {
                 }
                 SubscriptionMessage::Records(header, entries) => {
                     (source.saved, subscription.position) = (header.saved, header.end);
-                    if role == SourceRole::Primary {
+                    let join_start = (RecordsFrame { header: *header, entries })
+                        .is_partial()
+                        .then(|| limits.host.read_clock());
+                    let result =
+                        subscription.partial_frames.join_frame(*header, entries, &mut state.store);
+                    if let Some(start) = join_start {
+                        self.indexer.indexing_time += limits.host.read_clock() - start;
+                    }
+                    if let Err(error) = result {
+                        Err(error.into())
+                    } else if role == SourceRole::Primary {
                         self.indexer.index_frame(header, entries, state, limits)
                     } else {
                         self.index_standby_frame(header, entries, state, limits)

@@ -6,6 +6,7 @@ use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::{DecodeError, ReplicaId, ServiceError};
 use surgepage_store::IngestError;
 
+use super::partial_frames::PartialFrames;
 use crate::output::{LogCommand, Outbox, Output, SourceId, SubscriptionId};
 use crate::state::SharedState;
 
@@ -39,6 +40,7 @@ pub(super) struct Subscription {
     pub lineage: Option<Lineage>,
     /// The end of the last frame.
     pub position: Position,
+    pub partial_frames: PartialFrames,
 }
 
 /// Counts the checks for which a source has been behind another replica.
@@ -96,10 +98,17 @@ impl Source {
             start: position,
             shards: Some(state.store.list_shards()),
             origin: state.find_received_origin(),
+            accepts_partial_frames: true,
         };
         state.outbox.push_output(Output::Log(self.id, LogCommand::Subscribe(id, request)));
         let generation = state.log.subscription_generation;
-        self.subscription = Some(Subscription { id, generation, lineage: None, position });
+        self.subscription = Some(Subscription {
+            id,
+            generation,
+            lineage: None,
+            position,
+            partial_frames: PartialFrames::default(),
+        });
     }
 
     pub fn cancel_subscription(&mut self, outbox: &mut Outbox) {

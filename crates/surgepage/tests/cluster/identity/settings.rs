@@ -47,7 +47,7 @@ async fn empty_replica_with_another_fixed_setting_gets_no_entry() {
                 || status.problems.iter().any(|problem| problem.cause.contains(setting))
         });
         assert_eq!(status.await.last_index, 0, "{setting}");
-        let request = Subscribe { start: Position(0), shards: None, origin: None };
+        let request = Subscribe { start: Position(0), shards: None, ..Subscribe::default() };
         cluster.connect().call_replica(id, &request).await.unwrap_err();
         cluster.update_config(|config| config.clone_from(&correct_config)).unwrap();
     }

@@ -60,7 +60,7 @@ async fn check_stale_disk_loses_nothing(disk: Disk, mark: Mark) {
     cluster.wait_for_status(replica_c, "trusts its disk", |status| !status.is_recovering).await;
     cluster.wait_for_status(replica_b, "is recovering", |status| status.is_recovering).await;
     cluster.assert_no_leader().await;
-    let subscribe = Subscribe { start: Position(0), shards: None, origin: None };
+    let subscribe = Subscribe { start: Position(0), shards: None, ..Subscribe::default() };
     let refusal = cluster.connect_to_replica(replica_b).await.call(&subscribe).await.unwrap_err();
     assert!(refusal.to_string().contains("is recovering"), "{refusal}");
 

@@ -157,7 +157,7 @@ async fn older_disks_give_no_position_while_a_replica_holds_other_records() {
     let cluster = LogCluster::start_with(5, |_| {}).await;
     let [older @ .., witness] = cluster.find_roles::<5>().await;
     let batch = roll_back_batch(&cluster, &older).await;
-    let subscribe = Subscribe { start: batch.end, shards: None, origin: None };
+    let subscribe = Subscribe { start: batch.end, shards: None, ..Subscribe::default() };
     let lineage = cluster.client.call_replica(witness, &GetLineage {}).await.unwrap();
     let origin = lineage.find_origin(batch.end);
     cluster.pause(NodeId::LogReplica(witness));

@@ -163,7 +163,7 @@ impl LogCluster {
         let (deadline, mut is_subscribed) = (tokio::time::Instant::now() + TIMEOUT, false);
         while let Some(&&SavedBatch { start, .. }) = expected_batches.peek() {
             if !std::mem::replace(&mut is_subscribed, true) {
-                let request = Subscribe { start, shards: None, origin: None };
+                let request = Subscribe { start, shards: None, ..Subscribe::default() };
                 connection.sender.send(|output| request.encode(output, 1));
             }
             let frame = tokio::time::timeout_at(deadline, connection.reader.read_frame()).await;

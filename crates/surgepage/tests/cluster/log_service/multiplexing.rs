@@ -36,7 +36,11 @@ async fn open_channel(cluster: &LogCluster, multiplexer: &Multiplexer) -> Option
 }
 
 pub fn build_request(shard: u32) -> Subscribe {
-    Subscribe { start: Position(0), shards: Some(ShardSet([ShardId(shard)].into())), origin: None }
+    Subscribe {
+        start: Position(0),
+        shards: Some(ShardSet([ShardId(shard)].into())),
+        ..Subscribe::default()
+    }
 }
 
 /// Returns channels that subscribe to the shards 0 and 1.

@@ -5,6 +5,7 @@
 mod custom_format;
 mod disk_faults;
 pub mod exhaustion;
+mod large_records;
 mod lineage;
 mod log_sources;
 mod rebuilds;
