@@ -6,3 +6,5 @@
 - **Fix:** it removes every size before it loads shards.
 - **Test:** `emptied_store_keeps_no_file_size_of_its_previous_log`.
 - **Cost:** none.
+- **Second guard:** such a server also refuses the other log's shard map, until it is restarted on an empty directory. The test is
+  `drained_page_server_does_not_follow_the_shard_map_of_another_log`.

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use surgepage_local_cluster::{ClusterLayout, NodeId};
+use surgepage_protocol::ServerId;
 
 use super::{REPLICAS, SERVERS, append_text, assert_text};
 use crate::archive::wait_for_problem;
@@ -75,10 +76,39 @@ async fn page_server_does_not_follow_the_shard_map_of_another_log() {
     cluster.kill(SERVERS[1]);
     assert_text(&cluster.connect(), position, b"saved").await;
     cluster.stop(SERVERS[0]).await.unwrap();
-    let map_path = get_data_directory(&cluster, SERVERS[0]).join("shard-map.toml");
+    assert_new_map_is_refused(&cluster, SERVERS[0]).await;
+}
+
+#[tokio::test]
+async fn drained_page_server_does_not_follow_the_shard_map_of_another_log() {
+    let layout = ClusterLayout { page_server_count: 3, ..ClusterLayout::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        (config.no_archive, config.shard_count) = (true, 16)
+    })
+    .await;
+    let (client, spare) = (cluster.connect(), NodeId::PageServer(ServerId(2)));
+    let position = append_text(&client, b"saved").await;
+    wait_until("the server has the record", async || {
+        let status = client.get_cluster_status().await.page_servers.pop()?.status?;
+        (status.workers[0].received == position).then_some(())
+    })
+    .await;
+    cluster.run_command(&["servers", "drain", "2"]).expect_success();
+    wait_until("the server has dropped its shards", async || {
+        let status = client.get_cluster_status().await.page_servers.pop()?.status?;
+        (status.workers[0].ready_shard_count == 0).then_some(())
+    })
+    .await;
+    cluster.stop(spare).await.unwrap();
+    assert_new_map_is_refused(&cluster, spare).await;
+}
+
+/// Starts a new log on every node but `survivor`, which must keep its stored shard map.
+async fn assert_new_map_is_refused(cluster: &TestCluster, survivor: NodeId) {
+    let map_path = get_data_directory(cluster, survivor).join("shard-map.toml");
     let stored_map = fs::read_to_string(&map_path).unwrap();
-    reboot_machines(&cluster);
-    for node in REPLICAS.into_iter().chain([SERVERS[1]]) {
+    reboot_machines(cluster);
+    for node in cluster.list_nodes().into_iter().filter(|node| *node != survivor) {
         cluster.wipe(node).unwrap();
     }
     cluster.start_all().unwrap();
