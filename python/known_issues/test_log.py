@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster, wait_until
 
@@ -72,22 +71,3 @@ def test_zeroed_wal_page_without_a_segment_switch_is_refused() -> None:
         except InvalidRequestError:
             return
         check_promise(False, "a page of zeros was saved as padding")
-
-
-@known_issue
-def test_replica_with_an_unwritable_witness_starts_no_second_log(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setenv("SURGEPAGE_WITNESS_DIR", "/proc/self")
-    with Cluster() as cluster:
-        end = cluster.append_batch(Batch().write((1, 0), 0, b"x"))
-        # The machines reboot, and neither their disks nor the archive are mounted.
-        for node in cluster.replicas + cluster.servers:
-            node.kill_process()
-            shutil.rmtree(node.data_directory)
-        shutil.rmtree(cluster.archive_directory)
-        cluster.archive_directory.mkdir()
-        cluster.remove_marks()
-        cluster.replicas[0].start_process()
-        saved = cluster.create_client().get_saved_position()
-        check_promise(saved >= end, f"{end} was acknowledged, but the log ends at {saved}")

@@ -2,7 +2,7 @@
 //! are not mounted cannot be told from those of a new cluster.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use surgepage_config::{ClusterConfig, PUBLIC_MODE, write_text};
@@ -36,24 +36,31 @@ pub(crate) fn start_witness(handle: &LogHandle) -> Result<(), LogServerError> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
         Err(error) => Err(io::Error::new(error.kind(), format!("{}: {error}", path.display())))?,
     };
-    let cause = format!(
-        "{} shows that this cluster has a log, which this replica lacks. Mount the replicas' \
-         disks. If all are lost, run `surgepage restore`, or delete that file on every replica's \
-         host and restart, to begin an empty log",
-        path.display()
-    );
     let is_empty = handle.inspect_replica(|replica| replica.get_log().get_end().index == 0);
-    let mut missing_log_cause = None;
-    match contents {
-        None => {}
+    let missing_log_cause = match contents {
         Some(contents) if contents == describe_log(handle).as_bytes() => return Ok(()),
-        Some(_) if is_empty && handle.get_config().log_replicas.len() > 1 => {
-            missing_log_cause = Some(cause)
-        }
-        Some(_) => {
-            let path = handle.0.disk.directory.get_path().to_owned();
-            return Err(LogServerError::Damaged { path, reason: cause });
-        }
+        Some(_) => Some(format!(
+            "{} shows that this cluster has a log, which this replica lacks. Mount the replicas' \
+             disks. If all are lost, run `surgepage restore`, or delete that file on every \
+             replica's host and restart, to begin an empty log",
+            path.display()
+        )),
+        // The absence of a witness that could not have been written proves nothing.
+        None if is_empty => check_writable(&path).err().map(|error| {
+            format!(
+                "this replica cannot tell whether the cluster has a log, because it cannot write \
+                 {}: {error}. Mount the replicas' disks, or for a first start, give `log-server \
+                 --witness-dir` a writable directory outside the data disk",
+                path.display()
+            )
+        }),
+        None => None,
+    };
+    if let Some(reason) = missing_log_cause.clone()
+        && (!is_empty || handle.get_config().log_replicas.len() == 1)
+    {
+        let path = handle.0.disk.directory.get_path().to_owned();
+        return Err(LogServerError::Damaged { path, reason });
     }
     handle.step_replica(|driver| {
         // A first leader needs the vote of every replica.
@@ -69,6 +76,11 @@ pub(crate) fn start_witness(handle: &LogHandle) -> Result<(), LogServerError> {
         write_witness(&handle, path).await
     });
     Ok(())
+}
+
+fn check_writable(witness_path: &Path) -> io::Result<()> {
+    let path = witness_path.with_extension("probe");
+    std::fs::write(&path, "\n").and(std::fs::remove_file(&path))
 }
 
 fn describe_log(handle: &LogHandle) -> String {

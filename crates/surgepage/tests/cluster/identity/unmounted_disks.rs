@@ -8,7 +8,7 @@ use surgepage_protocol::ServerId;
 
 use super::{REPLICAS, SERVERS, append_text, assert_text};
 use crate::archive::wait_for_problem;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{BINARY, TestCluster, wait_until};
 
 fn get_data_directory(cluster: &TestCluster, node: NodeId) -> PathBuf {
     cluster.get_config().find_node(node).unwrap().data_directory.to_owned()
@@ -66,6 +66,28 @@ async fn single_replica_refuses_to_start_without_its_log() {
     cluster.start(REPLICAS[0]).unwrap();
     let error = wait_until("the replica exits", async || cluster.check_processes().err()).await;
     assert!(error.to_string().contains(".witness shows that this cluster has a log"), "{error}");
+}
+
+#[tokio::test]
+async fn replica_that_cannot_write_its_witness_continues_a_log_but_begins_none() {
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let cluster = TestCluster::start_with(layout, |config| config.no_archive = true).await;
+    let position = append_text(&cluster.connect(), b"saved").await;
+    cluster.kill(REPLICAS[0]);
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["log-server", "--id=0", "--cluster"]).arg(cluster.get_config_path());
+    command.arg("--witness-dir").arg(cluster.directory.path().join("missing")).kill_on_drop(true);
+    let (client, mut replica) = (cluster.connect(), command.spawn().unwrap());
+    assert!(append_text(&client, b"later").await > position);
+    wait_for_problem(&client, "witness_unwritable").await;
+    replica.kill().await.unwrap();
+
+    fs::remove_dir_all(get_data_directory(&cluster, REPLICAS[0])).unwrap();
+    let stderr = tokio::select! {
+        saved = client.get_saved_position() => panic!("the saved position is {saved:?}"),
+        output = command.output() => String::from_utf8(output.unwrap().stderr).unwrap(),
+    };
+    assert!(stderr.contains("cannot tell whether the cluster has a log"), "{stderr}");
 }
 
 #[tokio::test]
