@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use surgepage_archive::SegmentRange;
 use surgepage_format::Position;
+use surgepage_log::Replica;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -30,13 +31,17 @@ async fn detect_delays(
     unrecorded: &watch::Sender<Option<SegmentRange>>,
 ) {
     let (mut samples, mut detected_end) = (VecDeque::new(), Position(0));
-    // The age of log from before this process is unknown, so it counts as overdue.
-    let mut overdue = handle.get_status().log_end;
+    let (initial_end, mut overdue) = (handle.get_status().log_end, Position(0));
     loop {
         let saved = *handle.watch_saved_position().borrow();
         samples.push_back((Instant::now(), saved));
         while let Some((_, position)) = samples.pop_front_if(|(time, _)| time.elapsed() > max_age) {
             overdue = overdue.max(position);
+        }
+        // The age of log from before this process is unknown. It counts as overdue, unless another
+        // replica leads, which then either knows its age or applies this rule.
+        if handle.inspect_replica(Replica::is_leader) {
+            overdue = overdue.max(initial_end);
         }
         let (archived, end) = (handle.0.archive.status.borrow().archived, overdue.min(saved));
         let is_verified = handle.0.archive.status.borrow().archive_id.is_some();

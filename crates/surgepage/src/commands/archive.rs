@@ -73,9 +73,16 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             common.output.print(&range, format_range)
         }
         Action::Position { time, .. } => {
-            let position = Archive::open(config).await?.find_position_at(time.into()).await?;
+            let archive = Archive::open(config).await?;
+            let position = archive.find_position_at(time.into()).await?;
             let position =
                 position.with_context(|| format!("the archive holds no log from before {time}"))?;
+            // The command also works without certificates, and with the cluster gone.
+            if position == archive.find_last_segment_end().await?
+                && let Ok(client) = common.client.create_client()
+            {
+                check_uploads(&client, position).await?;
+            }
             common.output.print(&position, ToString::to_string)
         }
         Action::Claim { are_old_replicas_stopped, .. } => {
@@ -97,6 +104,22 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             })
         }
     }
+}
+
+/// Fails if a replica cannot upload its log after `archived`. The archive cannot record that yet.
+async fn check_uploads(client: &Client, archived: Position) -> anyhow::Result<()> {
+    let replicas = client.get_cluster_status().await.log_replicas;
+    for replica in replicas.into_iter().filter_map(|node| node.status) {
+        if let Some(error) = replica.archive.and_then(|archive| archive.error)
+            && replica.saved > archived
+        {
+            anyhow::bail!(
+                "the position at that time is unknown, because uploads are failing after position \
+                 {archived}: {error}"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn parse_utc_time(text: &str) -> anyhow::Result<humantime::Timestamp> {

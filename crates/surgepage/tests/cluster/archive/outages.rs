@@ -61,6 +61,12 @@ async fn uploads_and_snapshots_resume_when_the_archive_accepts_writes_again() {
     let client = cluster.connect();
     let writer = client.open_writer().await.unwrap();
     history.append_records(&writer, 20 << 20).await;
+    wait_until("`archive position` refuses the end of the archived log", async || {
+        let output = cluster.run_command(&["archive", "position", "2999-01-01T00:00:00Z"]);
+        (output.exit_code != Some(0)).then_some(output)
+    })
+    .await
+    .expect_error(1, "uploads are failing");
     for kind in ["archive_failing", "snapshot_failing"] {
         assert!(wait_for_problem(&client, kind).await.contains("Not a directory"));
     }
@@ -164,4 +170,39 @@ async fn new_leader_applies_the_retention_before_its_usual_interval() {
     .await;
     let ages_path = cluster.directory.path().join("archive/ages");
     wait_until("a pass has recorded its time", async || ages_path.exists().then_some(())).await;
+}
+
+#[tokio::test]
+async fn restart_of_a_follower_is_no_upload_delay() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        config.archive.as_mut().unwrap().upload_interval = 10 * TIMEOUT;
+    })
+    .await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    let writer = client.open_writer().await.unwrap();
+    // A restarted replica that leads does record a delay, so an election repeats the scenario.
+    loop {
+        let delay_directory = cluster.directory.path().join("archive/delays");
+        let count_delays = || fs::read_dir(&delay_directory).map_or(0, Iterator::count);
+        let get_term =
+            async || list_replicas(&client).await.iter().map(|replica| replica.term).max();
+        let (term, delay_count) = (get_term().await, count_delays());
+        history.append_records(&writer, 1000).await;
+        let (leader, end) = (cluster.find_leader().await, history.end);
+        wait_for_replicas(&client, "each has the batch", |replica| replica.saved == end).await;
+        cluster
+            .stop(cluster.list_nodes().into_iter().find(|node| *node != leader).unwrap())
+            .await
+            .unwrap();
+        cluster.start_and_wait().await;
+        wait_for_replicas(&client, "each has opened the archive", |replica| {
+            replica.archive.as_ref().is_some_and(|archive| archive.archive_id.is_some())
+        })
+        .await;
+        history.append_records(&writer, 9 << 20).await;
+        wait_until_archived(&client, end).await;
+        if get_term().await == term {
+            return assert_eq!(count_delays(), delay_count);
+        }
+    }
 }
