@@ -31,6 +31,11 @@ const SCHEMA: &str = "
     create index on t using gist (gist_key); create index on t using spgist (spgist_key);
     create unlogged table unlogged_t (like t including all);
     create table counters (id int primary key, total int)";
+/// An update of a locked row creates a multixact. Even with `skip locked`, the statement waits for a
+/// row's later versions, so it gives up before it can deadlock.
+const LOCK_ROWS: &str = "do $$ begin set local lock_timeout = 20;
+    perform from t where id % 7 = 0 for key share skip locked;
+    exception when lock_not_available or query_canceled then end $$";
 const DIGEST: &str = "count(*), sum(hashtext(id || ' ' || amount || note))";
 
 /// Returns a query of `table` for each index.
@@ -184,6 +189,7 @@ fn concurrent_transactions_give_the_results_of_a_stock_server() -> Result<()> {
     let primary = database.start_node(&[
         "--page-cache-size=128KiB",
         "-cshared_buffers=2MB",
+        "-cdeadlock_timeout=1min",
         "-cbgwriter_delay=10ms",
         "-cbgwriter_lru_multiplier=10",
         // An image would hide what the other records do not describe.
@@ -210,8 +216,7 @@ fn concurrent_transactions_give_the_results_of_a_stock_server() -> Result<()> {
         for round in (0..).take_while(|_| !threads.iter().all(|thread| thread.is_finished())) {
             maintenance.run_sql(match round % 10 {
                 4 => "vacuum t, unlogged_t",
-                // An update of a locked row creates a multixact.
-                9 => "select from t where id % 7 = 0 for key share skip locked",
+                9 => LOCK_ROWS,
                 _ => "checkpoint; select pg_sleep(0.1)",
             })?;
         }
