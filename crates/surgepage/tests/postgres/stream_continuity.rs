@@ -108,6 +108,30 @@ fn stream_refuses_a_clone_that_replaces_the_primary_at_its_address() -> Result<(
 }
 
 #[test]
+#[should_panic(expected = "known issue: the stream refuses the true primary")]
+fn stream_accepts_a_primary_whose_slot_is_at_the_end_of_the_backup() {
+    let run_scenario = || {
+        let Some(installation) = Installation::find_for_test() else { return Ok(false) };
+        let mut primary = start_primary(&installation)?;
+        let backup = primary.endpoint.take_base_backup(&["--create-slot", "--slot=surgepage"])?;
+        let database = TestDatabase::import(&backup, |_| {})?;
+        // A late status message of `pg_basebackup` does this.
+        let end = Lsn(database.cluster.get_config().start_position);
+        primary
+            .endpoint
+            .run_sql(&format!("select pg_replication_slot_advance('surgepage', '{end}')"))?;
+        remove_old_segments(&mut primary)?;
+        let mut stream = start_stream(&database, &primary.endpoint)?;
+        wait_until("the stream exits or uses the slot", || {
+            Ok(stream.0.try_wait()?.is_some()
+                || primary.endpoint.run_sql("select active from pg_replication_slots")? == "t")
+        })?;
+        anyhow::Ok(stream.0.try_wait()?.is_none())
+    };
+    assert!(run_scenario().unwrap(), "known issue: the stream refuses the true primary");
+}
+
+#[test]
 fn slot_retains_the_wal_that_the_next_connection_compares() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let mut primary = start_primary(&installation)?;

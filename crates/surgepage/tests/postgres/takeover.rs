@@ -60,6 +60,23 @@ fn node_with_lower_limits_than_the_primary_causes_no_outage() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "known issue: no read node opens")]
+fn read_node_opens_after_a_crash_inside_many_subtransactions() {
+    let run_scenario = || {
+        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
+        let primary = database.start_node(&["-ccheckpoint_timeout=1h"])?;
+        let mut session = Session::connect(&primary.endpoint)?;
+        session.run_sql(&format!("begin; create table t (n int); {INSERT_IN_SUBTRANSACTIONS}"))?;
+        let checkpoint =
+            session.run_sql("checkpoint; select checkpoint_lsn from pg_control_checkpoint()")?;
+        wait_until("the snapshot is published", || Ok(primary.read_log().contains(&checkpoint)))?;
+        drop(primary);
+        anyhow::Ok(database.start_node(&["--read-node", "--timeout=20s"]).is_ok())
+    };
+    assert!(run_scenario().unwrap(), "known issue: no read node opens");
+}
+
+#[test]
 fn fixed_node_opens_and_answers_inside_open_transactions() -> Result<()> {
     let Some(database) = TestDatabase::create(|config| config.history = TIMEOUT)? else {
         return Ok(());
