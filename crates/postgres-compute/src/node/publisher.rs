@@ -168,6 +168,7 @@ impl Publisher {
             if !context.flusher.confirm_sole_writer(&context.client).await? {
                 refuse!("the writer is fenced: another primary has written the log");
             }
+            context.store.record_epoch(&context.client).await?;
             context.metadata_backup.publish_wal_and_state().await?;
             context.store.pin_snapshot_wal(context.store.log_start).await?;
             *self = Self { archive_id, ..Self::default() };

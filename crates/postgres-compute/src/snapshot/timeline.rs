@@ -8,7 +8,6 @@
 use bytes::Bytes;
 use surgepage_client::Client;
 use surgepage_postgres::wal::replace_timeline;
-use surgepage_protocol::control::log::GetLineage;
 use surgepage_protocol::lineage::ANY_EPOCH;
 
 use super::store::format_name;
@@ -27,7 +26,7 @@ impl MetadataStore {
     /// Runs before a writer's first WAL. A log that is rebuilt from the archive may not know of
     /// earlier epochs.
     pub async fn record_epoch(&self, client: &Client) -> Result<()> {
-        self.store_epoch(client.call_leader(&GetLineage {}).await?.get_epoch()).await
+        self.store_epoch(client.get_lineage().await?.get_epoch()).await
     }
 
     /// Records that the cluster continues a part of another cluster's history.
@@ -41,7 +40,7 @@ impl MetadataStore {
 
     /// Selects the current epoch's own timeline if the history has forked. `snapshot` is the newest.
     pub async fn select_timeline(&self, client: &Client, snapshot: &Snapshot) -> Result<()> {
-        let lineage = client.call_leader(&GetLineage {}).await?;
+        let lineage = client.get_lineage().await?;
         let epoch = lineage.get_epoch();
         if lineage.get_first_epoch() != epoch
             || snapshot.identity.timeline == compute_timeline(epoch)
