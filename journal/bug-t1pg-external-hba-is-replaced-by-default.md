@@ -4,10 +4,12 @@ Found by a model testing PostgreSQL on the cluster.
 
 **Symptom.** A role that the source rejected logged in over TCP.
 
-**Cause.** The default for a missing file had a rule for all hosts.
+**Cause.** Defaults replaced configuration files outside the data directory, with a rule for all hosts.
 
-**Fix.** The default has only peer authentication on the socket, and the node logs that it created the file.
+**Fix.** `import` and `end-stream` refuse a source without `postgresql.conf` or `pg_hba.conf`. For an earlier import, the default has only
+peer authentication on the socket.
 
-**Test.** `metadata::invalid_configuration::database_without_access_rules_accepts_no_host`.
+**Test.** `metadata::invalid_configuration::import_refuses_a_source_until_it_has_its_configuration` and
+`database_without_access_rules_accepts_no_host`.
 
-**Cost.** Such a database refuses TCP clients until it gets its rules.
+**Cost.** The operator must copy the files into the source.

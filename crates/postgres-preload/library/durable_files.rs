@@ -42,7 +42,7 @@ extern "C" fn kill(process_id: c_int, signal: c_int) -> c_int {
     // SAFETY: both variables are constant after the process has started.
     let is_reload =
         signal == SIGHUP && unsafe { IsUnderPostmaster && process_id == postgres::PostmasterPid };
-    if is_reload && result == 0 && save_change(FileChange::Edit).is_err() {
+    if is_reload && result == 0 && !matches!(save_change(FileChange::Edit), Ok(0)) {
         return report_failure();
     }
     result

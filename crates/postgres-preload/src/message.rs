@@ -57,7 +57,7 @@ pub const FAILURE: u64 = u64::MAX;
 /// This value reports that no page server has answered a read in time. A repetition can succeed.
 pub const UNAVAILABLE: u64 = FAILURE - 1;
 
-/// The reply to [`FileChange::AlterSystem`] if PostgreSQL would not start with the new file.
+/// The reply to [`Request::SaveFiles`] if PostgreSQL would not start with a changed file.
 pub const INVALID_CONFIGURATION: u64 = 1;
 
 /// Consecutive pages of one fork.

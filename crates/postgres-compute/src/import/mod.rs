@@ -48,6 +48,7 @@ impl Backup {
         let mut control_file = source.control_file.clone();
         let consistent_position = apply_backup_label(directory, &mut control_file)?;
         let is_stopped_server = !directory.join("backup_label").exists();
+        source.check_configuration_files()?;
         source.check_tablespaces()?;
         // A server that was started from a backup removes the label, and keeps the obsolete manifest.
         if is_stopped_server {

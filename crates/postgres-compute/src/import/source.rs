@@ -21,6 +21,20 @@ pub struct SourceDirectory {
 }
 
 impl SourceDirectory {
+    /// Fails if the server keeps its settings or access rules elsewhere: defaults would replace them.
+    pub fn check_configuration_files(&self) -> Result<()> {
+        for name in ["postgresql.conf", "pg_hba.conf"] {
+            if !self.path.join(name).exists() {
+                refuse!(
+                    "{} has no {name}: copy the server's configuration files into it, and remove \
+                     the settings hba_file and ident_file from the copy",
+                    self.path.display()
+                );
+            }
+        }
+        Ok(())
+    }
+
     pub fn open(path: &Path) -> Result<Self> {
         let control_file = ControlFile::read(path)?;
         let files = list_files(path, FileKind::Database, true)?;

@@ -50,8 +50,8 @@ pub struct DurableFiles {
 
 enum SaveOutcome {
     Saved,
-    /// Nothing was saved, because PostgreSQL would not start with the new settings.
-    InvalidAlterSystem,
+    /// An edit was not saved, because PostgreSQL would not start with it.
+    InvalidConfiguration,
 }
 
 struct PublishedState {
@@ -193,7 +193,7 @@ pub async fn handle_request(context: &NodeContext, change: FileChange) -> u64 {
         tokio::time::timeout(REQUEST_TIMEOUT, save_files(context, Some(change), None)).await;
     match result.unwrap_or_else(|error| Err(std::io::Error::from(error).into())) {
         Ok(SaveOutcome::Saved) => 0,
-        Ok(SaveOutcome::InvalidAlterSystem) => INVALID_CONFIGURATION,
+        Ok(SaveOutcome::InvalidConfiguration) => INVALID_CONFIGURATION,
         Err(error) => {
             tracing::error!(?change, %error, "cannot save a changed file in the archive");
             FAILURE
@@ -314,7 +314,7 @@ async fn save_files(
             && auto_configuration.map(Contents::compute_digest).as_ref()
                 != checked_digests.get(AUTO_CONFIGURATION_PATH)
         {
-            return Ok(SaveOutcome::InvalidAlterSystem);
+            return Ok(SaveOutcome::InvalidConfiguration);
         }
     }
     // Until the end of recovery, a promotion is still recreating the slots.
@@ -343,6 +343,8 @@ async fn save_files(
         });
         durable_files.configuration_version.fetch_add(new.ne(old).into(), Relaxed);
     }
+    let has_rejected_edit = change == Some(FileChange::Edit)
+        && checked_digests != compute_digests(&published.state.user_files);
     published.checked_digests = checked_digests;
-    Ok(SaveOutcome::Saved)
+    Ok(if has_rejected_edit { SaveOutcome::InvalidConfiguration } else { SaveOutcome::Saved })
 }

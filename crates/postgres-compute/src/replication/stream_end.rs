@@ -38,6 +38,7 @@ pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -
     if let Some(path) = &data_directory {
         let source = SourceDirectory::open(path)?;
         let summary = check_shutdown(&client, &store, &snapshot, &source, position).await?;
+        source.check_configuration_files()?;
         source.check_tablespaces()?;
         source.check_relation_files()?;
         let snapshot = capture_snapshot(&store, &source, &summary, position).await?;

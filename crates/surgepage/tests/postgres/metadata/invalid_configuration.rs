@@ -4,10 +4,13 @@ use std::fs;
 
 use anyhow::Result;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use surgepage_local_postgres::NodeProcess;
+use surgepage_postgres_compute::Backup;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
 use super::{append_line, promote_node, publish_snapshot};
-use crate::harness::{TestDatabase, assert_error_contains};
+use crate::harness::{BINARY, TIMEOUT, TestDatabase, assert_error_contains};
 
 const STRICT_RULES: &str = "local all contractor reject\nlocal all all trust\n";
 
@@ -95,12 +98,37 @@ fn reload_saves_a_large_file_that_the_configuration_names() -> Result<()> {
 }
 
 #[test]
-fn database_without_access_rules_accepts_no_host() -> Result<()> {
+fn import_refuses_a_source_until_it_has_its_configuration() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let source = TemporaryServer::create(&installation, &[])?;
+    for name in ["postgresql.conf", "pg_hba.conf"] {
+        let path = source.data_directory.join(name);
+        fs::remove_file(&path)?;
+        assert_error_contains(Backup::open(&source.data_directory), &format!("has no {name}"));
+        fs::write(path, "")?;
+    }
+    Backup::open(&source.data_directory)?;
+    Ok(())
+}
+
+#[test]
+fn database_without_access_rules_accepts_no_host() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (source, directory) = (TemporaryServer::create(&installation, &[])?, tempfile::tempdir()?);
+    let backup = Backup::open(&source.data_directory)?;
+    // Earlier releases imported such a source.
     fs::remove_file(source.data_directory.join("pg_hba.conf"))?;
-    let database = TestDatabase::import(&source, |_| {})?;
-    let primary = database.start_node(&[])?;
+    let layout = ClusterLayout::default();
+    let cluster = LocalCluster::create(BINARY.as_ref(), directory.path(), &layout, |config| {
+        backup.configure_cluster(config)
+    })?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    runtime.block_on(backup.upload(cluster.get_config()))?;
+    cluster.start_all()?;
+    runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
+    let mut command = std::process::Command::new(BINARY);
+    command.args(["postgres", "start", "--cluster"]).arg(cluster.get_config_path());
+    let primary = NodeProcess::start(command, &installation)?;
     let rules = fs::read_to_string(primary.get_data_directory().join("pg_hba.conf"))?;
     assert!(!rules.contains("host"), "{rules}");
     Ok(())
@@ -120,6 +148,19 @@ fn reload_fails_while_the_check_cannot_run_and_a_later_one_saves_the_edit() -> R
     prlimit(agent_id, Resource::Nproc, limit)?;
     assert_eq!(primary.endpoint.run_sql("select pg_reload_conf()")?, "t");
     drop(primary);
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("show geqo")?, "off");
+    Ok(())
+}
+
+#[test]
+fn reload_returns_false_until_later_nodes_can_get_every_edit() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    for (libraries, expected) in [("absent", "f"), ("", "t")] {
+        let settings = format!("geqo = off\nshared_preload_libraries = '{libraries}'");
+        append_line(&primary, "postgresql.conf", &settings)?;
+        assert_eq!(primary.endpoint.run_sql("select pg_reload_conf()")?, expected);
+    }
     assert_eq!(database.start_node(&[])?.endpoint.run_sql("show geqo")?, "off");
     Ok(())
 }

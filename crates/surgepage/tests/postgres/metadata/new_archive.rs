@@ -169,3 +169,16 @@ fn running_nodes_follow_a_new_url_and_one_with_the_old_url_cannot_take_over() ->
     assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t; show jit")?, "7\noff");
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: only the archive has an import's metadata")]
+fn first_primary_starts_after_the_loss_of_the_archive() {
+    const SYMPTOM: &str = "known issue: only the archive has an import's metadata";
+    // Without PostgreSQL, the test is skipped.
+    let database = TestDatabase::create(shorten_upload_interval).unwrap().expect(SYMPTOM);
+    lose_archive(&database).and_then(|()| create_archive(&database)).unwrap();
+    if let result @ Err(_) = database.start_node(&[]) {
+        assert_error_contains(result, "the cluster has no PostgreSQL database");
+        panic!("{SYMPTOM}");
+    }
+}
