@@ -21,8 +21,9 @@ def test_upgrade_refuses_the_store_of_another_cluster() -> None:
     cluster = Cluster(cluster_id=FIXTURE_CLUSTER_ID)
     cluster.remove_marks()
     subprocess.run(["tar", "-xzf", FIXTURE_PATH, "-C", cluster.directory], check=True)
+    # The other copy, whose pages would show the difference, stays down.
+    cluster.servers.pop()
     with cluster:
-        cluster.servers[1].kill_process()
         page = cluster.client.get_page((1, 0))
         assert page
         check_promise(page.startswith(b"own"), f"the page starts with {page[:3]!r}")
