@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use surgepage_client::{ClientError, ClusterConfig, FileId, LeaseId, PageId, Position};
+use surgepage_client::{ClientError, ClusterConfig, FileId, LeaseId, PageId, Position, SavedBatch};
 use tokio::sync::Mutex;
 
 use crate::batch::PageTuple;
@@ -144,7 +144,8 @@ impl Client {
     fn subscribe(&self, start: u64) -> PyResult<Subscription> {
         let (client, runtime) = self.for_reads.get()?;
         Ok(Subscription(ProcessLocal::new((
-            client.subscribe(Position(start)).into(),
+            BatchReader { subscription: client.subscribe(Position(start)), next_batch: None }
+                .into(),
             runtime.clone(),
         ))))
     }
@@ -166,7 +167,13 @@ impl Client {
 }
 
 #[pyclass(module = "surgepage", frozen)]
-pub struct Subscription(ProcessLocal<(Mutex<surgepage_client::Subscription>, BlockingRuntime)>);
+pub struct Subscription(ProcessLocal<(Mutex<BatchReader>, BlockingRuntime)>);
+
+struct BatchReader {
+    subscription: surgepage_client::Subscription,
+    /// The batch of a call that a signal interrupted.
+    next_batch: Option<SavedBatch>,
+}
 
 #[pymethods]
 impl Subscription {
@@ -175,8 +182,17 @@ impl Subscription {
     }
 
     fn __next__<'py>(&self, py: Python<'py>) -> PyResult<(Appended, Bound<'py, PyBytes>)> {
-        let (subscription, runtime) = self.0.get()?;
-        let batch = runtime.wait_for(py, async { subscription.lock().await.read_batch().await })?;
+        let (reader, runtime) = self.0.get()?;
+        let mut reader = runtime.wait_for(py, async {
+            let mut reader = reader.lock().await;
+            if reader.next_batch.is_none() {
+                reader.next_batch = Some(reader.subscription.read_batch().await?);
+            }
+            Ok(reader)
+        })?;
+        // A handler that raised just after the return would discard the batch.
+        py.check_signals()?;
+        let batch = reader.next_batch.take().expect("next_batch was just set");
         Ok((Appended { start: batch.start.0, end: batch.end.0 }, PyBytes::new(py, &batch.records)))
     }
 }
