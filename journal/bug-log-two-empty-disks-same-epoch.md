@@ -8,3 +8,6 @@
 - **Test:** `two_empty_disks_do_not_continue_a_log_without_records`,
   `older_disks_give_no_position_while_a_replica_holds_other_records`.
 - **Cost:** Losing a majority of disks before the first record needs a forced recovery.
+- **Follow-up:** The refusal also fenced a client that had subscribed past the log's end and then met a later leader. A
+  subscriber to whole batches may now name an earlier term, unless a leader without a proven majority came since.
+  `subscription_from_past_the_end_continues_in_a_later_term` shows it.

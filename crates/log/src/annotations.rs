@@ -30,6 +30,7 @@ pub(crate) enum Annotation {
     ClientLimit(String, ClientLimit),
     DiskProof(ReplicaId, DiskProof),
     EndedKey(u64),
+    UnprovenTerm(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,6 +51,8 @@ pub(crate) struct Annotations {
     pub ended_keys: VecDeque<u64>,
     /// The last id that version 1 gave a lease. It counted from 1.
     pub last_version_1_lease: u64,
+    /// The last term whose leader no proven majority has elected, so that it may have lacked records.
+    pub unproven_term: u64,
     pub batch_checksums: BTreeMap<WriterId, BatchChecksums>,
 }
 
@@ -85,6 +88,7 @@ impl Annotations {
             }
             Annotation::ClientLimit(name, limit) => _ = self.client_limits.insert(name, limit),
             Annotation::DiskProof(id, proof) => _ = self.disk_proofs.insert(id, proof),
+            Annotation::UnprovenTerm(term) => self.unproven_term = term,
             Annotation::EndedKey(key) => {
                 self.ended_keys.truncate(MAX_SESSIONS - 1);
                 self.ended_keys.push_front(key);

@@ -88,8 +88,11 @@ impl SubscriptionSession {
                 "a connection has at most {MAX_SUBSCRIPTIONS_PER_CONNECTION} subscriptions"
             )));
         }
-        let lineage =
-            handle.inspect_replica(|replica| replica.check_subscription(origin, start))?;
+        let lineage = handle.inspect_replica(|replica| {
+            let origin = origin
+                .filter(|origin| shards.is_some() || !replica.is_earlier_origin(*origin, start));
+            replica.check_subscription(origin, start)
+        })?;
         let connection = match &self.connection {
             Some(connection) => connection,
             None => {

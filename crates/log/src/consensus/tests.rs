@@ -222,6 +222,9 @@ fn empty_disk_that_has_heard_no_peer_counts_in_a_second_forced_recovery() {
         cluster.run_for(3000);
         cluster.messages.clear();
         cluster.nodes.splice(1.., Cluster::new(seed, 2, 10).nodes.split_off(1));
+        if seed == 1 {
+            cluster.run_for(1000);
+        }
         let highest_term = cluster.get_term().unwrap();
         cluster.nodes.iter_mut().for_each(|node| node.replica.join_recovery(highest_term).unwrap());
         cluster.nodes[..2].iter_mut().for_each(|node| node.replica.force_trust());

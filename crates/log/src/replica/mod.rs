@@ -276,6 +276,16 @@ impl Replica {
         Err(ServiceError::unavailable(format!("log replica {} is recovering", self.consensus.id)))
     }
 
+    /// Returns whether a client may have taken `origin` from a replica that had not reached `start`.
+    /// It is then an earlier leader of this log, after which no record can have been lost.
+    pub fn is_earlier_origin(&self, origin: Origin, start: Position) -> bool {
+        let state = self.get_log().get_state();
+        state.get_lineage().find_origin(start).is_some_and(|own| {
+            own.epoch == origin.epoch
+                && (state.get_annotations().unproven_term + 1..own.term).contains(&origin.term)
+        })
+    }
+
     /// Returns the lineage, if a subscriber whose log `origin` wrote at `start` may continue here.
     pub fn check_subscription(
         &self,

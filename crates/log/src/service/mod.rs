@@ -136,6 +136,10 @@ impl LeaderService {
         let limiter = WriteLimiter::new(now, applied..log_end, bound, map.topology.clone());
         let shares = WriterShares::new(now, &proposer.state);
         let may_lack_records = !consensus.has_proven_voters && proposer.state.last_writer.0 > 0;
+        if may_lack_records {
+            let annotation = Annotation::UnprovenTerm(consensus.get_vote().term);
+            proposer.propose_control(ControlCommand::Annotate(annotation));
+        }
         Self {
             first_report_deadline: may_lack_records.then_some(now + FIRST_REPORT_TIMEOUT),
             term: consensus.get_vote().term,

@@ -176,6 +176,7 @@ async fn older_disks_give_no_position_while_a_replica_holds_other_records() {
             break;
         }
         older.iter().for_each(|id| cluster.kill_replica(*id));
+        older.iter().for_each(|id| cluster.remove_mark(*id));
     }
     append_batch(&cluster.connect().open_writer().await.unwrap(), generate_batch(1)).await;
     wait_until("a subscriber with the lost batch is fenced", async || {

@@ -148,3 +148,16 @@ async fn subscription_from_past_the_end_names_the_saved_position() {
     let range = cluster.client.subscribe(end + 1000).read_range().await.unwrap();
     assert_eq!(range.header.saved, end);
 }
+
+#[tokio::test]
+async fn subscription_from_past_the_end_continues_in_a_later_term() {
+    let cluster = LogCluster::start_with(1, |_| {}).await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let mut subscription =
+        cluster.client.subscribe(append_batch(&writer, generate_batch(1)).await.end + 1000);
+    subscription.read_range().await.unwrap();
+    cluster.kill_all();
+    cluster.start_all_replicas().await;
+    let batch = append_batch(&writer, generate_batch(1)).await;
+    assert_eq!(subscription.read_batch().await.unwrap(), batch);
+}
