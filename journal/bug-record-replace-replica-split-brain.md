@@ -14,3 +14,5 @@
   which detect the planted `CountReplacedDisk`.
 - **Cost:** About 30 bytes in each vote and acknowledgement, a field in the mark and an annotation. Earlier releases ignore
   them, so they have no protection. A replica that is downgraded after its proof was recorded counts as stale.
+- **Failed attempt:** At first a record did not supersede earlier proofs of the same process. A leader that reached the old
+  process again thereby revived its first proof. The simulator found that once it split the peers between the two hosts.

@@ -101,6 +101,15 @@ impl FaultInjector {
             world.count_occurrence("replica moved");
             return replicas[index].move_to_other_host(self.max_downtime_micros, world);
         }
+        if let Some(index) = self.moving_replica
+            && replicas[index].previous_host.is_some()
+            && replicas[index].get_replica().is_some_and(|replica| replica.check_proven().is_ok())
+            && world.draw_bool(0.3)
+        {
+            world.write_trace(format_args!("partition between the hosts of replica {index}"));
+            world.count_occurrence("partition between a replica's hosts");
+            return partition_hosts(index, world);
+        }
         let get_replica = |index: usize| replicas[index].get_replica();
         let leader =
             (0..replicas.len()).find(|index| get_replica(*index).is_some_and(|r| r.is_leader()));
@@ -197,6 +206,19 @@ impl FaultInjector {
                 (0..4).for_each(|_| disk.flip_bit(&mut world.random));
             }
         }
+    }
+}
+
+/// Puts half of the peers with each host of the replica at `index`, so both sides count a majority.
+fn partition_hosts(index: usize, world: &mut World) {
+    let mut peers =
+        Vec::from_iter((0..world.config.log_replicas.len()).filter(|peer| *peer != index));
+    world.random.shuffle(&mut peers);
+    let (old_side, new_side) = peers.split_at(peers.len() / 2);
+    new_side.iter().for_each(|peer| _ = world.network.outdated_routes.remove(&(*peer, index)));
+    for &peer in old_side {
+        world.network.outdated_routes.insert((peer, index));
+        world.partition_replica(peer, new_side.iter().copied().map(Address::Replica));
     }
 }
 

@@ -111,7 +111,12 @@ impl Consensus {
             ))
         });
         let proofs = peer_proofs.chain([(self.id, own_proof)]);
-        proofs.filter(|(id, proof)| *proof > self.log.get_latest_proof(*id)).collect()
+        let is_unrecorded = |(id, proof): &(ReplicaId, DiskProof)| {
+            // A process's second record in a row would supersede the proof that it may just have got.
+            let latest_proof = self.log.get_latest_proof(*id);
+            *proof > latest_proof && proof.incarnation != latest_proof.incarnation
+        };
+        proofs.filter(is_unrecorded).collect()
     }
 
     /// Returns whether this replica leads, and `peer` has recently answered during a large message.

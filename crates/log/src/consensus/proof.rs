@@ -31,9 +31,7 @@ pub struct DiskProof {
 impl DiskProof {
     /// Returns whether a disk with the proof `other` may lack what the replica confirmed after `self`.
     pub fn supersedes(self, other: Self) -> bool {
-        self > other
-            && self.incarnation != other.incarnation
-            && !PlantedBug::CountReplacedDisk.is_active()
+        self > other && !PlantedBug::CountReplacedDisk.is_active()
     }
 }
 
