@@ -76,6 +76,24 @@ fn move_keeps_what_the_wal_lacks() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the primary has a stock standby's pages")]
+fn move_by_promotion_keeps_what_the_wal_lacks() {
+    let run_scenario = || {
+        let Some(installation) = Installation::find_for_test() else { return Ok(String::new()) };
+        let (mut server, database) = import_server(&installation, &[])?;
+        let stream = start_stream(&database, &mut server)?;
+        let read_node = database.start_node(&["--read-node"])?;
+        server.endpoint.run_sql(COPY_SCRIPT)?;
+        server.stop()?;
+        stop_stream(stream)?;
+        promote_node(&database, &read_node)?;
+        anyhow::Ok(read_node.endpoint.run_sql(COPY_QUERY)?)
+    };
+    let rows = run_scenario().unwrap();
+    assert_eq!(rows, COPY_RESULT, "known issue: the primary has a stock standby's pages");
+}
+
+#[test]
 fn takeover_after_a_stream_needs_its_end_or_an_accepted_loss() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     for is_clean in [true, false] {

@@ -71,7 +71,12 @@ fn read_node_opens_after_a_crash_inside_many_subtransactions() {
             session.run_sql("checkpoint; select checkpoint_lsn from pg_control_checkpoint()")?;
         wait_until("the snapshot is published", || Ok(primary.read_log().contains(&checkpoint)))?;
         drop(primary);
-        anyhow::Ok(database.start_node(&["--read-node", "--timeout=20s"]).is_ok())
+        let result = database.start_node(&["--read-node"]);
+        let has_opened = result.is_ok();
+        if !has_opened {
+            assert_error_contains(result, "over 64 subtransactions");
+        }
+        anyhow::Ok(has_opened)
     };
     assert!(run_scenario().unwrap(), "known issue: no read node opens");
 }
