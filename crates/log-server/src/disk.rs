@@ -6,6 +6,7 @@ use std::io::{self, IoSlice, Read};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{BufMut, Bytes};
 use surgepage_config::ClusterConfig;
@@ -42,6 +43,7 @@ pub(crate) struct FileDisk {
     /// Follows the mark. A copy of `cluster.toml` with other directories has the same mark path.
     directory_checksum: [u8; 4],
     max_log_bytes: u64,
+    pub(crate) may_exceed_quota: AtomicBool,
     /// The file of the latest write, which stays open.
     written_file: Mutex<Option<(LogFile, DiskFile)>>,
 }
@@ -62,6 +64,7 @@ impl FileDisk {
             mark_file: Some(mark_file),
             directory_checksum,
             max_log_bytes,
+            may_exceed_quota: false.into(),
             written_file: None.into(),
         })
     }
@@ -77,6 +80,7 @@ impl FileDisk {
             mark_file: None,
             directory_checksum: [0; 4],
             max_log_bytes: 0,
+            may_exceed_quota: false.into(),
             written_file: None.into(),
         })
     }
@@ -95,6 +99,11 @@ impl FileDisk {
     pub(crate) fn compute_capacity(&self, segment_bytes: usize) -> io::Result<u64> {
         let allocated_bytes = (self.list_segment_files()?.len() * segment_bytes) as u64;
         Ok((allocated_bytes + self.directory.get_disk_space()?.free_bytes).min(self.max_log_bytes))
+    }
+
+    /// Returns whether the segment files take more than `max_log_size`.
+    pub(crate) fn exceeds_quota(&self, segment_bytes: usize) -> io::Result<bool> {
+        Ok((self.list_segment_files()?.len() * segment_bytes) as u64 > self.max_log_bytes)
     }
 
     fn get_path(&self, file: LogFile) -> PathBuf {
@@ -190,6 +199,7 @@ impl LogDisk for FileDisk {
     fn allocate_file(&self, file: LogFile, byte_count: usize) -> io::Result<()> {
         if file != LogFile::Vote
             && self.max_log_bytes != u64::MAX
+            && !self.may_exceed_quota.load(Relaxed)
             && !fs::exists(self.get_path(file))?
             && ((self.list_segment_files()?.len() + 1) * byte_count) as u64 > self.max_log_bytes
         {

@@ -31,6 +31,9 @@ pub(crate) async fn run_maintenance(handle: &LogHandle) -> io::Error {
                 }
                 let capacity_bytes = node.disk.compute_capacity(Limits::default().segment_bytes)?;
                 node.gauges.capacity_bytes.store(capacity_bytes, Relaxed);
+                if node.disk.exceeds_quota(Limits::default().segment_bytes)? {
+                    node.storage.remove_spare_file()?;
+                }
             }
             node.storage.trim_segments(trim_position)?;
             node.storage.reserve_space()

@@ -3,6 +3,7 @@
 //! Otherwise the replica refuses to start, and keeps it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use surgepage_archive::{Archive, ArchiveError};
@@ -80,6 +81,12 @@ pub(crate) async fn open_log(
     }
     disk.raise_version()?;
     let segment_writer = storage.start_writer(&recovered, writer_seed)?;
+    if storage.is_from_first_release() {
+        // Without spare files, no entry commits, so nothing could ever be trimmed.
+        disk.may_exceed_quota.store(true, Relaxed);
+        storage.reserve_space()?;
+        disk.may_exceed_quota.store(false, Relaxed);
+    }
     if !has_settings {
         save_fixed_settings(&disk.directory, config)?;
     }

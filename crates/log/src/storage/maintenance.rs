@@ -72,6 +72,20 @@ impl LogStorage {
         Ok(true)
     }
 
+    /// Returns whether the first release wrote the newest segment. It used up a file in each start.
+    pub fn is_from_first_release(&self) -> bool {
+        self.lock_catalog().segments.back().is_some_and(|newest| newest.record.cluster_id.is_none())
+    }
+
+    /// Removes one spare file, unless it is reserved.
+    pub fn remove_spare_file(&self) -> io::Result<()> {
+        let mut catalog = self.lock_catalog();
+        let is_surplus = catalog.spare_files.len() > RESERVED_FILE_COUNT;
+        let file = catalog.spare_files.pop_if(|_| is_surplus);
+        drop(catalog);
+        file.map_or(Ok(()), |file| self.disk.remove_file(file))
+    }
+
     /// Overwrites a damaged entry, and those after it in its segment, with another replica's copies.
     /// All of `entries` must be committed and durable on this replica.
     pub fn repair_entries(&self, damage: DamagedEntry, entries: &[Entry]) -> io::Result<()> {

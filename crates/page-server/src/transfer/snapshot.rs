@@ -37,6 +37,9 @@ const MIN_BYTES_PER_SECOND: f64 = 4e6;
 /// A shard's first copy takes its snapshots. Another copy does so after this many intervals.
 const STANDBY_INTERVAL_COUNT: u64 = 3;
 
+/// How long another copy leaves the first snapshot of a new archive to the first copy.
+const STANDBY_DELAY: Duration = Duration::from_secs(15);
+
 struct Snapshotter {
     server: Arc<Server>,
     worker: WorkerHandle,
@@ -46,6 +49,7 @@ struct Snapshotter {
     has_old_pages: bool,
     /// The archive that the fields below describe.
     archive_id: Option<u128>,
+    adoption_time: Instant,
     next_identity_check_time: Instant,
     /// See [`Archive::get_first_archived`]. Every shard, even an empty one, needs a snapshot that
     /// starts there or later.
@@ -66,6 +70,7 @@ pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandl
         min_distance_bytes,
         has_old_pages,
         archive_id: None,
+        adoption_time: Instant::now(),
         next_identity_check_time: Instant::now(),
         first_archived: None,
         replay_starts: BTreeMap::new(),
@@ -132,6 +137,7 @@ impl Snapshotter {
         let id = archive.get_id().as_u128();
         if self.archive_id.replace(id) != Some(id) {
             self.first_archived = archive.get_first_archived();
+            self.adoption_time = Instant::now();
             self.replay_starts.clear();
         }
     }
@@ -208,11 +214,12 @@ impl Snapshotter {
                 _ => (log_start, first_interval_bytes),
             };
             let distance_bytes = status.received.bytes_since(start);
-            let is_missing = (replay_start.is_none() && self.has_old_pages)
-                || replay_start < self.first_archived;
-            if (is_missing && interval_count == 1)
-                || distance_bytes / interval_bytes >= interval_count
-            {
+            let is_unrestorable = replay_start < self.first_archived;
+            let is_urgent = match interval_count {
+                1 => is_unrestorable || (replay_start.is_none() && self.has_old_pages),
+                _ => is_unrestorable && self.adoption_time.elapsed() >= STANDBY_DELAY,
+            };
+            if is_urgent || distance_bytes / interval_bytes >= interval_count {
                 due_shards.push((replay_start, shard));
             }
         }

@@ -31,6 +31,18 @@ async fn new_archive_gets_snapshots_of_workers_without_pages() {
 }
 
 #[tokio::test]
+async fn new_archive_gets_snapshots_while_a_first_copy_is_down() {
+    let mut scenario = Scenario::start_with(2, LONG_HISTORY, |_| {}).await;
+    scenario.append_records(40_000).await;
+    scenario.cluster.kill(OTHER_SERVER);
+    scenario.cluster.stop(SERVER).await.unwrap();
+    scenario.remove_archive().await;
+    scenario.cluster.run_command(&["archive", "create"]).expect_success();
+    scenario.cluster.start(SERVER).unwrap();
+    assert_eq!(scenario.wait_for_oldest_restorable().await, scenario.history.end);
+}
+
+#[tokio::test]
 async fn snapshot_from_before_a_new_archive_is_taken_again() {
     let mut scenario = Scenario::start_with(1, LONG_HISTORY, |_| {}).await;
     scenario.append_records(40_000).await;
