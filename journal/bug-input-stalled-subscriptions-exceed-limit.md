@@ -9,3 +9,5 @@
 - **Test:** `unread_subscriptions_stay_within_the_limit_on_unread_replies`, and `subscribers_that_read_get_a_large_batch_in_turns` against
   starvation.
 - **Cost:** many subscribers get a large batch in turns. Page servers never wait for them.
+- **Also needed:** with that limit alone, the replica still grew by 182 to 322 MiB. It now makes glibc return freed blocks of 8 MiB
+  or more, which costs page faults for such batches. Their speed was not measured.

@@ -32,4 +32,4 @@ pub use read_ahead::ReadAhead;
 pub use removal::remove_file_gradually;
 pub use request::{Completion, Priority, Request};
 pub use surgepage_format::{AlignedBuffer, BLOCK_BYTES};
-pub use usage::{get_process_usage, get_thread_cpu_time};
+pub use usage::{get_process_usage, get_thread_cpu_time, limit_heap_retention};

@@ -27,3 +27,15 @@ pub fn get_thread_cpu_time() -> Duration {
 fn read_clock(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().unwrap_or_default()
 }
+
+/// Makes glibc return freed blocks of `large_block_bytes` or more to the kernel. By default its
+/// thresholds grow with the largest block freed so far, and each thread's heap then retains them.
+#[cfg_attr(not(target_env = "gnu"), expect(unused_variables, reason = "only glibc has mallopt"))]
+pub fn limit_heap_retention(large_block_bytes: i32) {
+    // SAFETY: `mallopt` takes no pointers, and locks the heap itself.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, large_block_bytes);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * large_block_bytes);
+    }
+}

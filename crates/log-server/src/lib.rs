@@ -54,6 +54,9 @@ const BASE_NETWORK_THREADS: usize = 2;
 
 const WORKERS_PER_EXTRA_THREAD: usize = 2500;
 
+/// Only copies of a large batch reach this size. The heap does not retain them.
+const LARGE_BLOCK_BYTES: i32 = 8 << 20;
+
 /// The longest that a leader delays its exit to hand over.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -104,6 +107,7 @@ pub fn run_accepting_loss(
     accepted_start: Option<Position>,
 ) -> Result<(), LogServerError> {
     let config = ClusterConfig { is_node_process: true, ..config };
+    surgepage_disk::limit_heap_retention(LARGE_BLOCK_BYTES);
     let thread_count = (BASE_NETWORK_THREADS + count_workers(&config) / WORKERS_PER_EXTRA_THREAD)
         .min(std::thread::available_parallelism()?.get());
     let runtime = tokio::runtime::Builder::new_multi_thread()

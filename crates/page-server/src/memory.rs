@@ -182,16 +182,8 @@ fn trim_heap() {
     }
 }
 
-/// Makes glibc return large freed blocks to the kernel. By default its thresholds grow with the
-/// largest block freed so far, and each thread's heap then retains up to 64 MiB.
-pub(crate) fn limit_heap_retention() {
-    // SAFETY: `mallopt` takes no pointers, and locks the heap itself.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 3 << 19);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 3 << 20);
-    }
-}
+/// A freed heap block of at least this size returns to the kernel.
+pub(crate) const LARGE_BLOCK_BYTES: i32 = 3 << 19;
 
 #[cfg(test)]
 mod tests {

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use crate::cluster::ClusterView;
 use crate::layout::{ServerMetadata, open_data_directory};
-use crate::memory::{MemoryBudget, limit_heap_retention};
+use crate::memory::{LARGE_BLOCK_BYTES, MemoryBudget};
 use crate::pinning::assign_cpus;
 use crate::server::Server;
 use crate::worker::{WorkerHandle, spawn_worker};
@@ -54,7 +54,7 @@ pub fn run(
     check_server_config(&own_config)?;
     assign_cpus(&config, &mut own_config)?;
     let worker_count = own_config.worker_count;
-    limit_heap_retention();
+    surgepage_disk::limit_heap_retention(LARGE_BLOCK_BYTES);
     let memory = MemoryBudget::compute(&own_config)?;
     let (directory, metadata) = open_data_directory(&config, &own_config)?;
     let (workers, mailboxes): (_, Vec<_>) =

@@ -51,7 +51,10 @@ impl SubscriberConnection {
     pub fn flush_frames(&self) {
         let mut pending_frames = self.lock_pending_frames();
         let mut buffer = std::mem::take(&mut *pending_frames);
-        if !buffer.is_empty() {
+        if buffer.len() > MAX_SPARE_BUFFER_BYTES {
+            // The socket takes only a part, and a copy of the rest would double its memory.
+            self.sender.send_parts([buffer.freeze()]);
+        } else if !buffer.is_empty() {
             self.sender.send_now(&buffer);
             if buffer.capacity() <= MAX_SPARE_BUFFER_BYTES {
                 buffer.clear();
