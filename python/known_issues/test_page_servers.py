@@ -4,7 +4,7 @@ from compute_records import encode_compute_record
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster, poll_until, wait_until
 
-from surgepage import Batch
+from surgepage import Batch, PendingAppend
 from surgepage.errors import UnavailableError
 
 
@@ -37,3 +37,60 @@ def test_truncation_frees_the_page_table() -> None:
 
         is_freed = poll_until(lambda: get_index_bytes() < 20_000, 5)
         check_promise(bool(is_freed), f"an empty store has {get_index_bytes()} bytes of index")
+
+
+def create_cluster_with_small_server(**settings: int) -> Cluster:
+    """Give page server 0 the lowest memory_limit, and a history that frees nothing."""
+    cluster = Cluster(history="1h", policy="idle", **settings)
+    cluster.config_path.write_text(cluster.config_path.read_text().replace("512 MiB", "52 MiB", 1))
+    return cluster
+
+
+def has_problem(cluster: Cluster, kind: str) -> bool:
+    problems = cluster.client.get_status()["problems"]
+    return any(problem["kind"] == kind for problem in problems)
+
+
+@known_issue
+def test_smaller_server_catches_up_with_a_batch_of_many_temporary_files() -> None:
+    with create_cluster_with_small_server() as cluster:
+        cluster.servers[0].stop_process()
+        batch = Batch()
+        for file in range(150_000):
+            batch.write((file, 0), 0, b"x").truncate(file, 0)
+        end = cluster.append_batch(batch)
+        cluster.servers[1].kill_process()
+        cluster.servers[0].start_process()
+
+        def has_caught_up() -> bool:
+            return any(worker["received"] == end for worker in cluster.list_workers())
+
+        wait_until("indexing ends", lambda: has_caught_up() or has_problem(cluster, "page_memory_full"))
+        check_promise(has_caught_up(), "the server stops with page_memory_full")
+
+
+@known_issue
+def test_truncation_passes_memory_pushback_behind_2_mib_of_its_writer() -> None:
+    with create_cluster_with_small_server(server_count=1, copies=1) as cluster:
+        writer = cluster.client.open_writer()
+
+        def is_saved(append: PendingAppend) -> bool:
+            try:
+                append.wait(5)
+            except TimeoutError:
+                return False
+            return True
+
+        for first_file in range(0, 10**6, 500):
+            batch = Batch()
+            for file in range(first_file, first_file + 500):
+                batch.write((file, 0), 0, b"x")
+            if not is_saved(writer.submit(batch)) and has_problem(cluster, "resource_exhausted"):
+                break
+        # These pages cannot fit, even if replay frees some memory.
+        batch = Batch()
+        for file in range(80_000):
+            batch.write((file, 1000), 0, b"x")
+        writer.submit(batch)
+        truncation = writer.submit(Batch().truncate(0, 0))
+        check_promise(is_saved(truncation), "the truncation has no outcome after 5 s")
