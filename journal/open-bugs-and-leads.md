@@ -7,12 +7,17 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 
 | Bug | Cause | What a fix needs |
 |---|---|---|
-| A second log without a witness | A replica that cannot write the file only reports that. | Refusing to start would stop every upgraded replica whose systemd unit makes `/etc` read-only. |
+| A promotion after a stream | Only `start` takes the pages that the WAL lacks from the stopped source. A first primary that crashes before it has logged them loses them too. | A promotion that loads those pages, or refuses. After `--accept-loss` they are gone. |
+| An archive that is lost before the first primary | The second copy of the metadata is in a primary's directory. | A copy in the log or on the page servers. |
 | Two older log disks | Every disk and process is exactly as after a reboot before the append. | No fix is possible. See bug-history-known-2-two-older-disks.md and bug-log-bit-flip-taken-for-torn-tail.md. |
-| A foreign store of 0.1.0 | Its manifest names no owner (`store/src/migration`). | A comparison of every page with a peer or the archive. |
+| A foreign store of 0.1.0 | Its manifest names no owner, and data of 0.1.0 must open without a peer (bug-backup-known-j8-foreign-store.md). | A rebuild of every store at the upgrade. |
 | An import that nothing records | Only the archive names the import, and `no_archive` never opens it. | A rebuild that asks the other copy before it replays the log. |
 | An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
 | Zeroed WAL pages | `postgres/src/split` keeps no state between batches, so it does not check `xl_prev` across them either. | The last record's position and kind in the replicated state. |
+| An index that does not fit | The leader cannot tell which pages are new. | An index on disk. |
+| A truncation behind over 1 MiB | No reserve holds a writer's whole window of 64 MiB (bug-history-known-8-truncation-behind-refused-appends.md). | A truncation that overtakes, which breaks the order of a writer's batches. |
+| A read node after a crash | Only a new primary's WAL ends the dead transaction. | Not attempted. |
+| A refused stream | The removed segment is the only proof against a diverged clone (bug-pgfail-known-28-stream-refuses-true-primary.md). | Another proof. |
 | Damage on every copy | `worker/src/transfer/repair.rs` asks only peers. | A reconstruction of one page's history from the archive. |
 | A deferred repair | `controller/src/transfer/admission.rs` has no deadline. On real processes, 34 of 128 copies were still missing after 40 s. | A deadline, after which the repair slows writers. |
 | A high block in an export | Block N is at offset N x 8,192 of one file. | Segment files in the export format. |
@@ -35,7 +40,7 @@ These need a real device, a shaped link, dedicated cores or many machines, and w
 
 ## Remaining cases of fixed bugs
 
-These come from reading the fixes. None was run.
+Most come from reading the fixes, and none has an expected-failure test.
 
 - A snapshot of an earlier release may lack pages, and is used if it is a shard's only source. A copy from a server that is not upgraded can skip pages if that server reloads the shard twice meanwhile.
 - Nodes of earlier releases state no fixed settings, so theirs are not compared. A log directory of 0.1.0 with 32 spare files hides the loss of its oldest segment.
@@ -44,6 +49,15 @@ These come from reading the fixes. None was run.
 - Under `no_archive`, a full log without a spare file can need more space to recover, and a forced recovery behind the page servers is refused until a lost log disk returns.
 - A drained server whose position is past a new log's end probably waits until the log gets there.
 - A range truncation that keeps blocks takes time in proportion to its files, and an old position in a long chain that was truncated before its replay has no bound on its redo.
+- A witness file on the same mount as the data protects nothing if that mount is missing.
+- Nothing stops the old process of a replaced log replica if it is the only replica, or if any replica runs an earlier release. A replaced page server process of 0.1.0 states no incarnation. Clients of earlier releases keep their bugs.
+- A replica does not start if a block that its recovery needs is unreadable. If every replica has lost one of the two newest segments, none starts, even with a complete archive.
+- A process that keeps growing takes the disk space that a page server frees, so writes stay stopped. With `copies = 1` and `no_archive`, a full log stops writes by design.
+- `memory_limit` can still be passed by one position with very many entries, by one page's whole history or a whole segment during a load from the archive, and at a restart with many pages that the journal changes twice. A replica queues up to 250 MB of one position for each subscriber.
+- VACUUM's repair of a visibility map is not logged if `log_min_messages` is above `warning`, or if the VACUUM is cancelled.
+- Without a manifest, `postgres import` cannot detect a relation whose files are all missing or empty, or a removed link in `pg_tblspc`.
+- A restore can have a version up to an hour old of a user's file that is not named `*.conf` and changed twice within 10 minutes.
+- An agent under root checks a parent directory for links before it uses it, so a process of PostgreSQL's account can win that race.
 
 ## The review of the TLS code
 
@@ -68,6 +82,10 @@ file is a trust anchor, and a TLS 1.2 signature is tried without a comparison of
 - The timeout of a shard copy's request, 5 s for 32 intervals, may never suffice on a slow disk or link (`page-server/src/transfer/peer.rs`).
 - An unreadable sector in a store's journal or manifest may fail every start, with no rebuild (`page-server/src/store_files.rs`).
 - `store_that_is_older_than_the_trimmed_log_is_rebuilt` may pass by catching up, without a rebuild.
+- A range drop waits for all other truncations, so steady truncations under memory pressure may starve a `DROP DATABASE`.
+- With `no_archive` and one copy, a corrupt store may still block its rebuild on a full disk.
+- Seen: a batch that wrote and dropped 120,000 files at a memory usage of 0.91 left it at 1.03, and writes stayed stopped for the remaining 30 s.
+- Seen: a server of 0.1.0 that was killed just after a load from the archive reported a false `store_diverged` after its upgrade.
 
 ### Archive
 
@@ -76,6 +94,7 @@ file is a trust anchor, and a TLS 1.2 signature is tried without a comparison of
 - Deletions in a directory archive are not synced, so a manifest could outlive its packs after a power loss.
 - Deleting the newest object under `owners/` could undo an `archive claim`.
 - An empty listing could make `restore` omit named objects.
+- `archive range` may print an oldest position inside a batch, which `restore` refuses. Two attempts did not show it.
 - Seen: a kill between `mkdir` and `chmod` leaves an archive directory without group write permission.
 
 ### PostgreSQL
@@ -84,6 +103,9 @@ file is a trust anchor, and a TLS 1.2 signature is tried without a comparison of
 - A snapshot's listing that races with a truncation across a 1 GiB boundary may keep a segment's old length.
 - A read that is abandoned under a buffer lock leaves the cancel pending, so a `query_canceled` handler may be cancelled again.
 - After a failed promotion, `ALTER SYSTEM` on that read node may keep failing.
+- A promotion at the end of a WAL page may still fail if the startup process read that page while its WAL receiver was restarting.
+- A relation file that was truncated, not removed, in a node's directory is not detected.
+- A statement timeout during an archive outage can still consume a slot's rows.
 - Seen: after a crash inside a record of over 20 MiB, `restore` refuses the newest position of `archive range`, and names a usable one.
 - Seen: a start 0.5 s after SIGKILL failed on the stale lock of the Unix socket. Four PostgreSQL processes outlived their nodes in fault runs.
 - Seen: a primary ran with the imported `max_connections` of 100 and not its file's 40, which paused read nodes.

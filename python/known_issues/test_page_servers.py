@@ -65,7 +65,9 @@ def test_smaller_server_catches_up_with_a_batch_of_many_temporary_files() -> Non
         def has_caught_up() -> bool:
             return any(worker["received"] == end for worker in cluster.list_workers())
 
-        wait_until("indexing ends", lambda: has_caught_up() or has_problem(cluster, "page_memory_full"))
+        wait_until(
+            "indexing ends", lambda: has_caught_up() or has_problem(cluster, "page_memory_full")
+        )
         check_promise(has_caught_up(), "the server stops with page_memory_full")
 
 
