@@ -68,6 +68,28 @@ pub(super) async fn wait_until_archived(
     Ok(())
 }
 
+/// Like [`wait_until_archived`], but fails once the archived log has stopped growing.
+pub(super) async fn wait_while_archive_advances(
+    server: &Server,
+    archive: &Archive,
+    position: Position,
+) -> Result<(), TransferError> {
+    let config = server.config.archive.as_ref().expect("the archive is open");
+    let (max_silence, mut previous_end) =
+        (config.upload_interval.saturating_add(STALL_TIMEOUT), None);
+    loop {
+        let archived = find_verified_end(server, archive).await?;
+        if previous_end.replace(archived) == Some(archived) {
+            return Err(TransferError::ArchiveBehind { archived, timeout: max_silence });
+        }
+        if let Ok(result) =
+            timeout(max_silence, wait_until_archived(server, archive, position)).await
+        {
+            return result;
+        }
+    }
+}
+
 /// Frees the memory for reading the archived log with `options`. Returns whether there is enough.
 pub(super) async fn make_room_for_download(
     server: &Server,
@@ -75,7 +97,7 @@ pub(super) async fn make_room_for_download(
 ) -> Result<bool, TransferError> {
     // A segment ends with a whole batch, so it can be longer than its nominal size.
     let byte_count = options.memory_limit_bytes as u64 + 2 * SEGMENT_BYTES;
-    Ok(make_room(&server.own_config, byte_count).await?)
+    make_room(&server.own_config, byte_count).await.map_err(TransferError::MemoryMeasurement)
 }
 
 /// Runs a reconstruction away from the main thread, which accepts connections.

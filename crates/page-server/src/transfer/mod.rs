@@ -20,6 +20,7 @@ pub(crate) use shard_log::write_due_chunks;
 pub(crate) use snapshot::write_due_snapshots;
 use surgepage_archive::ArchiveError;
 use surgepage_client::ClientError;
+use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
 use surgepage_transport::TransportError;
 
@@ -36,6 +37,12 @@ pub(crate) enum TransferError {
     Refused(#[from] ServiceError),
     #[error(transparent)]
     Archive(#[from] ArchiveError),
+    #[error("the archived log has stayed at position {archived} for {timeout:?}")]
+    ArchiveBehind { archived: Position, timeout: Duration },
+    #[error("the worker no longer needs the reconstruction")]
+    Cancelled,
+    #[error("cannot measure the process's memory: {0}")]
+    MemoryMeasurement(std::io::Error),
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
 }

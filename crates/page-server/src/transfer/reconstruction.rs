@@ -12,7 +12,7 @@ use tokio::task::spawn_local;
 
 use super::TransferError;
 use super::archive_access::{
-    make_room_for_download, open_archive, run_on_new_thread, wait_until_archived,
+    make_room_for_download, open_archive, run_on_new_thread, wait_while_archive_advances,
 };
 use crate::server::Server;
 use crate::worker::WorkerHandle;
@@ -32,15 +32,21 @@ impl ReconstructionHandle {
         let (sender, mut reads) = mpsc::unbounded_channel();
         let caller = worker.clone();
         let serve_reads = async move {
-            let archive = open_archive(&server).await?;
-            wait_until_archived(&server, &archive, *range.end()).await?;
             let options = build_reconstruct_options(&server);
-            // Shards without a copy are worse than a smaller margin, so the load starts regardless.
-            if *range.end() > server.config.start_position {
-                make_room_for_download(&server, &options).await?;
-            }
+            let prepare_download = async {
+                let archive = open_archive(&server).await?;
+                // The worker retains all history during its load, so the wait must end.
+                wait_while_archive_advances(&server, &archive, *range.end()).await?;
+                // Shards without a copy are worse than a smaller margin, so the load starts regardless.
+                if *range.end() > server.config.start_position {
+                    make_room_for_download(&server, &options).await?;
+                }
+                Ok::<_, TransferError>(archive)
+            };
+            let archive = run_until_cancelled(&mut reads, prepare_download).await??;
             run_on_new_thread(async move || {
-                let reconstruction = archive.reconstruct_history(&shards, range, options).await?;
+                let download = archive.reconstruct_history(&shards, range, options);
+                let reconstruction = run_until_cancelled(&mut reads, download).await??;
                 worker
                     .send_call_result(start_id, Ok::<_, TransferError>(CallReply::Done(())))
                     .await;
@@ -65,6 +71,17 @@ impl ReconstructionHandle {
     /// Answers the call `id` with the part of `shard` from `first_page`.
     pub fn read_histories(&self, id: CallId, shard: ShardId, first_page: PageId) {
         self.0.send((id, shard, first_page)).expect("the reconstruction has succeeded");
+    }
+}
+
+/// No read precedes the end of the download, so until then `reads` only reports a dropped handle.
+async fn run_until_cancelled<T>(
+    reads: &mut mpsc::UnboundedReceiver<(CallId, ShardId, PageId)>,
+    work: impl Future<Output = T>,
+) -> Result<T, TransferError> {
+    tokio::select! {
+        result = work => Ok(result),
+        _ = reads.recv() => Err(TransferError::Cancelled),
     }
 }
 

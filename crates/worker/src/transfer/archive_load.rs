@@ -36,6 +36,11 @@ impl ArchiveLoad {
         }
     }
 
+    /// Returns whether the caller has yet to download the shards' log.
+    pub fn is_waiting_for_log(&self) -> bool {
+        self.start_call.is_some()
+    }
+
     /// Adds each finished shard to `copied_shards`, with the position from which it is complete.
     pub fn run_step(
         &mut self,

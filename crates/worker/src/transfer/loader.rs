@@ -20,6 +20,7 @@ use surgepage_store::ShardState;
 
 use super::archive_load::ArchiveLoad;
 use super::batch::{BatchCopy, COPIERS_PER_BATCH};
+use super::peer_probe::PeerProbe;
 use super::source_check::start_peer_check;
 use super::step::{Progress, StepContext, TransferError};
 use crate::commits::CommitTicket;
@@ -45,11 +46,18 @@ const DEFERRAL_REPORT_DURATION: Duration = Duration::from_secs(4);
 pub(super) const MAX_ADMISSION_DISK_USAGE: f64 = 0.98;
 const MAX_LOAD_DISK_USAGE: f64 = 0.99;
 
-/// How long a serving worker waits after it has cancelled a load for lack of disk space.
+/// The same for memory, of which writers are throttled from the first usage on.
+const MAX_ADMISSION_MEMORY_USAGE: f64 = 0.75;
+const MAX_LOAD_MEMORY_USAGE: f64 = 0.85;
+
+/// How long a serving worker waits after it has cancelled a load for lack of disk space or memory.
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The cause of a deferral for lack of disk space.
 pub(crate) const DISK_SPACE: &str = "disk space";
+
+/// The cause of a deferral for lack of memory.
+pub(crate) const MEMORY: &str = "memory";
 
 enum Phase {
     /// The store has exactly the assigned shards.
@@ -100,6 +108,10 @@ pub(crate) struct ShardLoader {
     /// The disk usage at which the current load is cancelled.
     max_disk_usage: f64,
     disk_full_retry_time: Instant,
+    max_memory_usage: f64,
+    memory_full_retry_time: Instant,
+    /// The peers whose outage is the reason for the current load from the archive.
+    peer_probe: PeerProbe,
     /// Why the last load from the archive failed, or found no source, while shards are missing.
     pub archive_failure: Option<String>,
 }
@@ -126,6 +138,9 @@ impl ShardLoader {
             shortfall: None,
             max_disk_usage: 1.0,
             disk_full_retry_time: now,
+            max_memory_usage: f64::INFINITY,
+            memory_full_retry_time: now,
+            peer_probe: PeerProbe::new([], now),
             archive_failure: None,
         }
     }
@@ -215,6 +230,12 @@ impl ShardLoader {
             {
                 return Err(TransferError::DiskFull);
             }
+            Phase::CopyingFromPeer(_) | Phase::LoadingFromArchive(_)
+                if state.store.compute_memory_usage() >= self.max_memory_usage
+                    || (context.is_memory_exhausted)(state) =>
+            {
+                return Err(TransferError::MemoryFull);
+            }
             // Without replay, the copied shards would never catch up.
             Phase::CatchingUp
                 if state.disk_space.budget.is_replay_stopped && !self.copied_shards.is_empty() =>
@@ -275,6 +296,13 @@ impl ShardLoader {
                 ))
             }
             Phase::LoadingFromArchive(load) => {
+                if load.is_waiting_for_log()
+                    && let Some(peer) = self.peer_probe.poll_peer(state, now)
+                {
+                    tracing::info!(%peer, "a peer has returned, which ends the load from the archive");
+                    self.failed_peers.remove(&peer);
+                    return Ok(Progress::Finished);
+                }
                 return load.run_step(context, &mut self.copied_shards);
             }
             Phase::CreatingEmptyShards => {
@@ -347,7 +375,7 @@ impl ShardLoader {
     /// A worker that serves nothing limits no writer, and failed reads are worse than slow writers.
     fn admit_shards(
         &mut self,
-        StepContext { state, admission, now, .. }: &StepContext,
+        StepContext { state, admission, is_memory_exhausted, now, .. }: &StepContext,
     ) -> Option<usize> {
         self.deferral.take_if(|(time, _)| *now - *time >= DEFERRAL_REPORT_DURATION);
         let placement = self.leader.placement.as_ref();
@@ -356,7 +384,14 @@ impl ShardLoader {
             || placement.is_some_and(|status| status.unavailable_shard_count > 0);
         self.max_disk_usage = if is_urgent { 1.0 } else { MAX_LOAD_DISK_USAGE };
         let budget = state.disk_space.budget;
-        let result = if is_urgent && !budget.is_exhausted() {
+        self.max_memory_usage = if is_urgent { f64::INFINITY } else { MAX_LOAD_MEMORY_USAGE };
+        let is_memory_scarce = state.store.compute_memory_usage() >= MAX_ADMISSION_MEMORY_USAGE;
+        let result = if *now < self.memory_full_retry_time
+            || is_memory_exhausted(state)
+            || (is_memory_scarce && !is_urgent)
+        {
+            Err(MEMORY)
+        } else if is_urgent && !budget.is_exhausted() {
             Ok(usize::MAX)
         } else if budget.usage >= MAX_ADMISSION_DISK_USAGE || *now < self.disk_full_retry_time {
             Err(DISK_SPACE)
@@ -461,6 +496,15 @@ impl ShardLoader {
                 return Err(TransferError::NoPeer);
             }
         }
+        let list_copies =
+            |&shard: &ShardId| assigned.list_peers(shard, state.id).map(move |peer| (peer, shard));
+        let mut silent_copies = BTreeMap::from_iter(
+            self.shards.iter().filter(|_| !is_new_cluster).flat_map(list_copies),
+        );
+        for (_, peer) in self.damaged_copies.iter().chain(&self.missing_copies) {
+            silent_copies.remove(peer);
+        }
+        self.peer_probe = PeerProbe::new(silent_copies, now);
         Ok(Phase::CheckingArchive(state.outbox.start_call(Call::FindArchiveRange)))
     }
 
@@ -477,6 +521,10 @@ impl ShardLoader {
             }
             (_, TransferError::DiskFull) => {
                 self.disk_full_retry_time = *now + DISK_FULL_RETRY_INTERVAL;
+                self.batch_shard_count = 1;
+            }
+            (_, TransferError::MemoryFull) => {
+                self.memory_full_retry_time = *now + DISK_FULL_RETRY_INTERVAL;
                 self.batch_shard_count = 1;
             }
             (_, TransferError::NoSource | TransferError::NoIntactSource) => {

@@ -5,11 +5,12 @@ mod batch;
 mod copy;
 mod discard;
 mod loader;
+mod peer_probe;
 mod repair;
 mod source_check;
 mod step;
 
 pub(crate) use discard::{CorruptStore, StaleStore};
-pub(crate) use loader::{DISK_SPACE, ShardLoader};
+pub(crate) use loader::{DISK_SPACE, MEMORY, ShardLoader};
 pub(crate) use repair::PageRepairer;
 pub(crate) use step::StepContext;

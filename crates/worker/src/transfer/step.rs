@@ -15,6 +15,8 @@ pub(crate) struct StepContext<'a> {
     pub state: &'a mut SharedState,
     /// Whether the disk keeps up. Waiting for it paces the transfer.
     pub can_install_pages: bool,
+    /// See [`SharedState::is_memory_exhausted`].
+    pub is_memory_exhausted: &'a dyn Fn(&SharedState) -> bool,
     pub admission: &'a ShardAdmission,
     /// Returns the worker's own load.
     pub measure_load: &'a dyn Fn() -> EndLoad,
@@ -53,4 +55,6 @@ pub(super) enum TransferError {
     NoOtherCopy(ShardId),
     #[error("the disk has no room for more shards")]
     DiskFull,
+    #[error("memory_limit has no room for more shards")]
+    MemoryFull,
 }

@@ -11,7 +11,7 @@ use surgepage_store::Store;
 use super::Worker;
 use crate::host::Host;
 use crate::readiness::Readiness;
-use crate::transfer::DISK_SPACE;
+use crate::transfer::{DISK_SPACE, MEMORY};
 
 impl<H: Host> Worker<H> {
     /// Returns the store, for its positions and measurements.
@@ -138,6 +138,10 @@ impl<H: Host> Worker<H> {
         }
         if self.loader.get_deferral_cause() == Some(DISK_SPACE) {
             let cause = "it has no disk space for its new shards; free space or add page servers";
+            problems.push(Problem::new("repair_deferred", Impact::Degraded, cause));
+        } else if self.loader.get_deferral_cause() == Some(MEMORY) {
+            let cause =
+                "it has no memory for its new shards; raise `memory_limit` or add page servers";
             problems.push(Problem::new("repair_deferred", Impact::Degraded, cause));
         } else if let Some(resource) = self.loader.get_deferral_cause() {
             let cause = format!(

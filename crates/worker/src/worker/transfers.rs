@@ -6,6 +6,7 @@ use surgepage_controller::transfer::{EndLoad, ShardAdmission, WorkTotals};
 
 use super::Worker;
 use crate::host::Host;
+use crate::state::SharedState;
 use crate::transfer::StepContext;
 
 /// How long one turn installs copied pages.
@@ -49,10 +50,17 @@ impl<H: Host> Worker<H> {
             saved,
             lag_fraction: self.capacity.lag_fraction,
         };
+        let is_memory_exhausted = &|state: &SharedState| state.is_memory_exhausted(&self.io.host);
         while end.is_none_or(|end| end < start + TRANSFER_QUANTUM) {
             let (state, now) = (&mut self.state, end.unwrap_or(start));
-            let context =
-                &mut StepContext { state, can_install_pages, admission, measure_load, now };
+            let context = &mut StepContext {
+                state,
+                can_install_pages,
+                is_memory_exhausted,
+                admission,
+                measure_load,
+                now,
+            };
             if !(self.loader.run_step(context) | self.repairer.run_step(context)) {
                 break;
             }

@@ -127,3 +127,81 @@ async fn sorting_the_archived_log_takes_its_memory_from_the_cache() {
     }
     scenario.assert_memory_within_limit().await;
 }
+
+#[tokio::test]
+async fn shards_that_do_not_fit_in_memory_stop_no_writer() {
+    let mut scenario = Scenario::start_with(3, LONG_HISTORY, |config| {
+        config.page_servers[0].memory_limit = ByteSize::mib(52);
+        (config.no_archive, config.policy) = (true, "idle".to_owned());
+    })
+    .await;
+    for first_file in (2..).step_by(500) {
+        let records = (first_file..first_file + 500).flat_map(|file| {
+            [encode_write(PageId::new(file, 0), 0, &[1]), encode_truncation(file, 0)]
+        });
+        scenario.append_batch(&Vec::from_iter(records.flatten())).await;
+        let end = scenario.history.end;
+        let status = scenario.wait_for_status("the log is applied", |status| status.applied == end);
+        if status.await.replay.memory_usage > 0.8 {
+            break;
+        }
+    }
+    scenario.client.call_leader(&ChangeServers::Drain(ServerId(2))).await.unwrap();
+    let status = scenario.wait_for_status("the copy is deferred or complete", |status| {
+        let mut problems = status.problems.iter();
+        status.ready_shard_count == 64
+            || problems.any(|problem| problem.cause.contains("no memory"))
+    });
+    assert!(status.await.replay.memory_usage < 0.9);
+    scenario.append_batch(&encode_write(PageId::new(2, 0), 0, &[2])).await;
+}
+
+/// Returns a cluster whose server under test loads shards from an archive that refuses uploads.
+async fn start_blocked_archive_load(upload_interval: Duration) -> Scenario {
+    let mut scenario = Scenario::start_with(4, MIN_HISTORY, |config| {
+        config.rereplication_timeout = Duration::from_secs(3);
+        config.archive.as_mut().unwrap().upload_interval = upload_interval;
+    })
+    .await;
+    let staging_path = scenario.cluster.directory.path().join("archive/staging");
+    wait_until("no write is in progress", async || {
+        fs::remove_dir(&staging_path).and_then(|()| fs::write(&staging_path, [])).ok()
+    })
+    .await;
+    scenario.append_records(100_000).await;
+    scenario.wait_until_history_expires().await;
+    let map = scenario.client.get_shard_map().await.unwrap();
+    let copies = map.shards.iter().find(|copies| !copies.serving.contains(&WORKER)).unwrap();
+    let log_bytes = scenario.cluster.read_log(SERVER).len();
+    copies
+        .serving
+        .iter()
+        .for_each(|worker| scenario.cluster.kill(NodeId::PageServer(worker.server)));
+    // Without a drain, the peers' return would withdraw the shards from the map.
+    for worker in &copies.serving {
+        scenario.client.call_leader(&ChangeServers::Drain(worker.server)).await.unwrap();
+    }
+    wait_until("the load starts", async || {
+        scenario.cluster.read_log(SERVER)[log_bytes..]
+            .contains("loading from the archive")
+            .then_some(())
+    })
+    .await;
+    scenario
+}
+
+#[tokio::test]
+async fn load_from_the_archive_ends_when_the_peers_return() {
+    let mut scenario = start_blocked_archive_load(5 * TIMEOUT).await;
+    scenario.cluster.start_all().unwrap();
+    scenario.append_records(100_000).await;
+    scenario.wait_until_history_expires().await;
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+}
+
+#[tokio::test]
+async fn load_from_an_archive_without_uploads_lets_history_expire() {
+    let mut scenario = start_blocked_archive_load(MIN_HISTORY).await;
+    scenario.append_records(100_000).await;
+    scenario.wait_until_history_expires().await;
+}
