@@ -38,6 +38,7 @@ mod readability;
 mod reconstruction;
 mod record;
 mod recovery;
+mod recovery_expiry;
 mod replay;
 pub mod simulated_disk;
 mod status;

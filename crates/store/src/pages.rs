@@ -109,9 +109,7 @@ impl Pages {
     /// back, because it removes every settled page in its range.
     #[inline]
     pub fn get_expiry_horizon(&self) -> Position {
-        let truncation = self.catalog.truncations.get_oldest_position();
-        let limit = truncation.map_or(Position::MAX, |position| Position(position.0 - 1));
-        limit.min(self.get_oldest_needed())
+        self.catalog.truncations.limit_horizon(self.get_oldest_needed())
     }
 
     /// Arranges for the history before the page's version at `position` to be dropped.

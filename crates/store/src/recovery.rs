@@ -22,6 +22,7 @@ use crate::open_checks::{check_length, check_shard_count, read_bytes};
 use crate::ordinal::list_masked_ordinals;
 use crate::pages::Pages;
 use crate::prefetch::BATCH_PAGES;
+use crate::recovery_expiry::RecoveryExpiry;
 use crate::storage::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, Entry, ImageMarker, IoKind, JournalCursor,
     MANIFEST_FILE_BYTES, Manifest, Storage, StoreFile, StoredManifest, decode_stripe,
@@ -68,13 +69,7 @@ pub(crate) fn recover_pages(
     disk: &mut dyn BlockingIo,
 ) -> Result<(Pages, SweepMarks), OpenError> {
     check_last_writes(manifest, disk)?;
-    let journal_bytes = manifest.journal_end.address - manifest.journal_start.address;
-    let mut catalog = Catalog::new(manifest.shard_count, config.memory_limit_bytes, journal_bytes)?;
-    let uses_huge_pages = journal_bytes >= MIN_JOURNAL_BYTES_FOR_HUGE_PAGES;
-    catalog.use_huge_pages(uses_huge_pages);
-    let mut storage = Storage::new(manifest, config.spare_slot_fraction);
-    let marks = apply_journal(&mut catalog, &mut storage, manifest, uses_huge_pages, disk)?;
-    catalog.use_huge_pages(false);
+    let (catalog, storage, marks) = recover_catalog(manifest, config, None, disk)?;
     let mut pages = Pages {
         format,
         received: manifest.received,
@@ -148,18 +143,65 @@ fn check_last_writes(manifest: &Manifest, disk: &mut dyn BlockingIo) -> Result<(
     Ok(())
 }
 
+/// Without `expiry`, a catalog that outgrows its memory is recovered a second time, with one.
+fn recover_catalog(
+    manifest: &Manifest,
+    config: &StoreConfig,
+    mut expiry: Option<RecoveryExpiry>,
+    disk: &mut dyn BlockingIo,
+) -> Result<(Catalog, Storage, SweepMarks), OpenError> {
+    let journal_bytes = manifest.journal_end.address - manifest.journal_start.address;
+    let mut catalog = Catalog::new(manifest.shard_count, config.memory_limit_bytes, journal_bytes)?;
+    let uses_huge_pages = journal_bytes >= MIN_JOURNAL_BYTES_FOR_HUGE_PAGES;
+    catalog.use_huge_pages(uses_huge_pages);
+    let mut storage = Storage::new(manifest, config.spare_slot_fraction);
+    let mut next_expiry: Option<RecoveryExpiry> = None;
+    let prepare_chunk = |catalog: &mut Catalog, chunk, entries: &[Entry<'_>]| {
+        let Catalog { table, file_sizes, .. } = &*catalog;
+        let byte_count =
+            table.get_index_bytes() + table.get_active_bytes() + file_sizes.get_memory_bytes();
+        if let Some(expiry) = &mut expiry {
+            expiry.expire_pages(catalog, manifest, chunk);
+        } else if next_expiry.is_some() || byte_count as u64 > config.memory_limit_bytes {
+            let expiry = next_expiry.get_or_insert_with(|| RecoveryExpiry::new(manifest, chunk));
+            expiry.record_entries(catalog, manifest, chunk, entries);
+        }
+        next_expiry.is_none()
+    };
+    let (marks, known_stripes) =
+        apply_journal(&mut catalog, &mut storage, manifest, uses_huge_pages, prepare_chunk, disk)?;
+    catalog.use_huge_pages(false);
+    if let Some(mut expiry) = next_expiry {
+        expiry.settle_horizon = catalog.truncations.limit_horizon(manifest.horizon);
+        drop((catalog, storage));
+        return recover_catalog(manifest, config, Some(expiry), disk);
+    }
+    match known_stripes.iter().position(|is_known| !is_known) {
+        Some(index) => {
+            Err(OpenError::Corrupt(format!("the journal has no snapshot of stripe {index}")))
+        }
+        None => Ok((catalog, storage, marks)),
+    }
+}
+
+/// Applies the chunks for which `prepare_chunk` returns `true`. Returns the marks, and whether each
+/// stripe had a snapshot.
 fn apply_journal(
     catalog: &mut Catalog,
     storage: &mut Storage,
     manifest: &Manifest,
     uses_huge_pages: bool,
+    mut prepare_chunk: impl FnMut(&mut Catalog, JournalCursor, &[Entry<'_>]) -> bool,
     disk: &mut dyn BlockingIo,
-) -> Result<SweepMarks, OpenError> {
+) -> Result<(SweepMarks, Vec<bool>), OpenError> {
     let (mut marks, mut ordinals) = (SweepMarks::new(), Vec::new());
     let mut histories = StagedHistories::default();
     // Changes to a stripe before its first snapshot are part of that snapshot.
     let mut known_stripes = Vec::new();
     read_journal(&mut storage.journal, manifest.journal_end, disk, |chunk, entries, disk| {
+        if !prepare_chunk(catalog, chunk, entries) {
+            return;
+        }
         while uses_huge_pages && let Some(addresses) = catalog.table.pop_expected_page() {
             disk.announce_memory_use(addresses);
         }
@@ -196,12 +238,7 @@ fn apply_journal(
             }
         }
     })?;
-    match known_stripes.iter().position(|is_known| !is_known) {
-        Some(index) => {
-            Err(OpenError::Corrupt(format!("the journal has no snapshot of stripe {index}")))
-        }
-        None => Ok(marks),
-    }
+    Ok((marks, known_stripes))
 }
 
 #[inline]

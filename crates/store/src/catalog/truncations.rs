@@ -84,6 +84,12 @@ impl UnfinishedTruncations {
         self.by_position.first().map(|key| key.0).into_iter().chain(drop_position).min()
     }
 
+    /// Returns the last position up to `horizon` that precedes every truncation and range drop.
+    #[inline]
+    pub fn limit_horizon(&self, horizon: Position) -> Position {
+        self.get_oldest_position().map_or(horizon, |position| horizon.min(Position(position.0 - 1)))
+    }
+
     /// Returns the position and the file of the oldest truncation.
     pub fn get_oldest(&self) -> Option<(Position, FileId)> {
         self.by_position.first().copied()

@@ -101,7 +101,7 @@ fn truncations_without_effect_count_as_memory_until_the_horizon_passes() {
 fn dropping_a_large_file_stays_within_the_memory_limit() {
     const MEMORY_LIMIT_BYTES: u64 = 1 << 20;
     let mut harness = Harness::new(2, MEMORY_LIMIT_BYTES);
-    for first_block in (0..12_000).step_by(1000) {
+    for first_block in (0..20_000).step_by(1000) {
         (first_block..first_block + 1000)
             .for_each(|block| harness.append_insert(PageId::new(1, block)));
         harness.horizon = harness.log.end;
@@ -115,6 +115,11 @@ fn dropping_a_large_file_stays_within_the_memory_limit() {
             let usage = harness.store.get_usage();
             assert!(usage.pinned_memory_bytes < MEMORY_LIMIT_BYTES, "{usage:?}");
         }
+        harness.commit();
+        harness.restart(true);
+        // The table of active pages keeps its largest size until maintenance runs.
+        let usage = harness.store.get_usage();
+        assert!(usage.pinned_memory_bytes < 2 * MEMORY_LIMIT_BYTES, "after a restart: {usage:?}");
         for position in [horizon, harness.log.end] {
             assert_eq!(harness.read_page(PageId::new(1, 77), position), Ok(()));
         }
