@@ -227,7 +227,6 @@ impl LogFollower {
                     Ok(false)
                 }
                 SubscriptionMessage::Reply(Ok(lineage)) => {
-                    state.log.is_lineage_current |= role == SourceRole::Primary;
                     subscription.lineage = Some(std::mem::take(lineage));
                     Ok(true)
                 }
@@ -240,6 +239,9 @@ impl LogFollower {
                 }
                 SubscriptionMessage::Records(header, entries) => {
                     (source.saved, subscription.position) = (header.saved, header.end);
+                    // A replica that is behind the subscription's start may not know its term.
+                    state.log.is_lineage_current |=
+                        role == SourceRole::Primary && header.saved >= header.start;
                     let join_start = (RecordsFrame { header: *header, entries })
                         .is_partial()
                         .then(|| limits.host.read_clock());
