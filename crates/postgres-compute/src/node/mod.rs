@@ -217,7 +217,7 @@ impl ComputeNode {
         // This precedes the choice of the snapshot, but incomplete WAL is the more useful error.
         let stream_check = match options.role {
             Role::Primary => store.check_stream_end(position).await,
-            _ => Ok(()),
+            _ => Ok(false),
         };
         if !file_inventory::appears_intact(&data_directory) {
             user_files.forget_missing_files()?;

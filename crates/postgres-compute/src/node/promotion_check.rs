@@ -53,7 +53,14 @@ pub async fn prepare_promotion(
         target = find_replay_target(context).await?;
     }
     check_server(&context.data_directory, capacity_settings)?;
-    check_databases(&context.data_directory).map(|()| promotion)
+    check_databases(&context.data_directory)?;
+    if context.store.check_stream_end(context.client.get_saved_position().await?).await? {
+        refuse!(
+            "a read node lacks the streamed primary's unlogged tables, exact sequences and BRIN \
+             range maps: use `surgepage postgres start` for the first primary"
+        );
+    }
+    Ok(promotion)
 }
 
 async fn find_replay_target(context: &NodeContext) -> Result<Position> {

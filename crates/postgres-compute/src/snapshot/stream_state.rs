@@ -45,18 +45,19 @@ impl MetadataStore {
     }
 
     /// Fails if a stream was the log's last writer, and is not known to be complete at `log_end`.
-    pub async fn check_stream_end(&self, log_end: Position) -> Result<()> {
+    /// Returns whether the next primary must restore the stopped server's files.
+    pub async fn check_stream_end(&self, log_end: Position) -> Result<bool> {
         let last_primary = self.find_last_primary().await?;
         let end = match self.load_manifest::<StreamState>(OBJECT_NAME).await {
             Ok(Some(state)) if state.last_primary == last_primary => state.end,
             // Earlier releases did not record their streams.
             Ok(None) if last_primary.is_none() && log_end > self.log_start => None,
             Err(error) if last_primary.is_none() || !super::is_damage(&error) => return Err(error),
-            _ => return Ok(()),
+            _ => return Ok(false),
         };
         let snapshot = self.load_snapshot(log_end).await?;
         if self.is_compute_snapshot(&snapshot) {
-            return Ok(());
+            return Ok(false);
         }
         let Some(end) = end.filter(|end| end.position == log_end) else {
             refuse!(
@@ -68,8 +69,8 @@ impl MetadataStore {
             );
         };
         // Only a node on the server's own machine can see this.
-        if let Some(path) = end.data_directory
-            && let Ok(control_file) = ControlFile::read(&path)
+        if let Some(path) = &end.data_directory
+            && let Ok(control_file) = ControlFile::read(path)
             && control_file.get_identity().system_id == snapshot.identity.system_id
             && (control_file.is_in_production() || control_file.get_checkpoint() >= log_end)
         {
@@ -80,6 +81,6 @@ impl MetadataStore {
                 Lsn(log_end)
             );
         }
-        Ok(())
+        Ok(end.data_directory.is_some())
     }
 }

@@ -76,6 +76,22 @@ fn move_keeps_what_the_wal_lacks() -> Result<()> {
 }
 
 #[test]
+fn move_by_promotion_is_refused() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = import_server(&installation, &[])?;
+    let stream = start_stream(&database, &mut server)?;
+    let read_node = database.start_node(&["--read-node"])?;
+    server.endpoint.run_sql(COPY_SCRIPT)?;
+    server.stop()?;
+    stop_stream(stream)?;
+    assert_error_contains(promote_node(&database, &read_node), "use `surgepage postgres start`");
+    database.start_node(&[])?.endpoint.run_sql("create table t ()")?;
+    promote_node(&database, &read_node)?;
+    assert_eq!(read_node.endpoint.run_sql(COPY_QUERY)?, COPY_RESULT);
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "known issue: the primary has a stock standby's pages")]
 fn move_by_promotion_keeps_what_the_wal_lacks() {
     let run_scenario = || {
@@ -86,6 +102,7 @@ fn move_by_promotion_keeps_what_the_wal_lacks() {
         server.endpoint.run_sql(COPY_SCRIPT)?;
         server.stop()?;
         stop_stream(stream)?;
+        end_stream(&database, "--accept-loss")?;
         promote_node(&database, &read_node)?;
         anyhow::Ok(read_node.endpoint.run_sql(COPY_QUERY)?)
     };
@@ -115,6 +132,9 @@ fn takeover_after_a_stream_needs_its_end_or_an_accepted_loss() -> Result<()> {
             &database,
             if is_clean { server.data_directory.as_os_str() } else { "--accept-loss".as_ref() },
         )?;
+        if is_clean {
+            database.start_node(&[])?;
+        }
         promote_node(&database, &read_node)?;
         let expected = if is_clean { "1\n9MB" } else { "1\n4MB" };
         assert_eq!(read_node.endpoint.run_sql("table t; show work_mem")?, expected);
@@ -165,7 +185,6 @@ fn file_copy_that_never_committed_does_not_block_the_move() -> Result<()> {
     let read_node = database.start_node(&["--read-node"])?;
     server.stop()?;
     stop_stream(stream)?;
-    promote_node(&database, &read_node)?;
     database.start_node(&[])?.endpoint.run_sql("create table u ()")?;
-    Ok(())
+    promote_node(&database, &read_node)
 }
