@@ -20,7 +20,7 @@ were taken from their call sites and comments.
 | Drops a shard that has moved | `worker`: `transfer/loader.rs` | The map says so, after its new copy reported it as committed. A diverged worker drops nothing. |
 | Drops an unfinished shard, or one from the archive that was never compared with the log | `loader.rs`, `log_state.rs` | It was never reported as loaded, so nothing relied on it. |
 | Creates a shard empty | `loader.rs` | The log is whole, and the cluster has no import. |
-| Copies a damaged page as a marker | `loader.rs`, `copy.rs` | There is no archive, and every other copy is damaged, missing or being drained. |
+| Copies a damaged page as a marker | `loader.rs`, `copy.rs` | There is no archive, and every other copy reports that version as damaged, or its shard as missing. |
 | Empties a store that is behind the log; deletes `worker-N.corrupt` | `transfer/discard.rs` | Each shard has another copy at the saved position, or the archive is restorable. |
 | Deletes the files of store format 1 | `store_files.rs` | The migrated store has been committed and opened. |
 

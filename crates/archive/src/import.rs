@@ -123,8 +123,9 @@ async fn start_import(
         archive.identity.import_source.as_deref().filter(|_| !(has_started && is_complete));
     if contents != Some(&description) {
         return Err(ArchiveError::Invalid(format!(
-            "cannot load {description}: the archive at {} already holds {}; only a cluster that \
-             has never started can be loaded through its archive; `import --online` loads a running one",
+            "cannot load {description}: the archive at {} already holds {}; only an empty \
+             archive of a cluster that has never started can be loaded; \
+             `import --online` loads a running one",
             archive.config.url,
             contents.unwrap_or("a started cluster"),
         )));

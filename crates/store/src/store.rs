@@ -275,7 +275,11 @@ impl Store {
 
     /// Takes a page whose stored data is damaged or unreadable. [`Self::install_page`] repairs it.
     pub fn poll_damaged_page(&mut self) -> Option<PageId> {
-        self.pages.damaged_pages.pop_first()
+        // Pages take turns, since one that cannot be repaired is reported again and again.
+        let (pages, last_page) = (&mut self.pages.damaged_pages, self.pages.last_polled_damage);
+        let page_id = *pages.iter().find(|page_id| **page_id > last_page).or(pages.first())?;
+        self.pages.last_polled_damage = page_id;
+        pages.take(&page_id)
     }
 }
 

@@ -118,3 +118,19 @@ fn older_manifest_that_names_a_reused_slot_gives_no_wrong_page() {
     replace_file(&mut harness, StoreFile::Manifest, old_manifest);
     assert_eq!(harness.read_page(PageId::new(1, 0), old_end), Err(ReadError::Damaged));
 }
+
+#[test]
+fn page_that_is_reported_again_does_not_hold_up_the_repair_of_another() {
+    let mut harness = Harness::new(1, 64 << 20);
+    let page_ids = [PAGE, PageId::new(1, 8)];
+    page_ids.into_iter().for_each(|page_id| harness.append_insert(page_id));
+    harness.apply_everything();
+    harness.restart(false);
+    harness.failing_read_count = u32::MAX;
+    for expected in page_ids {
+        for page_id in page_ids {
+            assert!(harness.read_page(page_id, harness.log.end).is_err());
+        }
+        assert_eq!(harness.store.poll_damaged_page(), Some(expected));
+    }
+}

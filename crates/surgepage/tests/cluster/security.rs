@@ -63,6 +63,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
         [
             "cancel_open_writer",
             "close_writer",
+            "confirm_append",
             "forward_to_leader",
             "open_writer",
             "renew_writer",

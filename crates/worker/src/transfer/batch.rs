@@ -29,12 +29,17 @@ pub(super) struct BatchCopy {
 }
 
 impl BatchCopy {
-    pub fn new(peer: WorkerId, shards: &[ShardId], copies_damage: bool, now: Instant) -> Self {
+    pub fn new(
+        peer: WorkerId,
+        shards: &[ShardId],
+        fallback_peers: Option<&[WorkerId]>,
+        now: Instant,
+    ) -> Self {
         let chunks = shards.chunks(shards.len().div_ceil(COPIERS_PER_BATCH));
         Self {
             peer,
             copiers: chunks
-                .map(|shards| PageCopier::for_shards(peer, shards, copies_damage))
+                .map(|shards| PageCopier::for_shards(peer, shards, fallback_peers))
                 .collect(),
             first_error: None,
             shard_count: shards.len(),

@@ -46,6 +46,10 @@ enum DamagePolicy {
 pub(super) struct PageCopier {
     peer: WorkerId,
     damage_policy: DamagePolicy,
+    /// [`DamagePolicy::MarkAsDamaged`] first asks these peers for a damaged interval.
+    fallback_peers: Vec<WorkerId>,
+    /// How many of them the current request has gone to.
+    asked_peer_count: usize,
     /// A page with an interval that [`DamagePolicy::KeepLocalInterval`] has skipped.
     skipped_page: Option<PageId>,
     /// The shards that lack newest intervals, in the order of their copy.
@@ -72,12 +76,21 @@ pub(super) struct PageCopier {
 }
 
 impl PageCopier {
-    /// Creates a copier of `shards`, which are loading.
-    pub fn for_shards(peer: WorkerId, shards: &[ShardId], copies_damage: bool) -> Self {
+    /// Creates a copier of `shards`, which are loading. With `fallback_peers`, it marks an interval
+    /// as damaged if it is damaged on each of them too.
+    pub fn for_shards(
+        peer: WorkerId,
+        shards: &[ShardId],
+        fallback_peers: Option<&[WorkerId]>,
+    ) -> Self {
         let unlisted_shards = shards.iter().copied().collect();
-        let damage_policy =
-            if copies_damage { DamagePolicy::MarkAsDamaged } else { DamagePolicy::FailCopy };
-        Self { peer, damage_policy, unlisted_shards, ..Self::default() }
+        let damage_policy = if fallback_peers.is_some() {
+            DamagePolicy::MarkAsDamaged
+        } else {
+            DamagePolicy::FailCopy
+        };
+        let fallback_peers = fallback_peers.unwrap_or_default().to_vec();
+        Self { peer, damage_policy, fallback_peers, unlisted_shards, ..Self::default() }
     }
 
     pub fn for_page(peer: WorkerId, page_id: PageId) -> Self {
@@ -122,8 +135,20 @@ impl PageCopier {
                 let Some(replies) = call.take_result().transpose()? else {
                     return Ok(Progress::Blocked);
                 };
+                let next_peer = self.fallback_peers.get(self.asked_peer_count).copied();
+                let mut damaged_ids = Vec::new();
                 for (id, reply) in std::mem::take(ids).into_iter().zip(replies) {
-                    self.accept_reply(id, reply, &mut state.store)?;
+                    match reply {
+                        Err(ServiceError::Corrupt { .. }) if next_peer.is_some() => {
+                            damaged_ids.push(id)
+                        }
+                        reply => self.accept_reply(id, reply, &mut state.store)?,
+                    }
+                }
+                if let Some(peer) = next_peer.filter(|_| !damaged_ids.is_empty()) {
+                    self.asked_peer_count += 1;
+                    self.call_peer(peer, damaged_ids, state);
+                    return Ok(Progress::Advanced);
                 }
                 let sizes =
                     self.received_intervals.iter().map(|(_, interval)| interval.get_record_bytes());
@@ -189,11 +214,13 @@ impl PageCopier {
             self.missing_intervals
                 .split_off(self.missing_intervals.len().saturating_sub(PAGES_PER_REQUEST))
         };
-        let call = Call::CopyIntervals {
-            peer: self.peer,
-            ids: ids.clone(),
-            epoch: state.log.lineage.get_epoch(),
-        };
+        self.asked_peer_count = 0;
+        self.call_peer(self.peer, ids, state);
+    }
+
+    fn call_peer(&mut self, peer: WorkerId, ids: Vec<IntervalId>, state: &mut SharedState) {
+        let call =
+            Call::CopyIntervals { peer, ids: ids.clone(), epoch: state.log.lineage.get_epoch() };
         self.wait = Some(Wait::Intervals(ids, state.outbox.start_call(call)));
     }
 

@@ -269,7 +269,13 @@ impl ShardLoader {
                     self.archive_failure.take_if(|_| state.config.archive.is_none());
                     let is_last_resort = self.damaged_copies.contains(&(self.shards[0], *peer));
                     self.peer_outage_start.take_if(|_| !is_last_resort);
-                    Phase::CopyingFromPeer(BatchCopy::new(*peer, &self.shards, is_last_resort, now))
+                    let shard = self.shards[0];
+                    let peers = state.assignment.shards.list_peers(shard, state.id);
+                    let other_peers = Vec::from_iter(peers.filter(|other| {
+                        other != peer && self.damaged_copies.contains(&(shard, *other))
+                    }));
+                    let fallback_peers = is_last_resort.then_some(&other_peers[..]);
+                    Phase::CopyingFromPeer(BatchCopy::new(*peer, &self.shards, fallback_peers, now))
                 }
             },
             Phase::CopyingFromPeer(batch) => {
@@ -443,11 +449,8 @@ impl ShardLoader {
             let list_peers = || assigned.list_peers(*shard, state.id);
             // A page that nothing else provides is lost, and must not cost its shard the second copy.
             let lacks_intact_copy = |peer: WorkerId| {
-                let is_draining =
-                    assigned.map.find_server(peer.server).is_some_and(|server| server.is_draining);
                 is_damaged(peer)
-                    || (has_outage_timed_out
-                        && (is_draining || self.missing_copies.contains(&(*shard, peer))))
+                    || (has_outage_timed_out && self.missing_copies.contains(&(*shard, peer)))
             };
             let accepts_damage =
                 state.config.archive.is_none() && list_peers().all(lacks_intact_copy);
@@ -457,11 +460,16 @@ impl ShardLoader {
                 .min_by_key(|(_, is_damaged)| *is_damaged);
             best.filter(|(_, is_damaged)| accepts_damage || !is_damaged)
         };
-        if let Some(source @ (peer, _)) =
+        if let Some(source @ (peer, is_last_resort)) =
             self.shards.iter().find_map(find_peer).filter(|_| !is_new_cluster)
         {
             self.shards.retain(|shard| find_peer(shard) == Some(source));
-            self.shards.truncate(self.batch_shard_count.min(max_shard_count));
+            // Each damaged shard has its own fallback peers.
+            self.shards.truncate(if is_last_resort {
+                1
+            } else {
+                self.batch_shard_count.min(max_shard_count)
+            });
             let call = start_peer_check(&mut state.outbox, peer, self.shards[0], leader.saved);
             return Ok(Phase::CheckingPeer(peer, call));
         }

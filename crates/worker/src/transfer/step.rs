@@ -48,7 +48,7 @@ pub(super) enum TransferError {
     NoSource,
     #[error(
         "a shard's copy has a damaged page, and its other copy does not answer; start that page \
-         server, or drain it to accept the loss of the page"
+         server, on an empty directory if its disk is lost"
     )]
     NoIntactSource,
     #[error("no other copy of shard {} answers at the saved position", .0.0)]

@@ -1,6 +1,7 @@
 //! The scrub and the repair of retained versions, and the locks on a store's files.
 
 use surgepage_client::native::{Operation, encode_record};
+use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::page_server::GetFileSize;
 
 use super::*;
@@ -140,27 +141,78 @@ async fn copy_of_a_damaged_page_gives_no_wrong_file_size() {
     );
 }
 
-#[tokio::test]
-async fn damaged_page_does_not_replace_the_copy_of_a_silent_server() {
+async fn check_silent_server(is_drained: bool) {
     let mut scenario = Scenario::start_with(2, SHORT_HISTORY, |config| {
         (config.no_archive, config.rereplication_timeout) = (true, Duration::from_secs(3));
     })
     .await;
     let position = stop_with_damaged_page(&mut scenario).await;
+    scenario.cluster.start(SERVER).unwrap();
     let id = scenario.cluster.add_page_server(&ClusterLayout::default()).unwrap();
-    [SERVER, NodeId::PageServer(id)]
-        .into_iter()
-        .for_each(|node| scenario.cluster.start(node).unwrap());
-    wait_until("the new server is added", async || {
-        (scenario.cluster.run_command(&["servers", "add", "2"]).exit_code == Some(0)).then_some(())
-    })
-    .await;
+    run_until_success(&scenario, &["servers", "add", "2"]).await;
+    if is_drained {
+        scenario.client.call_leader(&ChangeServers::Drain(ServerId(1))).await.unwrap();
+    }
+    scenario.cluster.start(NodeId::PageServer(id)).unwrap();
     let client = scenario.cluster.connect();
     wait_until("the new server refuses the damaged page", async || {
         let mut problems = client.get_cluster_status().await.problems.into_iter();
         problems.find(|entry| entry.problem.cause.contains("has a damaged page"))
     })
     .await;
+    let outage_duration = 4 * scenario.cluster.get_config().rereplication_timeout;
+    tokio::time::sleep(outage_duration).await;
     scenario.cluster.start_and_wait().await;
     assert!(client.get_page(PAGE_ID, position).await.unwrap().unwrap()[..] == build_image(0));
+}
+
+#[tokio::test]
+async fn damaged_page_does_not_replace_the_copy_of_a_silent_server() {
+    check_silent_server(false).await;
+}
+
+#[tokio::test]
+async fn damaged_page_does_not_replace_the_copy_of_a_silent_draining_server() {
+    check_silent_server(true).await;
+}
+
+async fn run_until_success(scenario: &Scenario, arguments: &[&str]) {
+    let has_succeeded = || scenario.cluster.run_command(arguments).exit_code == Some(0);
+    wait_until(&arguments.join(" "), async || has_succeeded().then_some(())).await;
+}
+
+const NEXT_PAGE_ID: PageId = PageId::new(2, 31);
+
+/// Damages pages on both servers, and the next page only on the server under test. The failing
+/// repairs of the others delay that page's repair.
+async fn start_with_lost_and_damaged_page() -> (Scenario, Position) {
+    let mut scenario = Scenario::start(2, SHORT_HISTORY).await;
+    let mut batch = Vec::new();
+    encode_record(&mut batch, NEXT_PAGE_ID, Operation::Image(&build_image(1))).unwrap();
+    for block in 1..NEXT_PAGE_ID.block {
+        encode_record(&mut batch, PageId { block, ..PAGE_ID }, Operation::Image(&build_image(2)))
+            .unwrap();
+    }
+    scenario.writer.append(batch).await.unwrap();
+    let position = stop_with_damaged_page(&mut scenario).await;
+    damage_version(&scenario, ServerId(1), 0).await;
+    damage_version(&scenario, ServerId(0), 1).await;
+    for server in [0, 1].map(ServerId).repeat(NEXT_PAGE_ID.block as usize - 1) {
+        damage_version(&scenario, server, 2).await;
+    }
+    scenario.cluster.start_and_wait().await;
+    (scenario, position)
+}
+
+#[tokio::test]
+async fn lost_page_does_not_cost_another_page_its_intact_copy() {
+    let (mut scenario, position) = start_with_lost_and_damaged_page().await;
+    let id = scenario.cluster.add_page_server(&ClusterLayout::default()).unwrap();
+    run_until_success(&scenario, &["servers", "add", "2"]).await;
+    scenario.client.call_leader(&ChangeServers::Drain(ServerId(1))).await.unwrap();
+    scenario.cluster.start(NodeId::PageServer(id)).unwrap();
+    run_until_success(&scenario, &["servers", "drain", "1"]).await;
+    [SERVER, OTHER_SERVER].into_iter().for_each(|node| scenario.cluster.kill(node));
+    let page = scenario.cluster.connect().get_page(NEXT_PAGE_ID, position).await;
+    assert!(page.unwrap().unwrap()[..] == build_image(1));
 }
