@@ -7,17 +7,19 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 
 | Bug | Cause | What a fix needs |
 |---|---|---|
-| A promotion after a stream | Only `start` takes the pages that the WAL lacks from the stopped source. A first primary that crashes before it has logged them loses them too. | A promotion that loads those pages, or refuses. After `--accept-loss` they are gone. |
+| A takeover without the stream's end | Only the stopped source has the pages that the WAL lacks. A first primary that crashes before it has logged them loses them too. | Nothing can supply them after `--accept-loss`. A promoted stock standby has the same defect. |
 | An archive that is lost before the first primary | The second copy of the metadata is in a primary's directory. | A copy in the log or on the page servers. |
+| A forced recovery and a lost archive | The local copy records no origin, so nothing proves that its WAL is the recovered history (`postgres-compute/src/node/metadata_backup.rs`). | An origin in its format. |
 | Two older log disks | Every disk and process is exactly as after a reboot before the append. | No fix is possible. See bug-history-known-2-two-older-disks.md and bug-log-bit-flip-taken-for-torn-tail.md. |
 | A foreign store of 0.1.0 | Its manifest names no owner, and data of 0.1.0 must open without a peer (bug-backup-known-j8-foreign-store.md). | A rebuild of every store at the upgrade. |
 | An import that nothing records | Only the archive names the import, and `no_archive` never opens it. | A rebuild that asks the other copy before it replays the log. |
 | An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
 | Zeroed WAL pages | `postgres/src/split` keeps no state between batches, so it does not check `xl_prev` across them either. | The last record's position and kind in the replicated state. |
-| An index that does not fit | The leader cannot tell which pages are new. | An index on disk. |
+| An index that does not fit | The leader cannot tell which pages are new, and `controller/src/usage_limit.rs` sets no limit below half of the memory. | An index on disk. |
 | A truncation behind over 1 MiB | No reserve holds a writer's whole window of 64 MiB (bug-history-known-8-truncation-behind-refused-appends.md). | A truncation that overtakes, which breaks the order of a writer's batches. |
 | A read node after a crash | Only a new primary's WAL ends the dead transaction. | Not attempted. |
 | A refused stream | The removed segment is the only proof against a diverged clone (bug-pgfail-known-28-stream-refuses-true-primary.md). | Another proof. |
+| A refused `ALTER SYSTEM` | No node would start with the state between the two statements. The check came with bug-pgfail-bad-alter-system-drops-later-edits.md. | A way to save several statements together. |
 | Damage on every copy | `worker/src/transfer/repair.rs` asks only peers. | A reconstruction of one page's history from the archive. |
 | A deferred repair | `controller/src/transfer/admission.rs` has no deadline. On real processes, 34 of 128 copies were still missing after 40 s. | A deadline, after which the repair slows writers. |
 | A high block in an export | Block N is at offset N x 8,192 of one file. | Segment files in the export format. |
@@ -74,6 +76,8 @@ file is a trust anchor, and a TLS 1.2 signature is tried without a comparison of
 - A subscriber of the current epoch is accepted even if its origin contradicts the lineage (`log/src/replica`), so any loss within an epoch could give wrong pages.
 - A repair with an entry of another length could overwrite the entries behind it (`log/src/storage/maintenance.rs`).
 - Five replicas, of which one missed `replace-replica`, were not tried on real processes.
+- After a forced recovery, a lagging replica may store a conflict with the archive, which an archive outage then prolongs.
+- 4,096 sessions add about 3 MB to the log's snapshot, which was not tried on a full log.
 - Seen: under one write cap, two writers that opened a session for each batch got 0.97 MB/s each, and a pipelined one 0.09 MB/s (`should_hold` in `log/src/service/writer_shares.rs`).
 - Seen: `init` does not sync its systemd units.
 
@@ -103,6 +107,10 @@ file is a trust anchor, and a TLS 1.2 signature is tried without a comparison of
 - A snapshot's listing that races with a truncation across a 1 GiB boundary may keep a segment's old length.
 - A read that is abandoned under a buffer lock leaves the cancel pending, so a `query_canceled` handler may be cancelled again.
 - After a failed promotion, `ALTER SYSTEM` on that read node may keep failing.
+- A restored page keeps its old LSN locally (`postgres-preload/library/restored_pages.rs`), so a read just after a sweep, without a page cache, could get the version before its image.
+- After a clean shutdown and a forced recovery, a start that fails after it has registered could make the next one drop the slots.
+- The check of a stream's end passes once any compute node has registered, even if that start failed and the stock primary ran again.
+- `archive create` just after a change of primary could omit a slot's old WAL.
 - A promotion at the end of a WAL page may still fail if the startup process read that page while its WAL receiver was restarting.
 - A relation file that was truncated, not removed, in a node's directory is not detected.
 - A statement timeout during an archive outage can still consume a slot's rows.
