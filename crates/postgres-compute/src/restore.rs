@@ -32,8 +32,10 @@ impl RestoredDatabase {
             let positions = source.list_consistent_positions().await?;
             let mut snapshot = source.load_snapshot(position).await?;
             source.update_user_files(&mut snapshot, position).await?;
-            // These belong to the source's primary.
-            (snapshot.state_version, snapshot.shutdown) = (None, None);
+            // The state and the shutdown files of a compute node belong to the source's primary.
+            // Those of a streamed server have sequences and BRIN range maps that its WAL lacks.
+            let is_from_stock_server = snapshot.state_version.take().is_none();
+            snapshot.shutdown.take_if(|files| !is_from_stock_server || files.log_end != position);
             match objects.download_chunks(&source, &snapshot.list_file_sets()).await {
                 Err(error)
                     if is_damage(&error)

@@ -72,7 +72,12 @@ impl WalSummary {
             RecordType::COPY_DATABASE_FILES => {
                 if let [database, tablespace, ..] = list_words(record)[..] {
                     self.missing_databases.insert((database, tablespace));
-                    self.uncommitted_copies.insert((database, tablespace), xid);
+                    // A move to a tablespace is logged before its transaction has an id, so the
+                    // WAL cannot show that it never committed.
+                    match xid {
+                        0 => self.uncommitted_copies.remove(&(database, tablespace)),
+                        _ => self.uncommitted_copies.insert((database, tablespace), xid),
+                    };
                 }
             }
             RecordType::DROP_DATABASE => {

@@ -45,7 +45,11 @@ pub fn mark_database_missing(database: u32, tablespace: u32, xid: u32) {
 pub fn remove_abandoned_copies() {
     let take_copy = || lock_copies().pop_first();
     while let Some(((database, tablespace), xid)) = take_copy() {
-        if is_database_missing(Locator([tablespace, database, 0])) && !TransactionIdDidCommit(xid) {
+        // A move to a tablespace is logged before its transaction has an id, and may have committed.
+        if xid != 0
+            && is_database_missing(Locator([tablespace, database, 0]))
+            && !TransactionIdDidCommit(xid)
+        {
             remove_directory(&get_directory(database, tablespace))
                 .map_err(|error| format!("cannot remove the copy of database {database}: {error}"))
                 .unwrap_or_else(raise_error);

@@ -213,7 +213,7 @@ impl ComputeNode {
             .await?;
         // The previous run's files stay unless the archive can replace them.
         durable_files::load_state(&store, &store.load_snapshot(position).await?).await?;
-        store.select_timeline(&client, &store.load_snapshot(Position::MAX).await?).await?;
+        store.select_timeline(&client).await?;
         // This precedes the choice of the snapshot, but incomplete WAL is the more useful error.
         let stream_check = match options.role {
             Role::Primary => store.check_stream_end(position).await,

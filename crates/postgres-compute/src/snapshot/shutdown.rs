@@ -26,7 +26,7 @@ use crate::error::{Result, WithPath, refuse};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ShutdownFiles {
     /// The end of the shutdown checkpoint's record.
-    log_end: Position,
+    pub log_end: Position,
     pub(super) files: FileSet,
 }
 

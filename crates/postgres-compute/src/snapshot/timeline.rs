@@ -7,8 +7,9 @@
 
 use bytes::Bytes;
 use surgepage_client::Client;
+use surgepage_format::Position;
 use surgepage_postgres::wal::replace_timeline;
-use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 
 use super::store::format_name;
 use super::{Contents, MetadataStore, Snapshot};
@@ -20,6 +21,23 @@ const EPOCH_DIRECTORY: &str = "epochs";
 /// The result is above the timelines that promotions reach, and leaves room for those.
 fn compute_timeline(epoch: u64) -> u32 {
     (1 << 24) + (epoch % (1 << 30)) as u32
+}
+
+/// Returns the timeline of an epoch that a forced recovery began. A primary of an earlier release
+/// keeps its timeline in such an epoch, and its consumers must be able to follow its successors.
+///
+/// `snapshot` is the newest, and was loaded after `log_end` was read. A primary deletes the
+/// snapshots of lost WAL before it writes, so none of those starts in this epoch before `log_end`.
+fn choose_recovered_timeline(lineage: &Lineage, snapshot: &Snapshot, log_end: Position) -> u32 {
+    let epoch = lineage.get_epoch();
+    let is_from_compute_primary = snapshot.state_version.is_some();
+    let is_from_current_epoch = snapshot.redo_start < log_end
+        && lineage.find_origin(snapshot.redo_start + 1).is_some_and(|origin| origin.epoch == epoch);
+    if is_from_compute_primary && is_from_current_epoch {
+        snapshot.identity.timeline
+    } else {
+        compute_timeline(epoch)
+    }
 }
 
 impl MetadataStore {
@@ -38,15 +56,18 @@ impl MetadataStore {
         self.store_copies(&format_name(EPOCH_DIRECTORY, &[epoch]), Bytes::new()).await
     }
 
-    /// Selects the current epoch's own timeline if the history has forked. `snapshot` is the newest.
-    pub async fn select_timeline(&self, client: &Client, snapshot: &Snapshot) -> Result<()> {
+    /// Selects the current epoch's timeline if the history has forked.
+    pub async fn select_timeline(&self, client: &Client) -> Result<()> {
+        let log_end = client.get_saved_position().await?;
+        let snapshot = self.load_snapshot(Position::MAX).await?;
         let lineage = client.get_lineage().await?;
         let epoch = lineage.get_epoch();
-        if lineage.get_first_epoch() != epoch
-            || snapshot.identity.timeline == compute_timeline(epoch)
+        if snapshot.identity.timeline == compute_timeline(epoch)
             || self.list_names(EPOCH_DIRECTORY).await?.iter().any(|name| *name != [epoch])
         {
             self.timeline.get_or_init(|| compute_timeline(epoch));
+        } else if lineage.get_first_epoch() != epoch {
+            self.timeline.get_or_init(|| choose_recovered_timeline(&lineage, &snapshot, log_end));
         }
         Ok(())
     }
@@ -77,5 +98,39 @@ impl MetadataStore {
             files.insert(CONTROL_FILE_PATH.to_owned(), Contents::from_bytes(&bytes)?);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_postgres::WalIdentity;
+    use surgepage_protocol::lineage::Origin;
+
+    use super::*;
+    use crate::snapshot::{FileSet, PrimaryId, StateVersion};
+
+    #[test]
+    fn recovered_epoch_keeps_only_the_timeline_of_its_own_primary() {
+        let mut lineage = Lineage::default();
+        lineage.start_term(Position(0), Origin { epoch: 7, term: 1 });
+        lineage.start_term(Position(100), Origin { epoch: 8, term: 2 });
+        let choose_timeline = |redo_start, state_version, log_end| {
+            let snapshot = Snapshot {
+                identity: WalIdentity { system_id: 5, timeline: 1, segment_bytes: 16 << 20 },
+                redo_start: Position(redo_start),
+                wal_headers: Vec::new(),
+                files: FileSet::new(),
+                user_files: FileSet::new(),
+                state_version,
+                shutdown: None,
+            };
+            choose_recovered_timeline(&lineage, &snapshot, Position(log_end))
+        };
+        let version =
+            Some(StateVersion { primary: PrimaryId { generation: 0, writer: 1 }, sequence: 0 });
+        assert_eq!(choose_timeline(100, version, 200), 1);
+        assert_eq!(choose_timeline(99, version, 200), compute_timeline(8), "previous epoch");
+        assert_eq!(choose_timeline(100, version, 100), compute_timeline(8), "lost WAL");
+        assert_eq!(choose_timeline(150, None, 200), compute_timeline(8), "stock primary");
     }
 }

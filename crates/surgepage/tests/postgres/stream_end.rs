@@ -11,6 +11,7 @@ use crate::harness::{
     ChildGuard, TestDatabase, assert_error_contains, wait_until, wait_until_true,
 };
 use crate::incomplete_wal::{COPY_QUERY, COPY_RESULT, COPY_SCRIPT};
+use crate::metadata::check_restored_primary;
 use crate::stream::create_stream_command;
 use crate::takeover::promote_node;
 
@@ -187,4 +188,56 @@ fn file_copy_that_never_committed_does_not_block_the_move() -> Result<()> {
     stop_stream(stream)?;
     database.start_node(&[])?.endpoint.run_sql("create table u ()")?;
     promote_node(&database, &read_node)
+}
+
+/// Streams a committed `ALTER DATABASE ... SET TABLESPACE` and the shutdown checkpoint after it.
+fn stream_database_move(installation: &Installation) -> Result<(TemporaryServer, TestDatabase)> {
+    let (mut server, database) = import_server(installation, &["allow_in_place_tablespaces = on"])?;
+    let stream = start_stream(&database, &mut server)?;
+    server.endpoint.run_sql(
+        "create tablespace other location ''; create database moved;
+         alter database moved set tablespace other",
+    )?;
+    server.stop()?;
+    drop(stream);
+    Ok((server, database))
+}
+
+#[test]
+fn database_in_a_new_tablespace_blocks_the_move_after_a_shutdown() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (server, database) = stream_database_move(&installation)?;
+    assert_error_contains(end_stream(&database, &server.data_directory), "SET TABLESPACE");
+    end_stream(&database, "--accept-loss")?;
+    assert_error_contains(database.start_node(&[]), "SET TABLESPACE");
+    Ok(())
+}
+
+#[test]
+fn database_in_a_new_tablespace_blocks_base_backups_after_a_shutdown() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = stream_database_move(&installation)?;
+    let _stream = start_stream(&database, &mut server)?;
+    let read_node = database.start_node(&["--read-node"])?;
+    server.endpoint.run_sql("create table t (); checkpoint")?;
+    read_node.endpoint.wait_for_replay(&server.endpoint)?;
+    assert!(read_node.endpoint.take_base_backup(&[]).is_err());
+    assert!(read_node.read_log().contains("copied_without_wal"));
+    Ok(())
+}
+
+#[test]
+fn restore_at_the_end_of_a_stream_keeps_what_the_wal_lacks() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = import_server(&installation, &[])?;
+    let stream = start_stream(&database, &mut server)?;
+    server.endpoint.run_sql(COPY_SCRIPT)?;
+    server.stop()?;
+    stop_stream(stream)?;
+    let client = database.cluster.create_client()?;
+    let position = database.runtime.block_on(client.get_saved_position())?;
+    check_restored_primary(&database, position, |primary| {
+        assert_eq!(primary.endpoint.run_sql(COPY_QUERY)?, COPY_RESULT);
+        Ok(())
+    })
 }

@@ -94,7 +94,7 @@ fn save_record_after(primary: &NodeProcess, script: &str) -> Result<Position> {
 }
 
 /// Restores `position` once it is archived, and passes the new cluster's primary to `check_node`.
-fn check_restored_primary(
+pub fn check_restored_primary(
     database: &TestDatabase,
     position: Position,
     check_node: impl FnOnce(&NodeProcess) -> Result<()>,
