@@ -42,7 +42,7 @@ unsafe extern "C" {
         locks: &mut HeldLocks,
     );
     safe fn _exit(status: c_int) -> !;
-    fn IsTransactionState() -> bool;
+    pub fn IsTransactionState() -> bool;
     safe fn ProcessInterrupts();
     fn ProcNumberGetProc(number: c_int) -> *const Process;
     fn geterrcode() -> c_int;

@@ -4,6 +4,7 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::{env, fs};
 
+use crate::cancellation::IsTransactionState;
 use crate::descriptor::OpenFile;
 use crate::{libc, postgres};
 
@@ -21,7 +22,11 @@ pub fn refuse_direct_read(path: &str) -> bool {
     };
     // SAFETY: the variables are private to this process, and the pointer is this thread's `errno`.
     unsafe {
-        let is_refused = (postgres::MyBackendType == CLIENT_BACKEND || ParallelWorkerNumber >= 0)
+        // WAL senders and background workers run SQL in a transaction. A base backup has none.
+        let runs_sql = postgres::MyBackendType == CLIENT_BACKEND
+            || ParallelWorkerNumber >= 0
+            || IsTransactionState();
+        let is_refused = runs_sql
             && ["base/", "global/", "pg_tblspc/"].iter().any(|name| path.contains(name))
             && matches!(find_file(), Some(OpenFile::Relation(_)));
         if is_refused {

@@ -56,7 +56,8 @@ fn is_recorded(path: &str) -> bool {
         && !path.contains("pgsql_tmp")
 }
 
-/// A full disk must not prevent a removal. If its line is lost, the agent stops the node.
+/// A full disk must not prevent a removal, so the agent allocates blocks past the end of the journal.
+/// If those run out and the line is lost, the agent stops the node.
 fn append_line(operation: char, argument: &str) {
     // The first line feed ends any incomplete line.
     let line = format!("\n{operation}{argument}\n");

@@ -22,6 +22,9 @@ use crate::snapshot::{Contents, FileKind, FileSet, Snapshot, classify_path, run_
 use crate::symbolic_links::open_without_links;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// The space past the last line read, in which PostgreSQL records removals while the disk is full.
+const JOURNAL_RESERVE_BYTES: u64 = 4 << 20;
+const ALLOCATION_BYTES: u64 = 64 << 10;
 const SENTINEL_PATHS: [&str; 4] = ["PG_VERSION", CONTROL_FILE_PATH, CONFIG_FILE_NAME, LIBRARY_PATH];
 
 /// Returns whether nothing shows that the last run's `data_directory` has lost files.
@@ -48,6 +51,7 @@ pub struct FileInventory {
 struct JournalReader {
     file: File,
     offset: u64,
+    allocated_end: u64,
     /// Each path has the journal offset of its creation, which tells it from an earlier file.
     expected_paths: BTreeMap<String, u64>,
     completed_redo_start: Position,
@@ -65,14 +69,16 @@ impl FileInventory {
         let paths = snapshot.files.iter().filter(is_expected).map(|(path, _)| path.as_str());
         let paths = paths.chain(SENTINEL_PATHS).chain([FILE_JOURNAL_PATH]);
         let path = data_directory.join(FILE_JOURNAL_PATH);
-        let journal = JournalReader {
+        let mut journal = JournalReader {
             file: open_without_links(File::options().read(true).write(true), &path)
                 .with_path(&path)?,
             offset: 0,
+            allocated_end: 0,
             expected_paths: paths.map(|path| (path.to_owned(), 0)).collect(),
             completed_redo_start: snapshot.redo_start,
             lost_path: None,
         };
+        journal.allocate_reserve();
         Ok(Self { data_directory: data_directory.to_owned(), journal: Arc::new(journal.into()) })
     }
 
@@ -164,7 +170,20 @@ impl JournalReader {
             let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
             let _ = fallocate(&self.file, flags, 0, self.offset);
         }
+        self.allocate_reserve();
         Ok(())
+    }
+
+    /// Extends the reserve as far as the disk allows. Each call covers only new blocks, because on
+    /// tmpfs a failure frees the unwritten blocks of its whole range.
+    fn allocate_reserve(&mut self) {
+        self.allocated_end = self.allocated_end.max(self.offset - self.offset % ALLOCATION_BYTES);
+        let flags = FallocateFlags::KEEP_SIZE;
+        while self.allocated_end < self.offset + JOURNAL_RESERVE_BYTES
+            && fallocate(&self.file, flags, self.allocated_end, ALLOCATION_BYTES).is_ok()
+        {
+            self.allocated_end += ALLOCATION_BYTES;
+        }
     }
 }
 

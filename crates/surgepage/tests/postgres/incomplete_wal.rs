@@ -78,3 +78,14 @@ fn functions_that_read_files_refuse_a_relation() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn replication_session_cannot_read_a_relation_file() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let result = database.start_node(&[])?.endpoint.run_sql(
+        "\\connect -reuse-previous=on 'dbname=postgres replication=database'
+         select pg_read_binary_file('global/1262')",
+    );
+    assert_error_contains(result, "Operation not supported");
+    Ok(())
+}

@@ -1,11 +1,12 @@
 //! Damage to a node's directory stays in that directory.
 
 use std::fs;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::process::Command;
 
 use anyhow::{Context, Result};
 use surgepage_local_postgres::NodeProcess;
+use surgepage_postgres_preload::message::FILE_JOURNAL_PATH;
 use surgepage_postgres_process::BIN_DIRECTORY_VARIABLE;
 
 use super::{append_line, publish_snapshot, shut_down_node, write_random_file};
@@ -148,5 +149,16 @@ fn start_follows_no_link_in_the_node_directory() -> Result<()> {
     symlink(outside.path(), &data_directory)?;
     assert_error_contains(primary.restart(database.create_command("start")), "symbolic link");
     assert!(outside_path.exists());
+    Ok(())
+}
+
+#[test]
+fn file_journal_has_allocated_space_for_removals_on_a_full_disk() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create table t ()")?;
+    publish_snapshot(&primary)?;
+    let metadata = fs::metadata(primary.get_data_directory().join(FILE_JOURNAL_PATH))?;
+    assert!(metadata.blocks() * 512 > metadata.len() + (1 << 20), "{} blocks", metadata.blocks());
     Ok(())
 }
