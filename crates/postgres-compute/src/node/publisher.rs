@@ -13,6 +13,7 @@ use surgepage_format::Position;
 use surgepage_postgres::Lsn;
 use uuid::Uuid;
 
+use super::archive_watcher::watch_archive;
 use super::{NodeContext, durable_files};
 use crate::control_file::ControlFile;
 use crate::error::{Result, refuse};
@@ -78,7 +79,15 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
 
 /// Publishes the last snapshot of a primary that has shut down cleanly. It holds the only copy of
 /// unlogged tables, so an archive outage is waited out.
-pub async fn publish_shutdown_checkpoint(context: &NodeContext) -> Result<()> {
+pub async fn publish_shutdown_checkpoint(context: &Arc<NodeContext>) -> Result<()> {
+    // The node's tasks have ended, but the outage may end with a new archive.
+    tokio::select! {
+        result = retry_shutdown_snapshot(context) => result,
+        result = watch_archive(context.clone()) => result,
+    }
+}
+
+async fn retry_shutdown_snapshot(context: &NodeContext) -> Result<()> {
     let Some(saved) = context.flusher.get_saved_position() else { return Ok(()) };
     let control_file = ControlFile::read(&context.data_directory)?;
     if !control_file.is_shut_down() {

@@ -182,3 +182,22 @@ fn first_primary_starts_after_the_loss_of_the_archive() {
         panic!("{SYMPTOM}");
     }
 }
+
+#[test]
+fn shutdown_that_waits_for_a_lost_archive_ends_in_the_new_one() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create unlogged table t as select generate_series(1, 1000)")?;
+    lose_archive(&database)?;
+    primary.send_signal(Signal::SIGTERM);
+    wait_until("the shutdown waits for the archive", || {
+        Ok(primary.read_log().contains("cannot archive the shutdown"))
+    })?;
+    create_archive(&database)?;
+    wait_until("the node has opened the new archive", || {
+        Ok(primary.read_log().contains("opened the archive again"))
+    })?;
+    assert!(primary.wait_for_exit()?.success());
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("select count(*) from t")?, "1000");
+    Ok(())
+}
