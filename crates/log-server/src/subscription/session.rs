@@ -88,9 +88,11 @@ impl SubscriptionSession {
                 "a connection has at most {MAX_SUBSCRIPTIONS_PER_CONNECTION} subscriptions"
             )));
         }
+        // A worker's origin is that of records that it holds, so it must match exactly.
+        let is_worker = shards.is_some() && (self.is_multiplexed || self.backlog_limit.is_none());
         let lineage = handle.inspect_replica(|replica| {
-            let origin = origin
-                .filter(|origin| shards.is_some() || !replica.is_earlier_origin(*origin, start));
+            let origin =
+                origin.filter(|origin| is_worker || !replica.is_earlier_origin(*origin, start));
             replica.check_subscription(origin, start)
         })?;
         let connection = match &self.connection {

@@ -161,3 +161,20 @@ async fn subscription_from_past_the_end_continues_in_a_later_term() {
     let batch = append_batch(&writer, generate_batch(1)).await;
     assert_eq!(subscription.read_batch().await.unwrap(), batch);
 }
+
+#[tokio::test]
+async fn subscription_to_shards_from_past_the_end_continues_in_a_later_term() {
+    let cluster = LogCluster::start_with(1, |_| {}).await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let start = append_batch(&writer, generate_batch(1)).await.end + 1000;
+    let mut subscription = cluster.client.subscribe_to_shards(start, ShardSet([ShardId(0)].into()));
+    subscription.read_range().await.unwrap();
+    cluster.kill_all();
+    cluster.start_all_replicas().await;
+    let end = append_batch(&writer, generate_batch(1)).await.end;
+    let mut position = start;
+    while position < end {
+        position = subscription.read_range().await.unwrap().header.end;
+    }
+    assert_eq!(position, end);
+}
