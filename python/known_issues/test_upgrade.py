@@ -47,10 +47,11 @@ def test_rebuild_keeps_imported_pages_without_an_archive_or_is_imported(tmp_path
         config_text = re.sub(r"\[archive\][^\[]*", "no_archive = true\n", config_text)
         cluster.config_path.write_text(config_text)
         shutil.rmtree(cluster.servers[0].data_directory)
+        # The other copy, which would supply the page, stays down.
+        cluster.servers.pop()
         for node in cluster.replicas + cluster.servers:
             node.start_process()
         cluster.wait_for_workers("is loaded", lambda worker: worker["ready_shard_count"] == 64)
-        cluster.servers[1].kill_process()
         page = cluster.create_client().get_page((1, 0))
         check_promise(page is not None, "the imported page reads as unwritten")
         assert page == image

@@ -21,7 +21,7 @@ use surgepage_store::ShardState;
 use super::archive_load::ArchiveLoad;
 use super::batch::{BatchCopy, COPIERS_PER_BATCH};
 use super::peer_probe::PeerProbe;
-use super::source_check::start_peer_check;
+use super::source_check::{END_CURSOR, SourceCheck, start_peer_check};
 use super::step::{Progress, StepContext, TransferError};
 use crate::commits::CommitTicket;
 use crate::log_state::lacks_origin;
@@ -65,6 +65,8 @@ enum Phase {
     /// Waits for `next_plan_time` to compare the store with the map.
     Planning,
     AskingLeader(PendingCall<Box<ReplicaStatus>>),
+    /// Determines [`ShardLoader::has_live_copies`].
+    CheckingCopies(SourceCheck),
     /// Checks that a peer can answer at the saved position, before the store is changed.
     CheckingPeer(WorkerId, PendingCall<PageList>),
     CopyingFromPeer(BatchCopy),
@@ -103,6 +105,8 @@ pub(crate) struct ShardLoader {
     damaged_copies: BTreeSet<(ShardId, WorkerId)>,
     /// The shards that peers have reported as not loaded.
     missing_copies: BTreeSet<(ShardId, WorkerId)>,
+    /// Whether peers answered for all missing shards and listed pages, if that has been checked.
+    has_live_copies: Option<bool>,
     /// Since when shards are missing, and how many were at that time.
     shortfall: Option<(Instant, u32)>,
     /// The disk usage at which the current load is cancelled.
@@ -135,6 +139,7 @@ impl ShardLoader {
             peer_failure_times: BTreeMap::new(),
             damaged_copies: BTreeSet::new(),
             missing_copies: BTreeSet::new(),
+            has_live_copies: None,
             shortfall: None,
             max_disk_usage: 1.0,
             disk_full_retry_time: now,
@@ -148,6 +153,7 @@ impl ShardLoader {
     /// Cancels a load of shards that the worker no longer holds.
     pub fn handle_new_map(&mut self, state: &mut SharedState) {
         self.failed_peers.clear();
+        self.has_live_copies = None;
         let held = &state.assignment.shards.held;
         let is_obsolete = |shard: &ShardId| {
             !held.contains(shard)
@@ -251,6 +257,14 @@ impl ShardLoader {
                     Some(max_count) => self.choose_source(context.state, max_count, now)?,
                     None => Phase::Planning,
                 }
+            }
+            Phase::CheckingCopies(check) => {
+                self.has_live_copies = Some(match check.run_step(state) {
+                    Ok(Progress::Finished) => check.has_found_pages,
+                    Err(TransferError::NoOtherCopy(_)) => false,
+                    result => return result,
+                });
+                Phase::Planning
             }
             Phase::CheckingPeer(peer, call) => match call.take_result() {
                 None => return Ok(Progress::Blocked),
@@ -372,7 +386,7 @@ impl ShardLoader {
         self.damaged_copies.clear();
         self.missing_copies.clear();
         self.peer_failure_times.clear();
-        self.deferral = None;
+        (self.deferral, self.has_live_copies) = (None, None);
         Phase::Idle
     }
 
@@ -425,8 +439,10 @@ impl ShardLoader {
         // The order is random, so that a shard that cannot be copied does not block the others.
         self.random.shuffle(&mut self.shards);
         let log_start = state.config.start_position;
-        // Imported pages are in no log.
-        let has_initial_pages = state.config.archive.is_some() || !state.config.is_imported;
+        // Imported pages are in no log. Release 0.1.0 did not set `is_imported`, so the pages of any
+        // live copy may be imported.
+        let has_initial_pages = state.config.archive.is_some()
+            || !(state.config.is_imported || self.has_live_copies == Some(true));
         let can_replay_whole_log =
             has_initial_pages && leader.trimmed.max(state.get_received_position()) <= log_start;
         // A new store of a new cluster replays the log, which needs no peer to be ready. Without an
@@ -441,6 +457,10 @@ impl ShardLoader {
                     .is_some_and(|status| status.unavailable_shard_count > 0));
         let is_new_cluster =
             can_replay_whole_log && (leader.horizon <= log_start || may_lack_copies);
+        if is_new_cluster && state.config.archive.is_none() && self.has_live_copies.is_none() {
+            let check = SourceCheck::start_with_listing(self.shards.clone(), &mut state.outbox);
+            return Ok(Phase::CheckingCopies(check));
+        }
         let has_outage_timed_out = self
             .peer_outage_start
             .is_some_and(|start| now - start >= state.config.rereplication_timeout);
@@ -470,7 +490,8 @@ impl ShardLoader {
             } else {
                 self.batch_shard_count.min(max_shard_count)
             });
-            let call = start_peer_check(&mut state.outbox, peer, self.shards[0], leader.saved);
+            let call =
+                start_peer_check(&mut state.outbox, peer, self.shards[0], leader.saved, END_CURSOR);
             return Ok(Phase::CheckingPeer(peer, call));
         }
         self.peer_outage_start.get_or_insert(now);

@@ -13,14 +13,19 @@ use super::step::{Progress, TransferError};
 use crate::output::{Call, Outbox, PendingCall};
 use crate::state::SharedState;
 
-/// Starts a call that succeeds if `peer` can answer for `shard` at `position`.
+/// The cursor from which a list has no pages.
+pub(super) const END_CURSOR: u32 = u32::MAX;
+
+/// Starts a call that succeeds if `peer` can answer for `shard` at `position`. The reply lists
+/// pages from `cursor` on.
 pub(super) fn start_peer_check(
     outbox: &mut Outbox,
     peer: WorkerId,
     shard: ShardId,
     position: Position,
+    cursor: u32,
 ) -> PendingCall<PageList> {
-    let request = ListPages { shard, position, epoch: ANY_EPOCH, cursor: u32::MAX };
+    let request = ListPages { shard, position, epoch: ANY_EPOCH, cursor };
     outbox.start_call(Call::ListPages { peer, request })
 }
 
@@ -40,6 +45,9 @@ pub(super) struct SourceCheck {
     /// The peers that have failed for any shard. They are asked last.
     failed_peers: BTreeSet<WorkerId>,
     wait: Wait,
+    cursor: u32,
+    /// Whether a peer has listed a page, after [`Self::start_with_listing`].
+    pub has_found_pages: bool,
 }
 
 impl SourceCheck {
@@ -47,7 +55,20 @@ impl SourceCheck {
     pub fn start(shards: Vec<ShardId>, outbox: &mut Outbox) -> Self {
         let (saved, asked_peers, failed_peers) = Default::default();
         let wait = Wait::Leader(outbox.start_call(Call::GetLeaderStatus));
-        Self { shards, saved, asked_peers, failed_peers, wait }
+        Self {
+            shards,
+            saved,
+            asked_peers,
+            failed_peers,
+            wait,
+            cursor: END_CURSOR,
+            has_found_pages: false,
+        }
+    }
+
+    /// Like [`Self::start`], but also sets [`Self::has_found_pages`].
+    pub fn start_with_listing(shards: Vec<ShardId>, outbox: &mut Outbox) -> Self {
+        Self { cursor: 0, ..Self::start(shards, outbox) }
     }
 
     pub fn run_step(&mut self, state: &mut SharedState) -> Result<Progress, TransferError> {
@@ -58,7 +79,8 @@ impl SourceCheck {
             }
             Wait::Peer(peer, call) => match call.take_result() {
                 None => return Ok(Progress::Blocked),
-                Some(Ok(_)) => {
+                Some(Ok(list)) => {
+                    self.has_found_pages |= !list.stripes.is_empty();
                     self.shards.pop();
                     self.asked_peers.clear();
                 }
@@ -77,9 +99,10 @@ impl SourceCheck {
             .filter(|peer| !self.asked_peers.contains(peer))
             .min_by_key(|peer| self.failed_peers.contains(peer));
         self.wait = match peer {
-            Some(peer) => {
-                Wait::Peer(peer, start_peer_check(&mut state.outbox, peer, shard, self.saved))
-            }
+            Some(peer) => Wait::Peer(
+                peer,
+                start_peer_check(&mut state.outbox, peer, shard, self.saved, self.cursor),
+            ),
             None if state.config.archive.is_none() => {
                 return Err(TransferError::NoOtherCopy(shard));
             }

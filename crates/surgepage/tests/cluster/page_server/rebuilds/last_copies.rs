@@ -82,3 +82,26 @@ async fn new_archive_gets_the_log_that_a_stopped_server_still_needs() {
     let archive = surgepage_archive::Archive::open(scenario.cluster.get_config()).await.unwrap();
     assert_eq!(archive.read_batches(stopped_position).await.unwrap()[0].start, stopped_position);
 }
+
+#[tokio::test]
+async fn empty_server_copies_the_pages_of_an_unrecorded_import_from_a_live_peer() {
+    let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
+    let mut cluster = TestCluster::create(layout, |config| config.shard_count = 8);
+    let directory = cluster.directory.path().join("pages");
+    fs::create_dir(&directory).unwrap();
+    fs::write(directory.join("1"), [7; PAGE_SIZE]).unwrap();
+    cluster.run_command(&["import", directory.to_str().unwrap()]).expect_success();
+    cluster.start_and_wait().await;
+    cluster.stop_all().await.unwrap();
+    cluster
+        .update_config(|config| {
+            (config.no_archive, config.archive, config.is_imported) = (true, None, false)
+        })
+        .unwrap();
+    cluster.start_and_wait().await;
+    cluster.wipe(SERVER).unwrap();
+    cluster.start_and_wait().await;
+    cluster.kill(OTHER_SERVER);
+    let page = cluster.connect().get_page(PageId::new(1, 0), Position(0)).await.unwrap();
+    assert!(page.is_some_and(|page| page[..] == [7; PAGE_SIZE]), "the imported page is lost");
+}
