@@ -14,6 +14,9 @@ use uuid::Uuid;
 const IDENTITY_FILE: &str = "identity.toml";
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
+/// The size that a disk writes atomically.
+const SECTOR_BYTES: usize = 512;
+
 /// Starts the line of a metadata file that names the node which wrote it.
 const OWNER_PREFIX: &str = "# written by ";
 
@@ -141,9 +144,18 @@ impl DataDirectory {
             .map_err(|error| DirectoryError::Io { path: self.path.clone(), error })
     }
 
-    /// Replaces the identity file, atomically and durably.
+    /// Replaces the identity file, atomically and durably. A change that keeps its length, such
+    /// as a new `format_version`, overwrites its only sector, and so needs no free space.
     pub fn write_identity(&self, identity: &Identity) -> io::Result<()> {
-        self.write_metadata(IDENTITY_FILE, identity)
+        let path = self.path.join(IDENTITY_FILE);
+        let text = self.encode_metadata(IDENTITY_FILE, identity)?;
+        let has_same_length = fs::metadata(&path).is_ok_and(|old| old.len() == text.len() as u64);
+        if !has_same_length || text.len() > SECTOR_BYTES {
+            return self.write_metadata(IDENTITY_FILE, identity);
+        }
+        let mut file = File::options().write(true).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
     }
 
     /// Returns the directory's path.
@@ -199,17 +211,22 @@ impl DataDirectory {
     /// Replaces the small file `name` with `value` as TOML and a checksum, atomically and durably.
     /// It blocks.
     pub fn write_metadata(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
-        let mut text = toml::to_string(value).map_err(io::Error::other)?;
-        if let Some(owner) = self.owner.as_ref().filter(|_| name != IDENTITY_FILE) {
-            text += &format!("{OWNER_PREFIX}{owner}\n");
-        }
-        text += &format_checksum_line(text.as_bytes());
+        let text = self.encode_metadata(name, value)?;
         let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
         let mut file = crate::wait_for_descriptor(|| File::create(&temporary_path))?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(temporary_path, self.path.join(name))?;
         self.locked_directory.sync_all()
+    }
+
+    fn encode_metadata(&self, name: &str, value: &impl Serialize) -> io::Result<String> {
+        let mut text = toml::to_string(value).map_err(io::Error::other)?;
+        if let Some(owner) = self.owner.as_ref().filter(|_| name != IDENTITY_FILE) {
+            text += &format!("{OWNER_PREFIX}{owner}\n");
+        }
+        text += &format_checksum_line(text.as_bytes());
+        Ok(text)
     }
 }
 

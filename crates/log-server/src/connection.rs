@@ -92,6 +92,7 @@ async fn serve_connection(
         peer: None,
         has_logged_epoch: false,
         forwarding: None,
+        pending_subscription: None,
     };
     let mut unyielded_bytes = 0;
     let error = loop {
@@ -109,6 +110,23 @@ async fn serve_connection(
         if let Err(error) = session.handle_frame(frame).await {
             session.send_error(request_id, &error);
         }
+        if let Some(request) = session.pending_subscription.take() {
+            let Session { subscriber, subscriptions, sender, .. } = &mut session;
+            // Other threads queue the frames, so the limit must apply before the subscription starts.
+            if let Some(limit) = backlog_limit.take_if(|_| subscriber.backlog_limit.is_some())
+                && let Err(error) = connection.limit_backlog(limit)
+            {
+                break error.into();
+            }
+            let result = subscriber.start_subscription(subscriptions, sender, request_id, request);
+            if let Err(error) = result.await {
+                session.send_error(request_id, &error);
+            } else if subscriber.is_subscribed_client()
+                && let Err(error) = connection.raise_unsent_limit()
+            {
+                break error.into();
+            }
+        }
         match session.forwarding.take() {
             Some(Forwarding::ToLeader(leader)) => {
                 break match backlog_limit.map_or(Ok(()), |limit| connection.limit_backlog(limit)) {
@@ -124,10 +142,8 @@ async fn serve_connection(
             tokio::task::yield_now().await;
         }
         let unsent_bytes = session.sender.get_queued_bytes();
-        let is_subscribed = session.subscriber.is_subscribed_client();
-        if let Some(limit) =
-            backlog_limit.take_if(|_| is_subscribed || unsent_bytes > MIN_BACKLOG_BYTES)
-            && let Err(error) = limit_backlog(&connection, limit, is_subscribed)
+        if let Some(limit) = backlog_limit.take_if(|_| unsent_bytes > MIN_BACKLOG_BYTES)
+            && let Err(error) = connection.limit_backlog(limit)
         {
             break error.into();
         }
@@ -151,15 +167,6 @@ async fn serve_connection(
     error
 }
 
-fn limit_backlog(
-    connection: &Connection,
-    limit: Arc<BacklogLimit>,
-    is_subscribed: bool,
-) -> io::Result<()> {
-    connection.limit_backlog(limit)?;
-    if is_subscribed { connection.raise_unsent_limit() } else { Ok(()) }
-}
-
 enum Forwarding {
     ToLeader(Box<Connection>),
     FromFollower,
@@ -176,6 +183,8 @@ struct Session {
     has_logged_epoch: bool,
     /// The forwarding that the last request has started.
     forwarding: Option<Forwarding>,
+    /// The current frame's request, which [`serve_connection`] starts.
+    pending_subscription: Option<Subscribe>,
 }
 
 impl Session {
@@ -242,10 +251,7 @@ impl Session {
             Subscribe::METHOD => {
                 handle.check_shard_count().await?;
                 self.subscriber.end_subscription(request_id);
-                let (subscriptions, request) = (&self.subscriptions, call.parse_params()?);
-                self.subscriber
-                    .start_subscription(subscriptions, &self.sender, request_id, request)
-                    .await?;
+                self.pending_subscription = Some(call.parse_params()?);
             }
             Unsubscribe::METHOD => {
                 self.subscriber.end_subscription(request_id);

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{BufMut, Bytes};
 use surgepage_config::ClusterConfig;
-use surgepage_disk::{AlignedBuffer, DataDirectory, DiskFile, Identity, Operation};
+use surgepage_disk::{AlignedBuffer, DataDirectory, DirectoryError, DiskFile, Identity, Operation};
 use surgepage_format::compute_checksum;
 use surgepage_log::storage::{BLOCK_BYTES, LogDisk, LogFile, RECORD_BYTES};
 use surgepage_protocol::{NodeId, ReplicaId};
@@ -90,7 +90,11 @@ impl FileDisk {
         let identity = self.directory.read_identity()?;
         if identity.format_version < DIRECTORY_VERSION {
             self.directory
-                .write_identity(&Identity { format_version: DIRECTORY_VERSION, ..identity })?;
+                .write_identity(&Identity { format_version: DIRECTORY_VERSION, ..identity })
+                .map_err(|error| DirectoryError::Io {
+                    path: self.directory.get_path().to_owned(),
+                    error,
+                })?;
         }
         Ok(())
     }

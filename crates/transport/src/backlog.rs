@@ -72,6 +72,11 @@ impl BacklogLimit {
         max_bytes.saturating_sub(table.total_bytes) / byte_count
     }
 
+    /// Returns whether the backlogs are within the half of the limit that [`Self::make_room`] uses.
+    pub fn is_within_half(&self) -> bool {
+        self.lock_table().total_bytes <= self.max_bytes / 2
+    }
+
     fn lock_table(&self) -> MutexGuard<'_, BacklogTable> {
         self.table.lock().expect("updating the table does not panic")
     }

@@ -56,6 +56,7 @@ impl CatchUp {
     }
 
     pub async fn feed_subscribers(mut self, mut receiver: mpsc::UnboundedReceiver<Subscribers>) {
+        let mut heartbeat_time = Instant::now();
         loop {
             tokio::select! {
                 Some(subscribers) = receiver.recv() => self.waiting.extend(subscribers),
@@ -67,7 +68,26 @@ impl CatchUp {
                 () = tokio::time::sleep(QUEUE_POLL_INTERVAL), if !self.waiting.is_empty() => {}
                 else => return,
             }
+            if heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL {
+                heartbeat_time = Instant::now();
+                self.send_heartbeats();
+            }
             self.start_steps();
+        }
+    }
+
+    /// Sends an empty frame to the clients that wait for room, which take silence for a failure.
+    fn send_heartbeats(&mut self) {
+        let queue_limit = get_queue_limit(&self.handle);
+        let deferred =
+            Vec::from_iter(self.waiting.extract_if(.., |Subscriber { target, .. }| {
+                target.has_drained(queue_limit) && !target.has_room()
+            }));
+        if !deferred.is_empty() {
+            let mut fanout = create_fanout(&self.handle, Position::MAX, deferred);
+            update_progress(&self.handle, &mut fanout);
+            fanout.send_frames(true);
+            self.waiting.extend(fanout.remove_subscribers(|_| true));
         }
     }
 

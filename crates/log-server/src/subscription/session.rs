@@ -120,6 +120,7 @@ impl SubscriptionSession {
             is_live: false,
             backlog_limit: self.backlog_limit.clone(),
             deferred_bytes: 0,
+            deferral_time: None,
         };
         self.guards.insert(request_id, guard);
         sender.send(|output| Subscribe::encode_reply(output, request_id, &Ok(lineage)));

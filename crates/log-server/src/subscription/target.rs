@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use bytes::BytesMut;
 use surgepage_log::fanout::FrameTarget;
@@ -90,6 +91,8 @@ pub(super) struct Target {
     pub backlog_limit: Option<Arc<BacklogLimit>>,
     /// The size of the log for which that limit had no room.
     pub deferred_bytes: usize,
+    /// When it first had no room since the position last advanced.
+    pub deferral_time: Option<Instant>,
 }
 
 impl Target {
@@ -145,6 +148,9 @@ impl Target {
 
 impl FrameTarget for Target {
     fn send_frame(&mut self, frame: &RecordsFrame<'_>) {
+        if frame.header.end > frame.header.start {
+            self.deferral_time = None;
+        }
         if let Some(sent_bytes) = &mut self.sent_bytes {
             // In a large cluster, a round of redundant heartbeats would delay the next commit.
             let is_heartbeat = frame.header.start == frame.header.end && !frame.is_partial();

@@ -11,10 +11,13 @@ use surgepage_protocol::control::log::{AcquireLease, OpenWriter, OpenedWriter, S
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::records::RecordsFrame;
 use surgepage_protocol::{NodeId, ReplicaId};
-use surgepage_transport::{Connection, TransportError};
-use tokio::time::timeout;
+use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
-use crate::harness::TIMEOUT;
+use crate::harness::{TIMEOUT, wait_until};
 use crate::log_service::{LogCluster, append_batch, generate_batch};
 
 const REPLICA: ReplicaId = ReplicaId(0);
@@ -65,6 +68,78 @@ async fn subscribers_that_read_get_a_large_batch_in_turns() {
     });
     let mut readers = FuturesUnordered::from_iter(readers);
     while timeout(TIMEOUT, readers.next()).await.expect("another subscriber finishes").is_some() {}
+}
+
+/// Subscribes through a link of 2 MB/s, and waits until a batch arrives. Returns the link's byte
+/// count, whose channel closes if the replica resets the connection because the test was starved.
+async fn start_slow_subscriber(cluster: &LogCluster) -> watch::Receiver<usize> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let socket = TcpSocket::new_v4().unwrap();
+    // A large buffer reopens its TCP window so rarely that the connection counts as stalled.
+    socket.set_recv_buffer_size(128 << 10).unwrap();
+    let replica_address = cluster.get_config().log_replicas[0].address.parse().unwrap();
+    let replica = socket.connect(replica_address).await.unwrap();
+    let (count_sender, mut byte_count) = watch::channel(0);
+    tokio::spawn(async move {
+        let (mut client_reader, mut client_writer) = listener.accept().await?.0.into_split();
+        let (mut replica_reader, mut replica_writer) = replica.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut replica_writer).await });
+        let mut buffer = vec![0; 32 << 10];
+        while let read_bytes @ 1.. = replica_reader.read(&mut buffer).await? {
+            client_writer.write_all(&buffer[..read_bytes]).await?;
+            count_sender.send_modify(|count| *count += read_bytes);
+            sleep(Duration::from_micros(read_bytes as u64 / 2)).await;
+        }
+        std::io::Result::Ok(())
+    });
+    let connector = Connector::new(cluster.get_config()).unwrap();
+    let mut connection = connector.connect(&address, Endpoint::LogReplica(REPLICA)).await.unwrap();
+    let request = Subscribe { start: Position(0), shards: None, ..Subscribe::default() };
+    connection.sender.send(|output| request.encode(output, 0));
+    tokio::spawn(async move {
+        while connection.reader.read_frame().await.is_ok() {}
+        drop(connection);
+    });
+    drop(timeout(TIMEOUT, byte_count.wait_for(|count| *count > 100_000)).await.unwrap());
+    byte_count
+}
+
+#[tokio::test]
+async fn fast_subscriber_gets_a_large_batch_before_slow_ones_finish() {
+    let cluster = LogCluster::start_with(1, |_| {}).await;
+    let client = cluster.connect();
+    let slow_subscribers = join_all([(); 3].map(|()| start_slow_subscriber(&cluster)));
+    let (byte_counts, batch) = tokio::join!(slow_subscribers, async {
+        cluster
+            .wait_for_status(REPLICA, "has 3 subscribers", |status| status.subscriber_count == 3)
+            .await;
+        append_batch(&client.open_writer().await.unwrap(), generate_batch(2500)).await
+    });
+    assert!(client.subscribe(Position(0)).read_batch().await.unwrap() == batch);
+    for byte_count in byte_counts.iter().map(|count| *count.borrow()) {
+        assert!(byte_count < batch.records.len() * 3 / 4, "{byte_count}");
+    }
+}
+
+#[tokio::test]
+async fn subscriber_that_waits_for_room_gets_heartbeats() {
+    let cluster = LogCluster::start_with(1, |_| {}).await;
+    append_batch(&cluster.connect().open_writer().await.unwrap(), generate_batch(2500)).await;
+    let byte_counts = join_all([(); 4].map(|()| start_slow_subscriber(&cluster))).await;
+    let mut connection = cluster.connect_to_replica(REPLICA).await;
+    let request = Subscribe { start: Position(0), shards: None, ..Subscribe::default() };
+    connection.call(&request).await.unwrap();
+    for _ in 0..20 {
+        let frame = timeout(TIMEOUT, connection.reader.read_frame()).await.unwrap();
+        let end = frame.ok().map(|frame| RecordsFrame::decode(&frame.body).unwrap().header.end);
+        if end != Some(Position(0)) {
+            return wait_until("a reset explains the end of the heartbeats", async || {
+                byte_counts.iter().any(|count| count.has_changed().is_err()).then_some(())
+            })
+            .await;
+        }
+    }
 }
 
 #[tokio::test]

@@ -1,14 +1,16 @@
 //! A log disk that fills up stops writes only until it has room again.
 
 use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use surgepage_client::Client;
+use surgepage_disk::{DataDirectory, Identity};
 use surgepage_local_cluster::{ClusterLayout, NodeId};
-use surgepage_protocol::ServerId;
 use surgepage_protocol::control::progress::Resource;
+use surgepage_protocol::{ReplicaId, ServerId};
 
 use super::{LogCluster, append_batch, generate_batch};
 use crate::harness::{TestCluster, create_directory, wait_during_appends};
@@ -89,9 +91,10 @@ async fn writes_resume_below_max_log_size_with_and_without_restarts() {
     }
 }
 
-#[tokio::test]
-async fn writes_resume_once_a_full_file_system_has_room() {
-    let Some(mount_point) = std::env::var_os(MOUNT_VARIABLE).map(std::path::PathBuf::from) else {
+/// Returns a small file system, or `None` after the test has passed in a process that has one.
+fn run_in_mount_namespace() -> Option<PathBuf> {
+    let mount_point = std::env::var_os(MOUNT_VARIABLE).map(PathBuf::from);
+    if mount_point.is_none() {
         let (directory, thread) = (create_directory(), std::thread::current());
         let script = format!(r#"mount -t tmpfs -o size=512m log "${MOUNT_VARIABLE}" && exec "$@""#);
         let output = Command::new("unshare")
@@ -102,8 +105,39 @@ async fn writes_resume_once_a_full_file_system_has_room() {
             .output()
             .unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        return assert!(text.contains("ok. 1 passed"), "{text}");
-    };
+        assert!(text.contains("ok. 1 passed"), "{text}");
+    }
+    mount_point
+}
+
+fn fill_file_system(filler_path: &Path) {
+    let error = std::io::copy(&mut std::io::repeat(1), &mut File::create(filler_path).unwrap());
+    assert_eq!(error.unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+}
+
+#[tokio::test]
+async fn directory_version_is_raised_on_a_full_file_system() {
+    let Some(mount_point) = run_in_mount_namespace() else { return };
+    let path = mount_point.join("data");
+    let cluster =
+        LogCluster::start_with(1, |config| config.log_replicas[0].data_directory = path.clone())
+            .await;
+    let batch =
+        append_batch(&cluster.client.open_writer().await.unwrap(), generate_batch(10)).await;
+    cluster.kill_all();
+    let open_directory = || DataDirectory::open_existing(&path).unwrap();
+    let identity = open_directory().read_identity().unwrap();
+    open_directory().write_identity(&Identity { format_version: 1, ..identity.clone() }).unwrap();
+    fill_file_system(&mount_point.join("filler"));
+    cluster.start_all_replicas().await;
+    cluster.assert_replica_holds(ReplicaId(0), &[batch]).await;
+    cluster.kill_all();
+    assert_eq!(open_directory().read_identity().unwrap(), identity);
+}
+
+#[tokio::test]
+async fn writes_resume_once_a_full_file_system_has_room() {
+    let Some(mount_point) = run_in_mount_namespace() else { return };
     for restart_count in [0, 4] {
         // With one copy and no archive, the log is never trimmed.
         let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
@@ -114,9 +148,7 @@ async fn writes_resume_once_a_full_file_system_has_room() {
         })
         .await;
         let filler_path = mount_point.join("filler");
-        let error =
-            std::io::copy(&mut std::io::repeat(1), &mut File::create(&filler_path).unwrap());
-        assert_eq!(error.unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+        fill_file_system(&filler_path);
         check_recovery(&cluster, 48, async {
             for _ in 0..restart_count {
                 restart_replicas(&cluster).await;
