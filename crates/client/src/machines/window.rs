@@ -67,7 +67,9 @@ pub struct Window<Sink> {
     /// The limit on `sent_count`. An error lowers it to 1 and each saved batch raises it by 1, so
     /// a writer under pushback does not resend its whole window each time.
     send_limit: usize,
-    /// Whether pushback caused the last rewind.
+    /// `first_sequence` at the last rewind.
+    rewind_sequence: u64,
+    /// Whether pushback caused the last rewind, and no batch was saved since the one before.
     is_pushed_back: bool,
     has_error_reply: bool,
     /// How long the leader asked the writer to wait before it resends.
@@ -90,6 +92,7 @@ impl<Sink: OutcomeSink> Window<Sink> {
             sent_count: 0,
             unanswered_count: 0,
             send_limit: MAX_APPENDS_IN_FLIGHT,
+            rewind_sequence: 1,
             is_pushed_back: false,
             has_error_reply: false,
             resend_delay: Duration::ZERO,
@@ -219,10 +222,12 @@ impl<Sink: OutcomeSink> Window<Sink> {
         {
             self.fail_entries(error.clone());
         }
-        self.is_pushed_back = matches!(
-            self.entries.front(),
-            Some(Entry { reply: Some(Err(ServiceError::Pushback { .. })), .. })
-        );
+        let previous_sequence = std::mem::replace(&mut self.rewind_sequence, self.first_sequence);
+        self.is_pushed_back = previous_sequence == self.first_sequence
+            && matches!(
+                self.entries.front(),
+                Some(Entry { reply: Some(Err(ServiceError::Pushback { .. })), .. })
+            );
         self.entries.iter_mut().for_each(|entry| entry.reply = None);
         (self.sent_count, self.unanswered_count, self.send_limit) = (0, 0, 1);
         self.has_error_reply = false;

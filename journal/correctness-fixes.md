@@ -1,0 +1,33 @@
+# Testing the fixes after commit 5d2b380, and their cost
+
+## Cost on the read and commit paths
+
+Three alternating runs each of 5d2b380 and eb13122, on an otherwise idle 32-core AMD EPYC VM. Every answer was right.
+
+```sh
+surgepage bench workloads/month-end.toml --output report --scale 0.25 --time-scale 0.0125 --data-scale 0.001 \
+    --page-servers 4 --cores-per-server 3 --no-archive --data-dir /dev/shm/surgepage
+```
+
+| In the burst: median (range) | 5d2b380 | eb13122 |
+|---|---|---|
+| Commit p99, ms | 1.98 (1.94-2.02) | 2.13 (2.10-2.16) |
+| Log replica CPU, cores | 2.14 (2.10-2.14) | 2.27 (2.22-2.28) |
+| Read p99, ms | 0.45 (0.42-0.50) | 0.44 (0.42-0.47) |
+| Page server CPU, cores | 5.85 (5.71-5.93) | 5.79 (5.73-5.87) |
+
+The commit path's 6-8% is not attributed to one fix. Real disks, the archive and compute nodes' speed were not measured.
+
+## Attempts to break the fixes
+
+Three models that wrote none of the fixes each read a part of them, and tested it on real processes. Their finds have their own
+`bug-*.md` files, or are in [open-bugs-and-leads.md](open-bugs-and-leads.md).
+
+| Part, and commit | Fixes that were run | Only read, or not tried | Finds |
+|---|---|---|---|
+| Store and archive, ca74b5c | Listings, snapshots, repairs, read errors, memory limits, new archives, export, import, restore and `archive position`. 1.7 million pages were checked under faults and upgrades. | False S3 replies, pins, failed archive syncs, full page disks, the store's file lock | 7, of which 2 lost data |
+| Log and clients, bbf6a71 | Truncations under pushback, subscriptions, `close`, a plain move of each replica, and a forced recovery. 663,000 pages and 25,000 appends were checked under faults and upgrades, also with TLS. | The split brain of a move, partial frames, sequence replies, certificate expiry, `archive claim`, witnesses, fixed settings, full logs | 6, of which 5 were regressions |
+| PostgreSQL, 44dc1c9 | The move, timelines, backups, a lost archive, removed files, long outages and configuration. 39,523 commits were checked under faults and upgrades from both releases. | The other fixes, among them that of command ids; version 18.1, real S3 and damaged imports | 8, of which 4 were regressions |
+
+**No such attempt has been made on a fix that is newer than its part's commit.** That includes the fixes of these finds, and e9e70d3, which
+corrects the proof of a replaced replica.
