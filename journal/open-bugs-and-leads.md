@@ -12,7 +12,7 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A forced recovery and a lost archive | The local copy records no origin, so nothing proves that its WAL is the recovered history (`postgres-compute/src/node/metadata_backup.rs`). | An origin in its format. |
 | Two older log disks | Every disk and process is exactly as after a reboot before the append. | No fix is possible. See bug-history-known-2-two-older-disks.md and bug-log-bit-flip-taken-for-torn-tail.md. |
 | A foreign store of 0.1.0 | Its manifest names no owner, and data of 0.1.0 must open without a peer (bug-backup-known-j8-foreign-store.md). | A rebuild of every store at the upgrade. |
-| An import that nothing records | Only the archive names the import, and `no_archive` never opens it. | A rebuild that asks the other copy before it replays the log. |
+| An import that nothing records | Only the archive names the import, and `no_archive` never opens it. | A rebuild asks the other copies first, but cannot tell a silent one from a new cluster's. |
 | An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
 | Zeroed WAL pages | `postgres/src/split` keeps no state between batches, so it does not check `xl_prev` across them either. | The last record's position and kind in the replicated state. |
 | An index that does not fit | The leader cannot tell which pages are new, and `controller/src/usage_limit.rs` sets no limit below half of the memory. | An index on disk. |
