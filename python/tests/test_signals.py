@@ -2,6 +2,7 @@
 
 import _thread
 import operator
+import signal
 from collections.abc import Callable
 
 import pytest
@@ -10,6 +11,8 @@ from surgepage import Batch, Client
 
 
 def test_interrupted_subscription_keeps_the_batch_that_arrived_meanwhile(client: Client) -> None:
+    # A shell starts a background job with SIGINT ignored.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     with client.open_writer() as writer:
         expected = [writer.append(Batch().write((901, 0), 0, b"x")) for _ in range(3)]
     subscription = client.subscribe(expected[0].start)
