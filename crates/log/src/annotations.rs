@@ -31,6 +31,7 @@ pub(crate) enum Annotation {
     DiskProof(ReplicaId, DiskProof),
     EndedKey(u64),
     UnprovenTerm(u64),
+    TruncationEnd(Position),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +55,8 @@ pub(crate) struct Annotations {
     /// The last term whose leader no proven majority has elected, so that it may have lacked records.
     pub unproven_term: u64,
     pub batch_checksums: BTreeMap<WriterId, BatchChecksums>,
+    /// The end of the last batch that was exempt from pushback because of its truncation.
+    pub truncation_end: Position,
 }
 
 /// The CRC-32C of each of a session's last batches. Earlier releases keep none.
@@ -89,6 +92,7 @@ impl Annotations {
             Annotation::ClientLimit(name, limit) => _ = self.client_limits.insert(name, limit),
             Annotation::DiskProof(id, proof) => _ = self.disk_proofs.insert(id, proof),
             Annotation::UnprovenTerm(term) => self.unproven_term = term,
+            Annotation::TruncationEnd(position) => self.truncation_end = position,
             Annotation::EndedKey(key) => {
                 self.ended_keys.truncate(MAX_SESSIONS - 1);
                 self.ended_keys.push_front(key);

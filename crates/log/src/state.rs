@@ -252,8 +252,10 @@ impl LogState {
                     self.horizon = self.horizon.min(start);
                     self.json.annotations.applied = self.json.annotations.applied.min(start);
                 }
-                let Annotations { writers, leases, batch_checksums, .. } =
+                let Annotations { writers, leases, batch_checksums, truncation_end, .. } =
                     &mut self.json.annotations;
+                // The annotation precedes its batch, which may have been lost with the old leader.
+                *truncation_end = start.min(*truncation_end);
                 batch_checksums.retain(|writer, _| self.sessions.contains_key(writer));
                 writers.retain(|writer, _| self.sessions.contains_key(writer));
                 leases.retain(|lease, _| self.leases.contains_key(lease));

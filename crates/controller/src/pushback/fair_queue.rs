@@ -109,6 +109,10 @@ impl<T> FairQueue<T> {
         queue.map_or(0, |queue| queue.memory_bytes - ITEM_OVERHEAD_BYTES * queue.items.len() as u64)
     }
 
+    pub fn iter_writer_items(&self, writer: WriterId) -> impl Iterator<Item = &T> {
+        self.writers.get(&writer).into_iter().flat_map(|queue| &queue.items).map(|(_, item)| item)
+    }
+
     /// Removes the items of `writer`, and returns them in order.
     pub fn take_writer_items(&mut self, writer: WriterId) -> Vec<T> {
         let items = self.remove_writer(writer).into_iter().flat_map(|queue| queue.items);

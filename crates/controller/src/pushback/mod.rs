@@ -34,8 +34,8 @@ use self::in_sync::InSyncSet;
 pub use self::lag_bound::LAG_THROTTLE_FRACTION;
 use self::lag_bound::{allows_append, get_headroom, get_throttle_bytes};
 use self::stall::Stall;
-pub use self::truncation::TRUNCATION_RESERVE_BYTES;
 use self::truncation::TruncationReserve;
+pub use self::truncation::{TRUNCATION_RESERVE_BYTES, compute_index_charge};
 use crate::filter::SmoothedRatio;
 pub use crate::token_bucket::TokenBucket;
 

@@ -1,7 +1,9 @@
 //! Admits truncations while memory or disk space limits writers, because they free it.
 //!
 //! A truncation never overtakes its writer's earlier appends, so it takes them along. Such page
-//! records use reserves that the workers measure.
+//! records use reserves that the workers measure. During a shortage of memory their number is
+//! bounded too: each may add a page to the index, and a worker whose index is full reaches no later
+//! truncation.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,12 +21,23 @@ use crate::token_bucket::TokenBucket;
 /// no reserve left. It is also the largest exempt batch.
 pub const TRUNCATION_RESERVE_BYTES: u64 = MAX_EXEMPT_BATCH_BYTES;
 
+/// The most that one page record counts against [`TRUNCATION_RESERVE_BYTES`] during a shortage of
+/// memory. Its payload can be evicted, but its entry in the index cannot.
+const MAX_INDEX_CHARGE_BYTES: u64 = 32;
+
+/// Returns what a batch of `byte_count` bytes counts against [`WriteLimiter::get_index_budget`].
+pub fn compute_index_charge(byte_count: u64, page_record_count: u64) -> u64 {
+    byte_count.min(page_record_count * MAX_INDEX_CHARGE_BYTES)
+}
+
 /// A truncation takes memory too, until it leaves `history`.
 const EXEMPT_BYTES_PER_SECOND: f64 = 65536.0;
 
 #[derive(Debug)]
 pub(super) struct TruncationReserve {
     used_bytes: u64,
+    /// The sum of [`compute_index_charge`] over the exempt batches of this shortage of memory.
+    index_charge_bytes: u64,
     bucket: TokenBucket,
     /// The workers whose latest report states no reserve.
     exhausted_workers: BTreeSet<WorkerId>,
@@ -38,6 +51,7 @@ impl TruncationReserve {
         bucket.set_rate(now, EXEMPT_BYTES_PER_SECOND);
         Self {
             used_bytes: 0,
+            index_charge_bytes: 0,
             bucket,
             exhausted_workers: BTreeSet::new(),
             truncation_end: Position(0),
@@ -58,11 +72,45 @@ fn is_freed_by_truncation(limit: &ResourceLimit) -> bool {
 }
 
 impl<T> WriteLimiter<T> {
+    /// Returns the end of the last exempt batch.
+    pub fn get_truncation_end(&self) -> Position {
+        self.reserve.truncation_end
+    }
+
+    /// Takes an earlier leader's [`Self::get_truncation_end`].
+    pub fn set_truncation_end(&mut self, position: Position) {
+        self.reserve.truncation_end = position;
+    }
+
     /// Returns whether a resource that a truncation frees is slowing writers.
     pub fn has_space_shortage(&self, log_end: Position) -> bool {
         self.list_limits().any(|(_, limit)| {
             is_freed_by_truncation(&limit) && limit.get_free_fraction(log_end) < THROTTLE_FRACTION
         })
+    }
+
+    fn has_memory_shortage(&self, log_end: Position) -> bool {
+        self.list_limits().any(|(_, limit)| {
+            limit.resource == Resource::Memory
+                && limit.get_free_fraction(log_end) < THROTTLE_FRACTION
+        })
+    }
+
+    /// Returns how much [`compute_index_charge`] exempt batches may still add, or `None` without a
+    /// shortage of memory.
+    pub fn get_index_budget(&self, log_end: Position) -> Option<u64> {
+        self.has_memory_shortage(log_end)
+            .then(|| TRUNCATION_RESERVE_BYTES.saturating_sub(self.reserve.index_charge_bytes))
+    }
+
+    /// Subtracts `charge_bytes` from [`Self::get_index_budget`].
+    pub fn charge_index_budget(&mut self, charge_bytes: u64) {
+        self.reserve.index_charge_bytes += charge_bytes;
+    }
+
+    /// Returns the queued appends that a truncation of `writer` would take along.
+    pub fn iter_queued_appends(&self, writer: WriterId) -> impl Iterator<Item = &T> {
+        self.queue.iter_writer_items(writer)
     }
 
     /// Admits a batch with a truncation during a [shortage](Self::has_space_shortage). Returns the
@@ -110,6 +158,9 @@ impl<T> WriteLimiter<T> {
     pub(super) fn refill_truncation_reserve(&mut self, log_end: Position) {
         if !self.has_space_shortage(log_end) {
             self.reserve.used_bytes = 0;
+        }
+        if !self.has_memory_shortage(log_end) {
+            self.reserve.index_charge_bytes = 0;
         }
     }
 }

@@ -8,17 +8,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) use surgepage_config::MAX_LOG_END;
-use surgepage_controller::pushback::{Admission, TRUNCATION_RESERVE_BYTES, WriteLimiter};
+use surgepage_controller::pushback::{
+    Admission, TRUNCATION_RESERVE_BYTES, WriteLimiter, compute_index_charge,
+};
 use surgepage_format::{
     PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
 };
-use surgepage_protocol::message::{Append, Appended};
+use surgepage_protocol::message::{Append, Appended, MAX_EXEMPT_PREFIX_BYTES};
 use surgepage_protocol::{ServiceError, WriterId};
 
 use super::proposer::Proposer;
 use super::writer_shares::{APPEND_OVERHEAD_BYTES, WriterShares};
+use crate::annotations::Annotation;
 use crate::consensus::Consensus;
-use crate::entry::Batch;
+use crate::entry::{Batch, ControlCommand};
 use crate::{Reply, RequestToken, Response};
 
 /// The bound on appends that wait for replication to catch up.
@@ -203,25 +206,56 @@ impl AppendAdmission {
         let (start, mut contents) =
             (append.expected_start.unwrap_or(log_end), BatchContents::default());
         let result = self.format.split_batch(start.min(MAX_LOG_END), &append.batch, &mut contents);
-        let (Ok(()), BatchContents { has_truncations: true, has_page_records }) =
+        let (Ok(()), BatchContents { has_truncations: true, page_record_count }) =
             (result, contents)
         else {
             return false;
         };
+        let Some(charge_bytes) = self.check_index_budget(append, log_end) else { return false };
         let Some(earlier_appends) = self.limiter.try_admit_truncation(
             now,
             log_end,
             append.writer,
             byte_count,
-            has_page_records,
+            page_record_count > 0,
         ) else {
             return false;
         };
+        self.limiter.charge_index_budget(charge_bytes);
+        // It precedes the batches, so every later leader that has the truncation knows its end.
+        let annotation = Annotation::TruncationEnd(self.limiter.get_truncation_end());
+        proposer.propose_control(ControlCommand::Annotate(annotation));
         for (token, earlier_append) in earlier_appends {
             self.delayed_appends.remove(&(append.writer, token));
             self.decide_append(now, token, &earlier_append, proposer);
         }
         true
+    }
+
+    /// Returns the index charge of `append` and its writer's queued appends, or `None` if it exceeds
+    /// the budget.
+    fn check_index_budget(&self, append: &Append, log_end: Position) -> Option<u64> {
+        let Some(budget_bytes) = self.limiter.get_index_budget(log_end) else { return Some(0) };
+        let queued_appends =
+            self.limiter.iter_queued_appends(append.writer).map(|(_, queued)| queued);
+        let (mut end, mut charge_bytes) = (log_end, 0);
+        for Append { expected_start, batch, .. } in queued_appends.chain([append]) {
+            let (start, byte_count) = (expected_start.unwrap_or(end), batch.len() as u64);
+            end = end + byte_count;
+            // The limiter would refuse this much, so it is not worth parsing.
+            if end.bytes_since(log_end) > MAX_EXEMPT_PREFIX_BYTES + TRUNCATION_RESERVE_BYTES {
+                return None;
+            }
+            let mut contents = BatchContents::default();
+            // An invalid batch never enters the log.
+            if self.format.split_batch(start.min(MAX_LOG_END), batch, &mut contents).is_ok() {
+                charge_bytes += compute_index_charge(byte_count, contents.page_record_count);
+            }
+            if charge_bytes > budget_bytes {
+                return None;
+            }
+        }
+        Some(charge_bytes)
     }
 
     fn decide_append(
@@ -272,13 +306,13 @@ impl AppendAdmission {
 
 #[derive(Default)]
 struct BatchContents {
-    has_page_records: bool,
+    page_record_count: u64,
     has_truncations: bool,
 }
 
 impl RecordSink for BatchContents {
     fn push_record(&mut self, _page_id: PageId, _position: Position, _payload_parts: &[&[u8]]) {
-        self.has_page_records = true;
+        self.page_record_count += 1;
     }
 
     fn push_truncation(&mut self, _position: Position, _truncation: Truncation) {

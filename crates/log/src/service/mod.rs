@@ -133,7 +133,8 @@ impl LeaderService {
         let map = consensus.log.get_state().get_shard_map().get_summary();
         let applied = proposer.state.get_annotations().applied.max(config.start_position);
         let (log_end, bound) = (proposer.get_log_end(), config.max_apply_lag.as_u64());
-        let limiter = WriteLimiter::new(now, applied..log_end, bound, map.topology.clone());
+        let mut limiter = WriteLimiter::new(now, applied..log_end, bound, map.topology.clone());
+        limiter.set_truncation_end(proposer.state.get_annotations().truncation_end);
         let shares = WriterShares::new(now, &proposer.state);
         let may_lack_records = !consensus.has_proven_voters && proposer.state.last_writer.0 > 0;
         if may_lack_records {

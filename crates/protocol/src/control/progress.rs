@@ -89,7 +89,7 @@ pub struct ProgressReply {
     /// The live controls in force.
     #[serde(default)]
     pub overrides: ActiveOverrides,
-    /// The end of the last truncation that this leader has exempted from a shortage. A worker
+    /// The end of the last truncation that any leader has exempted from a shortage. A worker
     /// spends its reserve of disk space to reach it.
     #[serde(default)]
     pub truncation_end: Position,

@@ -75,15 +75,19 @@ impl Scenario {
 
     /// Submits batches until pushback refuses one repeatedly. That one stays in the writer's window.
     async fn append_until_refused(&mut self, mut encode_batch: impl FnMut() -> Vec<u8>) {
-        loop {
-            let pushback_count = self.writer.get_pushback_count();
-            let mut pending = self.writer.submit(encode_batch(), None).await.unwrap();
-            while timeout(Duration::from_millis(100), &mut pending).await.is_err() {
-                if self.writer.get_pushback_count() > pushback_count + 6 {
-                    return;
-                }
+        while self.try_append_batch(encode_batch()).await.is_some() {}
+    }
+
+    /// Returns the end of `batch`, or `None` once pushback has refused it repeatedly.
+    async fn try_append_batch(&mut self, batch: Vec<u8>) -> Option<Position> {
+        let pushback_count = self.writer.get_pushback_count();
+        let mut pending = self.writer.submit(batch, None).await.unwrap();
+        while self.writer.get_pushback_count() <= pushback_count + 6 {
+            if let Ok(result) = timeout(Duration::from_millis(100), &mut pending).await {
+                return Some(result.unwrap().end);
             }
         }
+        None
     }
 }
 
@@ -182,4 +186,48 @@ async fn truncations_with_page_records_pass_memory_pushback() {
             expected_size
         );
     }
+}
+
+#[tokio::test]
+async fn saved_truncation_behind_page_records_frees_a_full_disk_under_the_next_leader() {
+    let Some(disk) = mount_small_disk() else { return };
+    let mut scenario = start_with_large_file(&disk).await;
+    scenario.fill_idle_disk(&disk).await;
+    scenario.append_until_refused(|| encode_pages(0..40)).await;
+    scenario.cluster.pause(SERVER);
+    scenario.append_batch(&encode_truncation(PageId::new(2, 1))).await;
+    scenario.cluster.kill(scenario.cluster.find_leader().await);
+    scenario.cluster.start_all().unwrap();
+    scenario.cluster.resume(SERVER);
+    scenario.assert_full_service(8 << 20).await;
+    assert_eq!(scenario.client.get_file_size(FileId(2), scenario.history.end).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn exempt_batches_with_new_pages_leave_memory_to_reach_a_later_truncation() {
+    let mut scenario = start_only_copy(|config| {
+        config.page_servers[0].memory_limit = ByteSize::mib(52);
+        (config.history, config.policy) = (MIN_HISTORY, "idle".to_owned());
+    })
+    .await;
+    let mut files = 10..;
+    let mut encode_files = || {
+        (files.by_ref().take(2000))
+            .flat_map(|file| encode_write(PageId::new(file, 0), 0, &[1]))
+            .chain(encode_truncation(PageId::new(2, 0)))
+            .collect()
+    };
+    // Replay and expiry free all memory but the index, which alone must cause the pushback.
+    while let Some(end) = scenario.try_append_batch(encode_files()).await {
+        let is_expired = |status: &WorkerStatus| status.applied.min(status.oldest_readable) == end;
+        scenario.wait_for_status("the batch is applied and expired", is_expired).await;
+    }
+    scenario.writer = scenario.client.open_exclusive_writer().await.unwrap();
+    scenario.append_batch(&encode_truncation(PageId::new(10, 0))).await;
+    let end = scenario.history.end;
+    scenario.wait_for_status("the truncation is applied", |status| status.applied == end).await;
+    for (file, expected_size) in [(10, 0), (11, 1)] {
+        assert_eq!(scenario.client.get_file_size(FileId(file), end).await.unwrap(), expected_size);
+    }
+    scenario.assert_memory_within_limit().await;
 }
