@@ -166,14 +166,16 @@ async fn writes_resume_after_another_process_has_taken_even_the_reserve() {
 async fn truncations_with_page_records_pass_memory_pushback() {
     let mut scenario = start_with_memory(ByteSize::mib(52), LONG_HISTORY).await;
     let mut files = 10..;
-    let encode_files = || {
+    let mut encode_files = || {
         files
             .by_ref()
             .take(500)
             .flat_map(|file| encode_write(PageId::new(file, 0), 0, &[1]))
             .collect()
     };
-    scenario.append_until_refused(encode_files).await;
+    while let Some(end) = scenario.try_append_batch(encode_files()).await {
+        scenario.wait_for_status("the batch is indexed", |status| status.received == end).await;
+    }
     let _queued_append = scenario.writer.submit(encode_pages(0..40), None).await.unwrap();
     for file in 10..50 {
         scenario
