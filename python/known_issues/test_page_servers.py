@@ -2,7 +2,7 @@
 
 from compute_records import encode_compute_record
 from expected_failure import check_promise, known_issue
-from local_cluster import Cluster, poll_until, wait_until
+from local_cluster import TIMEOUT_SECONDS, Cluster, poll_until, wait_until
 
 from surgepage import Batch, PendingAppend
 from surgepage.errors import UnavailableError
@@ -51,6 +51,14 @@ def has_problem(cluster: Cluster, kind: str) -> bool:
     return any(problem["kind"] == kind for problem in problems)
 
 
+def check_log_is_indexed(cluster: Cluster, end: int) -> None:
+    def has_caught_up() -> bool:
+        return any(worker["received"] == end for worker in cluster.list_workers())
+
+    wait_until("indexing ends", lambda: has_caught_up() or has_problem(cluster, "page_memory_full"))
+    check_promise(has_caught_up(), "the server stops with page_memory_full")
+
+
 @known_issue
 def test_smaller_server_catches_up_with_a_batch_of_many_temporary_files() -> None:
     with create_cluster_with_small_server() as cluster:
@@ -61,14 +69,7 @@ def test_smaller_server_catches_up_with_a_batch_of_many_temporary_files() -> Non
         end = cluster.append_batch(batch)
         cluster.servers[1].kill_process()
         cluster.servers[0].start_process()
-
-        def has_caught_up() -> bool:
-            return any(worker["received"] == end for worker in cluster.list_workers())
-
-        wait_until(
-            "indexing ends", lambda: has_caught_up() or has_problem(cluster, "page_memory_full")
-        )
-        check_promise(has_caught_up(), "the server stops with page_memory_full")
+        check_log_is_indexed(cluster, end)
 
 
 @known_issue
@@ -96,3 +97,14 @@ def test_truncation_passes_memory_pushback_behind_2_mib_of_its_writer() -> None:
         writer.submit(batch)
         truncation = writer.submit(Batch().truncate(0, 0))
         check_promise(is_saved(truncation), "the truncation has no outcome after 5 s")
+
+
+@known_issue
+def test_pushback_starts_before_a_burst_of_new_pages_fills_the_index() -> None:
+    with create_cluster_with_small_server(server_count=1, copies=1) as cluster:
+        batch = Batch()
+        for file in range(200_000):
+            batch.write((file, 0), 0, b"x")
+        writer = cluster.client.open_writer()
+        end = writer.submit(batch).wait(TIMEOUT_SECONDS).end
+        check_log_is_indexed(cluster, end)
