@@ -1,12 +1,12 @@
-# Open: a copy begins to serve with a checkpoint behind the trimmed log
+# A copy began to serve with a checkpoint behind the trimmed log
 
-- **Found by:** the simulator, at seed 24. It has not been tried on real processes.
+- **Found by:** the simulator, at seed 24. It was not shown on real processes.
 - **Symptom:** under `no_archive`, a worker lost all its shards, got some back 0.3 s later, and became a serving copy while its checkpoint
-  was behind the trim position.
-- **Cause:** the log is kept only for serving workers, and nothing compares a loaded worker's checkpoint with the trim position.
-- **Fix:** none yet. One attempt failed: counting a worker as loaded only once its checkpoint had reached the leader's `trim_limit` left the
-  seed failing, for a reason that was not traced. The trim position may advance before the new map commits; keeping the log for loading
-  workers too is untried.
-- **Test:** `returning_copy_serves_only_once_its_checkpoint_is_inside_the_log`, which is expected to fail. Any change of the simulated
-  message order can move the case to another seed, so a passing seed 24 alone proves no fix.
-- **Cost:** none.
+  was behind the trim position. After a crash it could not have caught up, so its shards had only one durable copy.
+- **Cause:** the log is kept only for serving workers, and nothing compared a loaded worker's checkpoint with the trim position.
+- **Fix:** the leader keeps the highest trim position that it has announced, starting from the log's end at its election. Without an archive,
+  a worker counts as loaded only once its checkpoint has reached that position (`Replica::get_min_checkpoint`).
+- **Failed attempt:** a comparison with the leader's current `trim_limit`. That is 0 while any copy loads, although replicas may still act on an earlier value.
+- **Test:** seed 24 of `seeds_keep_every_promise_and_reach_the_rare_paths`, and `loading_copy_must_checkpoint_past_every_earlier_trim_position`,
+  which does not depend on the order of simulated messages.
+- **Cost:** under `no_archive`, a move can take one more checkpoint, about 250 ms.

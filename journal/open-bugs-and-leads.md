@@ -67,8 +67,6 @@ A model read `transport/src/tls_session` and `postgres-compute/src/replication/c
 lengths, output before authentication, and each certificate's validity, CA flag, path length, usage and name constraints. It ran nothing. Two checks are lenient: an intermediate in the root
 file is a trust anchor, and a TLS 1.2 signature is tried without a comparison of the key's algorithm identifier.
 
-A copy can also [begin to serve behind the trimmed log](bug-copy-serves-behind-trimmed-log.md).
-
 ## Leads
 
 "Seen" marks what happened at least once without being isolated. The rest come from reading.

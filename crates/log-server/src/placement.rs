@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use surgepage_config::ClusterConfig;
+use surgepage_format::Position;
 use surgepage_log::{EncodedShardMap, Replica, Request};
 use surgepage_placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::control::archive::{ChangeServers, PlacementStatus};
@@ -71,11 +72,17 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
         tokio::time::sleep(if is_starting { STARTUP_INTERVAL } else { PLANNING_INTERVAL }).await;
         // A follower decodes each map too, so that it is ready to lead.
         let map = handle.load_shard_map().await;
-        let (status, reports, needs_compaction) = handle.inspect_replica(|replica| {
-            let is_oversized = replica.get_log().get_state().get_shard_map().is_oversized();
-            let needs_compaction = is_oversized && replica.allows_compact_map();
-            (replica.get_status(), replica.list_reports(), needs_compaction)
-        });
+        let (status, reports, min_checkpoint, needs_compaction) =
+            handle.inspect_replica(|replica| {
+                let is_oversized = replica.get_log().get_state().get_shard_map().is_oversized();
+                let needs_compaction = is_oversized && replica.allows_compact_map();
+                (
+                    replica.get_status(),
+                    replica.list_reports(),
+                    replica.get_min_checkpoint(),
+                    needs_compaction,
+                )
+            });
         driver.take_if(|driver| driver.term != status.term);
         let Some(reports) = reports else {
             handle.0.placement_status.send_replace(None);
@@ -93,7 +100,7 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
         let mut stalls = std::mem::take(&mut driver.stalls);
         stalls.record_reports(Instant::now(), status.saved, driver.list_recent_reports());
         driver.stalls = stalls;
-        let input = driver.build_planner_input(handle.get_config(), &status);
+        let input = driver.build_planner_input(handle.get_config(), &status, min_checkpoint);
         handle.0.placement_status.send_replace(Some(driver.compute_status(handle.get_config())));
         match find_empty_server_problem(&driver.map, &status) {
             Some(problem) => handle.0.disk_problems.set_problem(problem),
@@ -216,7 +223,12 @@ impl PlacementDriver {
         })
     }
 
-    fn build_planner_input(&self, config: &ClusterConfig, status: &ReplicaStatus) -> PlannerInput {
+    fn build_planner_input(
+        &self,
+        config: &ClusterConfig,
+        status: &ReplicaStatus,
+        min_checkpoint: Position,
+    ) -> PlannerInput {
         let mut failed_servers: BTreeSet<_> = (self.list_silent_servers())
             .filter_map(|(id, age)| (age >= config.rereplication_timeout).then_some(id))
             .collect();
@@ -229,9 +241,7 @@ impl PlacementDriver {
         let loaded_reports = self
             .list_recent_reports()
             .filter(|report| {
-                report.is_serving
-                    && report.shard_map_version == self.map.version
-                    && report.loading_shard_count == 0
+                report.is_loaded(self.map.version, min_checkpoint)
                     && self.prober.is_reachable(report.worker.server)
             })
             .collect::<Vec<_>>();

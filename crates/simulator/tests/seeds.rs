@@ -2,21 +2,9 @@
 
 use surgepage_simulator::{run_seed, run_seeds};
 
-/// It shows an open bug, so it runs in a test of its own.
-const EARLY_TRIM_SEED: u64 = 24;
-
-#[test]
-#[should_panic(expected = "known issue: seed 24: P1: the log is trimmed past checkpoint")]
-fn returning_copy_serves_only_once_its_checkpoint_is_inside_the_log() {
-    if let Err(violation) = run_seed(EARLY_TRIM_SEED, false) {
-        panic!("known issue: {violation}");
-    }
-}
-
 #[test]
 fn seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let summaries = [0..EARLY_TRIM_SEED, EARLY_TRIM_SEED + 1..400]
-        .map(|seeds| run_seeds(seeds).unwrap_or_else(|violation| panic!("{violation}")));
+    let summary = run_seeds(0..400).unwrap_or_else(|violation| panic!("{violation}"));
     for name in [
         "catch-up from disk",
         "exit on a disk error",
@@ -59,8 +47,7 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "repaired page",
         "store behind the trimmed log",
     ] {
-        let is_reached = summaries.iter().any(|summary| summary.counters.contains_key(name));
-        assert!(is_reached, "no seed reached {name:?}");
+        assert!(summary.counters.contains_key(name), "no seed reached {name:?}");
     }
 }
 

@@ -352,6 +352,17 @@ impl Replica {
         }
     }
 
+    /// Returns the lowest checkpoint from which a worker is certain to catch up after a restart.
+    ///
+    /// Trimming stops while a copy loads, but a replica may still act on an earlier trim position.
+    pub fn get_min_checkpoint(&self) -> Position {
+        match (&self.config.archive, &self.service) {
+            (Some(_), _) => Position(0),
+            (None, Some(service)) => service.max_trim_position,
+            (None, None) => Position::MAX,
+        }
+    }
+
     /// Returns each worker's latest report, without its limits and with its age, if this replica is the leader.
     pub fn list_reports(&self) -> Option<Vec<(Duration, ReportProgress)>> {
         let (now, reports) = (self.consensus.get_time(), &self.service.as_ref()?.reports);

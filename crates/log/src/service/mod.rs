@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use surgepage_config::ClusterConfig;
 use surgepage_controller::pushback::WriteLimiter;
-use surgepage_format::RecordFormat;
+use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::holders::WithHolder;
 use surgepage_protocol::control::log::{OpenWriter, OpenedWriter, SavedPosition};
@@ -76,6 +76,8 @@ pub(crate) struct LeaderService {
     commit_progress: (u64, Duration),
     override_timer: OverrideTimer,
     pub reports: WorkerReports,
+    /// No replica has been allowed to trim past this position, in this term or an earlier one.
+    pub max_trim_position: Position,
     /// The version of the shard map that `reports` and the limiter follow.
     shard_map_version: u64,
     next_retention_time: Duration,
@@ -155,6 +157,7 @@ impl LeaderService {
             commit_progress: (0, now),
             override_timer: OverrideTimer::new(now),
             reports: WorkerReports::new(now, map),
+            max_trim_position: log_end,
             shard_map_version: 0,
             next_retention_time: now,
             diverged_workers: RejectedReports::default(),
@@ -316,9 +319,11 @@ impl LeaderService {
         }
     }
 
-    fn update_trim_position(&self, consensus: &mut Consensus) {
+    fn update_trim_position(&mut self, consensus: &mut Consensus) {
         consensus.trim_position =
             self.reports.compute_trim_position(consensus.get_time(), self.config.archive.is_some());
+        let trim_position = consensus.trim_position.min(self.proposer.get_log_end());
+        self.max_trim_position = self.max_trim_position.max(trim_position);
     }
 
     /// Admits appends, seals the open entry if it is due, and collects the replies that are ready.

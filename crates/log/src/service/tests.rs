@@ -336,3 +336,33 @@ fn ended_lease_of_version_1_is_known_to_have_been_granted() {
         acquire_lease(None).unwrap();
     }
 }
+
+#[test]
+fn loading_copy_must_checkpoint_past_every_earlier_trim_position() {
+    let (mut replica, append) = start_leader();
+    send_request(&mut replica, Request::Append(append)).unwrap();
+    let saved = replica.get_status().saved;
+    let mut map = replica.get_shard_map().unwrap().decode_map().unwrap();
+    let create_server = |id| PageServerConfig { id, worker_count: 1, ..Default::default() };
+    let workers = [0, 1, 2].map(|id| WorkerId { server: ServerId(id), index: 0 });
+    map.servers = workers.iter().map(|worker| (&create_server(worker.server)).into()).collect();
+    (map.version, map.shards[0].serving) = (2, workers[..2].into());
+    replica.handle_request(TOKEN, Request::ReplaceShardMap(map.clone().into()));
+    run_timers(&mut replica, Duration::ZERO..Duration::from_millis(100));
+    let report = ReportProgress { is_serving: true, checkpointed: saved, ..Default::default() };
+    for worker in map.shards[0].serving.clone() {
+        let report = ReportProgress { worker, ..report.clone() };
+        send_request(&mut replica, Request::ReportProgress(report)).unwrap();
+    }
+    run_timers(&mut replica, Duration::from_millis(100)..Duration::from_secs(1));
+    assert_eq!(replica.get_trim_position(), saved);
+
+    (map.version, map.shards[0].loading) = (3, workers[2..].into());
+    replica.handle_request(TOKEN, Request::ReplaceShardMap(map.into()));
+    run_timers(&mut replica, Duration::from_secs(1)..Duration::from_secs(2));
+    assert_eq!(replica.get_trim_position(), Position(0));
+    for (checkpointed, is_loaded) in [(Position(saved.0 - 1), false), (saved, true)] {
+        let report = ReportProgress { shard_map_version: 3, checkpointed, ..report.clone() };
+        assert_eq!(report.is_loaded(3, replica.get_min_checkpoint()), is_loaded);
+    }
+}

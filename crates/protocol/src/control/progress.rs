@@ -64,6 +64,17 @@ pub struct ReportProgress {
 }
 define_method!(ReportProgress, "report_progress", Node, ProgressReply);
 
+impl ReportProgress {
+    /// Returns whether the worker answers for all its shards in the map of `map_version`, and
+    /// would resume at or after `min_checkpoint`.
+    pub fn is_loaded(&self, map_version: u64, min_checkpoint: Position) -> bool {
+        self.is_serving
+            && self.shard_map_version == map_version
+            && self.loading_shard_count == 0
+            && self.checkpointed >= min_checkpoint
+    }
+}
+
 /// The measurements by which the leader compares the disks of a shard's copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DiskCondition {

@@ -59,10 +59,7 @@ fn build_planner_input(
     let (mut reports, horizon) =
         (leader.list_reports().unwrap_or_default(), leader.get_log().get_state().horizon);
     reports.retain(|(age, report)| {
-        *age < SILENCE_TIMEOUT
-            && report.is_serving
-            && report.shard_map_version == map.version
-            && report.loading_shard_count == 0
+        *age < SILENCE_TIMEOUT && report.is_loaded(map.version, leader.get_min_checkpoint())
     });
     let ready_reports = reports.iter().filter(|(_, report)| report.oldest_readable <= horizon);
     PlannerInput {
