@@ -2,7 +2,7 @@
 
 from compute_records import encode_compute_record
 from expected_failure import check_promise, known_issue
-from local_cluster import TIMEOUT_SECONDS, Cluster, poll_until, wait_until
+from local_cluster import TIMEOUT_SECONDS, Cluster, wait_until
 
 from surgepage import Batch, PendingAppend
 from surgepage.errors import UnavailableError
@@ -19,24 +19,6 @@ def test_no_read_waits_for_seconds_of_redo() -> None:
             cluster.create_client(timeout_seconds=2).get_page((1, 0), end)
         except UnavailableError as error:
             check_promise(False, f"the read waits for the batch's redo: {error}")
-
-
-@known_issue
-def test_truncation_frees_the_page_table() -> None:
-    with Cluster(policy="idle", history="1s") as cluster:
-        batch = Batch()
-        for block in range(20_000):
-            batch.write((1, block), 0, b"x")
-        cluster.apply_batch(batch)
-        cluster.apply_batch(Batch().truncate(1, 0))
-        cluster.wait_for_workers("is empty", lambda worker: worker["stored_page_count"] == 0)
-
-        def get_index_bytes() -> int:
-            workers = wait_until("a worker answers", cluster.list_workers)
-            return int(max(worker["index_bytes"] for worker in workers))
-
-        is_freed = poll_until(lambda: get_index_bytes() < 20_000, 5)
-        check_promise(bool(is_freed), f"an empty store has {get_index_bytes()} bytes of index")
 
 
 def create_cluster_with_small_server(**settings: int) -> Cluster:

@@ -379,10 +379,16 @@ impl Store {
 
     /// Returns the fraction of the memory limit that the catalog makes unavailable to new records.
     ///
-    /// The index never shrinks, but new pages reuse the stripes that a truncation has emptied. So
-    /// those count only against the state of recent changes, which always has a minimum share.
+    /// New pages reuse what remains of the stripes that a truncation has emptied. So that counts only
+    /// against the state of recent changes, which always has a minimum share.
     pub fn compute_memory_usage(&self) -> f64 {
         self.maintenance.memory_limit.compute_usage(&self.pages)
+    }
+
+    /// Returns the bytes that remain below a memory usage of 1, and those that would remain once
+    /// replay and expiry have settled every page.
+    pub fn compute_memory_headroom(&self) -> (u64, u64) {
+        self.maintenance.memory_limit.compute_headroom(&self.pages)
     }
 
     /// Returns the memory of pending records and the page cache.

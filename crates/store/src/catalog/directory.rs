@@ -19,7 +19,8 @@ const SET_BYTES_PER_STRIPE: usize = 58;
 const HASH_TABLE_COUNT: usize = 256;
 
 /// Each stripe's first page and index. The key is inline, which saves a lookup a cache miss.
-type StripeTable = HashTable<([u8; PageId::ENCODED_BYTES], u32)>;
+type StripeEntry = ([u8; PageId::ENCODED_BYTES], u32);
+type StripeTable = HashTable<StripeEntry>;
 
 /// A stripe's first page, without the padding of a [`PageId`].
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +76,10 @@ fn hash_page(page_id: PageId) -> u64 {
         let product = u128::from(hash ^ word) * FACTOR;
         (product >> 64) as u64 ^ product as u64
     })
+}
+
+fn hash_entry(entry: &StripeEntry) -> u64 {
+    hash_page(PageId::from_bytes(&entry.0))
 }
 
 /// Uses bits of `hash` that the hash table itself ignores.
@@ -165,9 +170,7 @@ impl StripeDirectory {
         let hash = hash_page(first_page);
         let stripes = &mut self.by_page[get_table_index(hash)];
         self.stripe_bytes -= stripes.allocation_size();
-        stripes.insert_unique(hash, (first_page.to_bytes(), stripe_index), |entry| {
-            hash_page(PageId::from_bytes(&entry.0))
-        });
+        stripes.insert_unique(hash, (first_page.to_bytes(), stripe_index), hash_entry);
         self.stripe_bytes += stripes.allocation_size() + SET_BYTES_PER_STRIPE;
     }
 
@@ -178,11 +181,16 @@ impl StripeDirectory {
         }
         let first_page = table.get_page_id(stripe_index * STRIPE_PAGES);
         let hash = hash_page(first_page);
-        self.stripe_bytes -= SET_BYTES_PER_STRIPE;
-        self.by_page[get_table_index(hash)]
+        let stripes = &mut self.by_page[get_table_index(hash)];
+        self.stripe_bytes -= stripes.allocation_size() + SET_BYTES_PER_STRIPE;
+        stripes
             .find_entry(hash, |entry| entry.1 == stripe_index)
             .expect("the stripe is in use")
             .remove();
+        if 4 * stripes.len() * size_of::<StripeEntry>() < stripes.allocation_size() {
+            stripes.shrink_to(3 * stripes.len() / 2, hash_entry);
+        }
+        self.stripe_bytes += stripes.allocation_size();
         self.by_file.remove(&first_page.into());
         self.get_shard_stripes_mut(first_page).remove(&ShardStripe::new(first_page, stripe_index));
     }

@@ -21,29 +21,62 @@ impl Entry {
     const EMPTY: Self = Self { content: Content::ABSENT, cache_handle: CacheHandle::UNCACHED };
 }
 
-/// A list that reuses its released elements.
+/// A list that reuses its released elements. Each has an ordinal of its stripe.
 struct Pool<T> {
-    elements: MappedList<T>,
+    elements: MappedList<(Ordinal, T)>,
+    /// Compaction leaves indexes that are past the end.
     unused_indexes: Vec<u32>,
+    unused_count: usize,
 }
 
 impl<T> Pool<T> {
     fn new(expected_bytes: u64) -> std::io::Result<Self> {
         let elements = MappedList::new(Reservation::new(expected_bytes)?);
-        Ok(Self { elements, unused_indexes: Vec::new() })
+        Ok(Self { elements, unused_indexes: Vec::new(), unused_count: 0 })
     }
 
-    fn insert_element(&mut self, element: T) -> u32 {
-        let Some(index) = self.unused_indexes.pop() else {
+    fn insert_element(&mut self, element: (Ordinal, T)) -> u32 {
+        let length = self.elements.len() as u32;
+        let mut unused_indexes = std::iter::from_fn(|| self.unused_indexes.pop());
+        let Some(index) = unused_indexes.find(|index| *index < length) else {
             self.elements.push(element);
-            return self.elements.len() as u32 - 1;
+            return length;
         };
+        self.unused_count -= 1;
         self.elements[index as usize] = element;
         index
     }
 
+    fn release_element(&mut self, index: u32) {
+        self.unused_indexes.push(index);
+        self.unused_count += 1;
+    }
+
     fn get_unused_bytes(&self) -> usize {
-        self.unused_indexes.len() * size_of::<T>()
+        self.unused_count * size_of::<(Ordinal, T)>()
+    }
+
+    /// Frees some elements if over a quarter are unused, and returns whether it did. The handle of
+    /// an element is `first_handle` + its index.
+    fn compact_elements(&mut self, stripe_handles: &mut [u32], first_handle: u32) -> bool {
+        const ELEMENTS_PER_STEP: usize = 256;
+        if 4 * self.unused_count <= self.elements.len() {
+            return false;
+        }
+        for _ in 0..self.unused_count.min(ELEMENTS_PER_STEP) {
+            let element = self.elements.pop().expect("unused elements remain");
+            let handle = &mut stripe_handles[(element.0 / STRIPE_PAGES) as usize];
+            if *handle == first_handle + self.elements.len() as u32 {
+                *handle = first_handle + self.insert_element(element);
+            } else {
+                self.unused_count -= 1;
+            }
+        }
+        if self.unused_count == 0 {
+            self.unused_indexes = Vec::new();
+        }
+        self.elements.release_unused_memory();
+        true
     }
 }
 
@@ -71,7 +104,7 @@ impl CacheHandle {
 pub(super) struct EntryTable {
     stripe_handles: MappedList<u32>,
     dense_entries: Pool<[Entry; STRIPE_PAGES as usize]>,
-    single_entries: Pool<(Ordinal, Entry)>,
+    single_entries: Pool<Entry>,
 }
 
 impl EntryTable {
@@ -105,6 +138,12 @@ impl EntryTable {
         self.dense_entries.get_unused_bytes() + self.single_entries.get_unused_bytes()
     }
 
+    /// Frees some of [`Self::get_unused_bytes`]. Returns whether it did.
+    pub fn compact_entries(&mut self) -> bool {
+        self.dense_entries.compact_elements(&mut self.stripe_handles, 0)
+            | self.single_entries.compact_elements(&mut self.stripe_handles, SINGLE_BIT)
+    }
+
     pub fn add_stripe(&mut self) {
         self.stripe_handles.push(NO_ENTRIES);
     }
@@ -123,7 +162,9 @@ impl EntryTable {
                     &self.single_entries.elements[(handle - SINGLE_BIT) as usize];
                 (*ordinal, std::slice::from_ref(entry))
             }
-            handle => (stripe_index * STRIPE_PAGES, &self.dense_entries.elements[handle as usize]),
+            handle => {
+                (stripe_index * STRIPE_PAGES, &self.dense_entries.elements[handle as usize].1)
+            }
         }
     }
 
@@ -136,7 +177,8 @@ impl EntryTable {
     ) {
         let entries =
             std::array::from_fn(|offset| Entry { content: contents[offset], ..Entry::EMPTY });
-        self.stripe_handles[stripe_index as usize] = self.dense_entries.insert_element(entries);
+        self.stripe_handles[stripe_index as usize] =
+            self.dense_entries.insert_element((stripe_index * STRIPE_PAGES, entries));
     }
 
     /// Makes the stripe's entries available to any stripe, if its pages are absent and uncached.
@@ -149,8 +191,8 @@ impl EntryTable {
         }
         match std::mem::replace(&mut self.stripe_handles[stripe_index as usize], NO_ENTRIES) {
             NO_ENTRIES => {}
-            handle @ SINGLE_BIT.. => self.single_entries.unused_indexes.push(handle - SINGLE_BIT),
-            handle => self.dense_entries.unused_indexes.push(handle),
+            handle @ SINGLE_BIT.. => self.single_entries.release_element(handle - SINGLE_BIT),
+            handle => self.dense_entries.release_element(handle),
         }
     }
 
@@ -178,9 +220,10 @@ impl EntryTable {
         if single_ordinal == ordinal {
             return &mut self.single_entries.elements[index as usize].1;
         }
-        self.single_entries.unused_indexes.push(index);
-        *handle = self.dense_entries.insert_element([Entry::EMPTY; STRIPE_PAGES as usize]);
-        let entries = &mut self.dense_entries.elements[*handle as usize];
+        self.single_entries.release_element(index);
+        *handle =
+            self.dense_entries.insert_element((ordinal, [Entry::EMPTY; STRIPE_PAGES as usize]));
+        let entries = &mut self.dense_entries.elements[*handle as usize].1;
         entries[(single_ordinal % STRIPE_PAGES) as usize] = entry;
         &mut entries[(ordinal % STRIPE_PAGES) as usize]
     }
@@ -192,7 +235,7 @@ impl Index<Ordinal> for EntryTable {
     #[inline(always)]
     fn index(&self, ordinal: Ordinal) -> &Entry {
         match self.dense_entries.elements.get(self.get_handle(ordinal) as usize) {
-            Some(entries) => &entries[(ordinal % STRIPE_PAGES) as usize],
+            Some((_, entries)) => &entries[(ordinal % STRIPE_PAGES) as usize],
             None => self.get_sparse_entry(ordinal),
         }
     }
@@ -203,7 +246,7 @@ impl IndexMut<Ordinal> for EntryTable {
     fn index_mut(&mut self, ordinal: Ordinal) -> &mut Entry {
         let index = self.get_handle(ordinal) as usize;
         if index < self.dense_entries.elements.len() {
-            &mut self.dense_entries.elements[index][(ordinal % STRIPE_PAGES) as usize]
+            &mut self.dense_entries.elements[index].1[(ordinal % STRIPE_PAGES) as usize]
         } else {
             self.get_sparse_entry_mut(ordinal)
         }
@@ -234,6 +277,9 @@ mod tests {
                 }
             }
             table.release_entries(random.u32(..STRIPE_COUNT));
+            if random.bool() {
+                table.compact_entries();
+            }
             assert!((0..).zip(expected).all(|(ordinal, entry)| table[ordinal] == entry));
         }
         assert!(table.dense_entries.elements.len() <= STRIPE_COUNT as usize);

@@ -19,6 +19,8 @@ const KEY_MEMORY_BYTES: usize = 96;
 pub(crate) struct FileSizes {
     block_counts: SizeMap,
     shrinking_changes: BTreeSet<SizeKey>,
+    /// The newest position at which a file shrank.
+    pub last_shrink_position: Position,
 }
 
 impl FileSizes {
@@ -58,6 +60,7 @@ impl FileSizes {
         self.block_counts.insert_change(key, change.block_count);
         if change.is_shrinking {
             self.shrinking_changes.insert(key);
+            self.last_shrink_position = self.last_shrink_position.max(key.1);
         }
     }
 

@@ -109,6 +109,11 @@ impl PageTable {
         self.entries.release_entries(stripe_index);
     }
 
+    /// See [`EntryTable::compact_entries`].
+    pub fn compact_entries(&mut self) -> bool {
+        self.entries.compact_entries()
+    }
+
     pub fn get_active_bytes(&self) -> usize {
         size_of_val(&self.active_pages[..])
             + size_of_val(&self.unused_active_indexes[..])

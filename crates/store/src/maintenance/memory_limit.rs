@@ -37,14 +37,20 @@ impl MemoryLimit {
     pub fn compute_usage(&self, pages: &Pages) -> f64 {
         let fixed_bytes = self.get_fixed_bytes(pages);
         let recent_bytes = get_recent_bytes(pages, pages.catalog.table.get_used_active_bytes());
-        let reusable_bytes =
-            pages.catalog.table.get_reusable_bytes(pages.directory.unused_stripes.len()) as u64;
         let max_recent_bytes = self
             .total_bytes
             .saturating_sub(fixed_bytes)
             .max(self.total_bytes / BYTES_PER_RECENT_BYTE);
-        ((fixed_bytes - reusable_bytes + recent_bytes) as f64 / self.total_bytes as f64)
+        ((fixed_bytes - get_reusable_bytes(pages) + recent_bytes) as f64 / self.total_bytes as f64)
             .max(recent_bytes as f64 / max_recent_bytes as f64)
+    }
+
+    /// See [`crate::Store::compute_memory_headroom`].
+    pub fn compute_headroom(&self, pages: &Pages) -> (u64, u64) {
+        let free_bytes = (1.0 - self.compute_usage(pages)) * self.total_bytes as f64;
+        let settled_bytes = self.get_fixed_bytes(pages) - get_reusable_bytes(pages)
+            + pages.catalog.file_sizes.get_memory_bytes() as u64;
+        (free_bytes.ceil() as u64, self.total_bytes.saturating_sub(settled_bytes))
     }
 
     fn get_fixed_bytes(&self, pages: &Pages) -> u64 {
@@ -76,6 +82,7 @@ impl MemoryLimit {
                 update(&mut table.activate_page(ordinal).buffer)
             })
             | table.trim_packed_queue()
+            | table.compact_entries()
             | table.compact_active_pages(self.total_bytes as usize / bytes_per_unused_byte)
     }
 }
@@ -89,6 +96,10 @@ fn get_recent_bytes(pages: &Pages, active_bytes: usize) -> u64 {
     (active_bytes + queue_bytes + truncations.get_memory_bytes() + file_sizes.get_memory_bytes())
         as u64
         + totals.heap_bytes
+}
+
+fn get_reusable_bytes(pages: &Pages) -> u64 {
+    pages.catalog.table.get_reusable_bytes(pages.directory.unused_stripes.len()) as u64
 }
 
 pub(crate) fn get_index_bytes(pages: &Pages) -> u64 {

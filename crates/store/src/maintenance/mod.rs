@@ -64,17 +64,23 @@ impl Maintenance {
         let may_compact = self.allows_compaction || !pages.catalog.staged_positions.is_empty();
         has_worked
             | (self.allows_unbudgeted_replay && self.evictor.run_step(pages, replay))
-            | (truncation_sweep::run_step(&mut self.truncation_sweep, pages, &self.memory_limit)
-                || self.continue_range_drop(pages))
+            | truncation_sweep::run_step(&mut self.truncation_sweep, pages, &self.memory_limit)
+            | self.continue_range_drop(pages)
             | shard_sweep::run_step(pages)
-            | self.size_expiry.run_step(pages)
+            | self.size_expiry.run_step(pages, &self.memory_limit)
             | (may_compact && self.compactor.run_step(pages))
     }
 
-    /// Starts the truncations of some files of the oldest range drop, once no other is unfinished.
+    /// Starts the truncations of some files of the oldest range drop, once all up to its position are
+    /// finished.
     fn continue_range_drop(&mut self, pages: &mut Pages) -> bool {
         let Some(&range_drop) = pages.catalog.truncations.range_drops.first() else { return false };
-        if pages.catalog.truncations.get_oldest().is_some() {
+        if pages
+            .catalog
+            .truncations
+            .get_oldest()
+            .is_some_and(|oldest| oldest.0 <= range_drop.position)
+        {
             return false;
         }
         let progress = self.range_drop_progress.take().filter(|(other, _)| *other == range_drop);

@@ -32,6 +32,10 @@ pub(super) fn run_step(
 ) -> bool {
     let (truncations, horizon) = (&pages.catalog.truncations, pages.get_oldest_needed());
     let Some((oldest_position, file)) = truncations.get_oldest() else { return false };
+    // An older range drop goes first, since this sweep could make it wait for the horizon.
+    if sweep.is_none() && truncations.get_oldest_position() < Some(oldest_position) {
+        return false;
+    }
     let current = sweep.get_or_insert_with(|| {
         let (last_position, first_block) = truncations
             .list_truncations(file)

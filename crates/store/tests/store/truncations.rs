@@ -41,7 +41,11 @@ impl Driver {
     }
 
     fn write_block(&mut self, block: u32) {
-        let (page_id, mut record) = (PageId { file: FILE, block }, Vec::new());
+        self.write_page(PageId { file: FILE, block });
+    }
+
+    fn write_page(&mut self, page_id: PageId) {
+        let mut record = Vec::new();
         encode_record(&mut record, page_id, Operation::InsertOrSplit { key: 1, value: &[] })
             .unwrap();
         self.ingest_entry(|entries, position| {
@@ -126,4 +130,80 @@ fn dropping_a_large_file_stays_within_the_memory_limit() {
     }
     let usage = harness.store.get_usage();
     assert_eq!((usage.stored_page_count, usage.active_page_count), (0, 0));
+}
+
+#[test]
+fn range_drop_finishes_between_steady_truncations() {
+    const DROPPED_FILE_COUNT: u128 = 1000;
+    let mut driver = Driver::new();
+    let (first_file, last_file) = (FileId(10), FileId(9 + DROPPED_FILE_COUNT));
+    (first_file.0..=last_file.0).for_each(|file| driver.write_page(PageId::new(file, 0)));
+    let range_drop = Truncation { first_file, last_file, block_count: 0 };
+    driver.ingest_entry(|entries, position| encode_truncation_entry(entries, position, range_drop));
+    // Every step of maintenance finds a new truncation.
+    for _ in 0..2 * DROPPED_FILE_COUNT {
+        driver.write_block(0);
+        driver.truncate_file(0);
+        driver.harness.store.run_maintenance_step();
+        while driver.harness.complete_request() {}
+    }
+    let page_count = driver.harness.store.get_usage().stored_page_count;
+    assert!(page_count <= 1, "{page_count} pages remain");
+}
+
+/// Writes and drops `file_count` files of one page, and lets their history expire.
+fn write_and_drop_files(harness: &mut Harness, file_count: u128) {
+    let page_ids = (0..file_count).map(|index| PageId::new(1 << 64 | index, 0));
+    page_ids.clone().for_each(|page_id| harness.append_insert(page_id));
+    page_ids.for_each(|page_id| harness.log.append_record(page_id, Operation::Truncate));
+    harness.apply_everything();
+    harness.horizon = harness.log.end;
+    harness.apply_everything();
+}
+
+#[test]
+fn dropped_files_leave_under_40_bytes_of_index_each() {
+    let mut harness = Harness::new(3, 64 << 20);
+    let kept_page_ids = (0..100).map(|index| PageId::new(index / 2, index as u32 % 2));
+    write_and_drop_files(&mut harness, 5000);
+    kept_page_ids.clone().for_each(|page_id| harness.append_insert(page_id));
+    write_and_drop_files(&mut harness, 5000);
+    let usage = harness.store.get_usage();
+    assert!(usage.index_bytes < 40 * 5000, "{usage:?}");
+    kept_page_ids
+        .for_each(|page_id| assert_eq!(harness.read_page(page_id, harness.log.end), Ok(())));
+}
+
+#[test]
+fn dropping_a_few_files_lowers_a_high_memory_usage() {
+    let (mut harness, mut files) = (Harness::new(4, 2 << 20), 0..);
+    while harness.store.compute_memory_usage() < 0.9 {
+        files.by_ref().take(100).for_each(|file| harness.append_insert(PageId::new(file, 0)));
+        harness.horizon = harness.log.end;
+        harness.apply_everything();
+    }
+    for first_file in (0..300).step_by(100) {
+        let initial_usage = harness.store.compute_memory_usage();
+        for file in first_file..first_file + 100 {
+            harness.log.append_record(PageId::new(file, 0), Operation::Truncate);
+        }
+        harness.horizon = harness.log.end;
+        harness.apply_everything();
+        let usage = harness.store.compute_memory_usage();
+        assert!(usage < initial_usage - 0.005, "the usage went from {initial_usage} to {usage}");
+    }
+}
+
+#[test]
+fn truncation_frees_the_page_table() {
+    let mut harness = Harness::new(5, 64 << 20);
+    for block in 0..20_000 {
+        harness.log.append_record(PageId::new(1, block), Operation::Delete { key: 0 });
+    }
+    harness.apply_everything();
+    harness.log.append_record(PageId::new(1, 0), Operation::Truncate);
+    harness.horizon = harness.log.end;
+    harness.apply_everything();
+    let usage = harness.store.get_usage();
+    assert!(usage.stored_page_count == 0 && usage.index_bytes < 20_000, "{usage:?}");
 }
