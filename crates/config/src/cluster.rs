@@ -23,6 +23,9 @@ use crate::tls::TlsConfig;
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
+/// The least disk space with which a log replica works.
+pub const MIN_LOG_SIZE: ByteSize = ByteSize::mib(192);
+
 /// Positions stay below this, so that no arithmetic on them overflows.
 pub const MAX_LOG_END: Position = Position(u64::MAX - (1 << 32));
 
@@ -250,7 +253,7 @@ impl ClusterConfig {
         if self.start_position > MAX_LOG_END {
             return Err(format!("start_position is {}, above {MAX_LOG_END}", self.start_position));
         }
-        if let Some(size) = self.max_log_size.filter(|size| *size < ByteSize::mib(192)) {
+        if let Some(size) = self.max_log_size.filter(|size| *size < MIN_LOG_SIZE) {
             return Err(format!("max_log_size is {size}, below the minimum of 192 MiB"));
         }
         if self.no_archive == self.archive.is_some() {

@@ -9,7 +9,9 @@ mod text_file;
 mod tls;
 
 pub use archive::ArchiveConfig;
-pub use cluster::{ClusterConfig, ConfigError, LogReplicaConfig, MAX_LOG_END, PageServerConfig};
+pub use cluster::{
+    ClusterConfig, ConfigError, LogReplicaConfig, MAX_LOG_END, MIN_LOG_SIZE, PageServerConfig,
+};
 pub use fixed_settings::FixedSettings;
 pub use node::{NodeConfig, is_loopback_host, parse_host};
 pub use text_file::{PUBLIC_MODE, read_text, write_text};

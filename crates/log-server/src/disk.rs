@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{BufMut, Bytes};
-use surgepage_config::ClusterConfig;
+use surgepage_config::{ClusterConfig, MIN_LOG_SIZE};
 use surgepage_disk::{AlignedBuffer, DataDirectory, DirectoryError, DiskFile, Identity, Operation};
 use surgepage_format::compute_checksum;
 use surgepage_log::storage::{BLOCK_BYTES, LogDisk, LogFile, RECORD_BYTES};
@@ -17,6 +17,7 @@ use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::get_disk_delay;
 
 use crate::LogServerError;
+use crate::archive::measure_mirror;
 
 /// The version in `identity.toml`. Releases that know only version 1 take what they cannot decode
 /// for a torn write, and state no disk proof, so they must refuse the directory.
@@ -102,7 +103,10 @@ impl FileDisk {
     /// Returns how many bytes all segment files together may have.
     pub(crate) fn compute_capacity(&self, segment_bytes: usize) -> io::Result<u64> {
         let allocated_bytes = (self.list_segment_files()?.len() * segment_bytes) as u64;
-        Ok((allocated_bytes + self.directory.get_disk_space()?.free_bytes).min(self.max_log_bytes))
+        let quota_bytes =
+            self.max_log_bytes.saturating_sub(measure_mirror(self.directory.get_path()));
+        Ok((allocated_bytes + self.directory.get_disk_space()?.free_bytes)
+            .min(quota_bytes.max(MIN_LOG_SIZE.0)))
     }
 
     /// Returns whether the segment files take more than `max_log_size`.

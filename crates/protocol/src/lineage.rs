@@ -47,6 +47,11 @@ impl Lineage {
         self.epochs.first().map_or(ANY_EPOCH, |origin| origin.epoch)
     }
 
+    /// Returns the ids of the epochs, oldest first.
+    pub fn list_epochs(&self) -> impl DoubleEndedIterator<Item = u64> {
+        self.epochs.iter().map(|origin| origin.epoch)
+    }
+
     /// Returns the newest leader.
     pub fn get_newest_origin(&self) -> Option<Origin> {
         self.terms.last().map(|(_, origin)| *origin)

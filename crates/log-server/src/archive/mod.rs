@@ -5,6 +5,7 @@
 mod delays;
 mod health;
 mod link;
+mod mirror;
 mod ownership;
 mod ownership_record;
 mod upload;
@@ -19,6 +20,7 @@ use tokio::time::sleep;
 
 use self::health::ArchiveHealth;
 pub(crate) use self::link::ArchiveLink;
+pub(crate) use self::mirror::measure_mirror;
 pub(crate) use self::ownership::{announce_claim, confirm_owner};
 use crate::LogHandle;
 

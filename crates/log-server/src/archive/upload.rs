@@ -13,6 +13,7 @@ use surgepage_log::Replica;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
+use super::mirror::Mirror;
 use super::ownership::{apply_claim, record_conflict, record_ownership, wait_for_conflict};
 use super::update_health;
 use super::verify::{OwnedArchive, UploadError, fill_segment};
@@ -67,6 +68,9 @@ async fn upload_until_error(
 ) -> Result<Infallible, UploadError> {
     let (link, mut owned) = (&handle.0.archive, OwnedArchive::open(handle).await?);
     record_import(&handle.0.disk.directory, handle.get_config(), &owned.archive);
+    // A new log serves only once it has the mirror.
+    let mut mirror = Mirror::new(handle);
+    mirror.update(&owned.archive).await;
     record_ownership(handle, &owned.archive, &owned.claimant);
     link.verified.send_replace(Some((owned.archive.clone(), Handle::current())));
     link.status.send_modify(|status| {
@@ -91,6 +95,7 @@ async fn upload_until_error(
         if is_due || check_time.elapsed() >= IDLE_CHECK_INTERVAL {
             owned.check_ownership().await?;
             owned.verify_new_segments().await?;
+            mirror.update(&owned.archive).await;
             check_time = Instant::now();
         }
         if is_due {

@@ -3,6 +3,7 @@
 //! A local failure, such as a full disk, stops no statement and no snapshot: the archive has the
 //! data, and the next snapshot repairs the copy.
 
+use std::fs::File;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,8 +18,9 @@ use surgepage_protocol::control::holders::{ListWriters, WriterMode};
 use tokio::sync::watch;
 
 use super::NodeContext;
-use super::directory::{METADATA_DIRECTORY_NAME, NodeDirectory};
-use crate::error::{ComputeError, Result, refuse};
+use super::directory::NodeDirectory;
+use super::earlier_epoch::{EarlierCopy, get_copy_path, get_primary_marker_path};
+use crate::error::{ComputeError, Result, WithPath, refuse};
 use crate::log_reader::LogReader;
 use crate::snapshot::{
     DurableState, LocalCopy, LocalState, MetadataStore, Snapshot, StateVersion, is_damage,
@@ -32,6 +34,7 @@ const MAX_FILE_BYTES: u64 = 16 << 20;
 pub struct MetadataBackup {
     client: Client,
     store: MetadataStore,
+    epoch: u64,
     copy: LocalCopy,
     /// Where recovery from the copy's snapshot starts, once the node has begun to take over.
     redo_start: watch::Sender<Option<Position>>,
@@ -41,10 +44,9 @@ impl MetadataBackup {
     /// Opens the copy of this cluster and epoch. Another epoch's WAL may be of another history.
     pub async fn open(client: &Client, store: &MetadataStore, directory: &Path) -> Result<Self> {
         let epoch = client.get_lineage().await?.get_epoch();
-        let name = format!("{}-{epoch}", client.get_config().cluster_id);
-        let copy = LocalCopy::open(&directory.join(METADATA_DIRECTORY_NAME).join(name)).await?;
+        let copy = LocalCopy::open(&get_copy_path(client, directory, epoch)).await?;
         let (client, store) = (client.clone(), store.clone());
-        Ok(Self { client, store, copy, redo_start: watch::Sender::new(None) })
+        Ok(Self { client, store, epoch, copy, redo_start: watch::Sender::new(None) })
     }
 
     /// Publishes the copy if the archive has no snapshot. `directory` must still have the previous
@@ -54,29 +56,43 @@ impl MetadataBackup {
         directory: &NodeDirectory,
         accepts_outdated_copy: bool,
     ) -> Result<()> {
-        let Self { store, copy, .. } = self;
+        let Self { client, store, copy, .. } = self;
         if !store.list_consistent_positions().await?.is_empty() {
             return Ok(());
         }
+        let earlier = match (copy.read_snapshot().await?, copy.read_state().await?) {
+            (Some(_), Some(_)) => None,
+            _ => EarlierCopy::find(client, &directory.path).await?,
+        };
+        let source = earlier.as_ref().map_or(copy, |earlier| &earlier.copy);
         let (Some(mut local), Some(LocalState { version, mut state })) =
-            (copy.read_snapshot().await?, copy.read_state().await?)
+            (source.read_snapshot().await?, source.read_state().await?)
         else {
-            return Ok(());
+            return store.restore_mirrored_import(client, accepts_outdated_copy).await;
         };
         let Snapshot { identity, redo_start, .. } = local.snapshot;
-        let is_current = self.is_copy_current(redo_start).await?;
-        if !is_current {
-            if !accepts_outdated_copy {
-                refuse!(
-                    "the archive has no metadata snapshot, and {} may be older than the last \
+        let is_current = match &earlier {
+            Some(earlier) => earlier.is_current(client, store, &directory.data_directory).await?,
+            None => self.is_copy_current(redo_start).await?,
+        };
+        if !is_current && !accepts_outdated_copy {
+            refuse!(
+                "the archive has no metadata snapshot, and {} may be older than the last \
                      primary's: start a primary in that one's directory. If that is lost, \
                      --accept-outdated-metadata keeps every commit, but drops the replication \
                      slots and applies this directory's configuration",
-                    copy.directory.display()
-                );
-            }
+                source.directory.display()
+            );
+        }
+        // Consumers of the slots may have read WAL that a forced recovery has lost.
+        if !is_current || earlier.is_some() {
             state.replication_files.clear();
             copy.set_writer_id(None).await?;
+        }
+        copy.save_lineage(client.get_lineage().await?).await?;
+        if let Some(EarlierCopy { shared_end, .. }) = earlier {
+            copy.wal.lock().await.add_prefix(&*source.wal.lock().await, shared_end).await?;
+            state.saved_position = state.saved_position.min(shared_end);
         }
         let archive_start = store.get_archive().read_log_start().await?;
         match self.copy_wal(redo_start..archive_start).await {
@@ -93,11 +109,11 @@ impl MetadataBackup {
         copy.wal.lock().await.publish_before(store, archive_start).await?;
         local.snapshot.state_version = local.snapshot.state_version.min(Some(version));
         let (position, user_files) = (state.saved_position, state.user_files.clone());
-        copy.publish_state(store, LocalState { version, state }).await?;
+        source.publish_state(store, LocalState { version, state }).await?;
         store.record_user_files(position, version, user_files).await?;
         // The snapshot goes last, so that an interrupted call is repeated.
-        copy.publish_snapshot(store, local).await?;
-        tracing::info!(directory = %copy.directory.display(), "gave the archive its metadata");
+        source.publish_snapshot(store, local).await?;
+        tracing::info!(directory = %source.directory.display(), "gave the archive its metadata");
         Ok(())
     }
 
@@ -186,6 +202,7 @@ impl MetadataBackup {
         while log.get_position() < gap.end.min(gap.start + MAX_FILE_BYTES) {
             batches.push(log.read_encoded_batch().await?);
         }
+        self.copy.save_lineage(self.client.get_lineage().await?).await?;
         wal.add_batches(batches).await.map(|()| true)
     }
 
@@ -214,6 +231,10 @@ impl MetadataBackup {
 /// Copies the primary's new WAL, and then the older WAL that it retains, and trims the copy.
 pub async fn copy_saved_wal(context: Arc<NodeContext>) -> Result<()> {
     let (backup, identity) = (&context.metadata_backup, context.identity);
+    let mut heartbeats = context.heartbeat.subscribe();
+    let _ = heartbeats.wait_for(|heartbeat| heartbeat.phase == ServerPhase::Primary).await;
+    let marker_path = get_primary_marker_path(&context.data_directory, backup.epoch);
+    tolerate_local_failure(File::create_new(&marker_path).map(drop).with_path(&marker_path))?;
     // The cluster lacks some of the retained WAL before this position.
     let mut available_start = Position(0);
     let mut delay = COPY_INTERVAL;

@@ -9,6 +9,7 @@ mod catch_up;
 mod configuration_check;
 mod directory;
 mod durable_files;
+mod earlier_epoch;
 mod file_inventory;
 mod flusher;
 mod follower;

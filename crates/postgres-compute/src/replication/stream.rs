@@ -40,6 +40,7 @@ pub async fn stream_wal(
     local_directory: &OnceLock<PathBuf>,
 ) -> Result<()> {
     let (store, client) = (MetadataStore::open(config).await?, Client::new(config)?);
+    store.restore_mirrored_import(&client, false).await?;
     let log_end = client.get_saved_position().await?;
     let snapshot = load_stock_snapshot(&store, log_end).await?;
     let control_file = store.read_control_file(&snapshot.files).await?;

@@ -6,6 +6,7 @@
 //! | `state/` | The durable state and its chunks. |
 //! | `state/current` | The primary's writer id. It is absent if the archive may have had a later state. |
 //! | `recovery-wal/` | The saved WAL that the snapshot and the slots need. |
+//! | `lineage` | The origins of that WAL. It is written first. |
 //!
 //! Chunks are written before their manifest, and deleted after it is replaced.
 
@@ -13,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+use surgepage_protocol::lineage::Lineage;
 use tokio::sync::Mutex;
 
 use super::objects::Manifest;
@@ -21,6 +23,7 @@ use crate::error::Result;
 
 const MANIFEST_NAME: &str = "manifest";
 const CURRENT_MARKER_NAME: &str = "current";
+const LINEAGE_NAME: &str = "lineage";
 
 #[derive(Serialize, Deserialize)]
 pub struct LocalSnapshot {
@@ -37,12 +40,14 @@ pub struct LocalState {
 
 impl Manifest for LocalSnapshot {}
 impl Manifest for LocalState {}
+impl Manifest for Lineage {}
 impl Manifest for u64 {}
 
 pub struct LocalCopy {
     pub directory: PathBuf,
     snapshot_objects: LocalObjects,
     state_objects: LocalObjects,
+    root_objects: LocalObjects,
     pub wal: Mutex<LocalWal>,
 }
 
@@ -52,6 +57,7 @@ impl LocalCopy {
             directory: directory.to_owned(),
             snapshot_objects: LocalObjects { directory: directory.join("snapshot") },
             state_objects: LocalObjects { directory: directory.join("state") },
+            root_objects: LocalObjects { directory: directory.to_owned() },
             wal: LocalWal::open(LocalObjects { directory: directory.to_owned() }).await?.into(),
         })
     }
@@ -96,6 +102,18 @@ impl LocalCopy {
 
     pub async fn read_writer_id(&self) -> Result<Option<u64>> {
         self.state_objects.read_manifest(CURRENT_MARKER_NAME).await
+    }
+
+    pub async fn save_lineage(&self, lineage: Lineage) -> Result<()> {
+        if self.read_lineage().await.ok().flatten().as_ref() == Some(&lineage) {
+            return Ok(());
+        }
+        self.root_objects.write_manifest(LINEAGE_NAME, lineage).await
+    }
+
+    /// Returns `None` for a copy that an earlier release wrote.
+    pub async fn read_lineage(&self) -> Result<Option<Lineage>> {
+        self.root_objects.read_manifest(LINEAGE_NAME).await
     }
 
     pub async fn read_snapshot(&self) -> Result<Option<LocalSnapshot>> {

@@ -11,6 +11,7 @@ mod file_set;
 mod listing;
 mod local_copy;
 mod local_objects;
+mod mirror;
 mod objects;
 mod recovery_wal;
 mod retention;

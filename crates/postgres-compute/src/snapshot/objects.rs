@@ -19,7 +19,7 @@ use super::{MetadataStore, run_blocking};
 use crate::error::{ComputeError, Result, refuse};
 
 pub const CHUNK_DIRECTORY: &str = "chunks";
-const COPY_SUFFIX: &str = ".copy";
+pub const COPY_SUFFIX: &str = ".copy";
 const FORMAT_VERSION: u8 = 2;
 
 /// A value that is stored as one object.
@@ -115,7 +115,7 @@ impl MetadataStore {
     }
 
     /// Returns the first copy that `decode` accepts, or `None` if neither exists.
-    async fn load_copy<T: Send + 'static>(
+    pub(super) async fn load_copy<T: Send + 'static>(
         &self,
         name: &str,
         decode: impl Fn(&[u8]) -> io::Result<T> + Clone + Send + 'static,
@@ -158,7 +158,7 @@ impl MetadataStore {
         ["", COPY_SUFFIX].map(|suffix| self.add_prefix(name) + suffix)
     }
 
-    fn add_prefix(&self, name: &str) -> String {
+    pub(super) fn add_prefix(&self, name: &str) -> String {
         format!("{}/{name}", self.prefix)
     }
 }

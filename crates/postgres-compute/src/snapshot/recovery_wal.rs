@@ -78,6 +78,22 @@ impl LocalWal {
         self.delete_files(|range| Some(*range) == replaced_range).await
     }
 
+    /// Adds the WAL that `source` has before `end`.
+    pub async fn add_prefix(&mut self, source: &Self, end: Position) -> Result<()> {
+        for &range in source.ranges.range(..[end.0, 0]) {
+            if self.find_gap(Position(range[0])..end.min(Position(range[1]))).is_some() {
+                let batches = source.read_file(range).await?.0.into_iter();
+                let batches =
+                    batches.filter(|(start, _)| *start < end).map(|(start, mut bytes)| {
+                        bytes.truncate(end.bytes_since(start) as usize);
+                        Batch { start, bytes }
+                    });
+                self.add_batches(batches.collect()).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes the files that end at or before `position`.
     pub async fn trim_before(&mut self, position: Position) -> Result<()> {
         self.delete_files(|&[_, end]| end <= position.0).await

@@ -11,6 +11,7 @@
 //! | `chunks/UPLOADER-SEQUENCE` | A piece of a file that the objects above refer to. |
 //! | `damaged/UPLOADER-SEQUENCE` | Empty. A running node found no usable copy of that chunk. |
 //! | `initial-wal/START` | WAL that the first snapshot needs from before the start of the log. |
+//! | `mirror/NAME` | The first snapshot and what it needs. Log replicas copy it to a new archive. |
 //! | `recovery-wal/START-END` | WAL that snapshots and slots need from before `archive create`. |
 //! | `user-files/POSITION-GENERATION-WRITER-SEQUENCE` | The user's files from `POSITION` on. |
 //!
@@ -28,7 +29,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Fork, Lsn};
 
-use super::file_set::ChunkId;
+use super::file_set::{ChunkId, list_chunks};
 use super::{FileSet, ListedFile, Snapshot, get_fork};
 use crate::error::{ComputeError, Result, refuse};
 
@@ -153,7 +154,9 @@ impl MetadataStore {
             (None, None) => refuse!(
                 "the cluster has no PostgreSQL database, because the archive has no object in \
                  {}/snapshots: after `archive create`, start a primary in the directory of the last \
-                 one; for a new cluster, run `surgepage postgres import`",
+                 one. If there is none, --accept-outdated-metadata uses the import's metadata, \
+                 provided that the log is untrimmed. For a new cluster, run `surgepage postgres \
+                 import`",
                 self.prefix
             ),
         }
@@ -174,7 +177,9 @@ impl MetadataStore {
     /// Stores the snapshot of an import or a restore, which is consistent at the start of the log.
     pub async fn publish_initial_snapshot(&self, snapshot: Snapshot) -> Result<()> {
         self.pin_snapshot_wal(snapshot.identity.get_segment_start(snapshot.redo_start)).await?;
-        self.publish_snapshot(snapshot, self.log_start).await
+        let chunks = snapshot.list_file_sets().into_iter().flat_map(list_chunks).collect();
+        self.publish_snapshot(snapshot, self.log_start).await?;
+        self.mirror_initial_objects(chunks).await
     }
 
     /// Archives the free space maps among `files`, and returns them.

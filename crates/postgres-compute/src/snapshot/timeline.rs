@@ -16,7 +16,7 @@ use super::{Contents, MetadataStore, Snapshot};
 use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
 use crate::error::Result;
 
-const EPOCH_DIRECTORY: &str = "epochs";
+pub const EPOCH_DIRECTORY: &str = "epochs";
 
 /// The result is above the timelines that promotions reach, and leaves room for those.
 fn compute_timeline(epoch: u64) -> u32 {

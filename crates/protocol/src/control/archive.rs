@@ -139,3 +139,7 @@ impl fmt::Display for ArchiveStatus {
 fn format_seconds(seconds: f64) -> impl fmt::Display {
     humantime_serde::re::humantime::format_duration(Duration::from_secs(seconds.ceil() as u64))
 }
+
+/// Log replicas keep the archive's objects under `RECORD_FORMAT/CLUSTER_ID/` and this directory
+/// until they first trim their log, and upload them to a new archive.
+pub const MIRROR_DIRECTORY: &str = "mirror";

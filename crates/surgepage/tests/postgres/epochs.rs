@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use surgepage_local_cluster::NodeId;
 use surgepage_protocol::ReplicaId;
 
-use crate::harness::{BINARY, TIMEOUT, TestDatabase, assert_error_contains, wait_until};
+use crate::harness::{BINARY, TIMEOUT, TestDatabase, wait_until};
 
 /// Wipes two log replicas, and recovers the whole log from the third.
 pub fn force_recovery(database: &TestDatabase) -> Result<()> {
@@ -51,32 +51,4 @@ fn forced_recovery_drops_the_slots_of_a_crashed_primary_once() -> Result<()> {
     let query = "select slot_name from pg_replication_slots";
     assert_eq!(database.start_node(&[])?.endpoint.run_sql(query)?, "later");
     Ok(())
-}
-
-#[test]
-#[should_panic(expected = "known issue: the local metadata of the previous epoch is unused")]
-fn primary_starts_after_a_forced_recovery_and_the_loss_of_the_archive() {
-    let run_scenario = || {
-        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
-        let (cluster, mut primary) = (&database.cluster, database.start_node(&[])?);
-        primary.send_signal(nix::sys::signal::Signal::SIGTERM);
-        assert!(primary.wait_for_exit()?.success());
-        force_recovery(&database)?;
-        database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
-        let path = cluster.get_config().archive.as_ref().unwrap().url.trim_start_matches("file://");
-        std::fs::rename(path, format!("{path}-lost"))?;
-        wait_until("the archive is created", || {
-            let mut command = std::process::Command::new(BINARY);
-            command.args(["archive", "create", "--cluster"]).arg(cluster.get_config_path());
-            Ok(command.output()?.status.success())
-        })?;
-        let result = primary.restart(database.create_command("start"));
-        let has_started = result.is_ok();
-        if !has_started {
-            assert_error_contains(result, "the cluster has no PostgreSQL database");
-        }
-        anyhow::Ok(has_started)
-    };
-    let has_started = run_scenario().unwrap();
-    assert!(has_started, "known issue: the local metadata of the previous epoch is unused");
 }

@@ -6,14 +6,17 @@ use std::time::Duration;
 use anyhow::Result;
 use nix::sys::signal::Signal;
 use surgepage_config::ClusterConfig;
+use surgepage_format::Position;
 use surgepage_local_cluster::NodeId;
 use surgepage_local_postgres::NodeProcess;
+use surgepage_postgres_process::{Installation, TemporaryServer};
 
 use super::{
     check_restored_primary, get_archive_directory, promote_node, publish_snapshot,
     run_cluster_command, save_record_after, shut_down_node, wait_until_restorable,
     write_random_file,
 };
+use crate::epochs::force_recovery;
 use crate::harness::{TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 
 fn shorten_upload_interval(config: &mut ClusterConfig) {
@@ -53,6 +56,22 @@ fn move_archive(database: &TestDatabase) -> Result<()> {
     Ok(database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?)
 }
 
+fn write_until_trimmed(
+    database: &TestDatabase,
+    primary: &NodeProcess,
+    position: Position,
+) -> Result<()> {
+    let client = database.cluster.create_client()?;
+    let message = "select pg_logical_emit_message(false, '', repeat('x', 4000000), true)";
+    wait_until("every replica has trimmed the position", || {
+        primary.endpoint.run_sql(&format!("{message}; select pg_sleep(0.1)"))?;
+        let replicas = database.runtime.block_on(client.get_cluster_status()).log_replicas;
+        Ok(replicas
+            .iter()
+            .all(|node| node.status.as_ref().is_some_and(|log| log.trimmed > position)))
+    })
+}
+
 #[test]
 fn stopped_primary_gives_a_new_archive_its_files_and_unlogged_tables() -> Result<()> {
     let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
@@ -84,15 +103,7 @@ fn crashed_primary_has_the_wal_that_the_log_has_trimmed() -> Result<()> {
         "create table t (n int); select pg_create_logical_replication_slot('s', 'test_decoding');
                   insert into t values (1)";
     let position = save_record_after(&primary, script)?;
-    let client = database.cluster.create_client()?;
-    let message = "select pg_logical_emit_message(false, '', repeat('x', 4000000), true)";
-    wait_until("every replica has trimmed the first row", || {
-        primary.endpoint.run_sql(&format!("{message}; select pg_sleep(0.1)"))?;
-        let replicas = database.runtime.block_on(client.get_cluster_status()).log_replicas;
-        Ok(replicas
-            .iter()
-            .all(|node| node.status.as_ref().is_some_and(|log| log.trimmed > position)))
-    })?;
+    write_until_trimmed(&database, &primary, position)?;
     primary.endpoint.run_sql("insert into t values (2)")?;
     primary.send_signal(Signal::SIGKILL);
     lose_archive(&database)?;
@@ -171,16 +182,113 @@ fn running_nodes_follow_a_new_url_and_one_with_the_old_url_cannot_take_over() ->
 }
 
 #[test]
-#[should_panic(expected = "known issue: only the archive has an import's metadata")]
-fn first_primary_starts_after_the_loss_of_the_archive() {
-    const SYMPTOM: &str = "known issue: only the archive has an import's metadata";
-    // Without PostgreSQL, the test is skipped.
-    let database = TestDatabase::create(shorten_upload_interval).unwrap().expect(SYMPTOM);
-    lose_archive(&database).and_then(|()| create_archive(&database)).unwrap();
-    if let result @ Err(_) = database.start_node(&[]) {
-        assert_error_contains(result, "the cluster has no PostgreSQL database");
-        panic!("{SYMPTOM}");
-    }
+fn first_primary_starts_after_the_loss_of_the_archive() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut source = TemporaryServer::start_new(&installation, &["jit = off"])?;
+    source.endpoint.run_sql("create unlogged table t as select generate_series(1, 50000)")?;
+    source.stop()?;
+    let database = TestDatabase::import(&source, shorten_upload_interval)?;
+    lose_archive(&database)?;
+    create_archive(&database)?;
+    let rows = database.start_node(&[])?.endpoint.run_sql("select count(*) from t; show jit")?;
+    assert_eq!(rows, "50000\noff");
+    Ok(())
+}
+
+#[test]
+fn untrimmed_log_outlasts_the_archive_and_every_directory() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    database.start_node(&[])?.endpoint.run_sql("create table t as select 7")?;
+    lose_archive(&database)?;
+    create_archive(&database)?;
+    assert_error_contains(database.start_node(&[]), "--accept-outdated-metadata");
+    // Nothing tells the WAL of a compute node from that of an interrupted stream.
+    assert_error_contains(database.start_node(&["--accept-outdated-metadata"]), "end-stream");
+    run_cluster_command(&database, &["postgres", "end-stream", "--accept-loss"])?;
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a trimmed log has no metadata")]
+fn trimmed_log_outlasts_the_archive_and_every_directory() {
+    let run_scenario = || {
+        let Some(database) = TestDatabase::create(shorten_upload_interval)? else {
+            return Ok(false);
+        };
+        let replicas = &database.cluster.get_config().log_replicas;
+        let has_mirror =
+            || replicas.iter().any(|replica| replica.data_directory.join("mirror").exists());
+        assert!(has_mirror());
+        let primary = database.start_node(&[])?;
+        write_until_trimmed(&database, &primary, save_record_after(&primary, "")?)?;
+        wait_until("the replicas delete their mirrors", || Ok(!has_mirror()))?;
+        drop(primary);
+        lose_archive(&database)?;
+        create_archive(&database)?;
+        let result = database.start_node(&["--accept-outdated-metadata"]);
+        let has_started = result.is_ok();
+        if !has_started {
+            assert_error_contains(result, "the cluster has no PostgreSQL database");
+        }
+        anyhow::Ok(has_started)
+    };
+    assert!(run_scenario().unwrap(), "known issue: a trimmed log has no metadata");
+}
+
+fn lose_log_majority_and_archive(database: &TestDatabase) -> Result<()> {
+    force_recovery(database)?;
+    database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?;
+    lose_archive(database)?;
+    create_archive(database)
+}
+
+#[test]
+fn primary_starts_after_a_forced_recovery_and_the_loss_of_the_archive() -> Result<()> {
+    check_start_in_next_epoch(Signal::SIGTERM, "7\n8\noff")
+}
+
+#[test]
+fn crashed_primary_starts_after_a_forced_recovery_and_the_loss_of_the_archive() -> Result<()> {
+    check_start_in_next_epoch(Signal::SIGKILL, "7\noff")
+}
+
+fn check_start_in_next_epoch(signal: Signal, expected: &str) -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql(
+        "alter system set jit = off; select pg_create_physical_replication_slot('s', true);
+             create unlogged table u as select 8; create table t as select 7",
+    )?;
+    primary.send_signal(signal);
+    primary.wait_for_exit()?;
+    lose_log_majority_and_archive(&database)?;
+    primary.restart(database.create_command("start"))?;
+    let query = "table t; table u; show jit; select slot_name from pg_replication_slots";
+    assert_eq!(primary.endpoint.run_sql(query)?, expected);
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t; show jit")?, "7\noff");
+    Ok(())
+}
+
+#[test]
+fn earlier_primary_is_outdated_after_a_forced_recovery_although_it_has_the_wal() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let mut first = database.start_node(&[])?;
+    shut_down_node(&mut first)?;
+    database.start_node(&[])?.endpoint.run_sql("create table t as select 7")?;
+    let create_command = |option| {
+        let mut command = database.create_command("start");
+        command.arg(option);
+        command
+    };
+    first.restart(create_command("--read-node"))?;
+    shut_down_node(&mut first)?;
+    lose_log_majority_and_archive(&database)?;
+    let refusal = first.restart(database.create_command("start"));
+    assert_error_contains(refusal, "may be older than the last primary's");
+    first.restart(create_command("--accept-outdated-metadata"))?;
+    assert_eq!(first.endpoint.run_sql("table t")?, "7");
+    Ok(())
 }
 
 #[test]

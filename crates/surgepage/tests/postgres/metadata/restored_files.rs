@@ -60,6 +60,7 @@ fn restore_completes_after_the_source_has_deleted_its_snapshot() -> Result<()> {
     let archive = database.runtime.block_on(Archive::open_or_create(&target))?;
     database.runtime.block_on(restored.context("the source is PostgreSQL")?.upload(&target))?;
     let names = database.runtime.block_on(archive.list_objects("postgres"))?;
-    assert_eq!(names.iter().filter(|name| name.contains("/chunks/")).count(), 2);
+    // The third copy is in the mirror.
+    assert_eq!(names.iter().filter(|name| name.contains("/chunks/")).count(), 3);
     Ok(())
 }

@@ -1,0 +1,111 @@
+//! The metadata of an import or a restore, in the directory that log replicas mirror.
+//!
+//! No compute node has a copy before the first primary. The replicas keep theirs for as long as
+//! they have the whole log, and give it to a new archive. It holds each object under its own name.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use surgepage_client::Client;
+use surgepage_protocol::control::archive::MIRROR_DIRECTORY;
+use surgepage_protocol::control::log::GetReplicaStatus;
+
+use super::MetadataStore;
+use super::file_set::ChunkId;
+use super::objects::{COPY_SUFFIX, format_chunk_name};
+use super::timeline::EPOCH_DIRECTORY;
+use crate::error::Result;
+
+/// It sorts after the other directories, and every copy proceeds in the order of the names. So a
+/// mirror with a snapshot is complete.
+const SNAPSHOT_DIRECTORY: &str = "snapshots";
+/// An object of initial WAL has up to 16 MiB.
+const CONCURRENT_COPY_COUNT: usize = 8;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// An idle log replica checks its archive every 10 s.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl MetadataStore {
+    /// Mirrors the snapshot at the start of the log, which refers to `chunks`.
+    pub(super) async fn mirror_initial_objects(&self, chunks: BTreeSet<ChunkId>) -> Result<()> {
+        let mut names: BTreeSet<_> = chunks.into_iter().map(format_chunk_name).collect();
+        for directory in [EPOCH_DIRECTORY, "initial-wal"] {
+            names.extend(self.list_relative_names(directory).await?);
+        }
+        let snapshots = self.list_snapshots().await?.into_iter();
+        let snapshot = snapshots.rev().find(|name| name.consistent == self.log_start);
+        let copy_object = async |name: String| {
+            let bytes = self.load_listed_bytes(&name).await?;
+            let mirror_name = self.add_prefix(&format!("{MIRROR_DIRECTORY}/{name}"));
+            Ok(self.get_archive().put_object(&mirror_name, bytes).await?)
+        };
+        copy_objects(names, snapshot.map(|name| name.to_object_name()), copy_object).await
+    }
+
+    /// Publishes the mirrored metadata if the archive has no snapshot. Once the log has WAL, a
+    /// later primary may have changed files, so that needs `accepts_outdated_copy`.
+    pub async fn restore_mirrored_import(
+        &self,
+        client: &Client,
+        accepts_outdated_copy: bool,
+    ) -> Result<()> {
+        if self.get_archive().get_first_archived() != Some(self.log_start)
+            || !self.list_snapshots().await?.is_empty()
+            || !(accepts_outdated_copy || client.get_saved_position().await? == self.log_start)
+        {
+            return Ok(());
+        }
+        // A replica uploads its mirror before it reports the archive's id.
+        let (start_time, archive_id) = (Instant::now(), Some(self.get_archive().get_id()));
+        while start_time.elapsed() < UPLOAD_TIMEOUT {
+            let status = client.call_leader(&GetReplicaStatus {}).await?.archive;
+            if status.and_then(|archive| archive.archive_id) == archive_id {
+                break;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        // The second listing has everything that preceded a snapshot of the first.
+        let snapshot_directory = format!("{MIRROR_DIRECTORY}/{SNAPSHOT_DIRECTORY}");
+        let Some(snapshot) = self.list_relative_names(&snapshot_directory).await?.pop_last() else {
+            return Ok(());
+        };
+        let mut names = self.list_relative_names(MIRROR_DIRECTORY).await?;
+        names.retain(|name| !name.starts_with(&snapshot_directory));
+        self.pin_snapshot_wal(self.log_start).await?;
+        let copy_object = async |name: String| {
+            let bytes = self.load_listed_bytes(&name).await?;
+            self.store_copies(&name[MIRROR_DIRECTORY.len() + 1..], bytes).await
+        };
+        copy_objects(names, Some(snapshot), copy_object).await?;
+        tracing::info!("gave the archive the metadata that the log replicas had kept");
+        Ok(())
+    }
+
+    /// Returns the names of the objects under `directory`, each once and without the prefix.
+    async fn list_relative_names(&self, directory: &str) -> Result<BTreeSet<String>> {
+        let names = self.get_archive().list_objects(&self.add_prefix(directory)).await?;
+        let names = names.iter().map(|name| &name[self.prefix.len() + 1..]);
+        Ok(names.map(|name| name.trim_end_matches(COPY_SUFFIX).to_owned()).collect())
+    }
+
+    async fn load_listed_bytes(&self, name: &str) -> Result<Bytes> {
+        let bytes = self.load_copy(name, |bytes| Ok(Bytes::copy_from_slice(bytes))).await?;
+        bytes.ok_or_else(|| self.create_missing_error(name))
+    }
+}
+
+/// Copies `names`, and then the `snapshot` that needs them.
+async fn copy_objects(
+    names: BTreeSet<String>,
+    snapshot: Option<String>,
+    copy_object: impl AsyncFn(String) -> Result<()>,
+) -> Result<()> {
+    let copies = stream::iter(names).map(|name| copy_object(name));
+    copies.buffer_unordered(CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
+    match snapshot {
+        Some(name) => copy_object(name).await,
+        None => Ok(()),
+    }
+}
