@@ -1,6 +1,7 @@
 # A copy began to serve with a checkpoint behind the trimmed log
 
-- **Found by:** the simulator, at seed 24. It was not shown on real processes.
+- **Found by:** the simulator, at seed 24. A model testing the core then showed it on real processes, where a server that returned
+  147 MB behind the log replaced the live copies, and one lost disk lost shards.
 - **Symptom:** under `no_archive`, a worker lost all its shards, got some back 0.3 s later, and became a serving copy while its checkpoint
   was behind the trim position. After a crash it could not have caught up, so its shards had only one durable copy.
 - **Cause:** the log is kept only for serving workers, and nothing compared a loaded worker's checkpoint with the trim position.

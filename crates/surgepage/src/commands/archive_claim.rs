@@ -26,10 +26,11 @@ const OWNER_READ_TIME: Duration = Duration::from_secs(2);
 enum OldReplica {
     /// No such process listens at its address. One that starts reads the owner before it serves.
     Absent,
-    Serving {
-        saved: Position,
+    /// It has acknowledged nothing past `log_end`.
+    Running {
+        log_end: Position,
+        is_fenced: bool,
     },
-    Fenced,
     Unreachable(TransportError),
 }
 
@@ -41,12 +42,7 @@ pub async fn claim_archive(
     are_old_replicas_stopped: bool,
 ) -> anyhow::Result<Position> {
     let archive = Archive::open(config).await?;
-    let archived = archive.find_last_segment_end().await?;
-    let saved = client.call_replica(leader, &GetReplicaStatus {}).await?.saved;
-    ensure!(
-        archived <= saved,
-        "the archive holds log up to position {archived}, but this log ends at {saved}"
-    );
+    let (_, saved) = check_archive_end(&archive, client, leader).await?;
     let lineage = client.call_replica(leader, &GetLineage {}).await?;
     let (connector, old_addresses) =
         (&Connector::new(config)?, archive.list_replaced_replicas(config).await?);
@@ -62,15 +58,7 @@ pub async fn claim_archive(
         });
         join_all(calls).await.into_iter().collect::<anyhow::Result<Vec<_>>>()
     };
-    for (address, state) in contact_old_replicas(None).await? {
-        if let OldReplica::Serving { saved: old_saved } = state {
-            ensure!(
-                old_saved <= saved,
-                "the old log replica at {address} has saved up to position {old_saved}, but this \
-                 log ends at {saved}"
-            );
-        }
-    }
+    check_old_log_ends(&contact_old_replicas(None).await?, saved)?;
 
     let claim_id = Uuid::new_v4();
     archive.move_ownership(config, &lineage, claim_id).await?;
@@ -80,23 +68,28 @@ pub async fn claim_archive(
     let fence =
         AnnounceArchiveClaim { archive_id: archive.get_id(), claim_id: None, owner_addresses };
     let incomplete = "the claim is incomplete; run this command again";
+    let stopped = "the old replicas accepted log during the claim, and now neither cluster serves; \
+                   to keep that log, run this command with the old cluster's file";
     loop {
         // By the deadline, a replica that this command cannot see has read the new owner.
         let is_overdue = Instant::now() >= deadline;
         let mut fenced_count = 0;
-        for (address, state) in contact_old_replicas(Some(&fence)).await.context(incomplete)? {
-            let is_serving = matches!(state, OldReplica::Serving { .. });
+        let states = contact_old_replicas(Some(&fence)).await.context(incomplete)?;
+        check_old_log_ends(&states, saved).context(stopped)?;
+        for (address, state) in states {
+            let OldReplica::Running { is_fenced, .. } = state else { continue };
             ensure!(
-                !is_serving || !is_overdue,
+                is_fenced || !is_overdue,
                 "the replica at {address} still serves, so {incomplete}"
             );
-            fenced_count += usize::from(matches!(state, OldReplica::Fenced));
+            fenced_count += usize::from(is_fenced);
         }
         if is_overdue || fenced_count == config.log_replicas.len() {
             break;
         }
         sleep(RETRY_DELAY).await;
     }
+    let (archived, _) = check_archive_end(&archive, client, leader).await.context(incomplete)?;
 
     // A replica that misses this learns the id from its peers. Earlier releases need none.
     let grant = &AnnounceArchiveClaim { claim_id: Some(claim_id), ..fence };
@@ -108,6 +101,35 @@ pub async fn claim_archive(
     });
     join_all(calls).await.into_iter().reduce(Result::or).transpose().context(incomplete)?;
     Ok(archived)
+}
+
+/// Returns the ends of the archived log and of the saved log, unless the former is later.
+async fn check_archive_end(
+    archive: &Archive,
+    client: &Client,
+    leader: ReplicaId,
+) -> anyhow::Result<(Position, Position)> {
+    let archived = archive.find_last_segment_end().await?;
+    let saved = client.call_replica(leader, &GetReplicaStatus {}).await?.saved;
+    ensure!(
+        archived <= saved,
+        "the archive holds log up to position {archived}, but this log ends at {saved}"
+    );
+    Ok((archived, saved))
+}
+
+/// Fails if an old replica may have acknowledged log past `saved`.
+fn check_old_log_ends(states: &[(&String, OldReplica)], saved: Position) -> anyhow::Result<()> {
+    for (address, state) in states {
+        if let OldReplica::Running { log_end, .. } = state {
+            ensure!(
+                *log_end <= saved,
+                "the old log replica at {address} holds log up to position {log_end}, but this \
+                 log ends at {saved}"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Returns the state of the replica `id` at `address`, after it has been sent any `announcement`.
@@ -128,16 +150,17 @@ async fn contact_old_replica(
             }
             result => result?,
         };
+        let mut is_fenced = false;
         if let Some(announcement) = announcement {
             match connection.call(announcement).await {
                 // An earlier release lacks the method, and learns of the claim from the archive.
                 Err(TransportError::Service(ServiceError::Invalid { .. })) => {}
-                result => return result.map(|()| OldReplica::Fenced),
+                result => is_fenced = result.map(|()| true)?,
             }
         }
         let status = connection.call(&GetReplicaStatus {}).await?;
-        let is_fenced = status.problems.iter().any(|problem| problem.kind == "archive_diverged");
-        Ok(if is_fenced { OldReplica::Fenced } else { OldReplica::Serving { saved: status.saved } })
+        is_fenced |= status.problems.iter().any(|problem| problem.kind == "archive_diverged");
+        Ok(OldReplica::Running { log_end: status.log_end, is_fenced })
     };
     let result = timeout(CALL_TIMEOUT, call).await;
     (result.unwrap_or_else(|error| Err(io::Error::from(error).into())))

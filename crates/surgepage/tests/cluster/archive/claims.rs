@@ -77,6 +77,34 @@ async fn claim_is_refused_while_an_old_replica_is_silent_or_has_saved_more() {
     copy.run_command(&["archive", "claim"]).expect_error(1, "but this log ends at");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn append_that_the_old_replicas_acknowledge_during_a_claim_is_kept() {
+    let (original, _) = start_with_history(50_000).await;
+    let copy = start_copy(&original).await;
+    let leader = original.find_leader().await;
+    let follower = original.list_nodes()[..3].iter().copied().find(|node| *node != leader).unwrap();
+    let writer = original.connect().open_writer().await.unwrap();
+    // The claim's first check waits 5 s for this replica, after the others have answered.
+    original.pause(follower);
+    let append = tokio::spawn(async move {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let append = writer.append(encode_write(PageId::new(1, 0), 0, b"saved"));
+        tokio::time::timeout(Duration::from_secs(20), append).await
+    });
+    let output = copy.run_command(&["archive", "claim", "--old-replicas-are-stopped"]);
+    // On a slow machine, the fence can precede the append.
+    let Ok(Ok(range)) = append.await.unwrap() else { return };
+    output.expect_error(1, "but this log ends at");
+    let arguments = ["archive", "claim", "--old-replicas-are-stopped"];
+    copy.run_command(&arguments).expect_error(1, "but this log ends at");
+
+    original.resume(follower);
+    original.find_leader().await;
+    original.run_command(&["archive", "claim"]).expect_success();
+    start_as_owner(&original).await;
+    assert_eq!(original.connect().get_saved_position().await.unwrap(), range.end);
+}
+
 #[tokio::test]
 async fn old_replicas_are_refused_whatever_addresses_they_share_with_the_claimant() {
     for shared_count in [1, 3] {

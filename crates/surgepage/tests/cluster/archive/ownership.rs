@@ -65,8 +65,12 @@ pub(super) async fn assert_refused(cluster: &TestCluster, cause: &str) {
         }) => {}
     }
     cluster.find_leader().await;
-    let error = client.with_timeout(Duration::from_secs(1)).open_writer().await.err().unwrap();
-    assert!(error.to_string().contains(cause), "{error}");
+    // During an election, the last error of a call is a redirection.
+    wait_until("the error of open_writer names the cause", async || {
+        let error = client.with_timeout(Duration::from_secs(1)).open_writer().await.err().unwrap();
+        error.to_string().contains(cause).then_some(())
+    })
+    .await;
     cluster.run_command(&["status"]).expect_error(1, cause);
 }
 
