@@ -6,6 +6,7 @@
 use std::io;
 use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use io_uring::{IoUring, opcode, squeue, types};
 use rustix::io::ReadWriteFlags;
@@ -18,11 +19,17 @@ use crate::job::{FinishedPart, Job};
 /// The limit on operations in flight.
 pub(crate) const MAX_IN_FLIGHT: usize = 512;
 
+/// A submission sleeps while the device's queue is full. So from this many operations in flight,
+/// or after a read of this latency, the kernel's threads submit instead of the caller's.
+const MAX_DIRECT_SUBMISSIONS: usize = 16;
+const CONGESTED_READ_LATENCY: Duration = Duration::from_millis(5);
+
 pub(crate) struct Ring<Buffer> {
     io_uring: AsyncFd<IoUring>,
     /// Indexed by the entries' user data.
     slots: Box<[Option<Job<Buffer>>]>,
     free_slots: Vec<usize>,
+    last_read_latency: Duration,
 }
 
 pub(crate) fn create_io_uring() -> io::Result<IoUring> {
@@ -38,12 +45,14 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]>> Ring<Buffer> {
             io_uring: unsafe { AsyncFd::register_with_interest(io_uring, Interest::READABLE) }?,
             slots: (0..MAX_IN_FLIGHT).map(|_| None).collect(),
             free_slots: (0..MAX_IN_FLIGHT).collect(),
+            last_read_latency: Duration::ZERO,
         })
     }
 
     pub fn start_part(&mut self, job: Job<Buffer>) {
+        let flags = self.choose_flags();
         let slot = self.free_slots.pop().expect("the queue respects MAX_IN_FLIGHT");
-        let entry = build_entry(self.slots[slot].insert(job)).user_data(slot as u64);
+        let entry = build_entry(self.slots[slot].insert(job)).flags(flags).user_data(slot as u64);
         // SAFETY: the module's invariant keeps the entry's buffer and file valid.
         unsafe { self.io_uring.get_mut().submission().push(&entry) }
             .expect("the submission queue has an entry for each slot");
@@ -51,6 +60,12 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]>> Ring<Buffer> {
 }
 
 impl<Buffer> Ring<Buffer> {
+    fn choose_flags(&self) -> squeue::Flags {
+        let may_block = MAX_IN_FLIGHT - self.free_slots.len() >= MAX_DIRECT_SUBMISSIONS
+            || self.last_read_latency >= CONGESTED_READ_LATENCY;
+        if may_block { squeue::Flags::ASYNC } else { squeue::Flags::empty() }
+    }
+
     /// Submits the started parts in one system call. Returns whether the kernel took them all.
     pub fn submit_parts(&mut self) -> bool {
         let io_uring = self.io_uring.get_mut();
@@ -69,7 +84,11 @@ impl<Buffer> Ring<Buffer> {
         self.free_slots.push(slot);
         let result = usize::try_from(entry.result())
             .map_err(|_| io::Error::from_raw_os_error(-entry.result()));
-        Some((self.slots[slot].take().expect("each entry completes once"), result))
+        let job = self.slots[slot].take().expect("each entry completes once");
+        if job.request.operation == Operation::Read {
+            self.last_read_latency = job.part_start_time.elapsed();
+        }
+        Some((job, result))
     }
 
     pub fn poll_finished_part(&mut self, context: &mut Context) -> Poll<FinishedPart<Buffer>> {
@@ -119,5 +138,34 @@ fn build_entry<Buffer: AsRef<[u8]> + AsMut<[u8]>>(job: &mut Job<Buffer>) -> sque
         Operation::DurableWrite => write.rw_flags(ReadWriteFlags::DSYNC.bits() as _).build(),
         Operation::Sync => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),
         Operation::Allocate(length) => opcode::Fallocate::new(file, length).offset(offset).build(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+    use crate::{DiskFile, Priority, Request};
+
+    #[tokio::test]
+    async fn kernel_threads_submit_to_a_device_that_may_be_saturated() {
+        let Ok(mut ring) = Ring::new() else { return };
+        let directory = tempfile::tempdir().unwrap();
+        let file = DiskFile::open(&directory.path().join("file")).unwrap();
+        let create_job = |part_start_time| {
+            let (file, operation, priority) = (file.clone(), Operation::Read, Priority::Foreground);
+            let request = Request { file, operation, priority, offset: 0, buffer: Vec::new() };
+            Job { request, is_paced: false, finished_bytes: 0, part_bytes: 0, part_start_time }
+        };
+        for _ in 0..MAX_DIRECT_SUBMISSIONS {
+            assert_eq!(ring.choose_flags(), squeue::Flags::empty());
+            ring.start_part(create_job(Instant::now() - CONGESTED_READ_LATENCY));
+        }
+        assert_eq!(ring.choose_flags(), squeue::Flags::ASYNC);
+        for _ in 0..MAX_DIRECT_SUBMISSIONS {
+            std::future::poll_fn(|context| ring.poll_finished_part(context)).await.1.unwrap();
+        }
+        assert_eq!(ring.choose_flags(), squeue::Flags::ASYNC);
     }
 }
