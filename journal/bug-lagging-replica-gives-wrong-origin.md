@@ -5,5 +5,5 @@
 - **Cause:** the worker skipped to the leader's saved position, and subscribed at a replica that was a term behind. It took that replica's
   last term as the origin of its position.
 - **Fix:** after a skip, a lineage counts only once a frame shows that its replica has saved the position.
-- **Test:** one seed of the simulator, which any change to its random sequence moves.
+- **Test:** `skipped_position_takes_its_origin_only_from_a_replica_that_has_saved_it`.
 - **Cost:** a new store waits for one heartbeat, up to 100 ms.

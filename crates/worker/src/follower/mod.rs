@@ -16,6 +16,8 @@ mod partial_frames;
 mod scan;
 mod selection;
 mod source;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};

@@ -1,0 +1,154 @@
+//! Drives a worker's log sources with scripted replies.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use surgepage_config::{ClusterConfig, LogReplicaConfig};
+use surgepage_format::Position;
+use surgepage_format::native::NativeFormat;
+use surgepage_protocol::control::log::{ReplicaStatus, Subscribe};
+use surgepage_protocol::disk_counters::DiskCounters;
+use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::records::RecordsHeader;
+use surgepage_protocol::shard::{ShardCopies, ShardMap};
+use surgepage_protocol::{ServerId, WorkerId};
+use surgepage_store::simulated_disk::SimulatedDisk;
+use surgepage_store::{IoRequest, StoreConfig, StoreFile};
+
+use crate::*;
+
+const SAVED: Position = Position(100);
+
+/// A host whose disk finishes no request.
+struct StubHost(Instant);
+
+impl Host for StubHost {
+    fn read_clock(&self) -> Instant {
+        self.0
+    }
+    fn push_io(&mut self, _: IoRequest) {}
+    fn submit_io(&mut self) {}
+    fn take_io_completion(&mut self) -> Option<(IoRequest, io::Result<()>)> {
+        None
+    }
+    fn get_background_backlog(&self) -> usize {
+        0
+    }
+    fn set_target_queue_delay(&mut self, _: Duration) {}
+    fn get_disk_counters(&self) -> DiskCounters {
+        DiskCounters::default()
+    }
+    fn measure_disk_space(&self) -> io::Result<DiskSpace> {
+        Ok(DiskSpace { free_bytes: 1 << 40, total_bytes: 1 << 40 })
+    }
+    fn reserve_space(&mut self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+    fn release_reserved_space(&mut self) {}
+    fn punch_hole(&mut self, _: StoreFile, _: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+    fn update_evictable_limit(&mut self, _: u64, _: Instant) -> u64 {
+        u64::MAX
+    }
+    fn has_spare_memory(&self) -> bool {
+        true
+    }
+}
+
+/// Creates an empty worker that is to copy one shard from a peer.
+#[expect(clippy::disallowed_methods, reason = "only differences from this instant matter")]
+fn create_worker() -> Worker<StubHost> {
+    let log_replicas = vec![LogReplicaConfig::default()];
+    let config = ClusterConfig { shard_count: 1, log_replicas, ..ClusterConfig::default() };
+    let (id, format) = (WorkerId::default(), Arc::new(NativeFormat::default()));
+    let store_config = StoreConfig::new(1, Position(0), 64 << 20);
+    let store = SimulatedDisk::default().open_store(store_config, format.clone()).unwrap();
+    let settings = WorkerSettings {
+        id,
+        config: Arc::new(config),
+        format,
+        data_directory: Default::default(),
+        worker_count: 1,
+        reply_bytes: 1 << 20,
+        index_step_bytes: INDEX_STEP_BYTES,
+        seed: 0,
+    };
+    let (lineage, rebuild_reason, corrupt_store_path) = Default::default();
+    let opened = OpenedStore { store, lineage, rebuild_reason, corrupt_store_path };
+    let mut worker = Worker::new(settings, opened, StubHost(Instant::now())).unwrap();
+    let serving = vec![id, WorkerId { server: ServerId(1), index: 0 }];
+    let shards = vec![ShardCopies { serving, ..ShardCopies::default() }];
+    let map = ShardMap { version: 1, shards, ..ShardMap::default() };
+    worker.handle_shard_map(AssignedShards::new(Arc::new(map), id));
+    worker
+}
+
+/// Runs `worker` for a simulated second, and returns its last subscription. Its peer answers only
+/// the first check.
+fn run_worker(worker: &mut Worker<StubHost>) -> Option<(SourceId, SubscriptionId, Subscribe)> {
+    let mut subscription = None;
+    for _ in 0..50 {
+        worker.get_host_mut().0 += Duration::from_millis(20);
+        let now = worker.get_host_mut().0;
+        worker.run_turn(now).unwrap();
+        while let Some(output) = worker.poll_output() {
+            match output {
+                Output::Log(source, LogCommand::Connect(_)) => {
+                    worker.handle_log_event(source, LogEvent::Connected)
+                }
+                Output::Log(source, LogCommand::Subscribe(id, request)) => {
+                    subscription = Some((source, id, request))
+                }
+                Output::Call(id, Call::GetLeaderStatus) => {
+                    let status = ReplicaStatus {
+                        saved: SAVED,
+                        horizon: SAVED,
+                        trimmed: SAVED,
+                        ..Default::default()
+                    };
+                    worker.handle_call_result(now, id, Ok(CallReply::LeaderStatus(status.into())))
+                }
+                Output::Call(id, Call::ListPages { request, .. }) if request.cursor > 0 => {
+                    worker.handle_call_result(now, id, Ok(CallReply::PageList(Default::default())))
+                }
+                Output::Call(id, Call::SaveLineage(_)) => {
+                    worker.handle_call_result(now, id, Ok(CallReply::Done(())))
+                }
+                _ => {}
+            }
+        }
+    }
+    subscription
+}
+
+#[test]
+fn skipped_position_takes_its_origin_only_from_a_replica_that_has_saved_it() {
+    let origin = Origin { epoch: 7, term: 1 };
+    for (replica_saved, expected_origin) in [(Position(50), None), (SAVED, Some(origin))] {
+        let (mut worker, mut lineage) = (create_worker(), Lineage::default());
+        let (source, id, request) = run_worker(&mut worker).unwrap();
+        assert_eq!((request.start, request.origin), (SAVED, None));
+        lineage.start_term(Position(0), origin);
+        let shard_set_digest = request.shards.unwrap().compute_digest();
+        let header = RecordsHeader {
+            start: SAVED,
+            end: SAVED,
+            saved: replica_saved,
+            shard_set_digest,
+            ..Default::default()
+        };
+        for message in [
+            SubscriptionMessage::Reply(Ok(lineage)),
+            SubscriptionMessage::Records(header, Bytes::new()),
+        ] {
+            worker.handle_log_event(source, LogEvent::Message(id, message));
+        }
+        run_worker(&mut worker);
+        worker.handle_log_event(source, LogEvent::Failed("the replica has stopped".to_owned()));
+        assert_eq!(run_worker(&mut worker).unwrap().2.origin, expected_origin);
+    }
+}
