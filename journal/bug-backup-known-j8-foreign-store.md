@@ -3,12 +3,16 @@
 - **Found by:** a model reviewing the store; a model testing backup and restore reproduced it.
 - **Symptom:** the server returned the other cluster's page.
 - **Cause:** a version 1 manifest names no owner and no origin, and the migration gave it both unchecked.
-- **Fix:** a migrated store stays marked until a sample of its pages, and of each other copy's, is equal on both. Clients are kept out
-  meanwhile, for at most 10 s. After a difference the server refuses to start until the operator decides, since either copy may be the
-  foreign one.
-- **Limit:** the fix is partial. A store without a reachable second copy is served, because data of 0.1.0 must open, and a difference
-  outside the sample is missed. Formats other than `native` need half of the sample to differ, because their redo changed between releases.
-  Only a rebuild of every store would be a proof.
-- **Test:** `migrated_store_is_refused_if_it_differs_from_the_other_copy`, and the marker in
-  `version_1_directory_needs_its_lineage_file_only_until_its_first_commit`.
-- **Cost:** up to 10 s at the first start after a migration.
+- **First attempt:** a comparison of 1,000 pages with the other copies, for at most 10 s. It missed a single different page, and served the
+  store if no copy answered. The unconfirmed store also wrote snapshots.
+- **Fix:** a migrated store takes no client and writes no snapshot until all its pages equal another copy's. If no copy answers, they are
+  compared with a reconstruction from the archive, or under `no_archive` from the untrimmed log. After a difference the server refuses to
+  start until the operator decides, since either side may be the wrong one. A rebuild of every store was rejected: it would replace good
+  pages with a foreign peer's, or with a snapshot that lacks pages.
+- **Limit:** formats other than `native` compare 1,000 pages, half of which must differ, because their redo changed between releases. So a
+  store of a restored clone can pass. A copy that was rebuilt from the unconfirmed store confirms it. Only the newest version of each page
+  is compared. In an archive of 0.1.0, a snapshot of another archive with the same `cluster_id` is not detected.
+- **Test:** `upgrade_refuses_the_store_of_another_cluster_while_the_other_copy_is_down`, `migrated_store_is_refused_if_it_differs_from_the_other_copy`
+  and `migrated_store_is_refused_if_it_differs_from_the_log`.
+- **Cost:** the first start after 0.1.0 reads the whole store and its peers' copies before it takes clients. It waits while nothing can confirm
+  it, until the operator deletes `worker-N.unverified`.

@@ -16,12 +16,12 @@ were taken from their call sites and comments.
 | Drops a version between two others | `replay/task.rs` | The previous version and its records remain. They are not read again first. |
 | Removes pages | `truncation.rs` | A saved record says so. |
 | Replaces pending records with a damage marker | `replay/task.rs` | Repeated loads failed, the last by its checksum. A read error suspends replay instead. |
-| Replaces a part of a page's history | `transfer.rs` | The peer's verified interval covers those positions, and one commit holds both changes. |
-| Drops a shard that has moved | `worker`: `transfer/loader.rs` | The map says so, after its new copy reported it as committed. A diverged worker drops nothing. |
+| Replaces a part of a page's history | `transfer.rs` | The peer's or the archive's verified interval covers those positions, and one commit holds both changes. |
+| Drops a shard that has moved | `worker`: `transfer/loader.rs` | The map says so, after a serving copy has reported that it holds all its shards, 3 s after the move. A diverged worker drops nothing. |
 | Drops an unfinished shard, or one from the archive that was never compared with the log | `loader.rs`, `log_state.rs` | It was never reported as loaded, so nothing relied on it. |
-| Creates a shard empty | `loader.rs` | The log is whole, and the cluster has no import. |
+| Creates a shard empty | `loader.rs` | The log is whole, and `is_imported = false` or the log itself says that there was no import. |
 | Copies a damaged page as a marker | `loader.rs`, `copy.rs` | There is no archive, and every other copy reports that version as damaged, or its shard as missing. |
-| Empties a store that is behind the log; deletes `worker-N.corrupt` | `transfer/discard.rs` | Each shard has another copy at the saved position, or the archive is restorable. |
+| Empties a store that is behind the log; deletes `worker-N.corrupt` | `transfer/discard.rs` | Every page has been read from another copy, or from the archive without an unverified snapshot. Or the log is whole. |
 | Deletes the files of store format 1 | `store_files.rs` | The migrated store has been committed and opened. |
 
 ## Log replicas
@@ -57,8 +57,6 @@ were taken from their call sites and comments.
 
 ## Where the proof is weaker
 
-- "Restorable" means that the manifests and segments exist. Packs are not read, and a peer's pages are not scrubbed, before a store is emptied.
 - Retention does not read a new snapshot back before it deletes the previous one.
-- A moved shard is dropped on its new copy's last report, which can be seconds old.
 - A disk that returns wrong bytes for three reads in a row, without an error, counts as damaged.
-- Under `no_archive`, a copy of a page ends at its newest version that is damaged everywhere. A drain then drops that page's older versions.
+- Replay drops a version between two others without reading the previous version again. Damage to that one is repaired like any other.

@@ -72,7 +72,7 @@ impl Archive {
     /// Like [`Self::open`], but first claims an unused prefix for an empty database.
     pub async fn open_or_create(config: &ClusterConfig) -> Result<Self, ArchiveError> {
         // A new archive would pass for complete although it lacks the imported pages.
-        if !config.is_imported {
+        if config.is_imported != Some(true) {
             Self::claim_prefix(config, None).await?;
         }
         Self::open(config).await

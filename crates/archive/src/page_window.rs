@@ -76,6 +76,8 @@ pub(crate) struct PageWindow<'a> {
     pages: BTreeMap<PageId, PageState>,
     /// Those of `pages` that are not absent. Only they cost a truncation time.
     present_pages: BTreeSet<PageId>,
+    /// If set, the window ignores all other pages.
+    selected_pages: Option<BTreeSet<PageId>>,
     first_page: PageId,
     end_page: Option<PageId>,
     memory_bytes: usize,
@@ -98,11 +100,26 @@ impl<'a> PageWindow<'a> {
             history_start,
             pages,
             present_pages,
+            selected_pages: None,
             first_page,
             end_page,
             memory_bytes,
             memory_limit_bytes,
         }
+    }
+
+    pub fn select_pages(&mut self, page_ids: BTreeSet<PageId>) {
+        self.selected_pages = Some(page_ids);
+    }
+
+    pub fn select_inserted_pages(&mut self) {
+        self.select_pages(self.pages.keys().copied().collect());
+    }
+
+    fn covers_page(&self, page_id: PageId) -> bool {
+        page_id >= self.first_page
+            && self.end_page.is_none_or(|end_page| page_id < end_page)
+            && self.selected_pages.as_ref().is_none_or(|page_ids| page_ids.contains(&page_id))
     }
 
     /// Adds the page's state at `snapshot_position`, which is at or before `history_start`.
@@ -112,7 +129,7 @@ impl<'a> PageWindow<'a> {
         snapshot_position: Position,
         content: PageContent,
     ) {
-        if page_id >= self.first_page && self.end_page.is_none_or(|end_page| page_id < end_page) {
+        if self.covers_page(page_id) {
             self.present_pages.extend((content != PageContent::Absent).then_some(page_id));
             let memory_bytes = PAGE_SIZE;
             let page = PageState { snapshot_position, content, memory_bytes, ..Default::default() };
@@ -165,6 +182,16 @@ impl<'a> PageWindow<'a> {
             self.present_pages.remove(&page_id);
             self.end_page = Some(page_id);
         }
+    }
+
+    /// Returns each selected page before `end_page`, even if it is absent at every position.
+    pub fn into_selected_histories(self) -> Vec<PageHistory> {
+        let absent_interval = PageInterval::new(self.history_start, true, PageContent::Absent);
+        let page_ids = self.selected_pages.iter().flatten().filter(|id| self.covers_page(**id));
+        let mut histories =
+            BTreeMap::from_iter(page_ids.map(|id| (*id, vec![absent_interval.clone()])));
+        histories.extend(self.into_histories().0);
+        histories.into_iter().collect()
     }
 
     /// Returns the pages that exist at some position from `history_start` on, and `end_page`.

@@ -22,7 +22,8 @@ const MAX_BLOCK_READS_IN_FLIGHT: usize = 4;
 
 /// Shards whose pages can be read over a range of positions. Reads may run in parallel.
 pub struct Reconstruction {
-    archive: Archive,
+    /// A reconstruction from the log alone has neither an archive nor snapshots.
+    archive: Option<Archive>,
     options: ReconstructOptions,
     snapshots: BTreeMap<ShardId, ShardSnapshot>,
     spill: RecordSpill,
@@ -66,7 +67,7 @@ impl Archive {
         let range = SegmentRange { start: log_start, end: position };
         download_log(&archive, &options, shards, &mut spill, range).await?;
         spill.flush()?;
-        Ok(Reconstruction { archive, options, snapshots, spill, history_start })
+        Ok(Reconstruction { archive: Some(archive), options, snapshots, spill, history_start })
     }
 
     /// Checks that `position` is inside the archived log.
@@ -82,7 +83,44 @@ impl Archive {
     }
 }
 
+/// Builds a [`Reconstruction`] from the whole log of a database that started empty.
+pub struct LogReconstructor(Reconstruction);
+
+impl LogReconstructor {
+    /// Prepares to compute `shards` at the end of `range`, which begins at the start of the log.
+    pub fn new(
+        shards: &ShardSet,
+        shard_count: u32,
+        range: SegmentRange,
+        options: ReconstructOptions,
+    ) -> Result<Self, ArchiveError> {
+        let mut spill = RecordSpill::create(&options, shard_count, 1)?;
+        shards.0.iter().for_each(|shard| spill.select_records(*shard, range.start));
+        spill.set_window(range);
+        let (archive, snapshots) = Default::default();
+        Ok(Self(Reconstruction { archive, options, snapshots, spill, history_start: range.end }))
+    }
+
+    /// Takes the next batch of the log.
+    pub fn push_batch(&mut self, start: Position, batch: &[u8]) -> Result<(), ArchiveError> {
+        let Reconstruction { options, spill, .. } = &mut self.0;
+        (options.format.split_batch(start, batch, spill))
+            .map_err(|error| ArchiveError::Invalid(format!("at position {start}: {error}")))?;
+        spill.check_writes()
+    }
+
+    /// Returns the reconstruction, once every batch of the range has been pushed.
+    pub fn finish(mut self) -> Result<Reconstruction, ArchiveError> {
+        self.0.spill.flush().map(|()| self.0)
+    }
+}
+
 impl Reconstruction {
+    /// Returns whether `shard` depends on no snapshot of an earlier release, which may lack pages.
+    pub fn is_verified(&self, shard: ShardId) -> bool {
+        self.snapshots.get(&shard).is_none_or(|snapshot| snapshot.is_verified)
+    }
+
     /// Returns the pages of `shard` at the first position, from `first_page` on, in id order, as many
     /// as fit in memory. If more may follow, it also returns the `first_page` of the next call.
     pub async fn read_pages(
@@ -109,12 +147,31 @@ impl Reconstruction {
         shard: ShardId,
         first_page: PageId,
     ) -> Result<(Vec<PageHistory>, Option<PageId>), ArchiveError> {
+        let mut window = self.create_window(first_page, 1);
+        self.read_snapshot(shard, &mut window).await?;
+        self.apply_log(shard, &mut window)?;
+        Ok(window.into_histories())
+    }
+
+    /// Returns one of `window_count` empty windows that share the memory limit.
+    pub(crate) fn create_window(&self, first_page: PageId, window_count: usize) -> PageWindow<'_> {
         let ReconstructOptions { format, memory_limit_bytes, .. } = &self.options;
-        let mut window =
-            PageWindow::new(&**format, self.history_start, first_page, *memory_limit_bytes);
-        if let Some(snapshot) = self.snapshots.get(&shard) {
+        PageWindow::new(
+            &**format,
+            self.history_start,
+            first_page,
+            memory_limit_bytes / window_count,
+        )
+    }
+
+    pub(crate) async fn read_snapshot(
+        &self,
+        shard: ShardId,
+        window: &mut PageWindow<'_>,
+    ) -> Result<(), ArchiveError> {
+        if let Some((archive, snapshot)) = self.archive.as_ref().zip(self.snapshots.get(&shard)) {
             let reads = (snapshot.blocks.clone().into_iter())
-                .map(|location| self.archive.read_block(snapshot.name, shard, location));
+                .map(|location| archive.read_block(snapshot.name, shard, location));
             let mut blocks = stream::iter(reads).buffered(MAX_BLOCK_READS_IN_FLIGHT);
             while let Some((position, pages)) = blocks.try_next().await? {
                 for StoredPage { page_id, image } in pages {
@@ -123,12 +180,15 @@ impl Reconstruction {
                 }
             }
         }
-        self.apply_log(shard, &mut window)?;
-        Ok(window.into_histories())
+        Ok(())
     }
 
     /// Truncations from before the shard's snapshot have no effect, since its pages are newer.
-    fn apply_log(&self, shard: ShardId, window: &mut PageWindow) -> Result<(), ArchiveError> {
+    pub(crate) fn apply_log(
+        &self,
+        shard: ShardId,
+        window: &mut PageWindow,
+    ) -> Result<(), ArchiveError> {
         let (mut truncations, mut applied_count) = (self.spill.read_truncations()?, 0);
         for run in self.spill.read_runs(shard)? {
             let mut records = &run?[..];

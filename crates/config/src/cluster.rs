@@ -52,8 +52,10 @@ pub struct ClusterConfig {
     pub record_format: String,
     /// The position of the empty log. Fixed when the cluster is created.
     pub start_position: Position,
-    /// Whether an import or a restore put pages in the archive that the log does not have.
-    pub is_imported: bool,
+    /// Whether an import or a restore put pages in the archive that the log does not have. The
+    /// files of release 0.1.0 lack the key in either case.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_imported: Option<bool>,
     /// How many shards there are. Fixed when the cluster is created.
     pub shard_count: u32,
     /// How many page servers hold each shard.
@@ -118,7 +120,7 @@ impl Default for ClusterConfig {
             cluster_id: Uuid::nil(),
             record_format: "native".to_owned(),
             start_position: Position(0),
-            is_imported: false,
+            is_imported: Some(false),
             shard_count: 4096,
             copies: 2,
             max_apply_lag: ByteSize::gb(105),

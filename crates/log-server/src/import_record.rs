@@ -20,7 +20,7 @@ struct ImportRecord<'a> {
 
 /// A failure is only logged, because a full disk must not stop the uploads that free it.
 pub(crate) fn record_import(directory: &DataDirectory, config: &ClusterConfig, archive: &Archive) {
-    if let Some(source) = archive.get_import_source().filter(|_| !config.is_imported)
+    if let Some(source) = archive.get_import_source().filter(|_| config.is_imported != Some(true))
         && let Err(error) = directory.write_metadata(IMPORT_FILE, &ImportRecord { source })
     {
         tracing::warn!(%error, "cannot write {IMPORT_FILE}; set is_imported = true");
@@ -32,7 +32,7 @@ pub(crate) fn check_import_record(
     config: &ClusterConfig,
 ) -> Result<(), LogServerError> {
     if config.no_archive
-        && !config.is_imported
+        && config.is_imported != Some(true)
         && fs::exists(directory.get_path().join(IMPORT_FILE))?
     {
         return Err(LogServerError::UndeclaredImport);

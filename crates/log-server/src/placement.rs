@@ -223,6 +223,19 @@ impl PlacementDriver {
         })
     }
 
+    /// Returns the workers that have not reported serving this map since the end of [`DROP_DELAY`].
+    fn list_unconfirmed_workers(&self) -> BTreeSet<WorkerId> {
+        let max_age = self.map_time.elapsed().saturating_sub(DROP_DELAY).min(SILENCE_TIMEOUT);
+        let is_confirmed = |worker: &WorkerId| {
+            self.reports.get(worker).is_some_and(|(age, report)| {
+                *age < max_age && report.is_serving && report.shard_map_version == self.map.version
+            })
+        };
+        let replaced_shards = self.map.shards.iter().filter(|copies| !copies.leaving.is_empty());
+        let workers = replaced_shards.flat_map(|copies| copies.serving.iter().copied());
+        workers.filter(|worker| !is_confirmed(worker)).collect()
+    }
+
     fn build_planner_input(
         &self,
         config: &ClusterConfig,
@@ -260,6 +273,7 @@ impl PlacementDriver {
             unverified_servers: (self.map.servers.iter().map(|server| server.id))
                 .filter(|id| !self.prober.is_reachable(*id))
                 .collect(),
+            unconfirmed_workers: self.list_unconfirmed_workers(),
             deferring_servers: (self.list_recent_reports())
                 .filter_map(|report| report.is_load_deferred.then_some(report.worker.server))
                 .collect(),
@@ -270,7 +284,7 @@ impl PlacementDriver {
                 && self.term_start.elapsed() >= SILENCE_TIMEOUT,
             has_archive: config.archive.is_some(),
             is_log_complete: config.archive.is_none()
-                && !config.is_imported
+                && config.is_imported != Some(true)
                 && status.trimmed.max(status.trim_limit) <= config.start_position,
             // The previous leader may have trimmed since this replica started.
             copy_count: (!crate::startup::is_copy_count_unsafe(config, status.trimmed))

@@ -25,6 +25,7 @@ use crate::{DiskProof, MAX_SESSIONS};
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Annotation {
     Applied(Position),
+    StartedEmpty,
     Writer(WriterId, Holder),
     Lease(LeaseId, String),
     ClientLimit(String, ClientLimit),
@@ -39,6 +40,9 @@ pub(crate) enum Annotation {
 pub(crate) struct Annotations {
     /// Some copy of every shard has applied the log up to here.
     pub applied: Position,
+    /// Whether the log began under `no_archive` and without `is_imported`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_started_empty: bool,
     /// The holders of open sessions.
     pub writers: BTreeMap<WriterId, Holder>,
     /// The descriptions of the holders of leases.
@@ -84,6 +88,7 @@ impl Annotations {
     pub fn apply_annotation(&mut self, annotation: Annotation) {
         match annotation {
             Annotation::Applied(position) => self.applied = position,
+            Annotation::StartedEmpty => self.has_started_empty = true,
             Annotation::Writer(writer, holder) => _ = self.writers.insert(writer, holder),
             Annotation::Lease(lease, description) => _ = self.leases.insert(lease, description),
             Annotation::ClientLimit(name, limit) if limit == ClientLimit::default() => {

@@ -115,13 +115,18 @@ async fn serve_until_signal(
     spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));
     spawn_local(crate::warnings::sample_warnings(server.clone()));
     spawn_local(transfer::write_due_chunks(server.clone()));
-    for worker in &server.workers {
-        spawn_local(transfer::write_due_snapshots(server.clone(), worker.clone()));
-    }
+    let verify_stores = async {
+        transfer::verify_migrated_stores(&server, &accepts_clients).await?;
+        // A snapshot of a foreign store would put its pages in the archive.
+        for worker in &server.workers {
+            spawn_local(transfer::write_due_snapshots(server.clone(), worker.clone()));
+        }
+        Ok(())
+    };
 
     tokio::select! {
         error = cluster::watch_log_replicas(server.clone(), client) => return Err(error),
-        Err(error) = transfer::verify_migrated_stores(&server, &accepts_clients) => return Err(error),
+        Err(error) = verify_stores => return Err(error),
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }

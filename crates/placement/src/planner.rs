@@ -25,6 +25,9 @@ pub struct PlannerInput {
     pub stalled_servers: BTreeSet<ServerId>,
     /// The servers that are not known to answer at their address. No copy is dropped for theirs.
     pub unverified_servers: BTreeSet<ServerId>,
+    /// The workers whose reports do not show that they serve the current map, for example after the
+    /// loss of a disk. No copy is dropped for theirs.
+    pub unconfirmed_workers: BTreeSet<WorkerId>,
     /// The servers that lack the spare capacity to load their new shards.
     pub deferring_servers: BTreeSet<ServerId>,
     /// The workers that can answer for all their shards of the current map.
@@ -149,14 +152,16 @@ impl Planner<'_> {
         }
     }
 
-    /// Drops the replaced copy once a serving one is reachable. If every serving copy has failed, a
+    /// Drops the replaced copy once a serving one is reachable and has the shard. If every serving copy has failed, a
     /// loaded one serves again instead.
     fn finish_move(&mut self, copies: &mut ShardCopies) {
         let Some(&source) = copies.leaving.first() else { return };
         let has_failed = |worker: &WorkerId| self.input.failed_servers.contains(&worker.server);
         let is_unavailable = copies.serving.iter().all(has_failed);
-        let is_reachable = (copies.serving.iter())
-            .any(|worker| !self.input.unverified_servers.contains(&worker.server));
+        let is_reachable = copies.serving.iter().any(|worker| {
+            !self.input.unverified_servers.contains(&worker.server)
+                && !self.input.unconfirmed_workers.contains(worker)
+        });
         if is_unavailable
             && self.input.loaded_workers.contains(&source)
             && let Some(failed_copy) = copies.serving.first_mut()

@@ -11,6 +11,9 @@ const OVERLOAD_PREFIX: &str = "the worker is overloaded";
 /// Starts the reason of a worker whose disk fails to read a page.
 const UNREADABLE_PREFIX: &str = "the disk failed a read";
 
+/// Precedes the position at the end of the reason for a damaged interval of a page.
+const PREVIOUS_INTERVAL_SEPARATOR: &str = "; its previous interval ends at ";
+
 /// A node's refusal of a request. It is the JSON body of an error frame, tagged by `code`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(tag = "code", rename_all = "snake_case")]
@@ -89,6 +92,22 @@ impl ServiceError {
     /// Returns whether [`Self::unreadable_page`] created the error.
     pub fn is_unreadable_page(&self) -> bool {
         matches!(self, Self::Unavailable { reason } if reason.starts_with(UNREADABLE_PREFIX))
+    }
+
+    /// Adds to the [`Self::Corrupt`] of a page's interval where a copy can continue.
+    pub fn with_previous_interval_end(self, end: Option<Position>) -> Self {
+        match (self, end) {
+            (Self::Corrupt { reason }, Some(Position(end))) => {
+                Self::Corrupt { reason: format!("{reason}{PREVIOUS_INTERVAL_SEPARATOR}{end}") }
+            }
+            (error, _) => error,
+        }
+    }
+
+    /// Returns the position that [`Self::with_previous_interval_end`] has added.
+    pub fn find_previous_interval_end(&self) -> Option<Position> {
+        let Self::Corrupt { reason } = self else { return None };
+        reason.rsplit_once(PREVIOUS_INTERVAL_SEPARATOR)?.1.parse().ok().map(Position)
     }
 
     /// Returns whether the same request can succeed later.

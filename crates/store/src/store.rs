@@ -266,11 +266,7 @@ impl Store {
         page_id: PageId,
         position: Position,
     ) -> Option<Position> {
-        let pages = &self.pages;
-        let page = pages.catalog.table.get_active(pages.directory.find_page(page_id)?)?;
-        let start = page.find_base(position)?.0.position;
-        (start > readability::get_oldest_readable(pages, pages.get_shard(page_id)))
-            .then(|| Position(start.0 - 1))
+        crate::read::find_previous_interval_end(&self.pages, page_id, position)
     }
 
     /// Takes a page whose stored data is damaged or unreadable. [`Self::install_page`] repairs it.

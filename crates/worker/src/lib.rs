@@ -34,7 +34,7 @@ pub use host::{DiskSpace, Host, ReplySink};
 pub use log_state::recover_lineage;
 pub use output::{
     Call, CallError, CallId, CallReply, IntervalId, LogCommand, Output, PageHistories,
-    SnapshotPages, SourceId, SubscriptionId,
+    ReconstructedPages, SnapshotPages, SourceId, SubscriptionId,
 };
 pub use reads::ClientId;
 pub use store_io::DiskFailure;

@@ -74,8 +74,10 @@ pub enum Call {
     /// Asks for the positions of this cluster's log that a load from the archive can start at, for
     /// [`CallReply::ArchiveRange`].
     FindArchiveRange,
-    /// Checks that the archive can restore every shard at its end, for [`CallReply::Done`].
-    CheckArchiveRestorable,
+    /// Reads every page of `shard` from `peer`, for [`CallReply::Done`] if all are intact.
+    VerifyPeerShard { peer: WorkerId, shard: ShardId },
+    /// Reads every page of the shards at the end of the archive, for [`CallReply::Done`].
+    CheckArchiveRestorable(ShardSet),
     /// Deletes the directory of a corrupt store if it exists, for [`CallReply::Done`].
     DeleteCorruptStore(PathBuf),
     /// Waits until the archive holds `range`, and reconstructs that history of `shards`, for
@@ -83,6 +85,9 @@ pub enum Call {
     StartReconstruction { shards: ShardSet, range: RangeInclusive<Position> },
     /// Reads the reconstructed `shard` from `first_page`, for [`CallReply::Histories`].
     ReadHistories { shard: ShardId, first_page: PageId },
+    /// Reconstructs the history of `page_ids` in log `epoch`, for [`CallReply::ReconstructedPages`].
+    /// It may extend `range` to a later received position of the worker.
+    ReconstructPages { page_ids: Vec<PageId>, range: RangeInclusive<Position>, epoch: u64 },
 }
 
 /// Defines [`CallReply`], and the conversion to each variant's value.
@@ -115,6 +120,7 @@ define_replies! {
     PeerLoad(EndLoad),
     ArchiveRange(RangeInclusive<Position>),
     Histories(PageHistories),
+    ReconstructedPages(ReconstructedPages),
 }
 
 pub(crate) trait ReplyValue {
@@ -142,6 +148,15 @@ pub struct PageHistories {
     pub pages: Vec<(PageId, Vec<PageInterval>)>,
     /// The first page of the next part, if there is one.
     pub next_page: Option<PageId>,
+}
+
+/// Those of the requested pages that the archive provides.
+#[derive(Clone, Debug, Default)]
+pub struct ReconstructedPages {
+    /// The position at which their histories end.
+    pub end: Position,
+    /// Each page with its intervals, oldest first.
+    pub pages: Vec<(PageId, Vec<PageInterval>)>,
 }
 
 /// Stored pages for a snapshot.

@@ -386,6 +386,7 @@ impl Replica {
             log_end: log.get_end().position,
             saved: log.get_commit().position,
             trim_limit: self.get_trim_position(),
+            has_started_empty: log.get_state().get_annotations().has_started_empty,
             horizon: log.get_state().horizon,
             pushback,
             overrides: self

@@ -113,6 +113,9 @@ fn propose_term_start(
         let is_offer_newer = offered_map.version > map.get_id().version;
         let map = if is_offer_newer { offered_map.clone() } else { map.decode_logged_map() };
         let version = map.version + 1;
+        if version == 1 && config.no_archive && config.is_imported.is_none() {
+            proposer.propose_control(ControlCommand::Annotate(Annotation::StartedEmpty));
+        }
         let map = if version == 1 { surgepage_placement::build_initial_map(config) } else { map };
         let map = EncodedShardMap::new(&ShardMap { version, epoch, ..map }, allows_compact_map);
         proposer.propose_control(ControlCommand::SetShardMap(map));

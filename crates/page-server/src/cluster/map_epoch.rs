@@ -55,7 +55,7 @@ impl EpochCheck {
             });
             if received <= server.config.start_position {
                 let store = StoreOrigin { epoch: self.epoch, drained_position: None };
-                stores.extend(server.config.is_imported.then_some(store));
+                stores.extend((server.config.is_imported == Some(true)).then_some(store));
             } else if is_drained {
                 stores.push(StoreOrigin { epoch: self.epoch, drained_position: Some(received) });
             } else {

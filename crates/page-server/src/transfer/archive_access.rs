@@ -1,9 +1,10 @@
 //! A page server's access to the archive, which it trusts only as far as its log's leader does.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::time::Duration;
 
-use surgepage_archive::{Archive, ArchiveError, ReconstructOptions, SEGMENT_BYTES};
+use surgepage_archive::{Archive, ReconstructOptions, SEGMENT_BYTES};
 use surgepage_format::Position;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::problem::{Impact, Problem};
@@ -13,12 +14,15 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::TransferError;
+use super::reconstruction::build_reconstruct_options;
 use crate::memory::make_room;
 use crate::server::Server;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_PROBLEM: &str = "archive_stalled";
+
+const SMALL_DOWNLOAD_BYTES: usize = 32 << 20;
 
 /// From this many workers on, snapshots are staggered and the log is also archived by shard. In a
 /// smaller cluster, each server's part of that sorting would be a large share of its work.
@@ -43,18 +47,17 @@ pub(super) async fn find_verified_end(
     Ok(archive.get_verified_end(&server.client.call_leader(&GetReplicaStatus {}).await?)?)
 }
 
-/// Checks that the archive can restore every shard at the end of this cluster's archived log.
-pub(super) async fn check_archive_restorable(server: &Server) -> Result<(), TransferError> {
-    let archive = open_archive(server).await?;
-    let end = find_verified_end(server, &archive).await?;
-    let range = archive.find_restorable_range().await?;
-    match range.oldest {
-        None => Err(ArchiveError::NoSnapshot { requested: end }.into()),
-        Some(_) if range.newest < end => {
-            Err(ArchiveError::MissingLog { after: range.newest }.into())
-        }
-        Some(_) => Ok(()),
-    }
+/// Returns the positions of this cluster's log at which a reconstruction from `archive` can start.
+pub(super) async fn find_archive_range(
+    server: &Server,
+    archive: &Archive,
+) -> Result<RangeInclusive<Position>, TransferError> {
+    // Retention keeps the history from the horizon on, but a new archive never had it.
+    let oldest = match archive.get_first_archived() {
+        Some(_) => archive.find_restorable_range().await?.oldest.unwrap_or_default(),
+        None => Default::default(),
+    };
+    Ok(oldest..=find_verified_end(server, archive).await?)
 }
 
 pub(super) async fn wait_until_archived(
@@ -100,14 +103,32 @@ pub(super) async fn make_room_for_download(
     make_room(&server.own_config, byte_count).await.map_err(TransferError::MemoryMeasurement)
 }
 
-/// Runs a reconstruction away from the main thread, which accepts connections.
-pub(super) async fn run_on_new_thread(
-    run: impl AsyncFnOnce() -> Result<(), TransferError> + Send + 'static,
-) -> Result<(), TransferError> {
-    let (sender, result) = oneshot::channel();
+/// Frees the memory for a reconstruction beside a full store, and returns its options.
+pub(super) async fn reserve_download_memory(
+    server: &Server,
+) -> Result<ReconstructOptions, TransferError> {
+    let mut options = build_reconstruct_options(server);
+    options.memory_limit_bytes = options.memory_limit_bytes.min(SMALL_DOWNLOAD_BYTES);
+    // An unreadable page is worse than a smaller margin, so the download starts regardless.
+    make_room_for_download(server, &options).await.map(|_| options)
+}
+
+/// Runs a reconstruction away from the main thread, which accepts connections. Dropping the future
+/// cancels it.
+pub(super) async fn run_on_new_thread<T: Send + 'static>(
+    run: impl AsyncFnOnce() -> Result<T, TransferError> + Send + 'static,
+) -> Result<T, TransferError> {
+    let (mut sender, result) = oneshot::channel();
     std::thread::Builder::new().name("archive-load".into()).spawn(move || {
+        let run_until_cancelled = async {
+            tokio::select! {
+                result = run() => result,
+                () = sender.closed() => Err(TransferError::Cancelled),
+            }
+        };
         let runtime = Builder::new_current_thread().enable_all().build();
-        sender.send(runtime.map(|runtime| runtime.block_on(run())))
+        let result = runtime.map(|runtime| runtime.block_on(run_until_cancelled));
+        drop(sender.send(result));
     })?;
     result.await.expect("the reconstruction does not panic")?
 }

@@ -15,9 +15,11 @@ use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use super::TransferError;
-use super::archive_access::{check_archive_restorable, find_verified_end, open_archive};
+use super::archive_access::{find_archive_range, open_archive};
+use super::page_reconstruction::reconstruct_pages;
 use super::peer::Peer;
 use super::reconstruction::ReconstructionHandle;
+use super::source_verification::{verify_archived_shards, verify_peer_shard};
 use crate::server::Server;
 use crate::worker::WorkerHandle;
 
@@ -68,7 +70,7 @@ pub(crate) async fn serve_transfer_calls(
             Some(TransferRequest::Call(id, call)) => {
                 let (runner, worker) = (runner.clone(), worker.clone());
                 spawn_local(async move {
-                    worker.send_call_result(id, runner.run_call(call).await).await
+                    worker.send_call_result(id, runner.run_call(call, &worker).await).await
                 });
             }
         }
@@ -76,7 +78,11 @@ pub(crate) async fn serve_transfer_calls(
 }
 
 impl CallRunner {
-    async fn run_call(&self, call: Call) -> Result<CallReply, TransferError> {
+    async fn run_call(
+        &self,
+        call: Call,
+        worker: &WorkerHandle,
+    ) -> Result<CallReply, TransferError> {
         let (server, client) = (&self.server, &self.server.client);
         Ok(match call {
             Call::GetLeaderStatus => {
@@ -97,18 +103,19 @@ impl CallRunner {
                     .ok_or_else(|| ServiceError::invalid(format!("the status has no {peer}")))?;
                 CallReply::PeerLoad(status.into())
             }
-            Call::FindArchiveRange => {
-                let archive = open_archive(server).await?;
-                // Retention keeps the history from the horizon on, but a new archive never had it.
-                let oldest = match archive.get_first_archived() {
-                    Some(_) => archive.find_restorable_range().await?.oldest.unwrap_or_default(),
-                    None => Default::default(),
-                };
-                CallReply::ArchiveRange(oldest..=find_verified_end(server, &archive).await?)
+            Call::FindArchiveRange => CallReply::ArchiveRange(
+                find_archive_range(server, &open_archive(server).await?).await?,
+            ),
+            Call::VerifyPeerShard { peer, shard } => CallReply::Done(
+                self.call_peer(peer, async |peer| verify_peer_shard(client, peer, shard).await)
+                    .await?,
+            ),
+            Call::CheckArchiveRestorable(shards) => {
+                CallReply::Done(verify_archived_shards(server, shards).await?)
             }
-            Call::CheckArchiveRestorable => {
-                CallReply::Done(check_archive_restorable(server).await?)
-            }
+            Call::ReconstructPages { page_ids, range, epoch } => CallReply::ReconstructedPages(
+                reconstruct_pages(server.clone(), worker.clone(), page_ids, range, epoch).await?,
+            ),
             call => unreachable!("{call:?} is dispatched elsewhere"),
         })
     }

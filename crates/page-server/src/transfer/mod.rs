@@ -5,10 +5,13 @@
 mod archive_access;
 mod calls;
 mod migrated_store;
+mod page_reconstruction;
 mod peer;
 mod reconstruction;
 mod shard_log;
 mod snapshot;
+mod source_verification;
+mod store_comparison;
 
 use std::time::Duration;
 
@@ -22,6 +25,7 @@ use surgepage_archive::ArchiveError;
 use surgepage_client::ClientError;
 use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::shard::ShardId;
 use surgepage_transport::TransportError;
 
 /// A failed attempt to copy pages. It is retried.
@@ -39,6 +43,8 @@ pub(crate) enum TransferError {
     Archive(#[from] ArchiveError),
     #[error("the archived log has stayed at position {archived} for {timeout:?}")]
     ArchiveBehind { archived: Position, timeout: Duration },
+    #[error("the archive has shard {} only in a snapshot of an earlier release, which may lack pages", .0.0)]
+    UnverifiedSnapshot(ShardId),
     #[error("the worker no longer needs the reconstruction")]
     Cancelled,
     #[error("cannot measure the process's memory: {0}")]

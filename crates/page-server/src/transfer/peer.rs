@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use surgepage_format::{PageId, Position};
+use surgepage_client::Client;
+use surgepage_format::PageId;
+use surgepage_protocol::control::log::{GetSavedPosition, SavedPosition};
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::page_interval::PageInterval;
-use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::page_listing::PageListing;
+use surgepage_protocol::shard::{ShardId, ShardMap};
 use surgepage_protocol::{DecodeError, ServiceError, WorkerId};
 use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
 use surgepage_worker::IntervalId;
@@ -17,6 +19,8 @@ use super::TransferError;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) const PAGES_PER_READ: usize = 64;
 
 /// A connection with one request at a time. It is unusable after an error.
 pub(crate) struct Peer(Connection);
@@ -48,27 +52,30 @@ impl Peer {
         run_with_timeout(REQUEST_TIMEOUT, self.0.call(request)).await
     }
 
-    /// Returns a page as a client gets it, or `None` if it is corrupt.
-    pub async fn read_page(
+    /// Returns every page of `shard` that may exist at a retained position.
+    pub async fn list_shard(
         &mut self,
-        page_id: PageId,
-        position: Position,
-        epoch: u64,
-    ) -> Result<Option<Bytes>, TransferError> {
-        let page_ids = &[page_id.to_bytes()];
-        let request = GetPages { position, epoch, wait_timeout: REQUEST_TIMEOUT, page_ids };
-        self.0.sender.send(|output| request.encode_as(FrameKind::GetPages, output, 0));
-        run_with_timeout(REQUEST_TIMEOUT, async {
-            let frame = self.0.reader.read_frame().await?;
-            if frame.kind == FrameKind::Page {
-                return Ok(Some(frame.body));
-            }
-            match frame.parse_json()? {
-                ServiceError::Corrupt { .. } => Ok(None),
-                error => Err(error.into()),
-            }
-        })
-        .await
+        client: &Client,
+        shard: ShardId,
+    ) -> Result<Vec<PageId>, TransferError> {
+        let (mut listing, mut page_ids) = (PageListing::default(), Vec::new());
+        while let Some(cursor) = listing.get_next_cursor() {
+            let SavedPosition { position, epoch } =
+                client.call_leader(&GetSavedPosition {}).await?;
+            let part = self.list_pages(&ListPages { shard, position, epoch, cursor }).await?;
+            page_ids.extend(listing.add_part(part));
+        }
+        Ok(page_ids)
+    }
+
+    /// Returns the reply for the interval of each of `page_ids` that ends at `saved`.
+    pub async fn read_pages(
+        &mut self,
+        page_ids: &[PageId],
+        saved: &SavedPosition,
+    ) -> Result<Vec<Result<PageInterval, ServiceError>>, TransferError> {
+        let ids = page_ids.iter().map(|&page_id| IntervalId { page_id, end: saved.position });
+        self.copy_intervals(&Vec::from_iter(ids), saved.epoch).await
     }
 
     /// Returns the reply for each of `ids`.
@@ -85,9 +92,10 @@ impl Peer {
                 request.encode_as(FrameKind::CopyHistory, output, request_id);
             }
         });
-        run_with_timeout(REQUEST_TIMEOUT, async {
-            let mut replies = vec![None; ids.len()];
-            for _ in ids {
+        let mut replies = vec![None; ids.len()];
+        for _ in ids {
+            // Each reply has its own timeout, so that a slow link or disk fails no request.
+            run_with_timeout(REQUEST_TIMEOUT, async {
                 let frame = self.0.reader.read_frame().await?;
                 let index = frame.request_id as usize;
                 let reply = (replies.get_mut(index).filter(|reply| reply.is_none()))
@@ -96,9 +104,10 @@ impl Peer {
                     FrameKind::Page => Ok(PageInterval::decode(&frame.body, ids[index].end)?),
                     _ => Err(frame.parse_json()?),
                 });
-            }
-            Ok(replies.into_iter().flatten().collect())
-        })
-        .await
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(replies.into_iter().flatten().collect())
     }
 }

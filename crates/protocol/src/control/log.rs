@@ -280,6 +280,8 @@ pub struct ReplicaStatus {
     pub trimmed: Position,
     /// The position up to which it may trim, because the page servers or the archive hold the log.
     pub trim_limit: Position,
+    /// Whether the log has recorded that it began under `no_archive` without an import.
+    pub has_started_empty: bool,
     /// The oldest position that page servers must keep readable.
     pub horizon: Position,
     /// The current limit on writers, if it is slowing them.

@@ -8,11 +8,15 @@ use surgepage_log::{Reply, Request, RequestToken, Response};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::control::page_server::ListPages;
 use surgepage_protocol::frame::{Frame, FrameKind};
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::shard::ShardId;
-use surgepage_worker::{Call, CallError, CallId, CallReply, IntervalId, PageHistories};
+use surgepage_worker::{
+    Call, CallError, CallId, CallReply, IntervalId, PageHistories, ReconstructedPages,
+};
 
 use super::host::ServerFiles;
 use crate::environment::Environment;
@@ -40,13 +44,15 @@ pub struct CallRunner {
     report_token: Option<RequestToken>,
     report_reply: Option<Reply>,
     reconstructed_range: RangeInclusive<Position>,
+    /// That of the last leader status.
+    last_saved: Position,
 }
 
 impl CallRunner {
     pub fn new(address: Address) -> Self {
-        let (calls, leader, report_token, report_reply) = Default::default();
+        let (calls, leader, report_token, report_reply, last_saved) = Default::default();
         let reconstructed_range = Position(0)..=Position(0);
-        Self { address, calls, leader, report_token, report_reply, reconstructed_range }
+        Self { address, calls, leader, report_token, report_reply, reconstructed_range, last_saved }
     }
 
     pub fn start_call(&mut self, id: CallId, call: Call, world: &mut World) {
@@ -58,6 +64,12 @@ impl CallRunner {
                 duration = REPORT_TIMEOUT;
             }
             Call::ListPages { peer, request } => {
+                let socket = world.connect_to_server(self.address, peer.server.0 as usize);
+                peer_socket.insert(socket).send_frames(world, |output| request.encode(output, 0));
+            }
+            &Call::VerifyPeerShard { peer, shard } => {
+                let (position, epoch) = (self.last_saved, ANY_EPOCH);
+                let request = ListPages { shard, position, epoch, cursor: 0 };
                 let socket = world.connect_to_server(self.address, peer.server.0 as usize);
                 peer_socket.insert(socket).send_frames(world, |output| request.encode(output, 0));
             }
@@ -145,6 +157,7 @@ impl CallRunner {
                     })
                 })?;
                 let leader = environment.replicas[index].process.as_ref()?;
+                self.last_saved = commit.position;
                 let trimmed = leader.storage.get_log_start().position;
                 CallReply::LeaderStatus(Box::new(ReplicaStatus {
                     trimmed,
@@ -162,7 +175,16 @@ impl CallRunner {
                 CallReply::Intervals(peer_replies.iter().zip(ids).map(parse_interval).collect())
             }
             Call::GetPeerLoad(_) => CallReply::PeerLoad(Default::default()),
-            Call::CheckArchiveRestorable | Call::DeleteCorruptStore(_) => CallReply::Done(()),
+            Call::VerifyPeerShard { .. } => {
+                peer_replies.pop_if(|frame| frame.kind == FrameKind::ControlReply)?;
+                CallReply::Done(())
+            }
+            Call::CheckArchiveRestorable(_) | Call::DeleteCorruptStore(_) => CallReply::Done(()),
+            Call::ReconstructPages { page_ids, range, .. } => {
+                let pages = page_ids.into_iter().map(|id| compute_history(id, &range, environment));
+                let pages = pages.collect();
+                CallReply::ReconstructedPages(ReconstructedPages { end: *range.end(), pages })
+            }
             Call::FindArchiveRange => {
                 CallReply::ArchiveRange(Position(0)..=environment.log.archived)
             }
@@ -183,28 +205,30 @@ impl CallRunner {
         &self,
         shard: ShardId,
         first_page: PageId,
-        Environment { pages: model, world, .. }: &mut Environment,
+        environment: &mut Environment,
     ) -> PageHistories {
-        let (start, end) = self.reconstructed_range.clone().into_inner();
-        let mut page_ids =
-            model.list_all_pages(shard, world.config.shard_count).filter(|id| *id >= first_page);
-        let pages = page_ids.by_ref().take(PAGES_PER_ARCHIVE_PART).map(|page_id| {
-            world.count_occurrence("page loaded from the archive");
-            let mut compute_interval = |end| {
-                model.compute_interval(
-                    page_id,
-                    end,
-                    world.random.usize(..MAX_INTERVAL_RECORD_COUNT),
-                )
-            };
-            let mut intervals = vec![compute_interval(end)];
-            while intervals[0].start > start {
-                intervals.insert(0, compute_interval(Position(intervals[0].start.0 - 1)));
-            }
-            (page_id, intervals)
-        });
+        let page_ids =
+            environment.pages.list_all_pages(shard, environment.world.config.shard_count);
+        let mut page_ids = Vec::from_iter(page_ids.filter(|id| *id >= first_page)).into_iter();
+        let pages = (page_ids.by_ref().take(PAGES_PER_ARCHIVE_PART))
+            .map(|page_id| compute_history(page_id, &self.reconstructed_range, environment));
         PageHistories { pages: pages.collect(), next_page: page_ids.next() }
     }
+}
+
+fn compute_history(
+    page_id: PageId,
+    range: &RangeInclusive<Position>,
+    Environment { pages: model, world, .. }: &mut Environment,
+) -> (PageId, Vec<PageInterval>) {
+    world.count_occurrence("page loaded from the archive");
+    let mut compute_interval =
+        |end| model.compute_interval(page_id, end, world.random.usize(..MAX_INTERVAL_RECORD_COUNT));
+    let mut intervals = vec![compute_interval(*range.end())];
+    while intervals[0].start > *range.start() {
+        intervals.insert(0, compute_interval(Position(intervals[0].start.0 - 1)));
+    }
+    (page_id, intervals)
 }
 
 fn parse_interval((frame, id): (&Frame, IntervalId)) -> Result<PageInterval, ServiceError> {

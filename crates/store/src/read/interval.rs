@@ -1,6 +1,6 @@
 //! Ends a read of [`crate::ReadKind::History`], which returns its base and its records unapplied.
 
-use surgepage_format::PageId;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::page_interval::{MAX_INTERVAL_RECORD_BYTES, PageContent, PageInterval};
 
 use crate::location::Content;
@@ -42,4 +42,15 @@ pub(super) fn build_interval(
         interval.push_record(record.position, record.payload);
     }
     Some(interval)
+}
+
+/// See [`crate::Store::find_previous_interval_end`].
+pub(crate) fn find_previous_interval_end(
+    pages: &Pages,
+    page_id: PageId,
+    position: Position,
+) -> Option<Position> {
+    let page = pages.catalog.table.get_active(pages.directory.find_page(page_id)?)?;
+    let start = page.find_base(position)?.0.position;
+    (start > get_oldest_readable(pages, pages.get_shard(page_id))).then(|| Position(start.0 - 1))
 }

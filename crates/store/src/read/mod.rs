@@ -11,6 +11,7 @@ use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::planted_bug::PlantedBug;
 
 use self::interval::build_interval;
+pub(crate) use self::interval::find_previous_interval_end;
 pub(crate) use self::request::OpenRead;
 pub use self::request::{ReadKind, ReadReply, ReadRequest, WaitCause};
 use crate::ReadError;
@@ -278,6 +279,13 @@ fn send_reply(
             if state.position == Position(0) { pages.horizon } else { state.position };
         pages.offer_to_cache(ordinal, (cached_position, page), admission);
     }
-    reply(ReadReply { interval: interval.as_ref(), ..read.build_reply(result) });
+    let previous_interval_end = (kind == ReadKind::History && interval.is_none())
+        .then(|| find_previous_interval_end(pages, page_id, position))
+        .flatten();
+    reply(ReadReply {
+        interval: interval.as_ref(),
+        previous_interval_end,
+        ..read.build_reply(result)
+    });
     state.recycle_buffer(pages);
 }

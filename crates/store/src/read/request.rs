@@ -48,6 +48,8 @@ pub struct ReadReply<'a> {
     pub result: Result<Option<&'a Page>, ReadError>,
     /// For [`ReadKind::History`], the interval that ends at the position. `result` then has no page.
     pub interval: Option<&'a PageInterval>,
+    /// If that interval is damaged, the end of the one before it, unless none is retained.
+    pub previous_interval_end: Option<Position>,
     /// The cause of the read's first wait.
     pub wait_cause: Option<WaitCause>,
 }
@@ -64,6 +66,12 @@ pub(crate) struct OpenRead {
 impl OpenRead {
     #[inline]
     pub fn build_reply(self, result: Result<Option<&Page>, ReadError>) -> ReadReply<'_> {
-        ReadReply { request: self.request, result, interval: None, wait_cause: self.wait_cause }
+        ReadReply {
+            request: self.request,
+            result,
+            interval: None,
+            previous_interval_end: None,
+            wait_cause: self.wait_cause,
+        }
     }
 }

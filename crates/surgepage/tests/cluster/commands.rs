@@ -163,6 +163,9 @@ fn import_updates_the_target_of_a_linked_configuration_and_keeps_its_mode() {
         link_path.to_str().unwrap(),
     ])
     .expect_success();
-    assert!(link_path.is_symlink() && ClusterConfig::load(&config_path).unwrap().is_imported);
+    assert!(
+        link_path.is_symlink()
+            && ClusterConfig::load(&config_path).unwrap().is_imported == Some(true)
+    );
     assert_eq!(fs::metadata(&config_path).unwrap().permissions().mode() & 0o777, 0o640);
 }

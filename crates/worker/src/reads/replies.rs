@@ -134,7 +134,8 @@ impl ReplyEncoder {
                     &ReadRequest { position, ..reply.request },
                     shards,
                     horizon,
-                );
+                )
+                .with_previous_interval_end(reply.previous_interval_end);
                 encode_error(output, request_id, item_index, &error)
             }
         };

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use surgepage_format::{PageId, Position};
+use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use surgepage_store::{InstallError, Store};
 
@@ -62,7 +63,8 @@ impl ArchiveLoad {
             if !context.can_install_pages {
                 return Ok(Progress::Blocked);
             }
-            self.install_interval(&mut state.store)?;
+            let (pages, end) = (&mut self.histories.pages, *self.range.end());
+            self.next_end = install_next_interval(&mut state.store, pages, end, self.next_end)?;
         } else if let Some(first_page) = self.histories.next_page {
             self.read_call =
                 Some(state.outbox.start_call(Call::ReadHistories { shard, first_page }));
@@ -74,17 +76,24 @@ impl ArchiveLoad {
         }
         Ok(Progress::Advanced)
     }
+}
 
-    fn install_interval(&mut self, store: &mut Store) -> Result<(), InstallError> {
-        let (page_id, intervals) = self.histories.pages.last_mut().expect("the part has pages");
-        self.next_end = match (intervals.pop(), self.next_end) {
-            (Some(interval), None) => store.install_page(*page_id, *self.range.end(), &interval)?,
-            (Some(interval), Some(end)) => store.prepend_interval(*page_id, end, &interval)?,
-            (None, _) => None,
-        };
-        if self.next_end.is_none() {
-            self.histories.pages.pop();
-        }
-        Ok(())
+/// Installs the newest remaining interval of the last of `pages`, whose histories end at `end`.
+/// Returns the next call's `next_end`, which is `None` once it has removed that page.
+pub(super) fn install_next_interval(
+    store: &mut Store,
+    pages: &mut Vec<(PageId, Vec<PageInterval>)>,
+    end: Position,
+    next_end: Option<Position>,
+) -> Result<Option<Position>, InstallError> {
+    let (page_id, intervals) = pages.last_mut().expect("a page remains");
+    let next_end = match (intervals.pop(), next_end) {
+        (Some(interval), None) => store.install_page(*page_id, end, &interval)?,
+        (Some(interval), Some(end)) => store.prepend_interval(*page_id, end, &interval)?,
+        (None, _) => None,
+    };
+    if next_end.is_none() {
+        pages.pop();
     }
+    Ok(next_end)
 }

@@ -258,6 +258,16 @@ impl PageCopier {
                             self.received_intervals.push_back((id, marker));
                         } else {
                             store.invalidate_file_size(page_id.file, end);
+                            // The copy continues with the versions before the damaged one.
+                            let previous_end = error.find_previous_interval_end();
+                            if let Some(previous_end) = previous_end.filter(|value| *value < end) {
+                                let marker = PageInterval::new(
+                                    previous_end + 1,
+                                    false,
+                                    PageContent::Damaged,
+                                );
+                                self.received_intervals.push_back((id, marker));
+                            }
                         }
                     }
                     _ => return Err(TransferError::DamagedPage(page_id)),

@@ -2,17 +2,15 @@
 //! the last copy of its pages, so a [`SourceCheck`] must succeed first.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use surgepage_format::Position;
 
 use super::loader::{MAX_ADMISSION_DISK_USAGE, ShardLoader};
-use super::source_check::SourceCheck;
+use super::source_check::{MIN_RETRY_INTERVAL, SourceCheck};
 use super::step::Progress;
 use crate::output::{Call, PendingCall};
 use crate::state::SharedState;
-
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The state of a store that can never catch up, because the log is trimmed past it.
 pub(crate) struct StaleStore {
@@ -43,14 +41,15 @@ impl StaleStore {
             None if now >= self.next_check_time && state.assignment.shards.map.version > 0 => {
                 let has_pages = state.store.get_usage().stored_page_count > 0;
                 let shards = state.assignment.get_durable_shards().iter().filter(|_| has_pages);
-                self.check = Some(SourceCheck::start(shards.copied().collect(), &mut state.outbox));
+                self.check =
+                    Some(SourceCheck::start(shards.copied().collect(), &mut state.outbox, now));
             }
             Some(Ok(Progress::Finished)) => {
                 loader.discard_stale_shards(state);
                 return true;
             }
             Some(Err(error)) => {
-                (self.check, self.next_check_time) = (None, now + RETRY_INTERVAL);
+                self.next_check_time = end_failed_check(&mut self.check, now);
                 self.failure = Some(error.to_string());
             }
             _ => {}
@@ -82,7 +81,8 @@ impl CorruptStore {
                     && state.disk_space.budget.usage >= MAX_ADMISSION_DISK_USAGE =>
             {
                 let shards = &state.assignment.shards.held - state.assignment.get_durable_shards();
-                self.check = Some(SourceCheck::start(Vec::from_iter(shards), &mut state.outbox));
+                self.check =
+                    Some(SourceCheck::start(Vec::from_iter(shards), &mut state.outbox, now));
                 return false;
             }
             (Some(Ok(Progress::Finished)), _) => {
@@ -99,7 +99,12 @@ impl CorruptStore {
             _ => return false,
         };
         tracing::warn!(%path, %error, "cannot delete a corrupt store yet");
-        (self.check, self.deletion, self.next_check_time) = (None, None, now + RETRY_INTERVAL);
+        (self.deletion, self.next_check_time) = (None, end_failed_check(&mut self.check, now));
         false
     }
+}
+
+/// Returns the time of the next check.
+fn end_failed_check(check: &mut Option<SourceCheck>, now: Instant) -> Instant {
+    check.take().map_or(now + MIN_RETRY_INTERVAL, |check| check.compute_retry_time(now))
 }

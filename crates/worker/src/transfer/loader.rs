@@ -21,7 +21,7 @@ use surgepage_store::ShardState;
 use super::archive_load::ArchiveLoad;
 use super::batch::{BatchCopy, COPIERS_PER_BATCH};
 use super::peer_probe::PeerProbe;
-use super::source_check::{END_CURSOR, SourceCheck, start_peer_check};
+use super::source_check::{is_known_to_start_empty, start_peer_check};
 use super::step::{Progress, StepContext, TransferError};
 use crate::commits::CommitTicket;
 use crate::log_state::lacks_origin;
@@ -65,8 +65,6 @@ enum Phase {
     /// Waits for `next_plan_time` to compare the store with the map.
     Planning,
     AskingLeader(PendingCall<Box<ReplicaStatus>>),
-    /// Determines [`ShardLoader::has_live_copies`].
-    CheckingCopies(SourceCheck),
     /// Checks that a peer can answer at the saved position, before the store is changed.
     CheckingPeer(WorkerId, PendingCall<PageList>),
     CopyingFromPeer(BatchCopy),
@@ -105,8 +103,6 @@ pub(crate) struct ShardLoader {
     damaged_copies: BTreeSet<(ShardId, WorkerId)>,
     /// The shards that peers have reported as not loaded.
     missing_copies: BTreeSet<(ShardId, WorkerId)>,
-    /// Whether peers answered for all missing shards and listed pages, if that has been checked.
-    has_live_copies: Option<bool>,
     /// Since when shards are missing, and how many were at that time.
     shortfall: Option<(Instant, u32)>,
     /// The disk usage at which the current load is cancelled.
@@ -139,7 +135,6 @@ impl ShardLoader {
             peer_failure_times: BTreeMap::new(),
             damaged_copies: BTreeSet::new(),
             missing_copies: BTreeSet::new(),
-            has_live_copies: None,
             shortfall: None,
             max_disk_usage: 1.0,
             disk_full_retry_time: now,
@@ -153,7 +148,6 @@ impl ShardLoader {
     /// Cancels a load of shards that the worker no longer holds.
     pub fn handle_new_map(&mut self, state: &mut SharedState) {
         self.failed_peers.clear();
-        self.has_live_copies = None;
         let held = &state.assignment.shards.held;
         let is_obsolete = |shard: &ShardId| {
             !held.contains(shard)
@@ -257,14 +251,6 @@ impl ShardLoader {
                     Some(max_count) => self.choose_source(context.state, max_count, now)?,
                     None => Phase::Planning,
                 }
-            }
-            Phase::CheckingCopies(check) => {
-                self.has_live_copies = Some(match check.run_step(state) {
-                    Ok(Progress::Finished) => check.has_found_pages,
-                    Err(TransferError::NoOtherCopy(_)) => false,
-                    result => return result,
-                });
-                Phase::Planning
             }
             Phase::CheckingPeer(peer, call) => match call.take_result() {
                 None => return Ok(Progress::Blocked),
@@ -386,7 +372,7 @@ impl ShardLoader {
         self.damaged_copies.clear();
         self.missing_copies.clear();
         self.peer_failure_times.clear();
-        (self.deferral, self.has_live_copies) = (None, None);
+        self.deferral = None;
         Phase::Idle
     }
 
@@ -439,12 +425,10 @@ impl ShardLoader {
         // The order is random, so that a shard that cannot be copied does not block the others.
         self.random.shuffle(&mut self.shards);
         let log_start = state.config.start_position;
-        // Imported pages are in no log. Release 0.1.0 did not set `is_imported`, so the pages of any
-        // live copy may be imported.
-        let has_initial_pages = state.config.archive.is_some()
-            || !(state.config.is_imported || self.has_live_copies == Some(true));
-        let can_replay_whole_log =
-            has_initial_pages && leader.trimmed.max(state.get_received_position()) <= log_start;
+        let has_initial_pages =
+            state.config.archive.is_some() || is_known_to_start_empty(&state.config, leader);
+        let has_whole_log = leader.trimmed.max(state.get_received_position()) <= log_start;
+        let can_replay_whole_log = has_initial_pages && has_whole_log;
         // A new store of a new cluster replays the log, which needs no peer to be ready. Without an
         // archive, that lasts until the log may be trimmed. Before that a shard may have no copy at
         // all, and a store that has skipped ahead to copy the others could never create it.
@@ -457,10 +441,6 @@ impl ShardLoader {
                     .is_some_and(|status| status.unavailable_shard_count > 0));
         let is_new_cluster =
             can_replay_whole_log && (leader.horizon <= log_start || may_lack_copies);
-        if is_new_cluster && state.config.archive.is_none() && self.has_live_copies.is_none() {
-            let check = SourceCheck::start_with_listing(self.shards.clone(), &mut state.outbox);
-            return Ok(Phase::CheckingCopies(check));
-        }
         let has_outage_timed_out = self
             .peer_outage_start
             .is_some_and(|start| now - start >= state.config.rereplication_timeout);
@@ -490,8 +470,7 @@ impl ShardLoader {
             } else {
                 self.batch_shard_count.min(max_shard_count)
             });
-            let call =
-                start_peer_check(&mut state.outbox, peer, self.shards[0], leader.saved, END_CURSOR);
+            let call = start_peer_check(&mut state.outbox, peer, self.shards[0], leader.saved);
             return Ok(Phase::CheckingPeer(peer, call));
         }
         self.peer_outage_start.get_or_insert(now);
@@ -501,6 +480,8 @@ impl ShardLoader {
                     self.damaged_copies.iter().any(|(shard, _)| self.shards.contains(shard));
                 return Err(if has_damage {
                     TransferError::NoIntactSource
+                } else if has_whole_log && state.config.is_imported.is_none() {
+                    TransferError::UnknownImport
                 } else {
                     TransferError::NoSource
                 });
@@ -556,9 +537,12 @@ impl ShardLoader {
                 self.memory_full_retry_time = *now + DISK_FULL_RETRY_INTERVAL;
                 self.batch_shard_count = 1;
             }
-            (_, TransferError::NoSource | TransferError::NoIntactSource) => {
-                self.archive_failure = Some(error.to_string())
-            }
+            (
+                _,
+                TransferError::NoSource
+                | TransferError::NoIntactSource
+                | TransferError::UnknownImport,
+            ) => self.archive_failure = Some(error.to_string()),
             (Phase::CheckingArchive(_) | Phase::LoadingFromArchive(_), _) => {
                 self.archive_failure = Some(error.to_string());
                 // A peer's page may have become readable again.

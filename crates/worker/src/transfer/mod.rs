@@ -1,6 +1,7 @@
 //! Brings pages from elsewhere into a worker's store: whole shards, and single damaged pages.
 
 mod archive_load;
+mod archive_repair;
 mod batch;
 mod copy;
 mod discard;

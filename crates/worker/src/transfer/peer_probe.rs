@@ -7,7 +7,7 @@ use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::page_server::PageList;
 use surgepage_protocol::shard::ShardId;
 
-use super::source_check::{END_CURSOR, start_peer_check};
+use super::source_check::start_peer_check;
 use crate::output::PendingCall;
 use crate::state::SharedState;
 
@@ -37,9 +37,9 @@ impl PeerProbe {
         if now < self.next_probe_time {
             return None;
         }
-        let call = self.call.get_or_insert_with(|| {
-            start_peer_check(&mut state.outbox, peer, shard, saved, END_CURSOR)
-        });
+        let call = self
+            .call
+            .get_or_insert_with(|| start_peer_check(&mut state.outbox, peer, shard, saved));
         let result = call.take_result()?;
         (self.call, self.next_probe_time) = (None, now + PROBE_INTERVAL);
         self.copies.rotate_left(1);

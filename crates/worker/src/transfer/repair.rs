@@ -1,4 +1,4 @@
-//! Replaces damaged and unreadable pages with another copy's, history included.
+//! Replaces damaged and unreadable pages with another copy's or the archive's, history included.
 //!
 //! A page that cannot be repaired now is reported again by its next read or scrub.
 
@@ -10,8 +10,10 @@ use surgepage_format::PageId;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::shard::ShardId;
 
+use super::archive_repair::ArchiveRepairer;
 use super::copy::PageCopier;
 use super::step::{Progress, StepContext};
+use crate::state::SharedState;
 
 /// The pause after a page that no peer provided.
 const FAILURE_PAUSE: Duration = Duration::from_millis(200);
@@ -23,6 +25,7 @@ pub(crate) struct PageRepairer {
     peers: VecDeque<WorkerId>,
     pacer: TransferPacer,
     next_repair_time: Instant,
+    archive_repairer: ArchiveRepairer,
     pub repaired_count: u64,
 }
 
@@ -33,6 +36,7 @@ impl PageRepairer {
             peers: VecDeque::new(),
             pacer: TransferPacer::new(now),
             next_repair_time: now,
+            archive_repairer: ArchiveRepairer::new(now),
             repaired_count: 0,
         }
     }
@@ -43,6 +47,11 @@ impl PageRepairer {
 
     /// Returns whether there was work.
     pub fn run_step(&mut self, context: &mut StepContext) -> bool {
+        self.archive_repairer.run_step(context, &mut self.repaired_count)
+            | self.run_peer_step(context)
+    }
+
+    fn run_peer_step(&mut self, context: &mut StepContext) -> bool {
         let Some((page_id, copier)) = &mut self.repair else { return self.start_repair(context) };
         let (page_id, peer) = (*page_id, self.peers[0]);
         match copier.run_step(context, &mut self.pacer) {
@@ -50,13 +59,14 @@ impl PageRepairer {
             Ok(Progress::Advanced) => {}
             Ok(Progress::Finished) => {
                 tracing::warn!(%page_id, %peer, "repaired a page that failed its checksum");
+                self.archive_repairer.dequeue_page(page_id);
                 self.repaired_count += 1;
                 self.repair = None;
             }
             Err(error) => {
                 tracing::warn!(%page_id, %peer, %error, "cannot copy a page");
                 self.peers.pop_front();
-                self.start_copy(page_id, context.now);
+                self.start_copy(page_id, context.state, context.now);
             }
         }
         true
@@ -70,16 +80,19 @@ impl PageRepairer {
         let Some(page_id) = state.store.poll_damaged_page() else { return false };
         let shard = ShardId::for_page(page_id, state.config.shard_count);
         self.peers = shards.list_peers(shard, state.id).collect();
-        self.start_copy(page_id, *now);
+        self.start_copy(page_id, state, *now);
         true
     }
 
-    fn start_copy(&mut self, page_id: PageId, now: Instant) {
+    fn start_copy(&mut self, page_id: PageId, state: &SharedState, now: Instant) {
         self.repair =
             self.peers.front().map(|&peer| (page_id, PageCopier::for_page(peer, page_id)));
         if self.repair.is_none() {
             tracing::error!(%page_id, "a page failed its checksum, and no other copy provides it");
             self.next_repair_time = now + FAILURE_PAUSE;
+            if state.config.archive.is_some() {
+                self.archive_repairer.queue_page(page_id);
+            }
         }
     }
 }

@@ -47,11 +47,16 @@ pub(super) enum TransferError {
     #[error("no other copy answers, and the log is trimmed or lacks the imported pages")]
     NoSource,
     #[error(
+        "no other copy answers, and the log may lack imported pages; if no import or restore created \
+         this cluster, set is_imported = false and restart this page server"
+    )]
+    UnknownImport,
+    #[error(
         "a shard's copy has a damaged page, and its other copy does not answer; start that page \
          server, on an empty directory if its disk is lost"
     )]
     NoIntactSource,
-    #[error("no other copy of shard {} answers at the saved position", .0.0)]
+    #[error("no other copy of shard {} provides all its pages at the saved position", .0.0)]
     NoOtherCopy(ShardId),
     #[error("the disk has no room for more shards")]
     DiskFull,

@@ -54,17 +54,22 @@ async fn standby_source_delivers_each_record_once_while_the_primary_is_stalled()
     wait_for_single_source(&client).await;
 }
 
-/// Forwards each connection to `target`, and its replies at 1 MB/s at most.
-async fn run_slow_proxy(listener: TcpListener, target: String) -> io::Result<()> {
+/// Forwards each connection to `target`, and its replies at `bytes_per_second` at most.
+pub(super) async fn run_slow_proxy(
+    listener: TcpListener,
+    target: String,
+    bytes_per_second: u32,
+) -> io::Result<()> {
     loop {
         let (mut from_server, mut to_server) = listener.accept().await?.0.into_split();
-        let (mut from_replica, mut to_replica) = TcpStream::connect(&target).await?.into_split();
+        let Ok(socket) = TcpStream::connect(&target).await else { continue };
+        let (mut from_replica, mut to_replica) = socket.into_split();
         tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_replica).await });
         tokio::spawn(async move {
             let mut buffer = [0; 4000];
             while let length @ 1.. = from_replica.read(&mut buffer).await? {
                 to_server.write_all(&buffer[..length]).await?;
-                tokio::time::sleep(Duration::from_micros(length as u64)).await;
+                tokio::time::sleep(Duration::from_secs(length as u64) / bytes_per_second).await;
             }
             io::Result::Ok(())
         });
@@ -78,7 +83,11 @@ async fn last_copy_on_a_slow_link_keeps_its_source_and_limits_writers() {
     let client = cluster.connect();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxy_address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(run_slow_proxy(listener, cluster.get_config().log_replicas[0].address.clone()));
+    tokio::spawn(run_slow_proxy(
+        listener,
+        cluster.get_config().log_replicas[0].address.clone(),
+        1_000_000,
+    ));
     cluster.kill(OTHER_SERVER);
     cluster.kill(SERVER);
     cluster.update_config(|config| config.log_replicas[0].address = proxy_address).unwrap();

@@ -112,9 +112,11 @@ async fn store_that_is_older_than_the_trimmed_log_is_rebuilt() {
         .collect();
     scenario.cluster.start_and_wait().await;
     scenario.append_until_log_is_trimmed().await;
-    scenario.cluster.kill(SERVER);
+    // The replica would otherwise serve the trimmed log from its memory.
+    scenario.cluster.kill_all();
     old_files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     scenario.assert_server_is_complete().await;
+    assert!(scenario.cluster.read_log(SERVER).contains("the store, which will be rebuilt"));
 }
 
 #[tokio::test]
@@ -162,4 +164,32 @@ async fn status_names_the_missing_file_of_a_store_that_cannot_be_rebuilt_yet() {
     scenario.cluster.start_and_wait().await;
     scenario.wait_for_status("the store is rebuilt", |status| status.problems.is_empty()).await;
     scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+}
+
+#[tokio::test]
+async fn shard_is_copied_over_a_link_that_takes_seconds_for_one_request() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        (config.no_archive, config.shard_count, config.history) = (true, 1, SHORT_HISTORY);
+        config.policy = "idle".to_owned();
+        let peer = &mut config.page_servers[1];
+        let address =
+            std::mem::replace(&mut peer.address, listener.local_addr().unwrap().to_string());
+        peer.listen_address = Some(address.clone());
+        // The 32 pages of one request take 7 s.
+        tokio::spawn(log_sources::run_slow_proxy(listener, address, 37_000));
+    })
+    .await;
+    let mut scenario = Scenario::connect(cluster).await;
+    let batch = (0..32).flat_map(|block| encode_write(PageId::new(1, block), 0, b"x"));
+    scenario.history.end = scenario.writer.append(Vec::from_iter(batch)).await.unwrap().end;
+    scenario.wait_until_history_expires().await;
+    scenario.cluster.wipe(SERVER).unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    scenario
+        .wait_for_status("the shard is copied", |status| {
+            status.is_serving && status.stored_page_count == 32
+        })
+        .await;
 }

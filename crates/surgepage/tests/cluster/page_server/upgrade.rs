@@ -26,10 +26,16 @@ async fn version_1_directory_needs_its_lineage_file_only_until_its_first_commit(
     let error = wait_until("the server exits", async || cluster.check_processes().err()).await;
     assert!(error.to_string().contains("lineage-0.toml is missing"), "{error}");
     cluster.kill(SERVER);
+    let marker_path = lineage_path.with_file_name("worker-0.unverified");
+    fs::remove_file(&marker_path).unwrap();
 
     fs::write(&lineage_path, lineage).unwrap();
-    for _ in 0..2 {
+    for is_migrated in [false, true] {
         cluster.start(SERVER).unwrap();
+        if !is_migrated {
+            // Nothing can confirm the store without the log, so the operator does.
+            wait_until("the marker exists", async || fs::remove_file(&marker_path).ok()).await;
+        }
         let client = cluster.connect();
         let get_status = async || client.call_worker(WORKER, &GetServerStatus {}).await.ok();
         wait_until("the server answers", get_status).await;
@@ -42,7 +48,6 @@ async fn version_1_directory_needs_its_lineage_file_only_until_its_first_commit(
         })
         .await;
         assert_eq!(page.body, [&b"version 1"[..], &[b'a'; PAGE_SIZE - 9]].concat());
-        assert!(lineage_path.with_file_name("worker-0.unverified").exists());
         cluster.stop(SERVER).await.unwrap();
         fs::remove_file(&lineage_path).unwrap();
     }

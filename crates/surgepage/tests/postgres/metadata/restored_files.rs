@@ -55,7 +55,7 @@ fn restore_completes_after_the_source_has_deleted_its_snapshot() -> Result<()> {
 
     let directory = tempfile::tempdir()?;
     let mut target =
-        ClusterConfig { start_position: position, is_imported: false, ..source.clone() };
+        ClusterConfig { start_position: position, is_imported: Some(false), ..source.clone() };
     target.archive.as_mut().unwrap().url = format!("file://{}", directory.path().display());
     let archive = database.runtime.block_on(Archive::open_or_create(&target))?;
     database.runtime.block_on(restored.context("the source is PostgreSQL")?.upload(&target))?;

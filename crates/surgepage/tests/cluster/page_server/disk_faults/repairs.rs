@@ -23,9 +23,12 @@ async fn damage_version(scenario: &Scenario, server: ServerId, version: usize) {
 }
 
 /// Writes three versions of a page, and damages the version `damaged_versions[N]` on server N.
-async fn start_with_damage(damaged_versions: &[usize]) -> (Scenario, Vec<Position>) {
+async fn start_with_damage(
+    damaged_versions: &[usize],
+    no_archive: bool,
+) -> (Scenario, Vec<Position>) {
     let scenario = Scenario::start_with(2, LONG_HISTORY, |config| {
-        (config.no_archive, config.policy) = (true, "idle".to_owned());
+        (config.no_archive, config.policy) = (no_archive, "idle".to_owned());
     })
     .await;
     let mut positions = Vec::new();
@@ -71,7 +74,7 @@ async fn assert_versions_are_intact(scenario: &Scenario, positions: &[Position])
 #[tokio::test]
 async fn repair_skips_a_version_that_is_damaged_on_the_peer() {
     for damaged_versions in [[2, 1], [0, 2]] {
-        let (scenario, positions) = start_with_damage(&damaged_versions).await;
+        let (scenario, positions) = start_with_damage(&damaged_versions, true).await;
         let position = positions[damaged_versions[0]];
         wait_until("the version is repaired", async || read_own_copy(&scenario, position).await)
             .await;
@@ -80,8 +83,66 @@ async fn repair_skips_a_version_that_is_damaged_on_the_peer() {
 }
 
 #[tokio::test]
+async fn version_that_is_damaged_on_every_copy_is_repaired_from_the_archive() {
+    for version in [0, 2] {
+        let (scenario, positions) = start_with_damage(&[version; 2], false).await;
+        let position = positions[version];
+        wait_until("the version is repaired", async || read_own_copy(&scenario, position).await)
+            .await;
+        assert_versions_are_intact(&scenario, &positions).await;
+    }
+}
+
+#[tokio::test]
+async fn repair_from_the_archive_includes_the_records_that_are_not_archived_yet() {
+    let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |config| {
+        config.policy = "idle".to_owned();
+        config.archive.as_mut().unwrap().upload_interval = Duration::from_millis(500);
+    })
+    .await;
+    let mut batch = Vec::new();
+    encode_record(&mut batch, PAGE_ID, Operation::Image(&build_image(0))).unwrap();
+    scenario.history.end = scenario.writer.append(batch).await.unwrap().end;
+    scenario.append_records(40_000).await;
+    let end = scenario.history.end;
+    scenario.wait_for_status("the log is applied", |status| status.applied == end).await;
+    scenario.wait_until_history_expires().await;
+    damage_version(&scenario, ServerId(0), 0).await;
+    scenario.cluster.start(SERVER).unwrap();
+
+    // The page changes all the time, so the archive never has its newest record.
+    let (mut expected_page, mut offsets) = (build_image(0), (0..PAGE_SIZE).cycle());
+    wait_until("the page is repaired", async || {
+        let offset = offsets.next().unwrap();
+        expected_page[offset] += 1;
+        let batch = encode_write(PAGE_ID, offset as u16, &expected_page[offset..][..1]);
+        let position = scenario.writer.append(batch).await.unwrap().end;
+        let page = scenario.client.get_page(PAGE_ID, position).await.ok()?;
+        assert!(page.unwrap()[..] == expected_page);
+        Some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn copy_keeps_the_versions_before_one_that_is_damaged_everywhere() {
+    for damaged_version in [1, 2] {
+        let (mut scenario, positions) = start_with_damage(&[damaged_version; 2], true).await;
+        // An empty store would otherwise replay the log.
+        scenario.cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+        scenario.cluster.wipe(SERVER).unwrap();
+        scenario.cluster.start_and_wait().await;
+        scenario.cluster.kill(OTHER_SERVER);
+        for (version, position) in positions.into_iter().enumerate() {
+            let expected = (version != damaged_version).then(|| build_image(version).to_vec());
+            assert!(read_own_copy(&scenario, position).await == expected, "version {version}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn scrub_repairs_an_older_version() {
-    let (scenario, positions) = start_with_damage(&[0]).await;
+    let (scenario, positions) = start_with_damage(&[0], true).await;
     scenario.wait_for_status("the page is repaired", |status| status.pages_repaired > 0).await;
     assert_versions_are_intact(&scenario, &positions).await;
 }

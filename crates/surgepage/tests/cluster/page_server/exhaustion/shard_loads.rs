@@ -56,6 +56,13 @@ async fn shards_that_do_not_fit_stop_no_writer_and_load_after_a_truncation() {
     assert_eq!(scenario.client.get_file_size(FileId(2), scenario.history.end).await.unwrap(), 1000);
 }
 
+/// Creates a file at `path` that leaves 4 MiB of its disk free.
+fn fill_disk(path: &Path) {
+    let mut filler = fs::File::create(path).unwrap();
+    std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+    filler.set_len(filler.metadata().unwrap().len() - (4 << 20)).unwrap();
+}
+
 #[tokio::test]
 async fn corrupt_store_is_deleted_for_its_rebuild_only_once_another_copy_answers() {
     let Some(disk) = mount_small_disk() else { return };
@@ -64,10 +71,7 @@ async fn corrupt_store_is_deleted_for_its_rebuild_only_once_another_copy_answers
     scenario.cluster.stop(OTHER_SERVER).await.unwrap();
     flip_bytes(&scenario.get_data_directory().join("worker-0/manifest"), 31);
     let filler_path = disk.join("filler");
-    let mut filler = fs::File::create(&filler_path).unwrap();
-    std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
-    filler.set_len(filler.metadata().unwrap().len() - (4 << 20)).unwrap();
-    drop(filler);
+    fill_disk(&filler_path);
     scenario.cluster.start(SERVER).unwrap();
     scenario.wait_for_status("the disk is full", |status| status.is_disk_full).await;
     wait_until("the server has found no other copy", async || {
@@ -82,6 +86,56 @@ async fn corrupt_store_is_deleted_for_its_rebuild_only_once_another_copy_answers
         scenario.client.get_file_size(FileId(2), scenario.history.end).await.unwrap(),
         13_312
     );
+}
+
+#[tokio::test]
+async fn corrupt_only_copy_is_deleted_for_its_rebuild_from_the_log() {
+    let Some(disk) = mount_small_disk() else { return };
+    let mut scenario = Scenario::start_with(1, MIN_HISTORY, |config| {
+        (config.page_servers[0].data_directory, config.no_archive) = (disk.join("data"), true);
+    })
+    .await;
+    scenario.append_records(40_000).await;
+    scenario.cluster.stop(SERVER).await.unwrap();
+    let store_path = scenario.get_data_directory().join("worker-0");
+    flip_bytes(&store_path.join("manifest"), 31);
+    fill_disk(&store_path.join("filler"));
+    scenario.cluster.start(SERVER).unwrap();
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+}
+
+#[tokio::test]
+async fn corrupt_store_is_kept_while_the_archive_has_a_damaged_pack() {
+    let Some(disk) = mount_small_disk() else { return };
+    let mut scenario = Scenario::start_with(1, MIN_HISTORY, |config| {
+        config.page_servers[0].data_directory = disk.join("data");
+    })
+    .await;
+    scenario.append_records(40_000).await;
+    scenario.wait_until_history_expires().await;
+    // A server that starts with pages takes the first snapshot at once.
+    scenario.cluster.stop(SERVER).await.unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    let has_logged = |text| scenario.cluster.read_log(SERVER).contains(text).then_some(());
+    wait_until("a snapshot exists", async || has_logged("wrote a snapshot")).await;
+    scenario.cluster.stop(SERVER).await.unwrap();
+    let list_paths = |path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let pack_directory = scenario.cluster.directory.path().join("archive/packs");
+    let pack_paths = Vec::from_iter(list_paths(pack_directory).flat_map(list_paths));
+    pack_paths.iter().for_each(|path| flip_bytes(path, PAGE_SIZE));
+    let store_path = scenario.get_data_directory().join("worker-0");
+    flip_bytes(&store_path.join("manifest"), 31);
+    fill_disk(&store_path.join("filler"));
+
+    scenario.cluster.start(SERVER).unwrap();
+    wait_until("the server has read the pack", async || {
+        assert_eq!(has_logged("deleting a corrupt store"), None);
+        has_logged("the archive object packs/")
+    })
+    .await;
+    assert!(store_path.with_extension("corrupt").exists());
+    pack_paths.iter().for_each(|path| flip_bytes(path, PAGE_SIZE));
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
 }
 
 #[tokio::test]

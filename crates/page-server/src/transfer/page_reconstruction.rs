@@ -1,0 +1,89 @@
+//! Reconstructs pages that no copy can provide, from the archive and the log after it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Buf;
+use surgepage_archive::SelectedPages;
+use surgepage_client::Subscription;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::log::GetSavedPosition;
+use surgepage_protocol::records::decode_entry;
+use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_worker::ReconstructedPages;
+
+use super::TransferError;
+use super::archive_access::{
+    find_archive_range, open_archive, reserve_download_memory, run_on_new_thread,
+};
+use crate::server::Server;
+use crate::worker::WorkerHandle;
+
+/// A worker refuses a history that ends before its newest version of the page. Each round reads
+/// the log that it has received during the previous one.
+const CATCH_UP_ROUND_COUNT: usize = 3;
+
+/// Returns the histories of `page_ids` in log `epoch`. They cover `range` as far as the archive
+/// retains it, and end at a recent received position of `worker`.
+pub(super) async fn reconstruct_pages(
+    server: Arc<Server>,
+    worker: WorkerHandle,
+    page_ids: Vec<PageId>,
+    range: RangeInclusive<Position>,
+    epoch: u64,
+) -> Result<ReconstructedPages, TransferError> {
+    let archive = open_archive(&server).await?;
+    let (oldest, archived) = find_archive_range(&server, &archive).await?.into_inner();
+    let end = archived.min(*range.end());
+    let range = oldest.max(*range.start()).min(end)..=end;
+    let options = reserve_download_memory(&server).await?;
+    let mut shard_pages = BTreeMap::<_, BTreeSet<_>>::new();
+    for page_id in page_ids {
+        let shard = ShardId::for_page(page_id, server.config.shard_count);
+        shard_pages.entry(shard).or_default().insert(page_id);
+    }
+    run_on_new_thread(async move || {
+        let shards = ShardSet(shard_pages.keys().copied().collect());
+        let reconstruction = archive.reconstruct_history(&shards, range, options).await?;
+        let mut pages = reconstruction.read_selected_pages(shard_pages).await?;
+        let client = server.client.create_sibling();
+        let end = follow_log(client.subscribe_to_shards(end, shards), end, &worker, &mut pages);
+        let end = end.await?;
+        if client.call_leader(&GetSavedPosition {}).await?.epoch != epoch {
+            return Err(ServiceError::unavailable(format!("log epoch {epoch} has ended")).into());
+        }
+        Ok(ReconstructedPages { end, pages: pages.into_histories() })
+    })
+    .await
+}
+
+/// Applies the log after `end` to `pages`, up to the received position of `worker`, and returns
+/// that position.
+async fn follow_log(
+    mut subscription: Subscription,
+    mut end: Position,
+    worker: &WorkerHandle,
+    pages: &mut SelectedPages<'_>,
+) -> Result<Position, TransferError> {
+    let (mut frame_end, mut entries) = (end, bytes::Bytes::new());
+    for _ in 0..CATCH_UP_ROUND_COUNT {
+        end = end.max(worker.get_received_position().await);
+        while !entries.is_empty() || frame_end < end {
+            if entries.is_empty() {
+                let range = subscription.read_range().await?;
+                (frame_end, entries) = (range.header.end, range.entries);
+                continue;
+            }
+            let mut remainder = &entries[..];
+            let (position, change) = decode_entry(&mut remainder).map_err(ServiceError::from)?;
+            if position > end {
+                break;
+            }
+            pages.apply_change(position, change);
+            entries.advance(entries.len() - remainder.len());
+        }
+    }
+    Ok(end)
+}

@@ -1,0 +1,303 @@
+//! Compares the pages of a worker with another copy's, or else with the archive's or the log's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use surgepage_archive::{LogReconstructor, Reconstruction, SegmentRange};
+use surgepage_client::Client;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::control::log::{GetReplicaStatus, GetSavedPosition, SavedPosition};
+use surgepage_protocol::page_interval::PageContent;
+use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_protocol::{LeaseId, ServiceError, WorkerId};
+use tokio::time::sleep;
+
+use super::TransferError;
+use super::archive_access::{
+    open_archive, reserve_download_memory, run_on_new_thread, wait_while_archive_advances,
+};
+use super::peer::{PAGES_PER_READ, Peer};
+use crate::server::Server;
+
+/// Only native records have the same result in every release. Other formats compare a sample of
+/// this size, half of which may differ.
+const SAMPLE_PAGES: usize = 1024;
+
+const PEER_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// How long the peers must have confirmed no shard before a reconstruction starts.
+const RECONSTRUCTION_DELAY: Duration = Duration::from_secs(2);
+
+const LEASE_DURATION: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct Totals {
+    shards: BTreeSet<ShardId>,
+    page_count: usize,
+    different_count: usize,
+}
+
+struct Comparison {
+    server: Arc<Server>,
+    worker: WorkerId,
+    totals: Mutex<Totals>,
+}
+
+/// Returns whether the pages of `worker` are this cluster's. It waits for as long as nothing can tell.
+pub(super) async fn compare_store(server: &Arc<Server>, worker: WorkerId) -> bool {
+    let comparison =
+        Arc::new(Comparison { server: server.clone(), worker, totals: Mutex::default() });
+    // The sender is a part of `server`.
+    let _ = server.cluster.shard_map.subscribe().wait_for(|map| map.version > 0).await;
+    tokio::select! {
+        () = comparison.compare_with_peers() => {}
+        () = comparison.compare_with_reconstructions() => {}
+    }
+    let Totals { page_count, different_count, .. } = *comparison.lock_totals();
+    tracing::info!(%worker, page_count, different_count, "compared a store of release 0.1.0");
+    different_count <= if comparison.is_exact() { 0 } else { page_count / 2 }
+}
+
+impl Comparison {
+    fn lock_totals(&self) -> MutexGuard<'_, Totals> {
+        self.totals.lock().expect("no holder of the lock panics")
+    }
+
+    fn is_exact(&self) -> bool {
+        self.server.config.record_format == "native"
+    }
+
+    fn count_compared_items(&self) -> usize {
+        let totals = self.lock_totals();
+        totals.shards.len() + totals.page_count
+    }
+
+    fn has_verdict(&self) -> bool {
+        let totals = self.lock_totals();
+        if self.is_exact() { totals.different_count > 0 } else { totals.page_count >= SAMPLE_PAGES }
+    }
+
+    /// Returns the shards that are left to compare, each with its other copies.
+    fn list_remaining_shards(&self) -> BTreeMap<ShardId, Vec<WorkerId>> {
+        let (map, has_verdict) =
+            (self.server.cluster.shard_map.borrow().clone(), self.has_verdict());
+        let totals = self.lock_totals();
+        let shards = (0..).map(ShardId).zip(&map.shards).filter(|(shard, copies)| {
+            !has_verdict && copies.serving.contains(&self.worker) && !totals.shards.contains(shard)
+        });
+        let list_peers = |workers: &[WorkerId]| {
+            workers.iter().copied().filter(|id| *id != self.worker).collect()
+        };
+        shards.map(|(shard, copies)| (shard, list_peers(&copies.serving))).collect()
+    }
+
+    async fn connect(&self, worker: WorkerId) -> Result<Peer, TransferError> {
+        let map = self.server.cluster.shard_map.borrow().clone();
+        Peer::connect(&self.server.connector, &map, worker).await
+    }
+
+    async fn compare_with_peers(&self) {
+        while let shards = self.list_remaining_shards()
+            && !shards.is_empty()
+        {
+            for peer in BTreeSet::from_iter(shards.values().flatten().copied()) {
+                if let Err(error) = self.compare_with_peer(peer).await {
+                    tracing::debug!(%peer, %error, "cannot compare a store with a peer yet");
+                }
+            }
+            if !self.list_remaining_shards().is_empty() {
+                sleep(PEER_RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn compare_with_peer(&self, peer: WorkerId) -> Result<(), TransferError> {
+        let (client, mut shards) = (&self.server.client, self.list_remaining_shards());
+        shards.retain(|_, peers| peers.contains(&peer));
+        let (mut own, mut peer) = tokio::try_join!(self.connect(self.worker), self.connect(peer))?;
+        for shard in shards.into_keys().take_while(|_| !self.has_verdict()) {
+            let (own_ids, peer_ids) =
+                tokio::try_join!(own.list_shard(client, shard), peer.list_shard(client, shard))?;
+            let page_ids = Vec::from_iter(BTreeSet::from_iter(own_ids.into_iter().chain(peer_ids)));
+            for page_ids in page_ids.chunks(PAGES_PER_READ) {
+                let saved = client.call_leader(&GetSavedPosition {}).await?;
+                let (own_pages, peer_pages) = tokio::try_join!(
+                    self.read_pages(&mut own, page_ids, &saved),
+                    self.read_pages(&mut peer, page_ids, &saved)
+                )?;
+                self.count_pages(page_ids, own_pages, peer_pages);
+            }
+            self.lock_totals().shards.insert(shard);
+        }
+        Ok(())
+    }
+
+    async fn compare_with_reconstructions(self: &Arc<Self>) {
+        let mut previous_count = 0;
+        while let shards = self.list_remaining_shards()
+            && !shards.is_empty()
+        {
+            let has_peers = shards.values().any(|peers| !peers.is_empty());
+            if has_peers {
+                sleep(RECONSTRUCTION_DELAY).await;
+                let count = self.count_compared_items();
+                if std::mem::replace(&mut previous_count, count) != count {
+                    continue;
+                }
+            }
+            if let Err(error) = self.compare_with_reconstruction().await {
+                tracing::warn!(worker = %self.worker, %error, "cannot confirm a store of release 0.1.0 yet");
+                sleep(RECONSTRUCTION_DELAY).await;
+            }
+        }
+    }
+
+    async fn compare_with_reconstruction(self: &Arc<Self>) -> Result<(), TransferError> {
+        let (server, client, config) = (&self.server, &self.server.client, &self.server.config);
+        let shards = self.list_remaining_shards();
+        if config.archive.is_none()
+            && (config.is_imported == Some(true)
+                || client.call_leader(&GetReplicaStatus {}).await?.trimmed > config.start_position)
+        {
+            let reason = "no other copy answers, there is no archive, and the log lacks some pages";
+            return Err(ServiceError::unavailable(reason).into());
+        }
+        let shards = ShardSet(shards.into_keys().collect());
+        let saved = client.call_leader(&GetSavedPosition {}).await?;
+        let lease = client.acquire_lease(saved.position, LEASE_DURATION).await?;
+        let (comparison, position) = (self.clone(), saved.position);
+        let compare_shards = async {
+            let mut archive = None;
+            if config.archive.is_some() {
+                let archive = archive.insert(open_archive(server).await?);
+                wait_while_archive_advances(server, archive, position).await?;
+            }
+            let options = reserve_download_memory(server).await?;
+            run_on_new_thread(async move || {
+                let client = comparison.server.client.create_sibling();
+                let pages = match archive {
+                    Some(archive) => archive.reconstruct_pages(&shards, position, options).await?,
+                    None => {
+                        let config = &comparison.server.config;
+                        let range = SegmentRange { start: config.start_position, end: position };
+                        let log =
+                            LogReconstructor::new(&shards, config.shard_count, range, options);
+                        read_whole_log(&client, log?, range).await?
+                    }
+                };
+                comparison.compare_shards(&client, &pages, shards, &saved).await
+            })
+            .await
+        };
+        let result = tokio::select! {
+            result = compare_shards => result,
+            error = renew_lease(client, lease, position) => Err(error),
+        };
+        // A lease that is not released expires.
+        let _ = client.release_lease(lease).await;
+        result
+    }
+
+    async fn compare_shards(
+        &self,
+        client: &Client,
+        reconstruction: &Reconstruction,
+        shards: ShardSet,
+        saved: &SavedPosition,
+    ) -> Result<(), TransferError> {
+        let mut own = self.connect(self.worker).await?;
+        for shard in shards.0.into_iter().take_while(|_| !self.has_verdict()) {
+            let mut own_ids = BTreeSet::from_iter(own.list_shard(client, shard).await?);
+            let mut next_page = Some(PageId::default());
+            while let Some(first_page) = next_page {
+                let pages;
+                (pages, next_page) = reconstruction.read_pages(shard, first_page).await?;
+                let is_in_part = |id: &PageId| next_page.is_none_or(|next_page| *id < next_page);
+                let absent_pages = own_ids.extract_if(.., is_in_part);
+                let mut expected =
+                    BTreeMap::from_iter(absent_pages.map(|id| (id, PageContent::Absent)));
+                expected.extend(pages.into_iter().map(|page| {
+                    (page.page_id, page.image.map_or(PageContent::RedoFailed, PageContent::Image))
+                }));
+                for page_ids in Vec::from_iter(expected.keys().copied()).chunks(PAGES_PER_READ) {
+                    let own_pages = self.read_pages(&mut own, page_ids, saved).await?;
+                    let expected_pages = page_ids.iter().map(|id| expected.remove(id)).collect();
+                    self.count_pages(page_ids, own_pages, expected_pages);
+                }
+            }
+            self.lock_totals().shards.insert(shard);
+        }
+        Ok(())
+    }
+
+    /// Returns the content of each of `page_ids`, or `None` if it is damaged or unreadable.
+    async fn read_pages(
+        &self,
+        copy: &mut Peer,
+        page_ids: &[PageId],
+        saved: &SavedPosition,
+    ) -> Result<Vec<Option<PageContent>>, TransferError> {
+        let replies = copy.read_pages(page_ids, saved).await?;
+        let pages = page_ids.iter().zip(replies).map(|(&page_id, reply)| match reply {
+            Ok(interval) => {
+                let mut content = interval.content.clone();
+                for (position, payload) in interval.iter_records() {
+                    content.apply_record(&*self.server.format, page_id, position, payload);
+                }
+                Ok(Some(content))
+            }
+            Err(ServiceError::Corrupt { .. }) => Ok(None),
+            Err(error) if error.is_unreadable_page() => Ok(None),
+            Err(error) => Err(error.into()),
+        });
+        pages.collect()
+    }
+
+    fn count_pages(
+        &self,
+        page_ids: &[PageId],
+        own_pages: Vec<Option<PageContent>>,
+        other_pages: Vec<Option<PageContent>>,
+    ) {
+        let mut totals = self.lock_totals();
+        for (&page_id, pair) in page_ids.iter().zip(own_pages.into_iter().zip(other_pages)) {
+            let (Some(mut own_page), Some(mut other_page)) = pair else { continue };
+            for page in [&mut own_page, &mut other_page] {
+                if let PageContent::Image(image) = page {
+                    self.server.format.finish_page(page_id, image);
+                }
+            }
+            if own_page != other_page && totals.different_count == 0 {
+                tracing::warn!(worker = %self.worker, %page_id, "a page of a store of release 0.1.0 differs");
+            }
+            totals.page_count += 1;
+            totals.different_count += usize::from(own_page != other_page);
+        }
+    }
+}
+
+async fn read_whole_log(
+    client: &Client,
+    mut reconstructor: LogReconstructor,
+    SegmentRange { mut start, end }: SegmentRange,
+) -> Result<Reconstruction, TransferError> {
+    let mut subscription = client.subscribe(start);
+    while start < end {
+        let batch = subscription.read_batch().await?;
+        reconstructor.push_batch(batch.start, &batch.records)?;
+        start = batch.end;
+    }
+    Ok(reconstructor.finish()?)
+}
+
+/// Keeps `position` readable until a renewal fails.
+async fn renew_lease(client: &Client, lease: LeaseId, position: Position) -> TransferError {
+    let duration = LEASE_DURATION.min(client.get_config().max_lease_duration);
+    loop {
+        sleep(duration / 3).await;
+        if let Err(error) = client.renew_lease(lease, position, duration).await {
+            return error.into();
+        }
+    }
+}
