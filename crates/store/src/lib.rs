@@ -46,6 +46,7 @@ mod storage;
 mod store;
 mod transfer;
 mod truncation;
+mod unreadable_sectors;
 
 pub use catalog::ShardState;
 pub use config::{StoreConfig, StoreOwner};

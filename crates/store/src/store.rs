@@ -22,6 +22,7 @@ use crate::replay::{self, Replay};
 use crate::storage::{
     Committer, IoPurpose, LoadOwner, MAX_UNFINISHED_WRITE_BYTES, Manifest, Storage,
 };
+use crate::unreadable_sectors::check_sectors;
 use crate::{
     BLOCK_BYTES, BlockingIo, IngestError, InstallError, IoBuffer, IoKind, IoRequest, IoTag,
     OpenError, ReadError, ReadReply, ReadRequest, ShardState, StoreConfig, StoreCounters,
@@ -51,8 +52,10 @@ impl Store {
         format: Arc<dyn RecordFormat>,
         disk: &mut dyn BlockingIo,
     ) -> Result<Self, OpenError> {
-        let manifest = open_manifest(&config, &*format, disk)?;
-        let (mut pages, marks) = recover_pages(&manifest, &config, format, disk)?;
+        let (manifest, (mut pages, marks)) = check_sectors(disk, |disk| {
+            let manifest = open_manifest(&config, &*format, disk)?;
+            Ok((manifest, recover_pages(&manifest, &config, format, disk)?))
+        })?;
         let memory_limit = MemoryLimit::new(config.memory_limit_bytes);
         memory_limit.update_arena_limit(&mut pages);
         let compactor = JournalCompactor::new(&pages, marks, config.memory_limit_bytes);

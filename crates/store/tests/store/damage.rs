@@ -2,7 +2,8 @@
 
 use surgepage_format::native::Operation;
 use surgepage_format::{PAGE_SIZE, Page, PageId, Position, compute_checksum};
-use surgepage_store::{BlockingIo, IoKind, ReadError, StoreFile};
+use surgepage_store::simulated_disk::SimulatedDisk;
+use surgepage_store::{BLOCK_BYTES, BlockingIo, IoKind, OpenError, ReadError, Store, StoreFile};
 
 use crate::harness::Harness;
 
@@ -132,5 +133,60 @@ fn page_that_is_reported_again_does_not_hold_up_the_repair_of_another() {
             assert!(harness.read_page(page_id, harness.log.end).is_err());
         }
         assert_eq!(harness.store.poll_damaged_page(), Some(expected));
+    }
+}
+
+/// A disk that fails each read for whose file and blocks its function returns `true`.
+struct FailingDisk<'a>(SimulatedDisk, &'a mut dyn FnMut(StoreFile, std::ops::Range<usize>) -> bool);
+
+impl BlockingIo for FailingDisk<'_> {
+    fn run_operation(
+        &mut self,
+        kind: IoKind,
+        file: StoreFile,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> std::io::Result<()> {
+        let first_block = offset as usize / BLOCK_BYTES;
+        if self.1(file, first_block..first_block + buffer.len() / BLOCK_BYTES) {
+            return Err(std::io::Error::from_raw_os_error(5));
+        }
+        self.0.run_operation(kind, file, offset, buffer)
+    }
+
+    fn get_length(&mut self, file: StoreFile) -> std::io::Result<u64> {
+        self.0.get_length(file)
+    }
+}
+
+#[test]
+fn only_a_sector_that_stays_unreadable_and_has_no_copy_makes_a_store_corrupt() {
+    let mut harness = Harness::new(1, 64 << 20);
+    for _ in 0..2 {
+        harness.append_uniform_records(8, 200);
+        harness.apply_everything();
+    }
+    harness.restart(false);
+    let open_store = |is_unreadable: &mut dyn FnMut(StoreFile, std::ops::Range<usize>) -> bool| {
+        let format = std::sync::Arc::new(crate::model::TestFormat);
+        let mut disk = FailingDisk(harness.disk.clone(), is_unreadable);
+        Store::open(harness.config, format, &mut disk).map(|store| store.get_positions().received)
+    };
+    for block in 0..4 {
+        let result =
+            open_store(&mut |file, blocks| file == StoreFile::Manifest && blocks.contains(&block));
+        assert_eq!(result.unwrap(), harness.log.end);
+    }
+    let mut has_failed = false;
+    let result = open_store(&mut |file, _| {
+        file == StoreFile::Journal && !std::mem::replace(&mut has_failed, true)
+    });
+    assert_eq!(result.unwrap(), harness.log.end);
+    assert!(matches!(open_store(&mut |_, _| true), Err(OpenError::Io(_))));
+    for (damaged_file, end_block) in [(StoreFile::Manifest, 2), (StoreFile::Journal, usize::MAX)] {
+        let result =
+            open_store(&mut |file, blocks| file == damaged_file && blocks.start < end_block);
+        let name = damaged_file.get_name();
+        assert!(matches!(result, Err(OpenError::Corrupt(reason)) if reason.contains(name)));
     }
 }
