@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
-use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
+use surgepage_protocol::lineage::{ANY_EPOCH, Lineage, Origin};
 use surgepage_protocol::{ServiceError, WorkerId};
 use surgepage_store::Store;
 
@@ -46,6 +46,17 @@ impl SharedState {
         }
         // The log compares only the epoch of a term that it has forgotten.
         lineage.find_origin(received).or(lineage.get_epoch_start())
+    }
+
+    /// Returns whether the store is at the start of a log other than `lineage`, and one of the two
+    /// began with an import. Such a store has no origin that a replica could refuse.
+    pub fn has_initial_pages_of_other_log(&self, lineage: &Lineage) -> bool {
+        self.get_received_position() <= self.config.start_position
+            && self.assignment.get_ready_count() > 0
+            && lineage.get_epoch() != ANY_EPOCH
+            && !lineage.includes_epoch(self.log.lineage.get_first_epoch())
+            && (self.config.is_imported == Some(true)
+                || self.store.get_usage().stored_page_count > 0)
     }
 
     /// Returns whether the store must not grow, because the process is at `memory_limit`.

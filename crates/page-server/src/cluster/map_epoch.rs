@@ -55,7 +55,9 @@ impl EpochCheck {
             });
             if received <= server.config.start_position {
                 let store = StoreOrigin { epoch: self.epoch, drained_position: None };
-                stores.extend((server.config.is_imported == Some(true)).then_some(store));
+                let has_initial_pages = server.config.is_imported == Some(true)
+                    || worker.get_status().await.stored_page_count > 0;
+                stores.extend(has_initial_pages.then_some(store));
             } else if is_drained {
                 stores.push(StoreOrigin { epoch: self.epoch, drained_position: Some(received) });
             } else {

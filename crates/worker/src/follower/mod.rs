@@ -220,6 +220,12 @@ impl LogFollower {
                 continue;
             };
             let subscription = source.subscription.as_mut().expect("the source was found by it");
+            if let SubscriptionMessage::Reply(Ok(lineage)) = &message
+                && state.has_initial_pages_of_other_log(lineage)
+            {
+                let reason = "the store's initial pages are those of another log".to_owned();
+                message = SubscriptionMessage::Reply(Err(ServiceError::Fenced { reason }));
+            }
             let is_finished = match &mut message {
                 SubscriptionMessage::Reply(Ok(lineage))
                     if role == SourceRole::Primary && *lineage != state.log.lineage =>

@@ -5,12 +5,14 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use surgepage_client::{ClientError, PageId, Position};
-use surgepage_protocol::ReplicaId;
+use surgepage_client::{ClientError, PAGE_SIZE, PageId, Position};
+use surgepage_local_cluster::ClusterLayout;
 use surgepage_protocol::control::discovery::EPOCH_LEASE;
+use surgepage_protocol::control::page_server::GetServerStatus;
+use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
 
-use super::{REFUSED_CALL_TIMEOUT, REPLICAS, append_text, assert_text};
-use crate::harness::{TIMEOUT, TestCluster};
+use super::{REFUSED_CALL_TIMEOUT, REPLICAS, SERVERS, append_text, assert_text};
+use crate::harness::{TIMEOUT, TestCluster, wait_until};
 use crate::log_service::{LogCluster, append_megabytes};
 
 #[tokio::test]
@@ -112,4 +114,46 @@ async fn damaged_entry_is_not_repaired_from_another_epoch() {
     cluster.start_replica(ReplicaId(2));
     cluster.wait_for_status(damaged, "has repaired", |status| status.repair_count > 0).await;
     assert!(find_text(&cluster, damaged, b"new epoch").is_some());
+}
+
+#[tokio::test]
+async fn store_of_an_earlier_import_does_not_serve_the_next_one() {
+    let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
+    let cluster = TestCluster::create(layout, |config| config.shard_count = 8);
+    let directory = cluster.directory.path();
+    let import_page = |name: &str| {
+        fs::create_dir(directory.join(name)).unwrap();
+        fs::write(directory.join(name).join("1"), format!("{name:PAGE_SIZE$}")).unwrap();
+        cluster.run_command(&["import", directory.join(name).to_str().unwrap()]).expect_success();
+    };
+    import_page("first");
+    cluster.start_and_wait().await;
+    cluster.stop_all().await.unwrap();
+    fs::remove_dir_all(directory.join("archive")).unwrap();
+    [REPLICAS[0], SERVERS[0]].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    fs::remove_file(surgepage_log_server::get_mark_path(cluster.get_config(), ReplicaId(0))).ok();
+    import_page("second");
+    cluster.start(REPLICAS[0]).unwrap();
+    let client = cluster.connect();
+    for _ in 0..2 {
+        cluster.start(SERVERS[1]).unwrap();
+        wait_until("the old store has diverged", async || {
+            let worker = WorkerId { server: ServerId(1), index: 0 };
+            let status = client.call_worker(worker, &GetServerStatus {}).await.ok()?;
+            assert!(!status.workers[0].is_serving);
+            status.workers[0]
+                .problems
+                .iter()
+                .find(|problem| problem.kind == "store_diverged")
+                .map(drop)
+        })
+        .await;
+        let position = client.get_saved_position().await.unwrap();
+        let result =
+            client.with_timeout(REFUSED_CALL_TIMEOUT).get_page(PageId::new(1, 0), position).await;
+        assert!(result.is_err(), "the old store has answered");
+        cluster.stop(SERVERS[1]).await.unwrap();
+    }
+    cluster.start(SERVERS[0]).unwrap();
+    assert_text(&client, Position(0), b"second").await;
 }
