@@ -20,7 +20,7 @@ were taken from their call sites and comments.
 | Drops a shard that has moved | `worker`: `transfer/loader.rs` | The map says so, after a serving copy has reported that it holds all its shards, 3 s after the move. A diverged worker drops nothing. |
 | Drops an unfinished shard, or one from the archive that was never compared with the log | `loader.rs`, `log_state.rs` | It was never reported as loaded, so nothing relied on it. |
 | Creates a shard empty | `loader.rs` | The log is whole, and `is_imported = false` or the log itself says that there was no import. |
-| Copies a damaged page as a marker | `loader.rs`, `copy.rs` | There is no archive, and every other copy reports that version as damaged, or its shard as missing. |
+| Copies a damaged page as a marker | `loader.rs`, `copy.rs` | There is no archive and no whole log, and every other copy reports that version as damaged, or its shard as missing. |
 | Empties a store that is behind the log; deletes `worker-N.corrupt` | `transfer/discard.rs` | Every page has been read from another copy, or from the archive without an unverified snapshot. Or the log is whole. |
 | Deletes the files of store format 1 | `store_files.rs` | The migrated store has been committed and opened. |
 

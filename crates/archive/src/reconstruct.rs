@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use surgepage_config::ClusterConfig;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::shard::{ShardId, ShardSet};
@@ -87,18 +88,19 @@ impl Archive {
 pub struct LogReconstructor(Reconstruction);
 
 impl LogReconstructor {
-    /// Prepares to compute `shards` at the end of `range`, which begins at the start of the log.
+    /// Prepares to compute `shards` at `positions`.
     pub fn new(
+        config: &ClusterConfig,
         shards: &ShardSet,
-        shard_count: u32,
-        range: SegmentRange,
+        positions: RangeInclusive<Position>,
         options: ReconstructOptions,
     ) -> Result<Self, ArchiveError> {
-        let mut spill = RecordSpill::create(&options, shard_count, 1)?;
-        shards.0.iter().for_each(|shard| spill.select_records(*shard, range.start));
-        spill.set_window(range);
+        let (history_start, end) = positions.into_inner();
+        let mut spill = RecordSpill::create(&options, config.shard_count, 1)?;
+        shards.0.iter().for_each(|shard| spill.select_records(*shard, config.start_position));
+        spill.set_window(SegmentRange { start: config.start_position, end });
         let (archive, snapshots) = Default::default();
-        Ok(Self(Reconstruction { archive, options, snapshots, spill, history_start: range.end }))
+        Ok(Self(Reconstruction { archive, options, snapshots, spill, history_start }))
     }
 
     /// Takes the next batch of the log.
@@ -109,7 +111,7 @@ impl LogReconstructor {
         spill.check_writes()
     }
 
-    /// Returns the reconstruction, once every batch of the range has been pushed.
+    /// Returns the reconstruction, once every batch up to its last position has been pushed.
     pub fn finish(mut self) -> Result<Reconstruction, ArchiveError> {
         self.0.spill.flush().map(|()| self.0)
     }

@@ -38,4 +38,5 @@ pub use output::{
 };
 pub use reads::ClientId;
 pub use store_io::DiskFailure;
+pub use transfer::has_complete_log;
 pub use worker::{OpenedStore, Worker, WorkerSettings};

@@ -6,6 +6,7 @@ mod archive_access;
 mod calls;
 mod migrated_store;
 mod page_reconstruction;
+mod page_source;
 mod peer;
 mod reconstruction;
 mod shard_log;

@@ -1,4 +1,4 @@
-//! Reconstructs pages that no copy can provide, from the archive and the log after it.
+//! Reconstructs pages that no copy can provide, from the archive and the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -9,15 +9,16 @@ use surgepage_archive::SelectedPages;
 use surgepage_client::Subscription;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::control::log::GetSavedPosition;
+use surgepage_protocol::control::log::{GetReplicaStatus, GetSavedPosition};
 use surgepage_protocol::records::decode_entry;
 use surgepage_protocol::shard::{ShardId, ShardSet};
-use surgepage_worker::ReconstructedPages;
+use surgepage_worker::{ReconstructedPages, has_complete_log};
 
 use super::TransferError;
 use super::archive_access::{
     find_archive_range, open_archive, reserve_download_memory, run_on_new_thread,
 };
+use super::page_source::reconstruct_shards;
 use crate::server::Server;
 use crate::worker::WorkerHandle;
 
@@ -34,10 +35,21 @@ pub(super) async fn reconstruct_pages(
     range: RangeInclusive<Position>,
     epoch: u64,
 ) -> Result<ReconstructedPages, TransferError> {
-    let archive = open_archive(&server).await?;
-    let (oldest, archived) = find_archive_range(&server, &archive).await?.into_inner();
-    let end = archived.min(*range.end());
-    let range = oldest.max(*range.start()).min(end)..=end;
+    let (archive, range) = if server.config.archive.is_some() {
+        let archive = open_archive(&server).await?;
+        let (oldest, archived) = find_archive_range(&server, &archive).await?.into_inner();
+        let end = archived.min(*range.end());
+        (Some(archive), oldest.max(*range.start()).min(end)..=end)
+    } else if has_complete_log(
+        &server.config,
+        &server.client.call_leader(&GetReplicaStatus {}).await?,
+    ) {
+        (None, range)
+    } else {
+        let reason = "there is no archive, and the log is trimmed or may lack imported pages";
+        return Err(ServiceError::unavailable(reason).into());
+    };
+    let end = *range.end();
     let options = reserve_download_memory(&server).await?;
     let mut shard_pages = BTreeMap::<_, BTreeSet<_>>::new();
     for page_id in page_ids {
@@ -46,9 +58,9 @@ pub(super) async fn reconstruct_pages(
     }
     run_on_new_thread(async move || {
         let shards = ShardSet(shard_pages.keys().copied().collect());
-        let reconstruction = archive.reconstruct_history(&shards, range, options).await?;
-        let mut pages = reconstruction.read_selected_pages(shard_pages).await?;
         let client = server.client.create_sibling();
+        let reconstruction = reconstruct_shards(archive, &client, &shards, range, options).await?;
+        let mut pages = reconstruction.read_selected_pages(shard_pages).await?;
         let end = follow_log(client.subscribe_to_shards(end, shards), end, &worker, &mut pages);
         let end = end.await?;
         if client.call_leader(&GetSavedPosition {}).await?.epoch != epoch {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use surgepage_archive::{LogReconstructor, Reconstruction, SegmentRange};
+use surgepage_archive::Reconstruction;
 use surgepage_client::Client;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::log::{GetReplicaStatus, GetSavedPosition, SavedPosition};
@@ -17,6 +17,7 @@ use super::TransferError;
 use super::archive_access::{
     open_archive, reserve_download_memory, run_on_new_thread, wait_while_archive_advances,
 };
+use super::page_source::reconstruct_shards;
 use super::peer::{PAGES_PER_READ, Peer};
 use crate::server::Server;
 
@@ -176,16 +177,9 @@ impl Comparison {
             let options = reserve_download_memory(server).await?;
             run_on_new_thread(async move || {
                 let client = comparison.server.client.create_sibling();
-                let pages = match archive {
-                    Some(archive) => archive.reconstruct_pages(&shards, position, options).await?,
-                    None => {
-                        let config = &comparison.server.config;
-                        let range = SegmentRange { start: config.start_position, end: position };
-                        let log =
-                            LogReconstructor::new(&shards, config.shard_count, range, options);
-                        read_whole_log(&client, log?, range).await?
-                    }
-                };
+                let positions = position..=position;
+                let pages =
+                    reconstruct_shards(archive, &client, &shards, positions, options).await?;
                 comparison.compare_shards(&client, &pages, shards, &saved).await
             })
             .await
@@ -275,20 +269,6 @@ impl Comparison {
             totals.different_count += usize::from(own_page != other_page);
         }
     }
-}
-
-async fn read_whole_log(
-    client: &Client,
-    mut reconstructor: LogReconstructor,
-    SegmentRange { mut start, end }: SegmentRange,
-) -> Result<Reconstruction, TransferError> {
-    let mut subscription = client.subscribe(start);
-    while start < end {
-        let batch = subscription.read_batch().await?;
-        reconstructor.push_batch(batch.start, &batch.records)?;
-        start = batch.end;
-    }
-    Ok(reconstructor.finish()?)
 }
 
 /// Keeps `position` readable until a renewal fails.

@@ -16,6 +16,7 @@ use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::shard::ShardId;
 use surgepage_worker::{
     Call, CallError, CallId, CallReply, IntervalId, PageHistories, ReconstructedPages,
+    has_complete_log,
 };
 
 use super::host::ServerFiles;
@@ -181,6 +182,12 @@ impl CallRunner {
             }
             Call::CheckArchiveRestorable(_) | Call::DeleteCorruptStore(_) => CallReply::Done(()),
             Call::ReconstructPages { page_ids, range, .. } => {
+                let config = environment.world.config.clone();
+                if config.no_archive {
+                    let reply =
+                        self.compute_reply(Call::GetLeaderStatus, Vec::new(), files, environment)?;
+                    matches!(reply, CallReply::LeaderStatus(status) if has_complete_log(&config, &status)).then_some(())?;
+                }
                 let pages = page_ids.into_iter().map(|id| compute_history(id, &range, environment));
                 let pages = pages.collect();
                 CallReply::ReconstructedPages(ReconstructedPages { end: *range.end(), pages })

@@ -1,4 +1,5 @@
-//! Replaces the pages that no peer provides with the caller's reconstruction from the archive.
+//! Replaces the pages that no peer provides with the caller's reconstruction, which comes from the
+//! archive or else from the untrimmed log.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -53,7 +54,9 @@ impl ArchiveRepairer {
             self.call = None;
             match result {
                 Ok(reply) => self.reply = reply,
-                Err(error) => tracing::warn!(%error, "cannot reconstruct pages from the archive"),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot reconstruct pages from the archive or the log")
+                }
             }
             self.next_call_time = now + self.backoff.take_delay();
             true
@@ -102,14 +105,14 @@ impl ArchiveRepairer {
         }
         match install_next_interval(&mut state.store, pages, *end, self.next_end.take()) {
             Ok(None) => {
-                tracing::warn!(%page_id, "repaired a page from the archive");
+                tracing::warn!(%page_id, "repaired a page from the archive or the log");
                 self.queued_pages.remove(&page_id);
                 *repaired_count += 1;
                 self.backoff = INITIAL_BACKOFF;
             }
             Ok(next_end) => self.next_end = next_end,
             Err(error) => {
-                tracing::warn!(%page_id, %error, "cannot install a page from the archive");
+                tracing::warn!(%page_id, %error, "cannot install a reconstructed page");
                 self.queued_pages.insert(page_id);
                 pages.pop();
             }

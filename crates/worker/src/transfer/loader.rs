@@ -21,7 +21,7 @@ use surgepage_store::ShardState;
 use super::archive_load::ArchiveLoad;
 use super::batch::{BatchCopy, COPIERS_PER_BATCH};
 use super::peer_probe::PeerProbe;
-use super::source_check::{is_known_to_start_empty, start_peer_check};
+use super::source_check::{has_complete_log, is_known_to_start_empty, start_peer_check};
 use super::step::{Progress, StepContext, TransferError};
 use crate::commits::CommitTicket;
 use crate::log_state::lacks_origin;
@@ -444,6 +444,7 @@ impl ShardLoader {
         let has_outage_timed_out = self
             .peer_outage_start
             .is_some_and(|start| now - start >= state.config.rereplication_timeout);
+        let can_peers_repair = has_complete_log(&state.config, leader);
         let find_peer = |shard: &ShardId| {
             let is_damaged = |peer: WorkerId| self.damaged_copies.contains(&(*shard, peer));
             let list_peers = || assigned.list_peers(*shard, state.id);
@@ -452,8 +453,9 @@ impl ShardLoader {
                 is_damaged(peer)
                     || (has_outage_timed_out && self.missing_copies.contains(&(*shard, peer)))
             };
-            let accepts_damage =
-                state.config.archive.is_none() && list_peers().all(lacks_intact_copy);
+            let accepts_damage = state.config.archive.is_none()
+                && !can_peers_repair
+                && list_peers().all(lacks_intact_copy);
             let peers = list_peers().filter(|peer| !self.failed_peers.contains(peer));
             let best = peers
                 .map(|peer| (peer, is_damaged(peer)))
@@ -478,7 +480,10 @@ impl ShardLoader {
             if !can_replay_whole_log {
                 let has_damage =
                     self.damaged_copies.iter().any(|(shard, _)| self.shards.contains(shard));
-                return Err(if has_damage {
+                return Err(if has_damage && can_peers_repair {
+                    self.damaged_copies.clear();
+                    TransferError::UnrepairedSource
+                } else if has_damage {
                     TransferError::NoIntactSource
                 } else if has_whole_log && state.config.is_imported.is_none() {
                     TransferError::UnknownImport
@@ -541,6 +546,7 @@ impl ShardLoader {
                 _,
                 TransferError::NoSource
                 | TransferError::NoIntactSource
+                | TransferError::UnrepairedSource
                 | TransferError::UnknownImport,
             ) => self.archive_failure = Some(error.to_string()),
             (Phase::CheckingArchive(_) | Phase::LoadingFromArchive(_), _) => {

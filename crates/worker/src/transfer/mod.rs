@@ -14,4 +14,5 @@ mod step;
 pub(crate) use discard::{CorruptStore, StaleStore};
 pub(crate) use loader::{DISK_SPACE, MEMORY, ShardLoader};
 pub(crate) use repair::PageRepairer;
+pub use source_check::has_complete_log;
 pub(crate) use step::StepContext;

@@ -13,7 +13,6 @@ use surgepage_protocol::shard::ShardId;
 use super::archive_repair::ArchiveRepairer;
 use super::copy::PageCopier;
 use super::step::{Progress, StepContext};
-use crate::state::SharedState;
 
 /// The pause after a page that no peer provided.
 const FAILURE_PAUSE: Duration = Duration::from_millis(200);
@@ -66,7 +65,7 @@ impl PageRepairer {
             Err(error) => {
                 tracing::warn!(%page_id, %peer, %error, "cannot copy a page");
                 self.peers.pop_front();
-                self.start_copy(page_id, context.state, context.now);
+                self.start_copy(page_id, context.now);
             }
         }
         true
@@ -80,19 +79,17 @@ impl PageRepairer {
         let Some(page_id) = state.store.poll_damaged_page() else { return false };
         let shard = ShardId::for_page(page_id, state.config.shard_count);
         self.peers = shards.list_peers(shard, state.id).collect();
-        self.start_copy(page_id, state, *now);
+        self.start_copy(page_id, *now);
         true
     }
 
-    fn start_copy(&mut self, page_id: PageId, state: &SharedState, now: Instant) {
+    fn start_copy(&mut self, page_id: PageId, now: Instant) {
         self.repair =
             self.peers.front().map(|&peer| (page_id, PageCopier::for_page(peer, page_id)));
         if self.repair.is_none() {
             tracing::error!(%page_id, "a page failed its checksum, and no other copy provides it");
             self.next_repair_time = now + FAILURE_PAUSE;
-            if state.config.archive.is_some() {
-                self.archive_repairer.queue_page(page_id);
-            }
+            self.archive_repairer.queue_page(page_id);
         }
     }
 }

@@ -37,6 +37,13 @@ pub(super) fn is_known_to_start_empty(config: &ClusterConfig, leader: &ReplicaSt
     config.is_imported.map_or(leader.has_started_empty, |is_imported| !is_imported)
 }
 
+/// Returns whether a cluster without an archive has every page in its log.
+pub fn has_complete_log(config: &ClusterConfig, leader: &ReplicaStatus) -> bool {
+    config.archive.is_none()
+        && is_known_to_start_empty(config, leader)
+        && leader.trimmed <= config.start_position
+}
+
 enum Wait {
     Leader(PendingCall<Box<ReplicaStatus>>),
     Peer(WorkerId, PendingCall<()>),
@@ -78,10 +85,8 @@ impl SourceCheck {
                     return Ok(Progress::Blocked);
                 };
                 let config = &state.config;
-                if config.archive.is_none()
-                    && is_known_to_start_empty(config, &status)
-                    && status.trimmed.max(status.trim_limit).max(state.get_received_position())
-                        <= config.start_position
+                if has_complete_log(config, &status)
+                    && status.trim_limit.max(state.get_received_position()) <= config.start_position
                 {
                     return Ok(Progress::Finished);
                 }

@@ -56,6 +56,8 @@ pub(super) enum TransferError {
          server, on an empty directory if its disk is lost"
     )]
     NoIntactSource,
+    #[error("a shard's other copy has yet to repair a damaged page from the log")]
+    UnrepairedSource,
     #[error("no other copy of shard {} provides all its pages at the saved position", .0.0)]
     NoOtherCopy(ShardId),
     #[error("the disk has no room for more shards")]

@@ -22,15 +22,26 @@ async fn damage_version(scenario: &Scenario, server: ServerId, version: usize) {
     fs::write(path, images).unwrap();
 }
 
+/// The last resort of a repair.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Peer,
+    Archive,
+    Log,
+}
+
 /// Writes three versions of a page, and damages the version `damaged_versions[N]` on server N.
 async fn start_with_damage(
     damaged_versions: &[usize],
-    no_archive: bool,
+    source: Source,
 ) -> (Scenario, Vec<Position>) {
-    let scenario = Scenario::start_with(2, LONG_HISTORY, |config| {
-        (config.no_archive, config.policy) = (no_archive, "idle".to_owned());
+    let mut scenario = Scenario::start_with(2, LONG_HISTORY, |config| {
+        (config.no_archive, config.policy) = (source != Source::Archive, "idle".to_owned());
     })
     .await;
+    // Imported pages are in no log, so the restarted servers then cannot use it.
+    let is_imported = Some(source == Source::Peer);
+    scenario.cluster.update_config(|config| config.is_imported = is_imported).unwrap();
     let mut positions = Vec::new();
     for version in 0..3 {
         let mut batch = Vec::new();
@@ -74,7 +85,7 @@ async fn assert_versions_are_intact(scenario: &Scenario, positions: &[Position])
 #[tokio::test]
 async fn repair_skips_a_version_that_is_damaged_on_the_peer() {
     for damaged_versions in [[2, 1], [0, 2]] {
-        let (scenario, positions) = start_with_damage(&damaged_versions, true).await;
+        let (scenario, positions) = start_with_damage(&damaged_versions, Source::Peer).await;
         let position = positions[damaged_versions[0]];
         wait_until("the version is repaired", async || read_own_copy(&scenario, position).await)
             .await;
@@ -83,9 +94,9 @@ async fn repair_skips_a_version_that_is_damaged_on_the_peer() {
 }
 
 #[tokio::test]
-async fn version_that_is_damaged_on_every_copy_is_repaired_from_the_archive() {
-    for version in [0, 2] {
-        let (scenario, positions) = start_with_damage(&[version; 2], false).await;
+async fn version_that_is_damaged_on_every_copy_is_repaired_from_the_archive_or_the_log() {
+    for (version, source) in [(0, Source::Archive), (2, Source::Archive), (1, Source::Log)] {
+        let (scenario, positions) = start_with_damage(&[version; 2], source).await;
         let position = positions[version];
         wait_until("the version is repaired", async || read_own_copy(&scenario, position).await)
             .await;
@@ -127,9 +138,7 @@ async fn repair_from_the_archive_includes_the_records_that_are_not_archived_yet(
 #[tokio::test]
 async fn copy_keeps_the_versions_before_one_that_is_damaged_everywhere() {
     for damaged_version in [1, 2] {
-        let (mut scenario, positions) = start_with_damage(&[damaged_version; 2], true).await;
-        // An empty store would otherwise replay the log.
-        scenario.cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+        let (scenario, positions) = start_with_damage(&[damaged_version; 2], Source::Peer).await;
         scenario.cluster.wipe(SERVER).unwrap();
         scenario.cluster.start_and_wait().await;
         scenario.cluster.kill(OTHER_SERVER);
@@ -141,8 +150,31 @@ async fn copy_keeps_the_versions_before_one_that_is_damaged_everywhere() {
 }
 
 #[tokio::test]
+async fn move_copies_no_damage_that_the_log_can_repair() {
+    let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |config| {
+        (config.no_archive, config.policy) = (true, "idle".to_owned());
+    })
+    .await;
+    let mut batch = Vec::new();
+    encode_record(&mut batch, PAGE_ID, Operation::Image(&build_image(0))).unwrap();
+    let end = scenario.writer.append(batch).await.unwrap().end;
+    scenario.history.end = end;
+    scenario.wait_for_status("the log is applied", |status| status.applied == end).await;
+    scenario.wait_until_history_expires().await;
+    damage_version(&scenario, ServerId(0), 0).await;
+    scenario.cluster.start_and_wait().await;
+    scenario.cluster.add_page_server(&ClusterLayout::default()).unwrap();
+    scenario.cluster.start(OTHER_SERVER).unwrap();
+    run_until_success(&scenario, &["servers", "add", "1"]).await;
+    run_until_success(&scenario, &["servers", "drain", "0"]).await;
+    scenario.cluster.kill(SERVER);
+    let page = scenario.cluster.connect().get_page(PAGE_ID, end).await;
+    assert!(page.unwrap().unwrap()[..] == build_image(0));
+}
+
+#[tokio::test]
 async fn scrub_repairs_an_older_version() {
-    let (scenario, positions) = start_with_damage(&[0], true).await;
+    let (scenario, positions) = start_with_damage(&[0], Source::Peer).await;
     scenario.wait_for_status("the page is repaired", |status| status.pages_repaired > 0).await;
     assert_versions_are_intact(&scenario, &positions).await;
 }
