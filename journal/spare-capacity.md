@@ -46,7 +46,6 @@ which stalled the load generator for 0.7 s. Replicas now send the whole map when
   the servers' read p99 was at the pacer's target of 2 ms.
 - While a burst is being absorbed, little replay runs, so a worker overestimates what it can take.
 - A target's shards serve only once it has loaded all of them, so a partial repair adds no redundancy.
-- A load that never falls defers a repair until a server is added.
 
 ## The resulting policy
 

@@ -2,7 +2,7 @@
 
 from compute_records import encode_compute_record
 from expected_failure import check_promise, known_issue
-from local_cluster import TIMEOUT_SECONDS, Cluster, wait_until
+from local_cluster import Cluster, wait_until
 
 from surgepage import Batch, PendingAppend
 from surgepage.errors import UnavailableError
@@ -79,14 +79,3 @@ def test_truncation_passes_memory_pushback_behind_2_mib_of_its_writer() -> None:
         writer.submit(batch)
         truncation = writer.submit(Batch().truncate(0, 0))
         check_promise(is_saved(truncation), "the truncation has no outcome after 5 s")
-
-
-@known_issue
-def test_pushback_starts_before_a_burst_of_new_pages_fills_the_index() -> None:
-    with create_cluster_with_small_server(server_count=1, copies=1) as cluster:
-        batch = Batch()
-        for file in range(200_000):
-            batch.write((file, 0), 0, b"x")
-        writer = cluster.client.open_writer()
-        end = writer.submit(batch).wait(TIMEOUT_SECONDS).end
-        check_log_is_indexed(cluster, end)

@@ -1,8 +1,9 @@
-//! Copies with slow or full disks, and loads that must not look like them, in simulated time.
+//! Copies with slow CPUs or slow or full disks, and loads that must not look like them, in simulated time.
 
 use std::ops::Range;
 use std::time::Duration;
 
+use surgepage_controller::cpu_usage::CpuUsageMonitor;
 use surgepage_controller::pushback::{DiskFault, WriteLimiter};
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{
@@ -64,13 +65,22 @@ fn run_simulation(get_disks: impl Fn(u64, u64) -> [Disk; 3]) -> Outcome {
     let (mut saved, mut applied, mut write_rate) = (Position(0), [Position(0); 3], 0.0);
     let mut limiter = WriteLimiter::<()>::new(Duration::ZERO, saved..saved, BOUND, &map);
     let mut outcome = Outcome::default();
+    let mut cpus: [(CpuUsageMonitor, Duration); 3] = Default::default();
     for millis in 0..60_000 {
         let now = Duration::from_millis(millis);
         for (server, disk) in get_disks(now.as_secs(), write_rate as u64).into_iter().enumerate() {
-            applied[server] = saved.min(applied[server] + disk.capacity);
+            let byte_count = saved.bytes_since(applied[server]).min(disk.capacity);
+            applied[server] = applied[server] + byte_count;
+            // The CPU is what limits the capacity, unless the disk is slow or full.
+            let is_disk_bound = disk.latency_micros >= 10_000 || disk.capacity == 0;
+            let cpu_capacity = if is_disk_bound { HEALTHY.capacity } else { disk.capacity };
+            let (monitor, busy_time) = &mut cpus[server];
+            *busy_time += Duration::from_micros(1000 * byte_count / cpu_capacity);
+            monitor.add_sample(now, *busy_time);
             if millis % 20 == 0 {
                 let report = create_report(server, disk, applied[server], saved);
-                limiter.handle_report(now, saved, &report);
+                let cpu = Some(monitor.build_condition().into());
+                limiter.handle_report(now, saved, &ReportProgress { cpu, ..report });
             }
             let is_in_sync = limiter.is_in_sync(create_worker_id(server));
             assert!(!is_in_sync || saved <= applied[server] + BOUND, "{server} at {now:?}");
@@ -102,10 +112,10 @@ fn copy_with_a_slow_or_full_disk_delays_no_append_and_rejoins() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one copy's slow CPU delays appends")]
 fn copy_with_a_slow_cpu_delays_no_append() {
     let outcome = run_fault([Disk { capacity: SLOW.capacity, ..HEALTHY }, HEALTHY, HEALTHY]);
-    assert_eq!(outcome.refused_millis, 0, "known issue: one copy's slow CPU delays appends");
+    assert_eq!(outcome.named_fault, Some((create_worker_id(0), DiskFault::SlowCpu)));
+    assert_eq!((outcome.refused_millis, &outcome.excluded_millis[1..]), (0, &[0, 0][..]));
 }
 
 #[test]

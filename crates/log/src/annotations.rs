@@ -33,6 +33,7 @@ pub(crate) enum Annotation {
     EndedKey(u64),
     UnprovenTerm(u64),
     TruncationEnd(Position),
+    MemoryHeadroom(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,6 +62,9 @@ pub(crate) struct Annotations {
     pub batch_checksums: BTreeMap<WriterId, BatchChecksums>,
     /// The end of the last batch that was exempt from pushback because of its truncation.
     pub truncation_end: Position,
+    /// Every in-sync worker had this many bytes for new pages after the last batch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub memory_headroom: Option<u64>,
 }
 
 /// The CRC-32C of each of a session's last batches. Earlier releases keep none.
@@ -98,6 +102,7 @@ impl Annotations {
             Annotation::DiskProof(id, proof) => _ = self.disk_proofs.insert(id, proof),
             Annotation::UnprovenTerm(term) => self.unproven_term = term,
             Annotation::TruncationEnd(position) => self.truncation_end = position,
+            Annotation::MemoryHeadroom(byte_count) => self.memory_headroom = Some(byte_count),
             Annotation::EndedKey(key) => {
                 self.ended_keys.truncate(MAX_SESSIONS - 1);
                 self.ended_keys.push_front(key);

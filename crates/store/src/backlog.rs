@@ -25,6 +25,10 @@ pub(crate) struct Backlog {
     retried_pages: PositionQueue,
     /// Whether a shard has stopped loading since `blocked_pages` was last retried.
     pub needs_retry: bool,
+    /// See [`crate::Store::prioritize_deferred_records`].
+    pub has_retry_priority: bool,
+    /// Whether the last page that oldest-first replay took was a blocked one.
+    was_last_page_retried: bool,
     /// One queue for each urgency from 1. An entry is stale unless its page has that urgency.
     urgent_pages: [VecDeque<Ordinal>; MAX_URGENCY as usize],
     /// The pages without an image whose buffers have grown large, with their newest position then.
@@ -39,6 +43,8 @@ impl Backlog {
             blocked_pages: PositionQueue::default(),
             retried_pages: PositionQueue::default(),
             needs_retry: false,
+            has_retry_priority: false,
+            was_last_page_retried: false,
             urgent_pages: Default::default(),
             filling_pages: VecDeque::new(),
         }
@@ -122,7 +128,12 @@ impl Backlog {
         if self.retried_pages.is_empty() && std::mem::take(&mut self.needs_retry) {
             std::mem::swap(&mut self.retried_pages, &mut self.blocked_pages);
         }
-        let oldest = if self.peek_oldest_entry(&catalog.table) == self.queued_pages.peek_entry() {
+        let is_retry_due = self.has_retry_priority
+            && !self.was_last_page_retried
+            && !self.retried_pages.is_empty();
+        let oldest = if is_retry_due {
+            (None, QueueState::Blocked)
+        } else if self.peek_oldest_entry(&catalog.table) == self.queued_pages.peek_entry() {
             (self.queued_pages.pop_entry(max_position), QueueState::Queued)
         } else if catalog.table.packed_pages.is_first_entry_obsolete() {
             return catalog.table.packed_pages.pop_entry(Position::MAX).map(|_| None);
@@ -133,6 +144,7 @@ impl Backlog {
             (Some(entry), state) => (entry, state),
             (None, _) => (self.retried_pages.pop_entry(Position::MAX)?, QueueState::Blocked),
         };
+        self.was_last_page_retried = state == QueueState::Blocked;
         catalog.unpack_page(entry.1);
         let page = catalog.table.get_active_mut(entry.1).filter(|page| page.queue_state == state);
         Some(page.map(|page| {

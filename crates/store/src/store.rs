@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, RecordFormat, Truncation};
 use surgepage_protocol::control::page_server::PageList;
+use surgepage_protocol::control::progress::MemoryHeadroom;
 use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::records::RecordsFrame;
@@ -384,9 +385,8 @@ impl Store {
         self.maintenance.memory_limit.compute_usage(&self.pages)
     }
 
-    /// Returns the bytes that remain below a memory usage of 1, and those that would remain once
-    /// replay and expiry have settled every page.
-    pub fn compute_memory_headroom(&self) -> (u64, u64) {
+    /// Returns the memory that remains for new pages.
+    pub fn compute_memory_headroom(&self) -> MemoryHeadroom {
         self.maintenance.memory_limit.compute_headroom(&self.pages)
     }
 
@@ -494,6 +494,12 @@ impl Store {
     /// Oldest-first replay takes them after [`Self::start_backfill`], when no other page is due.
     pub fn has_deferred_records(&self) -> bool {
         self.replay.has_deferred_records(&self.pages)
+    }
+
+    /// Sets whether those records get every second turn of oldest-first replay, so that a constant
+    /// overload cannot starve them.
+    pub fn prioritize_deferred_records(&mut self, has_priority: bool) {
+        self.pages.backlog.has_retry_priority = has_priority;
     }
 
     /// Makes a shard readable. Every page's history must be installed back to `complete_from`, or

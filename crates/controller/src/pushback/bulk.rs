@@ -5,8 +5,8 @@ use std::time::Duration;
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{PushbackStatus, ResourceLimit};
 
-use super::WriteLimiter;
 use super::lag_bound::{allows_append, get_throttle_bytes};
+use super::{BatchSize, WriteLimiter};
 
 /// The part of each limit's throttled range that is left to the other writers.
 const RESERVED_FRACTION: f64 = 0.5;
@@ -21,11 +21,18 @@ fn subtract_reserve(limit: ResourceLimit) -> ResourceLimit {
 impl<T> WriteLimiter<T> {
     /// Like [`Self::try_admit`], at a rate of its own, so that no other append waits for this one.
     /// After `false`, the caller keeps the append and tries again.
-    pub fn try_admit_bulk(&mut self, now: Duration, log_end: Position, byte_count: u64) -> bool {
+    pub fn try_admit_bulk(
+        &mut self,
+        now: Duration,
+        log_end: Position,
+        size: impl Into<BatchSize>,
+    ) -> bool {
+        let size @ BatchSize { byte_count, .. } = size.into();
         let Some((worker, limit)) = self.find_tightest_limit(log_end) else { return true };
         let rate = self.compute_rate(&subtract_reserve(limit), log_end);
         self.bulk_bucket.set_rate(now, rate);
-        let is_allowed = self.queue.is_empty()
+        let is_allowed = self.peek_next_size().is_none()
+            && self.has_memory_for(size)
             && self.bulk_bucket.get_wait_time(now).is_zero()
             && (self.list_limits())
                 .all(|(_, limit)| allows_append(&subtract_reserve(limit), log_end, byte_count));

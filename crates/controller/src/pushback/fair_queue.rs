@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use surgepage_protocol::WriterId;
 
+use super::BatchSize;
+
 /// The memory that a queued item is assumed to need besides its batch.
 const ITEM_OVERHEAD_BYTES: u64 = 256;
 
 #[derive(Debug)]
 struct WriterQueue<T> {
     /// Each item with its size. Never empty.
-    items: VecDeque<(u64, T)>,
+    items: VecDeque<(BatchSize, T)>,
     memory_bytes: u64,
     /// The virtual time, in bytes, at which the first item is due.
     start_tag: u64,
@@ -30,7 +32,7 @@ pub(super) struct FairQueue<T> {
     by_progress_time: BTreeSet<(Duration, WriterId)>,
     /// The start tags of writers that have no item but were served ahead of `virtual_time`.
     idle_start_tags: BTreeMap<WriterId, u64>,
-    evicted_items: VecDeque<(u64, T)>,
+    evicted_items: VecDeque<(BatchSize, T)>,
     virtual_time: u64,
     memory_bytes: u64,
 }
@@ -57,29 +59,43 @@ impl<T> FairQueue<T> {
         self.writers.is_empty() && self.evicted_items.is_empty()
     }
 
-    pub fn push(&mut self, now: Duration, writer: WriterId, byte_count: u64, item: T) {
+    pub fn push(&mut self, now: Duration, writer: WriterId, size: BatchSize, item: T) {
         let mut queue = self.remove_writer(writer).unwrap_or_else(|| WriterQueue {
             items: VecDeque::new(),
             memory_bytes: 0,
             start_tag: self.idle_start_tags.remove(&writer).unwrap_or(0).max(self.virtual_time),
             progress_time: now,
         });
-        queue.items.push_back((byte_count, item));
-        queue.memory_bytes += byte_count + ITEM_OVERHEAD_BYTES;
+        queue.items.push_back((size, item));
+        queue.memory_bytes += size.byte_count + ITEM_OVERHEAD_BYTES;
         self.insert_writer(writer, queue);
     }
 
-    /// Returns the size of the item that [`Self::pop_next`] would return.
-    pub fn peek_next_size(&self) -> Option<u64> {
-        let (_, _, writer) = self.by_start_tag.first()?;
-        Some(self.writers[writer].items.front()?.0)
+    /// Returns each writer with the size of its first item, in the order in which they are due.
+    fn iter_first_sizes(&self) -> impl Iterator<Item = (WriterId, BatchSize)> {
+        self.by_start_tag.iter().map(|(_, _, writer)| (*writer, self.writers[writer].items[0].0))
     }
 
-    pub fn pop_next(&mut self, now: Duration) -> Option<T> {
-        let &(start_tag, _, writer) = self.by_start_tag.first()?;
+    fn find_next_writer(&self, max_index_bytes: u64) -> Option<(WriterId, BatchSize)> {
+        self.iter_first_sizes().find(|(_, size)| size.index_bytes <= max_index_bytes)
+    }
+
+    /// Returns whether [`Self::pop_next`] skips a writer.
+    pub fn has_oversized_item(&self, max_index_bytes: u64) -> bool {
+        self.iter_first_sizes().any(|(_, size)| size.index_bytes > max_index_bytes)
+    }
+
+    /// Returns the size of the item that [`Self::pop_next`] would return.
+    pub fn peek_next_size(&self, max_index_bytes: u64) -> Option<BatchSize> {
+        self.find_next_writer(max_index_bytes).map(|(_, size)| size)
+    }
+
+    /// Skips the writers whose first item exceeds `max_index_bytes`.
+    pub fn pop_next(&mut self, now: Duration, max_index_bytes: u64) -> Option<T> {
+        let (writer, BatchSize { byte_count, .. }) = self.find_next_writer(max_index_bytes)?;
         let mut queue = self.remove_writer(writer)?;
-        let (byte_count, item) = queue.items.pop_front()?;
-        self.virtual_time = start_tag;
+        let (_, item) = queue.items.pop_front()?;
+        self.virtual_time = self.virtual_time.max(queue.start_tag);
         queue.start_tag += byte_count;
         queue.memory_bytes -= byte_count + ITEM_OVERHEAD_BYTES;
         queue.progress_time = now;

@@ -10,7 +10,9 @@ mod bulk;
 mod catch_up;
 mod fair_queue;
 mod in_sync;
+mod index_growth;
 pub(crate) mod lag_bound;
+mod memory_headroom;
 mod receive_lag;
 mod report_pacing;
 mod reported_limits;
@@ -22,7 +24,7 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{
-    ProgressReply, PushbackStatus, ReportProgress, ResourceLimit,
+    ProgressReply, PushbackStatus, ReportProgress, Resource, ResourceLimit,
 };
 use surgepage_protocol::shard::ServingTopology;
 use surgepage_protocol::{ServiceError, WorkerId, WriterId};
@@ -31,8 +33,10 @@ use self::catch_up::{CatchUpPacer, ReleasePacer};
 use self::fair_queue::FairQueue;
 pub use self::in_sync::DiskFault;
 use self::in_sync::InSyncSet;
+pub use self::index_growth::{IndexGrowth, PeakIndexEstimator};
 pub use self::lag_bound::LAG_THROTTLE_FRACTION;
 use self::lag_bound::{allows_append, get_headroom, get_throttle_bytes};
+pub use self::memory_headroom::BatchSize;
 use self::stall::Stall;
 use self::truncation::TruncationReserve;
 pub use self::truncation::{TRUNCATION_RESERVE_BYTES, compute_index_charge};
@@ -147,7 +151,7 @@ impl<T> WriteLimiter<T> {
         saved: Position,
         report: &ReportProgress,
     ) -> ProgressReply {
-        let next_append_bytes = self.queue.peek_next_size().unwrap_or(0);
+        let next_append_bytes = self.get_next_append_bytes();
         self.reserve.record_report(report);
         let report_interval = self.workers.handle_report(now, saved, next_append_bytes, report);
         ProgressReply {
@@ -162,7 +166,7 @@ impl<T> WriteLimiter<T> {
         ProgressReply {
             saved,
             report_interval_micros: self.workers.get_report_interval().as_micros() as u64,
-            next_append_bytes: self.queue.peek_next_size().unwrap_or(0),
+            next_append_bytes: self.get_next_append_bytes(),
             truncation_end: self.reserve.truncation_end,
             ..ProgressReply::default()
         }
@@ -173,7 +177,7 @@ impl<T> WriteLimiter<T> {
         self.workers.contains(worker)
     }
 
-    /// Returns the workers that are outside the in-sync set because of their disks.
+    /// Returns the workers that are outside the in-sync set because of their disks or CPUs.
     pub fn list_excluded_workers(&self) -> impl Iterator<Item = (WorkerId, DiskFault)> {
         self.workers.list_excluded_workers(self.tick_time)
     }
@@ -211,14 +215,25 @@ impl<T> WriteLimiter<T> {
 
     /// Admits a new append at once if none is queued and the limits allow it. After `false`, pass
     /// the append to [`Self::enqueue_append`].
-    pub fn try_admit(&mut self, now: Duration, log_end: Position, byte_count: u64) -> bool {
-        self.queue.is_empty() && self.try_charge(now, log_end, byte_count)
+    pub fn try_admit(
+        &mut self,
+        now: Duration,
+        log_end: Position,
+        size: impl Into<BatchSize>,
+    ) -> bool {
+        self.queue.is_empty() && self.try_charge(now, log_end, size.into())
     }
 
     /// Queues an append. [`Self::poll_admission`] returns each writer's appends in this order.
-    pub fn enqueue_append(&mut self, now: Duration, writer: WriterId, byte_count: u64, append: T) {
+    pub fn enqueue_append(
+        &mut self,
+        now: Duration,
+        writer: WriterId,
+        size: impl Into<BatchSize>,
+        append: T,
+    ) {
         self.has_delayed_append = true;
-        self.queue.push(now, writer, byte_count, append);
+        self.queue.push(now, writer, size.into(), append);
     }
 
     /// Returns the next decided append. Call it until `None` after every other `&mut` method and
@@ -233,11 +248,10 @@ impl<T> WriteLimiter<T> {
             };
             return Some(Admission::Refused(append, error));
         }
-        let byte_count = self.queue.peek_next_size()?;
-        if !self.try_charge(now, log_end, byte_count) {
+        if !self.try_charge(now, log_end, self.peek_next_size()?) {
             return None;
         }
-        self.queue.pop_next(now).map(Admission::Admitted)
+        self.queue.pop_next(now, self.workers.memory.get_max_index_bytes()).map(Admission::Admitted)
     }
 
     /// Returns when the rate allows the next queued append. `None` means that no timer is needed
@@ -257,7 +271,8 @@ impl<T> WriteLimiter<T> {
         self.pushback_time
     }
 
-    fn try_charge(&mut self, now: Duration, log_end: Position, byte_count: u64) -> bool {
+    fn try_charge(&mut self, now: Duration, log_end: Position, size: BatchSize) -> bool {
+        let byte_count = size.byte_count;
         if self.release.limiting_worker.is_some_and(|worker| !self.is_in_sync(worker)) {
             self.release.start_pacing(now, self.write_rate.get_ratio().unwrap_or(0.0));
         }
@@ -265,6 +280,7 @@ impl<T> WriteLimiter<T> {
         let rate = tightest_limit.map(|(_, limit)| self.compute_rate(&limit, log_end));
         self.bucket.set_rate(now, rate.unwrap_or(f64::INFINITY));
         let is_allowed = self.bucket.get_wait_time(now).is_zero()
+            && self.has_memory_for(size)
             && self.list_limits().all(|(_, limit)| allows_append(&limit, log_end, byte_count));
         if is_allowed {
             self.bucket.charge_tokens(now, byte_count as f64);
@@ -301,6 +317,10 @@ impl<T> WriteLimiter<T> {
     }
 
     fn compute_status(&self, log_end: Position) -> Option<PushbackStatus> {
+        if let worker @ Some(_) = self.find_memory_limit() {
+            let resource = Resource::Memory;
+            return Some(PushbackStatus { worker, resource, allowed_bytes_per_second: 0.0 });
+        }
         let (worker, limit) = self.find_tightest_limit(log_end)?;
         let rate = self.compute_rate(&limit, log_end);
         // With an infinite rate, only the hard limit can delay an append.

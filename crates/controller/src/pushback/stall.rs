@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
-use surgepage_protocol::control::progress::Resource;
+use surgepage_protocol::control::progress::{Resource, ResourceLimit};
 
 use super::WriteLimiter;
 use super::lag_bound::{THROTTLE_FRACTION, allows_append};
@@ -19,6 +19,8 @@ const RESEND_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct Stall {
     /// The time and the size of the latest append that waited.
     delayed_append: Option<(Duration, u64)>,
+    /// When the free memory of a worker last stopped an append.
+    memory_limit: Option<(Duration, WorkerId)>,
     /// Since when a limit has blocked appends, and the current such limit.
     cause: Option<(Duration, Option<WorkerId>, Resource)>,
 }
@@ -31,7 +33,7 @@ impl<T> WriteLimiter<T> {
     }
 
     pub(super) fn update_stall(&mut self, now: Duration, log_end: Position) {
-        let next_append = self.queue.peek_next_size().map(|byte_count| (now, byte_count));
+        let next_append = self.peek_next_size().map(|size| (now, size.byte_count));
         let delayed_append = next_append.or(self.stall.delayed_append);
         let byte_count = delayed_append.map_or(1, |(_, byte_count)| byte_count);
         let is_waiting = delayed_append.is_some_and(|(time, _)| now < time + RESEND_TIMEOUT);
@@ -39,9 +41,14 @@ impl<T> WriteLimiter<T> {
             limit.get_free_fraction(log_end) < THROTTLE_FRACTION
                 && !allows_append(limit, log_end, byte_count)
         });
-        let limit = exhausted_limit.or(self.find_tightest_limit(log_end).filter(|_| is_waiting));
+        let memory_limit = (self.find_memory_limit().map(|worker| (now, worker)))
+            .or(self.stall.memory_limit.filter(|(time, _)| now < *time + RESEND_TIMEOUT));
+        let get_resource = |(worker, limit): (_, ResourceLimit)| (worker, limit.resource);
+        let limit = (exhausted_limit.map(get_resource))
+            .or(memory_limit.map(|(_, worker)| (Some(worker), Resource::Memory)))
+            .or(self.find_tightest_limit(log_end).filter(|_| is_waiting).map(get_resource));
         let start_time = self.stall.cause.map_or(now, |(start_time, ..)| start_time);
-        let cause = limit.map(|(worker, limit)| (start_time, worker, limit.resource));
-        self.stall = Stall { delayed_append, cause };
+        let cause = limit.map(|(worker, resource)| (start_time, worker, resource));
+        self.stall = Stall { delayed_append, memory_limit, cause };
     }
 }

@@ -25,6 +25,9 @@ pub const TRUNCATION_RESERVE_BYTES: u64 = MAX_EXEMPT_BATCH_BYTES;
 /// memory. Its payload can be evicted, but its entry in the index cannot.
 const MAX_INDEX_CHARGE_BYTES: u64 = 32;
 
+/// A record of 26 bytes that creates a file takes this many times its size in a worker's memory.
+const MEMORY_BYTES_PER_CHARGE_BYTE: u64 = 20;
+
 /// Returns what a batch of `byte_count` bytes counts against [`WriteLimiter::get_index_budget`].
 pub fn compute_index_charge(byte_count: u64, page_record_count: u64) -> u64 {
     byte_count.min(page_record_count * MAX_INDEX_CHARGE_BYTES)
@@ -84,23 +87,28 @@ impl<T> WriteLimiter<T> {
 
     /// Returns whether a resource that a truncation frees is slowing writers.
     pub fn has_space_shortage(&self, log_end: Position) -> bool {
-        self.list_limits().any(|(_, limit)| {
-            is_freed_by_truncation(&limit) && limit.get_free_fraction(log_end) < THROTTLE_FRACTION
-        })
+        self.has_memory_shortage(log_end)
+            || self.list_limits().any(|(_, limit)| {
+                is_freed_by_truncation(&limit)
+                    && limit.get_free_fraction(log_end) < THROTTLE_FRACTION
+            })
     }
 
     fn has_memory_shortage(&self, log_end: Position) -> bool {
-        self.list_limits().any(|(_, limit)| {
-            limit.resource == Resource::Memory
-                && limit.get_free_fraction(log_end) < THROTTLE_FRACTION
-        })
+        self.workers.memory.find_exhausted_worker().is_some()
+            || self.list_limits().any(|(_, limit)| {
+                limit.resource == Resource::Memory
+                    && limit.get_free_fraction(log_end) < THROTTLE_FRACTION
+            })
     }
 
     /// Returns how much [`compute_index_charge`] exempt batches may still add, or `None` without a
     /// shortage of memory.
     pub fn get_index_budget(&self, log_end: Position) -> Option<u64> {
-        self.has_memory_shortage(log_end)
-            .then(|| TRUNCATION_RESERVE_BYTES.saturating_sub(self.reserve.index_charge_bytes))
+        // The charges start at 0 in each term, but the workers' measurements do not.
+        let max_bytes = self.workers.memory.get_reserve_bytes() / MEMORY_BYTES_PER_CHARGE_BYTE;
+        let budget_bytes = TRUNCATION_RESERVE_BYTES.saturating_sub(self.reserve.index_charge_bytes);
+        self.has_memory_shortage(log_end).then_some(budget_bytes.min(max_bytes))
     }
 
     /// Subtracts `charge_bytes` from [`Self::get_index_budget`].

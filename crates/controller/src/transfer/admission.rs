@@ -16,6 +16,9 @@ const MIN_LOG_SHARE: f64 = 0.15;
 /// The whole cost of the log over its measured part, which lacks socket and file calls.
 const LOG_COST_FACTOR: f64 = 1.5;
 
+/// Missing shards wait this long for spare capacity. It exceeds the rated burst of twenty minutes.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+
 /// A worker's times since it started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WorkTotals {
@@ -39,6 +42,8 @@ pub struct ShardAdmission {
     log_share: SmoothedRatio,
     disk_usage: SmoothedRatio,
     lag_fraction: f64,
+    /// The elapsed time at which the worker last lacked no shard.
+    complete_time: Duration,
 }
 
 impl ShardAdmission {
@@ -58,9 +63,22 @@ impl ShardAdmission {
         self.lag_fraction = lag_fraction;
     }
 
+    /// Records that the worker lacks no shard at the last sample.
+    pub fn reset_deadline(&mut self) {
+        self.complete_time = self.totals.elapsed_time;
+    }
+
+    /// Returns whether shards have been missing for so long that their load may slow writers.
+    pub fn is_load_overdue(&self) -> bool {
+        self.totals.elapsed_time >= self.complete_time + DEFERRAL_TIMEOUT
+    }
+
     /// Returns how many shards fit beside the worker's `shard_count`, or the resource that has room
     /// for none.
     pub fn count_admissible_shards(&self, shard_count: u32) -> Result<usize, &'static str> {
+        if self.is_load_overdue() {
+            return Ok(usize::MAX);
+        }
         let [core_usage, log_share, disk_usage] =
             [self.core_usage, self.log_share, self.disk_usage]
                 .map(|usage| usage.get_ratio().unwrap_or(0.0));
@@ -107,14 +125,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a constant load defers a repair without bound")]
     fn repair_proceeds_after_an_hour_of_constant_load() {
         let mut admission = ShardAdmission::default();
-        let is_admitted = (0..360).any(|_| {
-            add_load(&mut admission, [0.25, 0.6, 0.0], 0.1, 0.85);
-            admission.count_admissible_shards(1000).is_ok()
-        });
-        assert!(is_admitted, "known issue: a constant load defers a repair without bound");
+        for _ in 0..2 {
+            let step_count = (0..360).position(|_| {
+                add_load(&mut admission, [0.25, 0.6, 0.0], 0.1, 0.85);
+                admission.count_admissible_shards(1000).is_ok()
+            });
+            // The rated burst lasts for 120 steps.
+            assert!(step_count > Some(120), "admitted after {step_count:?} steps");
+            admission.reset_deadline();
+        }
     }
 
     #[test]

@@ -45,6 +45,8 @@ pub struct EndLoad {
     pub saved: Position,
     /// Its apply lag, as a fraction of the bound.
     pub lag_fraction: f64,
+    /// See [`super::ShardAdmission::is_load_overdue`]. Only that of the loading worker counts.
+    pub is_load_overdue: bool,
 }
 
 impl From<&WorkerStatus> for EndLoad {
@@ -55,6 +57,7 @@ impl From<&WorkerStatus> for EndLoad {
             busy_seconds: status.busy_seconds,
             saved: status.replay.saved,
             lag_fraction: lag_bytes as f64 / status.replay.max_apply_lag_bytes.max(1) as f64,
+            is_load_overdue: false,
         }
     }
 }
@@ -109,6 +112,7 @@ impl TransferPacer {
             LoadLevel::High => (0.7, MIN_RATE.min(1.25 * self.bytes_per_second)),
             LoadLevel::Saturated => (0.5, MIN_BURST_RATE),
         };
+        let min_rate = if own.1.is_load_overdue { MIN_RATE } else { min_rate };
         let max_rate = if is_serving { MAX_SERVING_RATE } else { MAX_RATE };
         self.bytes_per_second = (self.bytes_per_second * factor).clamp(min_rate, max_rate);
     }

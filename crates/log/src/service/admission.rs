@@ -9,7 +9,8 @@ use std::time::Duration;
 
 pub(super) use surgepage_config::MAX_LOG_END;
 use surgepage_controller::pushback::{
-    Admission, TRUNCATION_RESERVE_BYTES, WriteLimiter, compute_index_charge,
+    Admission, BatchSize, PeakIndexEstimator, TRUNCATION_RESERVE_BYTES, WriteLimiter,
+    compute_index_charge,
 };
 use surgepage_format::{
     PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
@@ -140,7 +141,7 @@ impl AppendAdmission {
             }
         }
         let (token, append) = self.shares.release_append(&held);
-        if held.is_bulk {
+        if held.is_bulk && !self.limiter.may_fill_index(held.byte_count) {
             proposer.group_commit.record_append(now, held.writer);
             self.decide_append(now, token, &append, proposer);
         } else {
@@ -177,17 +178,36 @@ impl AppendAdmission {
     ) {
         let (now, writer) = (consensus.get_time(), append.writer);
         proposer.group_commit.record_append(now, writer);
-        let byte_count = append.batch.len() as u64;
-        let is_delayed = match proposer.state.check_sequence(writer, append.sequence) {
-            Ok(None) => !self.limiter.try_admit(now, proposer.get_log_end(), byte_count),
-            Err(ServiceError::OutOfSequence { .. }) => self.has_delayed_append(writer),
-            Ok(Some(_)) | Err(_) => false,
+        let log_end = proposer.get_log_end();
+        let delayed_size = match proposer.state.check_sequence(writer, append.sequence) {
+            Ok(None) => Some(self.measure_batch(&append, log_end))
+                .filter(|size| !self.limiter.try_admit(now, log_end, *size)),
+            Err(ServiceError::OutOfSequence { .. }) if self.has_delayed_append(writer) => {
+                Some(self.measure_batch(&append, log_end))
+            }
+            Ok(Some(_)) | Err(_) => None,
         };
-        if is_delayed && !self.admit_truncation(now, &append, proposer) {
+        if let Some(size) = delayed_size
+            && !self.admit_truncation(now, &append, proposer)
+        {
             self.delayed_appends.insert((writer, token));
-            self.limiter.enqueue_append(now, writer, byte_count, (token, append));
+            self.limiter.enqueue_append(now, writer, size, (token, append));
         } else {
             self.decide_append(now, token, &append, proposer);
+        }
+    }
+
+    /// Parses the batch only if its length does not show that it fits in every index.
+    fn measure_batch(&self, append: &Append, log_end: Position) -> BatchSize {
+        let (byte_count, mut estimator) =
+            (append.batch.len() as u64, PeakIndexEstimator::default());
+        let start = append.expected_start.unwrap_or(log_end).min(MAX_LOG_END);
+        // An invalid batch never enters the log.
+        let is_measured = self.limiter.may_fill_index(byte_count)
+            && self.format.split_batch(start, &append.batch, &mut estimator).is_ok();
+        BatchSize {
+            byte_count,
+            index_bytes: if is_measured { estimator.get_peak_bytes() } else { 0 },
         }
     }
 
@@ -291,14 +311,16 @@ impl AppendAdmission {
         if batch.get_end() > MAX_LOG_END {
             return Err(ServiceError::invalid(format!("the log cannot end past {MAX_LOG_END}")));
         }
-        split_and_validate_batch(
-            &*self.format,
-            start,
-            batch.records,
-            &mut BatchContents::default(),
-        )
-        .map_err(ServiceError::invalid)?;
+        let growth = self.limiter.get_index_growth_mut();
+        let result = split_and_validate_batch(&*self.format, start, batch.records, growth);
+        growth.finish_batch(result.is_ok().then(|| batch.get_end()));
+        result.map_err(ServiceError::invalid)?;
         proposer.propose_batch(&batch);
+        let replicated_bytes = proposer.state.get_annotations().memory_headroom;
+        if let Some(byte_count) = self.limiter.find_headroom_update(replicated_bytes) {
+            proposer
+                .propose_control(ControlCommand::Annotate(Annotation::MemoryHeadroom(byte_count)));
+        }
         self.shares.record_batch(now, writer, append.batch.len() as u64, &proposer.state);
         Ok(Appended { start, end: batch.get_end() })
     }

@@ -140,6 +140,9 @@ impl LeaderService {
         let (log_end, bound) = (proposer.get_log_end(), config.max_apply_lag.as_u64());
         let mut limiter = WriteLimiter::new(now, applied..log_end, bound, map.topology.clone());
         limiter.set_truncation_end(proposer.state.get_annotations().truncation_end);
+        if let Some(headroom_bytes) = proposer.state.get_annotations().memory_headroom {
+            limiter.set_earlier_headroom(headroom_bytes);
+        }
         let shares = WriterShares::new(now, &proposer.state);
         let may_lack_records = !consensus.has_proven_voters && proposer.state.last_writer.0 > 0;
         if may_lack_records {

@@ -23,11 +23,12 @@ const MAX_NAMED_WORKERS: usize = 8;
 
 fn describe_exclusion((worker, fault): (WorkerId, DiskFault)) -> Problem {
     let (kind, condition) = match fault {
-        DiskFault::Slow => ("slow_copy", "much slower than those of the other copies"),
-        DiskFault::Full => ("full_copy", "full"),
+        DiskFault::Slow => ("slow_copy", "disk was much slower than those of the other copies"),
+        DiskFault::Full => ("full_copy", "disk was full"),
+        DiskFault::SlowCpu => ("slow_copy", "CPU was much slower than those of the other copies"),
     };
     let cause = format!(
-        "{worker} left the in-sync set because its disk was {condition}; it rejoins once it has \
+        "{worker} left the in-sync set because its {condition}; it rejoins once it has \
          caught up"
     );
     Problem::new(kind, Impact::Degraded, cause)

@@ -31,6 +31,10 @@ pub struct ReportProgress {
     /// that accompany a truncation.
     #[serde(default)]
     pub has_truncation_reserve: bool,
+    /// The memory that it has for the log after `received`. A worker without shards, or of an
+    /// earlier release, states none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory_headroom: Option<Box<MemoryHeadroom>>,
     /// The version of the shard map that the worker follows.
     #[serde(default)]
     pub shard_map_version: u64,
@@ -58,6 +62,9 @@ pub struct ReportProgress {
     /// The condition of its disk. Release 0.1.0 states none.
     #[serde(default)]
     pub disk: Option<DiskCondition>,
+    /// The condition of its CPU. Earlier releases state none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu: Option<Box<CpuCondition>>,
     /// The mean round trip of its recent reports. Release 0.1.0 states none.
     #[serde(default)]
     pub round_trip_micros: Option<u32>,
@@ -73,6 +80,26 @@ impl ReportProgress {
             && self.loading_shard_count == 0
             && self.checkpointed >= min_checkpoint
     }
+}
+
+/// A worker's free memory. A report divides it by the fraction of all shards that the worker holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryHeadroom {
+    /// The bytes that are free now.
+    pub free_bytes: u64,
+    /// The bytes that are free once its records are replayed and its history has expired.
+    pub index_bytes: u64,
+    /// The bytes that are free now, including the reserve for the page records that accompany truncations.
+    pub reserve_bytes: u64,
+}
+
+/// The measurements by which the leader compares the CPUs of a shard's copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CpuCondition {
+    /// The lowest fraction of time with work, among the latest three windows of at least 300 ms.
+    pub min_busy_fraction: f64,
+    /// The highest one.
+    pub max_busy_fraction: f64,
 }
 
 /// The measurements by which the leader compares the disks of a shard's copies.

@@ -1,5 +1,7 @@
 //! Gives the arena the memory that the catalog and the I/O buffers leave.
 
+use surgepage_protocol::control::progress::MemoryHeadroom;
+
 use crate::catalog::Catalog;
 use crate::memory::SLAB_BYTES;
 use crate::pages::Pages;
@@ -10,6 +12,12 @@ const IO_MEMORY_BYTES: u64 = 3 * MAX_UNFINISHED_WRITE_BYTES as u64;
 
 /// The state of recent changes always gets this fraction of the limit.
 const BYTES_PER_RECENT_BYTE: u64 = 16;
+
+/// How far past the limit the page records that accompany truncations may go. It fits in the memory
+/// that the process keeps free.
+const BYTES_PER_RESERVE_BYTE: u64 = 16;
+const MIN_RESERVE_BYTES: u64 = 5 << 20;
+const MAX_RESERVE_BYTES: u64 = 128 << 20;
 
 const MIN_SLAB_COUNT: usize = 4;
 
@@ -46,11 +54,20 @@ impl MemoryLimit {
     }
 
     /// See [`crate::Store::compute_memory_headroom`].
-    pub fn compute_headroom(&self, pages: &Pages) -> (u64, u64) {
-        let free_bytes = (1.0 - self.compute_usage(pages)) * self.total_bytes as f64;
-        let settled_bytes = self.get_fixed_bytes(pages) - get_reusable_bytes(pages)
-            + pages.catalog.file_sizes.get_memory_bytes() as u64;
-        (free_bytes.ceil() as u64, self.total_bytes.saturating_sub(settled_bytes))
+    pub fn compute_headroom(&self, pages: &Pages) -> MemoryHeadroom {
+        let total_bytes = self.total_bytes;
+        let fixed_bytes = self.get_fixed_bytes(pages) - get_reusable_bytes(pages);
+        let size_bytes = pages.catalog.file_sizes.get_memory_bytes() as u64;
+        let recent_bytes = get_recent_bytes(pages, pages.catalog.table.get_used_active_bytes());
+        let reserve_bytes =
+            (total_bytes / BYTES_PER_RESERVE_BYTE).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
+        MemoryHeadroom {
+            free_bytes: ((1.0 - self.compute_usage(pages)) * total_bytes as f64).ceil() as u64,
+            index_bytes: total_bytes.saturating_sub(fixed_bytes + size_bytes),
+            reserve_bytes: total_bytes
+                .saturating_add(reserve_bytes)
+                .saturating_sub(fixed_bytes + recent_bytes),
+        }
     }
 
     fn get_fixed_bytes(&self, pages: &Pages) -> u64 {

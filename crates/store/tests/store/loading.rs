@@ -52,3 +52,36 @@ fn emptied_store_keeps_no_file_size_of_its_previous_log() {
     harness.restart(true);
     assert_eq!(harness.store.get_file_size(page_id.file, position, list_all_shards()), Ok(0));
 }
+
+#[test]
+fn prioritized_shard_catches_up_although_other_pages_are_always_due() {
+    let (mut harness, shard) = (Harness::new(2, 64 << 20), ShardId(0));
+    harness.store.drop_shards([shard]);
+    harness.store.add_shards([shard]);
+    harness.append_uniform_records(512, 2000);
+    harness.ingest_frame(usize::MAX);
+    harness.run_until_idle(Position::MAX);
+    harness.commit();
+    harness.store.start_backfill(shard);
+    while harness.store.run_maintenance_step() {}
+    let mut blocks = (1000..).step_by(32);
+    for has_priority in [false, true] {
+        harness.store.prioritize_deferred_records(has_priority);
+        for _ in 0..100 {
+            let pending_count = harness.store.get_usage().pending_page_count as usize;
+            for block in blocks.by_ref().take(2000_usize.saturating_sub(pending_count)) {
+                harness.append_insert(PageId::new(1, block));
+            }
+            harness.ingest_frame(usize::MAX);
+            for _ in 0..20 {
+                harness.store.run_oldest_step(Position::MAX);
+                while harness.complete_request() {}
+            }
+        }
+        assert_eq!(harness.store.has_deferred_records(), !has_priority);
+    }
+    harness.store.finish_loading(shard, Position(0));
+    for page_id in harness.list_page_ids() {
+        assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Instant;
 use surgepage_format::Position;
 use surgepage_protocol::control::page_server::WorkerStatus;
 use surgepage_protocol::control::problem::{Impact, Problem};
-use surgepage_protocol::control::progress::ReportProgress;
+use surgepage_protocol::control::progress::{MemoryHeadroom, ReportProgress};
 use surgepage_store::Store;
 
 use super::Worker;
@@ -38,6 +38,7 @@ impl<H: Host> Worker<H> {
             scarce_resource: self.replay.get_sample().find_scarce_resource(state.is_serving()),
             has_truncation_reserve: state.disk_space.budget.has_truncation_reserve()
                 && !state.is_memory_exhausted(&self.io.host),
+            memory_headroom: self.measure_memory_headroom().map(Box::new),
             shard_map_version: state.assignment.shards.map.version,
             loading_shard_count: state.assignment.loading_count,
             is_load_deferred: self.loader.get_deferral_cause().is_some(),
@@ -46,9 +47,29 @@ impl<H: Host> Worker<H> {
             epoch: state.log.lineage.get_epoch(),
             is_diverged: state.readiness == Readiness::Diverged,
             superseded_address: None,
+            cpu: Some(self.capacity.cpu_usage.build_condition().into()),
             round_trip_micros: Some(self.reporter.mean_round_trip.as_micros() as u32),
             disk: Some(self.io.measure_condition(self.replay.get_sample().disk_usage)),
         }
+    }
+
+    fn measure_memory_headroom(&self) -> Option<MemoryHeadroom> {
+        let shards = &self.state.assignment.shards;
+        let headroom = self.state.store.compute_memory_headroom();
+        // Stripes are spread evenly over the shards. Until the map arrives, it may hold them all.
+        let (shard_count, held_count) = if shards.map.version == 0 {
+            (1, 1)
+        } else {
+            (shards.map.shards.len(), shards.held.len())
+        };
+        let scale_bytes = |byte_count: u64| {
+            byte_count.saturating_mul(shard_count as u64).checked_div(held_count as u64)
+        };
+        Some(MemoryHeadroom {
+            free_bytes: scale_bytes(headroom.free_bytes)?,
+            index_bytes: scale_bytes(headroom.index_bytes)?,
+            reserve_bytes: scale_bytes(headroom.reserve_bytes)?,
+        })
     }
 
     fn get_oldest_readable(&self) -> Position {

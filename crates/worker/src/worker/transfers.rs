@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use surgepage_controller::cpu_usage::CpuUsageMonitor;
 use surgepage_controller::transfer::{EndLoad, ShardAdmission, WorkTotals};
 
 use super::Worker;
@@ -17,6 +18,7 @@ const MAX_BACKGROUND_BACKLOG: usize = 40;
 
 pub(super) struct CapacityMonitor {
     admission: ShardAdmission,
+    pub cpu_usage: CpuUsageMonitor,
     start: Instant,
     /// The time spent on replay and maintenance.
     pub background_time: Duration,
@@ -26,8 +28,9 @@ pub(super) struct CapacityMonitor {
 
 impl CapacityMonitor {
     pub fn new(now: Instant) -> Self {
-        let (admission, background_time, transfer_time, lag_fraction) = Default::default();
-        Self { admission, start: now, background_time, transfer_time, lag_fraction }
+        let (admission, cpu_usage, background_time, transfer_time, lag_fraction) =
+            Default::default();
+        Self { admission, cpu_usage, start: now, background_time, transfer_time, lag_fraction }
     }
 }
 
@@ -49,6 +52,7 @@ impl<H: Host> Worker<H> {
             busy_seconds: self.replay.get_busy_time().as_secs_f64(),
             saved,
             lag_fraction: self.capacity.lag_fraction,
+            is_load_overdue: admission.is_load_overdue(),
         };
         let is_memory_exhausted = &|state: &SharedState| state.is_memory_exhausted(&self.io.host);
         while end.is_none_or(|end| end < start + TRANSFER_QUANTUM) {
@@ -70,7 +74,7 @@ impl<H: Host> Worker<H> {
     }
 
     pub(super) fn update_admission(&mut self, now: Instant) {
-        let (capacity, state) = (&mut self.capacity, &self.state);
+        let (capacity, state) = (&mut self.capacity, &mut self.state);
         let totals = WorkTotals {
             elapsed_time: now - capacity.start,
             busy_time: self.replay.get_busy_time(),
@@ -81,5 +85,10 @@ impl<H: Host> Worker<H> {
         let lag_bytes = state.log.saved.bytes_since(state.store.get_positions().applied);
         capacity.lag_fraction = lag_bytes as f64 / self.replay.get_max_apply_lag_bytes() as f64;
         capacity.admission.add_sample(totals, capacity.lag_fraction);
+        if state.assignment.loading_count == 0 {
+            capacity.admission.reset_deadline();
+        }
+        state.store.prioritize_deferred_records(capacity.admission.is_load_overdue());
+        capacity.cpu_usage.add_sample(totals.elapsed_time, totals.busy_time);
     }
 }

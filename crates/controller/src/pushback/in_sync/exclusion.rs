@@ -1,7 +1,8 @@
-//! Excludes a copy whose disk is slow or full, so that it costs writers no more than a dead one.
+//! Excludes a copy with a slow CPU or a slow or full disk, so that it costs writers no more than a
+//! dead one.
 //!
 //! Headroom cannot identify such a copy: in a general overload the slowest copy also throttles
-//! alone, and the others regain all of theirs. So the disks themselves are compared.
+//! alone, and the others regain all of theirs. So the disks and CPUs themselves are compared.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -22,6 +23,10 @@ const MIN_LATENCY_RATIO: u64 = 8;
 const MIN_FULL_USAGE: f64 = 0.98;
 const MAX_SPACIOUS_USAGE: f64 = 0.95;
 
+/// A slow CPU is always this busy with the log that another copy's takes in this fraction of its time.
+const MIN_SLOW_BUSY_FRACTION: f64 = 0.85;
+const MAX_FAST_BUSY_FRACTION: f64 = 0.4;
+
 /// While its fault lasts, a copy rejoins only after this time and with this headroom.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(5);
 const FAULTY_REJOIN_HEADROOM: f64 = 1.25;
@@ -36,16 +41,27 @@ pub enum DiskFault {
     Slow,
     /// Its disk is full, and another copy's is not.
     Full,
+    /// Its CPU is saturated, and another copy's is mostly idle.
+    SlowCpu,
+}
+
+fn is_slower_disk(disk: DiskCondition, other: DiskCondition) -> bool {
+    disk.min_latency_micros >= MIN_SLOW_LATENCY_MICROS
+        && disk.min_latency_micros / MIN_LATENCY_RATIO >= other.max_latency_micros
 }
 
 impl DiskFault {
-    fn is_evident(self, disk: DiskCondition, other: DiskCondition) -> bool {
+    fn is_evident(self, report: &LatestReport, other: &LatestReport) -> bool {
+        let disks = report.disk.zip(other.disk);
         match self {
-            Self::Slow => {
-                disk.min_latency_micros >= MIN_SLOW_LATENCY_MICROS
-                    && disk.min_latency_micros / MIN_LATENCY_RATIO >= other.max_latency_micros
-            }
-            Self::Full => disk.usage >= MIN_FULL_USAGE && other.usage <= MAX_SPACIOUS_USAGE,
+            Self::Slow => disks.is_some_and(|(disk, other)| is_slower_disk(disk, other)),
+            Self::Full => disks.is_some_and(|(disk, other)| {
+                disk.usage >= MIN_FULL_USAGE && other.usage <= MAX_SPACIOUS_USAGE
+            }),
+            Self::SlowCpu => report.cpu.zip(other.cpu).is_some_and(|(cpu, other)| {
+                cpu.min_busy_fraction >= MIN_SLOW_BUSY_FRACTION
+                    && other.max_busy_fraction <= MAX_FAST_BUSY_FRACTION
+            }),
         }
     }
 }
@@ -72,7 +88,8 @@ impl InSyncSet {
         report: &ReportProgress,
         limits: &[ResourceLimit],
     ) -> Option<bool> {
-        self.workers[index].report.disk = report.disk;
+        let latest_report = &mut self.workers[index].report;
+        (latest_report.disk, latest_report.cpu) = (report.disk, report.cpu.as_deref().copied());
         if self.workers[index].is_in_sync || !report.is_serving {
             self.exclusions.remove(&report.worker);
         }
@@ -81,14 +98,17 @@ impl InSyncSet {
             .iter()
             .map(|limit| get_headroom(limit, next_append.end))
             .fold(f64::INFINITY, f64::min);
-        let Some(&(start_time, _)) = self.exclusions.get(&report.worker) else {
+        let Some(&(start_time, fault)) = self.exclusions.get(&report.worker) else {
             let fault = (headroom < 1.0).then(|| self.find_fault(now, index, disk)).flatten()?;
             self.exclusions.insert(report.worker, (now, fault));
             return Some(false);
         };
         let may_rejoin = if self.workers[index].report.receive_lag.get_lag() >= MIN_THROTTLED_LAG {
             false
-        } else if self.find_fault(now, index, disk).is_some() {
+        } else if self.find_fault(now, index, disk).is_some()
+            // Writers that it no longer slows may saturate the other copies too.
+            || (fault == DiskFault::SlowCpu && now < start_time + MIN_EXCLUSION_DURATION)
+        {
             now >= start_time + MIN_EXCLUSION_DURATION && headroom >= FAULTY_REJOIN_HEADROOM
         } else if headroom >= MIN_REJOIN_HEADROOM && self.is_overload_general(now, index, disk) {
             self.workers[index].report.overload_latency =
@@ -100,18 +120,22 @@ impl InSyncSet {
         Some(may_rejoin)
     }
 
-    /// Returns a fault of `disk` if each shard has a copy without it that keeps up with writers.
+    /// Returns a fault of the worker if each shard has a copy without it that keeps up with writers.
     fn find_fault(&self, now: Duration, index: usize, disk: DiskCondition) -> Option<DiskFault> {
         let overload = self.workers[index].report.overload_latency;
         let is_explained_by_load = overload.is_some_and(|(expiry_time, overloaded_disk)| {
-            now < expiry_time && !DiskFault::Slow.is_evident(disk, overloaded_disk)
+            now < expiry_time && !is_slower_disk(disk, overloaded_disk)
         });
-        let faults = [Some(DiskFault::Full), (!is_explained_by_load).then_some(DiskFault::Slow)];
+        let faults = [
+            Some(DiskFault::Full),
+            (!is_explained_by_load).then_some(DiskFault::Slow),
+            Some(DiskFault::SlowCpu),
+        ];
         faults.into_iter().flatten().find(|fault| {
             self.has_other_copies(now, index, |other| {
                 !other.was_throttling
                     && other.receive_lag.get_lag() < MIN_THROTTLED_LAG
-                    && other.disk.is_some_and(|other_disk| fault.is_evident(disk, other_disk))
+                    && fault.is_evident(&self.workers[index].report, other)
             })
         })
     }

@@ -1,7 +1,7 @@
 //! The in-sync set: the workers whose limits apply to writers.
 //!
 //! Invariant: every shard has a serving copy in the set. Subject to that, a worker leaves it if it
-//! is silent, recovering, or has a faulty disk, so one failure never stops writers. Only the limit on
+//! is silent, recovering, or has a faulty disk or CPU, so one failure never stops writers. Only the limit on
 //! receive lag ignores membership: it follows whichever copy of a shard can answer the newest reads.
 
 mod exclusion;
@@ -12,13 +12,14 @@ use std::time::Duration;
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::{
-    DiskCondition, ReportProgress, Resource, ResourceLimit,
+    CpuCondition, DiskCondition, ReportProgress, Resource, ResourceLimit,
 };
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ServingTopology;
 
 pub use self::exclusion::DiskFault;
 use super::lag_bound::get_headroom;
+use super::memory_headroom::MemoryHeadrooms;
 use super::receive_lag::{MIN_THROTTLED_LAG, ReceiveLagEstimator};
 use super::report_pacing::{
     MIN_REPORT_INTERVAL, compute_report_interval, compute_silence_timeout, is_urgent,
@@ -55,6 +56,7 @@ struct LatestReport {
     receive_lag: ReceiveLagEstimator,
     receive_limit: Option<ResourceLimit>,
     disk: Option<DiskCondition>,
+    cpu: Option<CpuCondition>,
     /// The disk's condition in a general overload, and until when such a latency is no fault.
     overload_latency: Option<(Duration, DiskCondition)>,
 }
@@ -91,6 +93,7 @@ pub(super) struct InSyncSet {
     /// The reported limits in force, lowest first.
     limits: BTreeMap<Resource, BTreeMap<(Position, WorkerId), ResourceLimit>>,
     lowest_receive_limit: Option<(WorkerId, ResourceLimit)>,
+    pub memory: MemoryHeadrooms,
     next_scan_time: Duration,
 }
 
@@ -105,6 +108,7 @@ impl InSyncSet {
             exclusions: BTreeMap::new(),
             limits: BTreeMap::new(),
             lowest_receive_limit: None,
+            memory: MemoryHeadrooms::default(),
             next_scan_time: Duration::ZERO,
         }
     }
@@ -183,6 +187,7 @@ impl InSyncSet {
             if new_ids.peek() != Some(&id) {
                 self.remove_member(index);
                 self.exclusions.remove(id);
+                self.memory.remove_worker(*id);
             }
         }
         self.topology = topology.clone();
@@ -207,7 +212,15 @@ impl InSyncSet {
                 silence_time: now + compute_silence_timeout(interval),
                 report: Box::new(LatestReport { time: now, saved, limits, ..Default::default() }),
             });
+            self.memory.add_worker(*id);
             self.set_membership(index, true);
+        }
+    }
+
+    /// Gives every worker `headroom_bytes` of memory. Call it before the first report.
+    pub fn assume_headroom(&mut self, headroom_bytes: u64) {
+        for worker in self.topology.get_workers() {
+            self.memory.assume_headroom(*worker, headroom_bytes);
         }
     }
 
@@ -231,8 +244,10 @@ impl InSyncSet {
         let interval = self.get_report_interval();
         let limits = self.workers[index].report.shortages.select_limits(now, report, interval);
         // A large append can wait for a limit that is not throttling yet.
-        let eligibility =
-            self.update_exclusion(now, saved..saved + next_append_bytes, index, report, &limits);
+        let next_append = saved..saved + next_append_bytes;
+        let backlog_limit = self.memory.convert_to_limit(report, next_append.end);
+        let all_limits = Vec::from_iter(limits.iter().copied().chain(backlog_limit));
+        let eligibility = self.update_exclusion(now, next_append, index, report, &all_limits);
         let state = &self.workers[index];
         let is_eligible = if let Some(is_eligible) = eligibility {
             is_eligible
@@ -242,10 +257,11 @@ impl InSyncSet {
             let mut limits = limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);
             limits.all(|limit| get_headroom(limit, saved) >= MIN_REJOIN_HEADROOM)
         } else {
-            state.is_in_sync || self.has_headroom_to_join(saved, &limits)
+            state.is_in_sync || self.has_headroom_to_join(saved, &all_limits)
         };
         let is_in_sync = (report.is_serving && is_eligible) || self.is_last_copy(index);
         self.set_membership(index, false);
+        self.memory.record_report(report);
         let state = &mut self.workers[index];
         let elapsed = now.saturating_sub(state.report.time).max(MIN_REPORT_INTERVAL);
         let log_rate = saved.bytes_since(state.report.saved) as f64 / elapsed.as_secs_f64();
@@ -270,6 +286,7 @@ impl InSyncSet {
         let state = &mut self.workers[index];
         let receive_limit = state.report.receive_lag.update_limit(lag, saved);
         let is_urgent = receive_limit.is_some()
+            || backlog_limit.is_some()
             || state.report.receive_lag.has_backlog()
             || (is_in_sync
                 && state.report.limits.iter().any(|limit| is_urgent(limit, saved, log_rate)));
@@ -302,6 +319,7 @@ impl InSyncSet {
         if now >= self.next_scan_time {
             self.next_scan_time = now + MIN_REPORT_INTERVAL;
             self.remove_failed_workers(now);
+            self.memory.growth.trim_samples(self.get_applied_position());
         }
         if self.lowest_receive_limit.is_some() {
             self.update_lowest_receive_limit(now);
@@ -378,6 +396,7 @@ impl InSyncSet {
     fn set_membership(&mut self, index: usize, is_in_sync: bool) {
         let (worker, state) = (self.topology.get_workers()[index], &mut self.workers[index]);
         state.is_in_sync = is_in_sync;
+        self.memory.set_membership(worker, is_in_sync);
         for limit in &state.report.limits {
             let ordered_limits = self.limits.entry(limit.resource).or_default();
             if is_in_sync {

@@ -1,5 +1,6 @@
 //! A page server runs out of memory or disk space under load, and recovers without a restart.
 
+mod bursts;
 mod memory_limit;
 mod shard_loads;
 mod truncations;

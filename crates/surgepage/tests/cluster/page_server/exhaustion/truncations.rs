@@ -79,7 +79,7 @@ impl Scenario {
     }
 
     /// Returns the end of `batch`, or `None` once pushback has refused it repeatedly.
-    async fn try_append_batch(&mut self, batch: Vec<u8>) -> Option<Position> {
+    pub(super) async fn try_append_batch(&mut self, batch: Vec<u8>) -> Option<Position> {
         let pushback_count = self.writer.get_pushback_count();
         let mut pending = self.writer.submit(batch, None).await.unwrap();
         while self.writer.get_pushback_count() <= pushback_count + 6 {
@@ -166,16 +166,14 @@ async fn writes_resume_after_another_process_has_taken_even_the_reserve() {
 async fn truncations_with_page_records_pass_memory_pushback() {
     let mut scenario = start_with_memory(ByteSize::mib(52), LONG_HISTORY).await;
     let mut files = 10..;
-    let mut encode_files = || {
+    let encode_files = || {
         files
             .by_ref()
             .take(500)
             .flat_map(|file| encode_write(PageId::new(file, 0), 0, &[1]))
             .collect()
     };
-    while let Some(end) = scenario.try_append_batch(encode_files()).await {
-        scenario.wait_for_status("the batch is indexed", |status| status.received == end).await;
-    }
+    scenario.append_until_refused(encode_files).await;
     let _queued_append = scenario.writer.submit(encode_pages(0..40), None).await.unwrap();
     for file in 10..50 {
         scenario

@@ -1,0 +1,144 @@
+//! Estimates the memory that the log adds to the workers' indexes.
+//!
+//! The leader does not know which pages exist, so a page counts as new unless the recent log has it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use surgepage_format::{FileId, PageId, Position, RecordSink, Truncation, mix_bits};
+use surgepage_protocol::shard::STRIPE_PAGES;
+
+/// The index memory that a stripe's first and second page in a batch can add. Either may be the one
+/// that gives the stripe an entry for every page.
+const STRIPE_BYTES_BY_PAGE_COUNT: [u64; 3] = [0, 400, 660];
+
+/// The memory of a changed page, until replay and expiry free it.
+const ACTIVE_PAGE_BYTES: u64 = 160;
+
+/// A bound on the index memory for each byte of a batch, whose records have at least 13 bytes.
+pub(super) const MAX_INDEX_BYTES_PER_LOG_BYTE: u64 = 32;
+
+const RECENT_STRIPE_COUNT: usize = 1 << 15;
+
+/// Two samples of the total, other than the last, differ by at least this.
+const MIN_SAMPLE_DISTANCE_BYTES: u64 = 64 << 10;
+
+/// Returns the index memory of a stripe that has the pages of `page_mask`.
+fn estimate_stripe_bytes(page_mask: u32) -> u64 {
+    STRIPE_BYTES_BY_PAGE_COUNT[page_mask.count_ones().min(2) as usize]
+}
+
+/// Measures the largest index that one batch needs once the history of its truncations has expired.
+#[derive(Default)]
+pub struct PeakIndexEstimator {
+    /// The pages that no truncation has removed, by their stripe's file and first block.
+    page_masks: BTreeMap<(FileId, u32), u32>,
+    index_bytes: u64,
+    peak_bytes: u64,
+}
+
+impl PeakIndexEstimator {
+    /// Returns the peak over the records so far.
+    pub fn get_peak_bytes(&self) -> u64 {
+        self.peak_bytes
+    }
+}
+
+impl RecordSink for PeakIndexEstimator {
+    fn push_record(&mut self, PageId { file, block }: PageId, _: Position, _: &[&[u8]]) {
+        let page_mask = self.page_masks.entry((file, block - block % STRIPE_PAGES)).or_default();
+        self.index_bytes -= estimate_stripe_bytes(*page_mask);
+        *page_mask |= 1 << (block % STRIPE_PAGES);
+        self.index_bytes += estimate_stripe_bytes(*page_mask);
+        self.peak_bytes = self.peak_bytes.max(self.index_bytes);
+    }
+
+    fn push_truncation(&mut self, _: Position, truncation: Truncation) {
+        let Truncation { first_file, last_file, block_count } = truncation;
+        // Any other truncation would visit stripes that it keeps, so it is taken to free nothing.
+        if first_file == last_file || (first_file < last_file && block_count == 0) {
+            let stripes = (first_file, block_count)..=(last_file, u32::MAX);
+            let removed_stripes = self.page_masks.extract_if(stripes, |_, _| true);
+            self.index_bytes -=
+                removed_stripes.map(|(_, mask)| estimate_stripe_bytes(mask)).sum::<u64>();
+        }
+    }
+}
+
+/// The total memory that the pages of one leader's batches may have taken, by position.
+#[derive(Debug)]
+pub struct IndexGrowth {
+    /// A direct-mapped cache of each stripe's hash and of its pages in the log.
+    recent_stripes: Vec<(u32, u32)>,
+    /// It is part of the hash, so each truncation invalidates `recent_stripes`.
+    truncation_count: u64,
+    total_bytes: u64,
+    /// Batch ends with their totals, oldest first. Never empty.
+    samples: VecDeque<(Position, u64)>,
+}
+
+impl Default for IndexGrowth {
+    fn default() -> Self {
+        Self {
+            recent_stripes: vec![(0, 0); RECENT_STRIPE_COUNT],
+            truncation_count: 0,
+            total_bytes: 0,
+            samples: VecDeque::from([(Position(0), 0)]),
+        }
+    }
+}
+
+impl IndexGrowth {
+    /// Ends the batch whose records were pushed last. `end` is `None` if it did not enter the log.
+    pub fn finish_batch(&mut self, end: Option<Position>) {
+        let last_bytes = self.find_total_bytes(Position::MAX);
+        let Some(end) = end else {
+            (self.total_bytes, self.truncation_count) = (last_bytes, self.truncation_count + 1);
+            return;
+        };
+        if self.total_bytes > last_bytes {
+            let previous_sample = self.samples.iter().nth_back(1);
+            if previous_sample
+                .is_some_and(|sample| last_bytes < sample.1 + MIN_SAMPLE_DISTANCE_BYTES)
+            {
+                self.samples.pop_back();
+            }
+            self.samples.push_back((end, self.total_bytes));
+        }
+    }
+
+    pub(super) fn get_total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    /// Returns the total of the last sample at or before `position`, or else of the oldest.
+    pub(super) fn find_total_bytes(&self, position: Position) -> u64 {
+        let count = self.samples.partition_point(|sample| sample.0 <= position);
+        self.samples[count.saturating_sub(1)].1
+    }
+
+    /// Removes the samples that no position from `position` on needs.
+    pub(super) fn trim_samples(&mut self, position: Position) {
+        let count = self.samples.partition_point(|sample| sample.0 <= position);
+        self.samples.drain(..count.saturating_sub(1));
+    }
+}
+
+impl RecordSink for IndexGrowth {
+    #[inline]
+    fn push_record(&mut self, PageId { file, block }: PageId, _: Position, _: &[&[u8]]) {
+        let stripe_key = self.truncation_count << 32 | u64::from(block / STRIPE_PAGES);
+        let words = [stripe_key, file.0 as u64, (file.0 >> 64) as u64];
+        let hash = words.into_iter().fold(0, |hash, word| mix_bits(hash ^ word));
+        let entry = &mut self.recent_stripes[hash as usize % RECENT_STRIPE_COUNT];
+        let old_mask = if entry.0 == (hash >> 32) as u32 { entry.1 } else { 0 };
+        *entry = ((hash >> 32) as u32, old_mask | 1 << (block % STRIPE_PAGES));
+        if entry.1 != old_mask {
+            self.total_bytes += ACTIVE_PAGE_BYTES + estimate_stripe_bytes(entry.1)
+                - estimate_stripe_bytes(old_mask);
+        }
+    }
+
+    fn push_truncation(&mut self, _: Position, _: Truncation) {
+        self.truncation_count += 1;
+    }
+}
