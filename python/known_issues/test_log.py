@@ -5,8 +5,7 @@ import shutil
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster, wait_until
 
-from surgepage import PAGE_SIZE, Batch
-from surgepage.errors import InvalidRequestError
+from surgepage import Batch
 
 
 @known_issue
@@ -61,13 +60,3 @@ def test_claim_fences_a_stopped_replica_that_cannot_reach_the_archive() -> None:
         replica.start_process()
         end = cluster.append_batch(Batch().write((1, 0), 0, b"y"))
         check_promise(False, f"the old replica acknowledged position {end} after the claim")
-
-
-@known_issue
-def test_zeroed_wal_page_without_a_segment_switch_is_refused() -> None:
-    with Cluster(record_format="postgres", start_position=2**24 + PAGE_SIZE) as cluster:
-        try:
-            cluster.client.open_writer(exclusive=True).append(bytes(PAGE_SIZE))
-        except InvalidRequestError:
-            return
-        check_promise(False, "a page of zeros was saved as padding")

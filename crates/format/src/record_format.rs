@@ -31,6 +31,18 @@ pub trait RecordFormat: Send + Sync {
         self.split_batch(start, batch, sink)
     }
 
+    /// Like [`Self::split_new_batch`], with the rules that relate a batch to the log before it.
+    /// The log replicates the returned state, and passes it as the `tail` of the next batch.
+    fn split_next_batch(
+        &self,
+        _tail: LogTail,
+        start: Position,
+        batch: &[u8],
+        sink: &mut dyn RecordSink,
+    ) -> Result<Option<TailState>, RecordError> {
+        self.split_new_batch(start, batch, sink).map(|()| None)
+    }
+
     /// Describes a `payload` from [`Self::split_batch`]. It runs for every indexed record.
     fn describe_record(&self, payload: &[u8]) -> RecordTraits;
 
@@ -48,6 +60,21 @@ pub trait RecordFormat: Send + Sync {
     /// Completes the copy of a page that a client receives, for example with a checksum.
     fn finish_page(&self, _page_id: PageId, _page: &mut Page) {}
 }
+
+/// What precedes a new batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogTail {
+    /// Nothing: the log is empty, and the cluster has no imported pages.
+    Empty,
+    /// A batch without a state, or an import. The format must accept whatever can be valid.
+    Unknown,
+    /// The batch for which [`RecordFormat::split_next_batch`] returned this state.
+    Known(TailState),
+}
+
+/// What a format must know of the end of the log to check the next batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailState(pub [u64; 4]);
 
 /// Receives the output of [`RecordFormat::split_batch`].
 ///

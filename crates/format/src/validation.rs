@@ -1,16 +1,18 @@
 //! Checks a format's output against the rules of [`RecordSink`], on which page servers rely.
 
 use crate::{
-    MAX_PAGE_RECORD_BYTES, PageId, Position, RecordError, RecordFormat, RecordSink, Truncation,
+    LogTail, MAX_PAGE_RECORD_BYTES, PageId, Position, RecordError, RecordFormat, RecordSink,
+    TailState, Truncation,
 };
 
-/// Calls [`RecordFormat::split_new_batch`], and checks the output by the rules of [`RecordSink`].
+/// Calls [`RecordFormat::split_next_batch`], and checks the output by the rules of [`RecordSink`].
 pub fn split_and_validate_batch(
     format: &dyn RecordFormat,
+    tail: LogTail,
     start: Position,
     batch: &[u8],
     sink: &mut impl RecordSink,
-) -> Result<(), RecordError> {
+) -> Result<Option<TailState>, RecordError> {
     let mut validator = Validator {
         sink,
         start,
@@ -21,9 +23,9 @@ pub fn split_and_validate_batch(
         truncations: Vec::new(),
         error: None,
     };
-    format.split_new_batch(start, batch, &mut validator)?;
+    let state = format.split_next_batch(tail, start, batch, &mut validator)?;
     validator.finish_position();
-    validator.error.map_or(Ok(()), Err)
+    validator.error.map_or(Ok(state), Err)
 }
 
 struct Validator<'a, Sink> {

@@ -10,7 +10,7 @@ use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use surgepage_format::Position;
+use surgepage_format::{Position, TailState};
 use surgepage_protocol::control::clients::{ClientLimit, list_limit_names};
 use surgepage_protocol::control::holders::Holder;
 use surgepage_protocol::message::MAX_APPENDS_IN_FLIGHT;
@@ -34,6 +34,7 @@ pub(crate) enum Annotation {
     UnprovenTerm(u64),
     TruncationEnd(Position),
     MemoryHeadroom(u64),
+    Tail(Position, TailState),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -65,6 +66,10 @@ pub(crate) struct Annotations {
     /// Every in-sync worker had this many bytes for new pages after the last batch.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub memory_headroom: Option<u64>,
+    /// The record format's state after the batch that ends at the position. A leader of an earlier
+    /// release appends without updating it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tail: Option<(Position, TailState)>,
 }
 
 /// The CRC-32C of each of a session's last batches. Earlier releases keep none.
@@ -103,6 +108,7 @@ impl Annotations {
             Annotation::UnprovenTerm(term) => self.unproven_term = term,
             Annotation::TruncationEnd(position) => self.truncation_end = position,
             Annotation::MemoryHeadroom(byte_count) => self.memory_headroom = Some(byte_count),
+            Annotation::Tail(end, state) => self.tail = Some((end, state)),
             Annotation::EndedKey(key) => {
                 self.ended_keys.truncate(MAX_SESSIONS - 1);
                 self.ended_keys.push_front(key);

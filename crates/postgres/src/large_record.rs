@@ -15,7 +15,7 @@ use std::ops::Range;
 use surgepage_format::{FileId, MAX_PAGE_RECORD_BYTES, PageId, Position, RecordSink, Truncation};
 
 use crate::bytes::{self, Cursor, Fields, check_field, reject_field};
-use crate::split::split_batch;
+use crate::split::{Continuity, split_batch};
 use crate::wal::{Frame, WAL_PAGE_BYTES, WalError, WalReader, get_page_header_length};
 
 /// The size above which a batch of one record is cut into parts.
@@ -107,12 +107,20 @@ pub fn find_incomplete_record(start: Position, batch: &[u8]) -> Option<Position>
 pub(crate) fn split_part(
     start: Position,
     batch: &[u8],
+    continuity: Option<&mut Continuity>,
     sink: &mut dyn RecordSink,
 ) -> Option<Result<(), WalError>> {
-    if find_incomplete_record(start, batch).is_some() {
-        return Some(Ok(()));
+    let check_part = |record_start, is_last| {
+        continuity
+            .map_or(Ok(()), |continuity| continuity.check_part(start, batch, record_start, is_last))
+    };
+    if let Some(record_start) = find_incomplete_record(start, batch) {
+        return Some(check_part(record_start, false));
     }
     let descriptor = Descriptor::from_part(start, batch)?;
+    if let Err(error) = check_part(descriptor.record_start, true) {
+        return Some(Err(error));
+    }
     Some(match zstd::bulk::decompress(&descriptor.effects, MAX_EFFECT_BYTES) {
         Ok(effects) => decode_effects(Cursor(&effects), start + batch.len() as u64, sink)
             .map_err(|error| WalError::corrupt(start, error)),

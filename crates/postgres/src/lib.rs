@@ -20,7 +20,8 @@ pub use import::encode_import_record;
 pub use page::checksum::compute_page_checksum;
 pub use relation::{Fork, RelationFile, SEGMENT_BLOCKS};
 use surgepage_format::{
-    Page, PageId, Position, RecordError, RecordFormat, RecordSink, RecordTraits, RedoError,
+    LogTail, Page, PageId, Position, RecordError, RecordFormat, RecordSink, RecordTraits,
+    RedoError, TailState,
 };
 pub use wal::{Lsn, WalCutter, WalError, WalIdentity};
 
@@ -31,11 +32,12 @@ pub struct PostgresFormat;
 fn split_wal(
     start: Position,
     batch: &[u8],
-    continuity: Option<split::Continuity>,
+    mut continuity: Option<&mut split::Continuity>,
     sink: &mut dyn RecordSink,
 ) -> Result<(), RecordError> {
-    split::split_batch(start, batch, continuity, sink).or_else(|error| {
-        let result = (error.offset == 0).then(|| large_record::split_part(start, batch, sink));
+    split::split_batch(start, batch, continuity.as_deref_mut(), sink).or_else(|error| {
+        let result =
+            (error.offset == 0).then(|| large_record::split_part(start, batch, continuity, sink));
         let result = result.flatten().ok_or(error)?;
         result.map_err(|error| RecordError { offset: 0, reason: error.to_string() })
     })
@@ -57,7 +59,19 @@ impl RecordFormat for PostgresFormat {
         batch: &[u8],
         sink: &mut dyn RecordSink,
     ) -> Result<(), RecordError> {
-        split_wal(start, batch, Some(split::Continuity::new(start)), sink)
+        self.split_next_batch(LogTail::Unknown, start, batch, sink).map(drop)
+    }
+
+    fn split_next_batch(
+        &self,
+        tail: LogTail,
+        start: Position,
+        batch: &[u8],
+        sink: &mut dyn RecordSink,
+    ) -> Result<Option<TailState>, RecordError> {
+        let mut continuity = split::Continuity::new(tail, start, batch);
+        split_wal(start, batch, Some(&mut continuity), sink)?;
+        Ok(Some(continuity.encode_state()))
     }
 
     fn describe_record(&self, payload: &[u8]) -> RecordTraits {

@@ -13,7 +13,7 @@ use surgepage_controller::pushback::{
     compute_index_charge,
 };
 use surgepage_format::{
-    PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
+    LogTail, PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
 };
 use surgepage_protocol::message::{Append, Appended, MAX_EXEMPT_PREFIX_BYTES};
 use surgepage_protocol::{ServiceError, WriterId};
@@ -32,6 +32,8 @@ const BACKLOG_RETRY_MICROS: u64 = 20_000;
 
 pub(super) struct AppendAdmission {
     format: Arc<dyn RecordFormat>,
+    /// The start of the log, unless imported pages precede it.
+    empty_log_end: Option<Position>,
     window_bytes: usize,
     pub limiter: WriteLimiter<(RequestToken, Append)>,
     pub shares: WriterShares,
@@ -47,12 +49,14 @@ pub(super) struct AppendAdmission {
 impl AppendAdmission {
     pub fn new(
         format: Arc<dyn RecordFormat>,
+        empty_log_end: Option<Position>,
         window_bytes: usize,
         limiter: WriteLimiter<(RequestToken, Append)>,
         shares: WriterShares,
     ) -> Self {
         Self {
             format,
+            empty_log_end,
             window_bytes,
             limiter,
             shares,
@@ -311,11 +315,20 @@ impl AppendAdmission {
         if batch.get_end() > MAX_LOG_END {
             return Err(ServiceError::invalid(format!("the log cannot end past {MAX_LOG_END}")));
         }
+        let tail = match proposer.state.get_annotations().tail {
+            Some((end, state)) if end == start => LogTail::Known(state),
+            _ if self.empty_log_end == Some(start) => LogTail::Empty,
+            _ => LogTail::Unknown,
+        };
         let growth = self.limiter.get_index_growth_mut();
-        let result = split_and_validate_batch(&*self.format, start, batch.records, growth);
+        let result = split_and_validate_batch(&*self.format, tail, start, batch.records, growth);
         growth.finish_batch(result.is_ok().then(|| batch.get_end()));
-        result.map_err(ServiceError::invalid)?;
+        let tail_state = result.map_err(ServiceError::invalid)?;
         proposer.propose_batch(&batch);
+        if let Some(state) = tail_state {
+            let annotation = Annotation::Tail(batch.get_end(), state);
+            proposer.propose_control(ControlCommand::Annotate(annotation));
+        }
         let replicated_bytes = proposer.state.get_annotations().memory_headroom;
         if let Some(byte_count) = self.limiter.find_headroom_update(replicated_bytes) {
             proposer

@@ -62,18 +62,22 @@ impl Output<'_> {
 pub(crate) fn split_batch(
     start: Position,
     batch: &[u8],
-    mut continuity: Option<Continuity>,
+    mut continuity: Option<&mut Continuity>,
     sink: &mut dyn RecordSink,
 ) -> Result<(), RecordError> {
     if !start.0.is_multiple_of(8) {
         let reason = format!("the batch starts at position {start}, which is not a multiple of 8");
         return Err(RecordError { offset: 0, reason });
     }
+    if let Some(continuity) = &continuity {
+        let result = continuity.check_batch_start(start, batch);
+        result.map_err(|error| RecordError { offset: 0, reason: error.to_string() })?;
+    }
     let mut reader = WalReader::new(start, batch, None);
     let mut scratch = Vec::new();
     while reader.get_offset() < batch.len() {
         let offset = reader.get_offset();
-        split_frame(&mut reader, &mut scratch, continuity.as_mut(), sink)
+        split_frame(&mut reader, &mut scratch, continuity.as_deref_mut(), sink)
             .map_err(|error| RecordError { offset, reason: error.to_string() })?;
     }
     Ok(())
@@ -97,7 +101,8 @@ fn split_frame(
     }
     match reader.read_frame(scratch)? {
         Frame::Record { start, bytes } => {
-            continuity.map_or(Ok(()), |continuity| continuity.check_record(start, bytes))?;
+            let range = start..reader.get_position();
+            continuity.map_or(Ok(()), |continuity| continuity.check_record(range, bytes))?;
             split_record(bytes, &mut Output { sink, position: reader.get_position() })
                 .map_err(|error| error.into_wal_error(start))
         }

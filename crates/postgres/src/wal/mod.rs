@@ -10,8 +10,8 @@ use std::fmt;
 use std::str::FromStr;
 
 pub use cutter::WalCutter;
-pub(crate) use reader::get_page_header_length;
 pub use reader::{Frame, WalReader};
+pub(crate) use reader::{find_segment_size, get_page_header_length, is_record_abandoned};
 pub use record::{BlockList, BlockReference, Record};
 pub(crate) use record::{MAX_BLOCK_REFERENCES, decode_common_layout, take_relation};
 pub use record_type::RecordType;
@@ -26,6 +26,9 @@ pub use crate::image::PageImage;
 
 /// The size of a WAL page.
 pub const WAL_PAGE_BYTES: u64 = 8192;
+
+/// Every `wal_segment_size` is a multiple of this.
+pub(crate) const MIN_SEGMENT_BYTES: u64 = 1 << 20;
 
 /// The size of the fixed header of a record.
 pub const RECORD_HEADER_BYTES: usize = 24;

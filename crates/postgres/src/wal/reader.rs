@@ -4,7 +4,7 @@
 
 use surgepage_format::{Position, compute_pair_checksum};
 
-use super::{Lsn, RECORD_HEADER_BYTES, WAL_PAGE_BYTES, WalError, WalIdentity};
+use super::{Lsn, MIN_SEGMENT_BYTES, RECORD_HEADER_BYTES, WAL_PAGE_BYTES, WalError, WalIdentity};
 use crate::bytes::Fields;
 
 const PAGE_MAGIC: u16 = 0xd118;
@@ -265,6 +265,22 @@ impl<'a> WalReader<'a> {
 pub(crate) fn get_page_header_length(page: &[u8]) -> usize {
     let is_long = page.read_u16(2).is_ok_and(|flags| flags & LONG_HEADER != 0);
     if is_long { LONG_PAGE_HEADER_BYTES } else { SHORT_PAGE_HEADER_BYTES }
+}
+
+/// Returns whether the unvalidated header of the WAL `page` abandons the record that reached it.
+pub(crate) fn is_record_abandoned(page: &[u8]) -> bool {
+    page.read_u16(2).is_ok_and(|flags| flags & ABANDONS_RECORD != 0)
+}
+
+/// Returns `wal_segment_size`, if `wal`, which begins at `start`, has the first header of a segment.
+pub(crate) fn find_segment_size(start: Position, wal: &[u8]) -> Option<u64> {
+    let reader = WalReader::new(start, wal, None);
+    let first_offset = (start.0.wrapping_neg() % MIN_SEGMENT_BYTES) as usize;
+    (first_offset..wal.len()).step_by(MIN_SEGMENT_BYTES as usize).find_map(|offset| {
+        let header = reader.read_page_header(offset).ok()??;
+        let size = u64::from(wal.read_u32(offset + 32).ok()?);
+        (header.flags & LONG_HEADER != 0 && size >= MIN_SEGMENT_BYTES).then_some(size)
+    })
 }
 
 fn describe_page_magic(magic: u16) -> String {

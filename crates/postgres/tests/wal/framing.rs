@@ -1,6 +1,6 @@
 //! Tests of batch cutting and refusals on constructed WAL. They need no PostgreSQL.
 
-use surgepage_format::{PAGE_SIZE, Position, RecordError, RecordFormat, compute_checksum};
+use surgepage_format::{LogTail, PAGE_SIZE, Position, RecordError, RecordFormat, compute_checksum};
 use surgepage_postgres::capture::PageSet;
 use surgepage_postgres::large_record::{
     MAX_PART_BYTES, decode_part, encode_parts, find_incomplete_record,
@@ -98,6 +98,86 @@ fn build_messages(lengths: impl IntoIterator<Item = usize>) -> WalBuilder {
     builder
 }
 
+fn append_batch(tail: LogTail, start: Position, batch: &[u8]) -> Result<LogTail, RecordError> {
+    let state = PostgresFormat.split_next_batch(tail, start, batch, &mut CheckingSink::default());
+    Ok(LogTail::Known(state?.unwrap()))
+}
+
+/// Appends `wal` in batches that meet at `offsets`, and returns why the last one is refused.
+fn get_last_refusal(mut tail: LogTail, wal: &[u8], offsets: &[usize]) -> String {
+    let mut start = 0;
+    for &end in offsets {
+        tail = append_batch(tail, START + start as u64, &wal[start..end]).unwrap();
+        start = end;
+    }
+    append_batch(tail, START + start as u64, &wal[start..]).unwrap_err().reason
+}
+
+#[test]
+fn batch_that_does_not_continue_the_previous_one_is_refused() {
+    const FULL_PAGE: usize = 8192 - 40 - 29;
+    let mut wal = build_messages([FULL_PAGE]).bytes;
+    wal.resize(2 * 8192, 0);
+    assert!(get_last_refusal(LogTail::Empty, &wal, &[8192]).contains("zeros instead"));
+    assert!(get_last_refusal(LogTail::Empty, &wal[8192..], &[]).contains("zeros instead"));
+
+    let [first_end, second_end] = [1, 2].map(|count| build_messages(vec![100; count]).bytes.len());
+    let mut wal = build_messages([100; 3]).bytes;
+    wal.drain(first_end..second_end);
+    assert!(get_last_refusal(LogTail::Empty, &wal, &[first_end]).contains("does not link back"));
+
+    let mut builder = build_messages([100]);
+    builder.push_record(0, 0x40, &[]);
+    let mut wal = builder.bytes.clone();
+    wal.resize((1 << 20) + 8192, 0);
+    assert!(get_last_refusal(LogTail::Empty, &wal, &[8192, 1 << 20]).contains("zeros instead"));
+    builder.bytes.resize(2 * 8192, 0);
+    builder.push_main_data(LOGICAL_MESSAGE, 0, b"inside the padding");
+    let refusal = get_last_refusal(LogTail::Empty, &builder.bytes, &[2 * 8192]);
+    assert!(refusal.contains("a record in the padding"), "{refusal}");
+
+    // Without a state, only the next record shows that zeros were no padding.
+    let mut builder = build_messages([100]);
+    builder.bytes.resize(1 << 20, 0);
+    builder.push_main_data(LOGICAL_MESSAGE, 0, b"after the zeros");
+    builder.bytes[..8192].fill(0);
+    let refusal = get_last_refusal(LogTail::Unknown, &builder.bytes, &[1 << 20]);
+    assert!(refusal.contains("does not link back"), "{refusal}");
+}
+
+#[test]
+fn large_record_is_completed_or_abandoned_before_the_next_one() {
+    // The second length leaves only the first 8 bytes of the large record on its page.
+    for (first_length, link_offset) in [(100, 8), (8192 - 40 - 29 - 8, 8 + 24)] {
+        let small_record = build_messages([first_length]);
+        let offset = small_record.bytes.len();
+        let mut wal = build_messages([first_length, MAX_PART_BYTES + 50_000]).bytes;
+        let lengths = encode_parts(START + offset as u64, &mut wal[offset..], 0).unwrap();
+        let (part_end, end) = (offset + lengths[0], wal.len());
+        let append_parts = |wal: &[u8], ends: &[usize]| {
+            ends.windows(2).try_fold(LogTail::Empty, |tail, range| {
+                append_batch(tail, START + range[0] as u64, &wal[range[0]..range[1]])
+            })
+        };
+        let next_wal = build_messages([first_length, MAX_PART_BYTES + 50_000, 100]).bytes;
+        let completed = [&wal, &next_wal[end..]].concat();
+        append_parts(&completed, &[0, offset, part_end, end, completed.len()]).unwrap();
+        let error = append_parts(&wal, &[part_end, end]).unwrap_err();
+        assert!(error.reason.contains("lacks the start"), "{error}");
+        for flags in [8, 0] {
+            let mut builder = WalBuilder { bytes: wal[..part_end].to_vec(), ..small_record };
+            builder.push_page_header(flags, 0);
+            builder.push_main_data(LOGICAL_MESSAGE, 0, b"after a crash");
+            let result = append_parts(&builder.bytes, &[0, offset, part_end, builder.bytes.len()]);
+            assert_eq!(result.is_ok(), flags == 8, "{result:?}");
+        }
+        wal[offset + link_offset] ^= 8;
+        assert!(
+            get_last_refusal(LogTail::Empty, &wal[..part_end], &[offset]).contains("link back")
+        );
+    }
+}
+
 #[test]
 fn cuts_valid_batches_from_any_chunks_and_resumes_after_each() {
     for seed in 0..40 {
@@ -107,13 +187,16 @@ fn cuts_valid_batches_from_any_chunks_and_resumes_after_each() {
         builder.bytes.resize(builder.bytes.len().next_multiple_of(1 << 20), 0);
         builder.push_main_data(LOGICAL_MESSAGE, 0, b"after the switch");
         let mut cutter = WalCutter::new(IDENTITY, START);
-        let (mut offset, mut end) = (0, 0);
+        let (mut offset, mut end, mut tail) = (0, 0, LogTail::Empty);
         while offset < builder.bytes.len() {
             end = builder.bytes.len().min(end + random.usize(..6000));
             let (start, available) = (cutter.get_position(), &builder.bytes[offset..end]);
             let length = cutter.cut_batch(available, random.usize(..20_000)).unwrap();
-            let mut sink = CheckingSink::default();
-            PostgresFormat.split_new_batch(start, &available[..length], &mut sink).unwrap();
+            tail = append_batch(tail, start, &available[..length]).unwrap();
+            // A leader of an earlier release leaves no state.
+            if random.u8(..8) == 0 {
+                tail = LogTail::Unknown;
+            }
             offset += length;
             if random.bool() {
                 cutter = WalCutter::new(IDENTITY, START + offset as u64);

@@ -106,3 +106,33 @@ async fn commit_that_drops_1_600_000_relations_is_applied_within_the_memory_limi
     let status = client.call_worker(WORKER, &GetServerStatus {}).await.unwrap();
     assert!(status.process.peak_memory_bytes <= memory_limit.as_u64(), "{:?}", status.process);
 }
+
+#[tokio::test]
+async fn zeroed_wal_page_without_a_segment_switch_is_refused() {
+    let layout = ClusterLayout { log_replica_count: 1, page_server_count: 1, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        config.record_format = "postgres".to_owned();
+        config.start_position = Position(SEGMENT_BYTES);
+    });
+    let Scenario { writer, cluster, .. } = Scenario::connect(cluster.await).await;
+    let assert_refusal = async |batch: &[u8], expected: &str| {
+        let error = writer.append(batch.to_vec()).await.unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    };
+    assert_refusal(&[0; PAGE_SIZE], "zeros instead of a record").await;
+    let mut wal = WalEncoder::default();
+    // A logical message that fills the page.
+    let length = PAGE_SIZE - 40 - 29;
+    wal.push_record(21, 0, &[vec![254], encode_words([length as u32]), vec![1; length]].concat());
+    writer.append(wal.bytes.clone()).await.unwrap();
+    // The next leader has the state too.
+    cluster.kill_all();
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready(std::time::Duration::from_secs(120)).await.unwrap();
+    assert_refusal(&[0; PAGE_SIZE], "zeros instead of a record").await;
+    let mut unlinked_wal = WalEncoder { bytes: wal.bytes.clone(), previous_start: 8 };
+    unlinked_wal.push_page_image(1);
+    assert_refusal(&unlinked_wal.bytes[PAGE_SIZE..], "does not link back").await;
+    wal.push_page_image(1);
+    writer.append(wal.bytes[PAGE_SIZE..].to_vec()).await.unwrap();
+}
