@@ -19,7 +19,10 @@ use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::rustls::{
     CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
 };
-use x509_parser::prelude::{FromDer, GeneralName, ParsedExtension, X509Certificate, X509Version};
+use x509_parser::asn1_rs::Any;
+use x509_parser::prelude::{
+    FromDer, GeneralName, ParsedExtension, SubjectPublicKeyInfo, X509Certificate, X509Version,
+};
 use x509_parser::signature_algorithm::SignatureAlgorithm;
 
 #[derive(Debug)]
@@ -41,6 +44,12 @@ impl ServerCertVerifier for LibpqVerifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let Some(roots) = &self.roots else { return Ok(ServerCertVerified::assertion()) };
+        // The other certificates of the root file can only complete a path to a self-signed one.
+        let (roots, other_issuers): (Vec<_>, Vec<_>) =
+            (roots.iter().cloned()).partition(|encoded| {
+                parse_certificate(encoded).is_ok_and(|root| is_self_signed(&root))
+            });
+        let intermediates = &[intermediates, &other_issuers].concat();
         let certificate = parse_certificate(end_entity)?;
         let name_source = match &self.host {
             Some(host) => Some(find_name(&certificate, host).ok_or_else(|| {
@@ -56,7 +65,7 @@ impl ServerCertVerifier for LibpqVerifier {
             || certificate.version() != X509Version::V3
             || certificate.is_ca()
         {
-            verify_unconstrained_chain(&certificate, intermediates, roots)?;
+            verify_unconstrained_chain(&certificate, intermediates, &roots)?;
         } else {
             let mut store = RootCertStore::empty();
             // webpki takes only the name and the key of a root.
@@ -85,14 +94,8 @@ impl ServerCertVerifier for LibpqVerifier {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        let certificate = parse_certificate(certificate)?;
-        let key = &certificate.public_key().subject_public_key.data;
-        let schemes = self.algorithms.mapping.iter().filter(|(scheme, _)| *scheme == signed.scheme);
-        schemes
-            .flat_map(|(_, algorithms)| *algorithms)
-            .find_map(|algorithm| algorithm.verify_signature(key, message, signed.signature()).ok())
-            .map(|()| HandshakeSignatureValid::assertion())
-            .ok_or(CertificateError::BadSignature.into())
+        let key = parse_certificate(certificate)?.tbs_certificate.subject_pki;
+        verify_key_signature(&self.algorithms, &key, signed.scheme, message, signed.signature())
     }
 
     fn verify_tls13_signature(
@@ -108,6 +111,42 @@ impl ServerCertVerifier for LibpqVerifier {
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.algorithms.supported_schemes()
     }
+}
+
+/// Verifies a signature of TLS 1.2, where `scheme` does not determine the curve of `key`.
+fn verify_key_signature(
+    algorithms: &WebPkiSupportedAlgorithms,
+    key: &SubjectPublicKeyInfo,
+    scheme: SignatureScheme,
+    message: &[u8],
+    signature: &[u8],
+) -> Result<HandshakeSignatureValid, Error> {
+    let (_, identifier) = Any::from_der(key.raw)
+        .and_then(|(_, fields)| Any::from_der(fields.data))
+        .map_err(|_| CertificateError::BadEncoding)?;
+    let key_bytes = &key.subject_public_key.data;
+    (algorithms.mapping.iter().filter(|(candidate, _)| *candidate == scheme))
+        .flat_map(|(_, algorithms)| *algorithms)
+        .filter(|algorithm| *algorithm.public_key_alg_id() == *identifier.data)
+        .find_map(|algorithm| algorithm.verify_signature(key_bytes, message, signature).ok())
+        .map(|()| HandshakeSignatureValid::assertion())
+        .ok_or(CertificateError::BadSignature.into())
+}
+
+/// Like OpenSSL, compares only names and key identifiers, because a root's signature proves nothing.
+fn is_self_signed(certificate: &X509Certificate) -> bool {
+    let (mut subject_key, mut issuer_key) = (None, None);
+    for extension in certificate.extensions() {
+        match extension.parsed_extension() {
+            ParsedExtension::SubjectKeyIdentifier(key) => subject_key = Some(key),
+            ParsedExtension::AuthorityKeyIdentifier(issuer) => {
+                issuer_key = issuer.key_identifier.as_ref();
+            }
+            _ => {}
+        }
+    }
+    certificate.subject() == certificate.issuer()
+        && subject_key.zip(issuer_key).is_none_or(|(subject, issuer)| subject == issuer)
 }
 
 /// Returns the `tls-server-end-point` channel binding of RFC 5929: the hash of `encoded` with the
@@ -253,4 +292,32 @@ fn find_defect(certificate: &X509Certificate, depth: usize, is_root: bool) -> Op
             extension.critical.then_some("has a critical extension that surgepage does not support")
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+
+    use super::*;
+
+    /// A P-256 key, and its signature of `message` with SHA-256.
+    const KEY: &str = "3059301306072a8648ce3d020106082a8648ce3d03010703420004c19224ee213e685990a4be\
+        b291855ca7694cee4d02d629baea5abb21270feb93961a402a6a6cb22576db5250962d3836bd\
+        df6c12735313e1508fd1622c7766b2";
+    const SIGNATURE: &str = "30450221009d2a82459211f6028b1ff064123d4d5651b878c6d42003864b5b24c9860319fa02\
+        2028e84be40a6901f2ec8d7a82fadb0cc3482af124686b3868649664b2c7956a25";
+
+    #[test]
+    fn signature_needs_the_algorithm_that_the_key_states() {
+        let algorithms = default_provider().signature_verification_algorithms;
+        let is_valid = |key: &str| {
+            let [key, signature] = [key, SIGNATURE].map(|text| hex::decode(text).unwrap());
+            let (_, key) = SubjectPublicKeyInfo::from_der(&key).unwrap();
+            let scheme = SignatureScheme::ECDSA_NISTP256_SHA256;
+            verify_key_signature(&algorithms, &key, scheme, b"message", &signature).is_ok()
+        };
+        assert!(is_valid(KEY));
+        // The same point, with the identifier of the curve prime239v3.
+        assert!(!is_valid(&KEY.replacen("2a8648ce3d030107", "2a8648ce3d030106", 1)));
+    }
 }

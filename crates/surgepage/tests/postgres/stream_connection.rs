@@ -27,6 +27,9 @@ const CERTIFICATE_SCRIPT: &str = r#"
     create_root self_signed localhost
     create_signed version_1 root localhost
     create_signed chained intermediate localhost
+    create_signed unchained intermediate other subjectAltName=DNS:localhost
+    openssl x509 -in unchained.crt -out leaf && mv leaf unchained.crt
+    cat intermediate.crt root.crt > bundle.crt
     create_signed address root other subjectAltName=IP:127.0.0.1
     create_signed other_name root localhost subjectAltName=DNS:other
     create_signed from_leaf address localhost
@@ -117,6 +120,8 @@ fn stream_accepts_the_connections_that_libpq_accepts() -> Result<()> {
         ("user=certified sslcert=client.crt sslkey=client.key", true),
         ("target_session_attrs=read-write keepalives_idle=5", true),
         ("target_session_attrs=standby", false),
+        ("sslrootcert=intermediate.crt", false),
+        ("sslrootcert=bundle.crt", true),
         ("options='-c unknown=1'", false),
     ];
     for (certificate, version, cases) in [
@@ -129,6 +134,11 @@ fn stream_accepts_the_connections_that_libpq_accepts() -> Result<()> {
             &[("host=127.0.0.1", true), ("host=127.0.0.1 sslrootcert=impostor.crt", false)],
         ),
         ("other_name", "TLSv1.3", &[("", false), ("sslmode=verify-ca", true)]),
+        (
+            "unchained",
+            "TLSv1.2",
+            &[("sslrootcert=bundle.crt", true), ("sslrootcert=intermediate.crt", false)],
+        ),
         ("from_leaf", "TLSv1.3", &[("", false)]),
         ("from_impostor", "TLSv1.3", &[("", false)]),
         ("from_pinned", "TLSv1.3", &[("sslrootcert=pinned.crt", false)]),
