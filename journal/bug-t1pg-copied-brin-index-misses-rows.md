@@ -12,4 +12,4 @@ stock server's BRIN indexes, and the first primary logs their maps.
 
 **Test.** `incomplete_wal::copied_maps_and_sequences_survive_a_crash` and `stream_end::move_keeps_what_the_wal_lacks`.
 
-**Cost.** A second image of each map page. `--accept-loss` after a stream still has the pages of a stock standby.
+**Cost.** A second image of each map page. A takeover without the stock server's files has [its own repair](bug-takeover-without-stream-end.md).

@@ -59,11 +59,16 @@ pub fn try_abandon_read() -> bool {
     }
     let is_abandoned = is_interrupt_pending() && can_read_fail();
     if is_abandoned {
-        HAS_ABANDONED_READ.store(true, Relaxed);
-        // SAFETY: the context is a static.
-        unsafe { ErrorContext::push(&raw mut CONTEXT) };
+        report_next_error_as_interrupt();
     }
     is_abandoned
+}
+
+/// Makes PostgreSQL raise the pending interrupt in place of the failure that a hook is returning.
+pub fn report_next_error_as_interrupt() {
+    HAS_ABANDONED_READ.store(true, Relaxed);
+    // SAFETY: the context is a static.
+    unsafe { ErrorContext::push(&raw mut CONTEXT) };
 }
 
 /// Returns whether PostgreSQL can recover from a failure of the current read. It cannot in redo, in
@@ -117,7 +122,7 @@ fn has_owner_aborted() -> bool {
     }
 }
 
-fn is_interrupt_pending() -> bool {
+pub fn is_interrupt_pending() -> bool {
     let flags = [
         &raw const QueryCancelPending,
         &raw const ProcDiePending,

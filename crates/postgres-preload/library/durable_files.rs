@@ -9,10 +9,12 @@ use std::sync::LazyLock;
 use std::{fs, io};
 
 use crate::agent::send_request;
+use crate::cancellation::{is_interrupt_pending, report_next_error_as_interrupt};
 use crate::message::{AUTO_CONFIGURATION_PATH, FileChange, INVALID_CONFIGURATION, Request};
 use crate::report::raise_error;
+use crate::server_state::pause_for_test;
 use crate::slot_state::{SLOT_DIRECTORY, SlotState};
-use crate::{file_journal, libc, postgres, reader_xmin, slots};
+use crate::{file_journal, libc, postgres, reader_xmin, slots, wal_history};
 
 unsafe extern "C" {
     static IsUnderPostmaster: bool;
@@ -61,6 +63,12 @@ unsafe extern "C" fn rename(source: *const c_char, target: *const c_char) -> c_i
         file_journal::rename_and_record(decode_path(source), decode_path(target), rename)
     };
     let [source_path, target_path] = [source, target].map(decode_path);
+    if wal_history::is_recycling_in_recovery(source_path) {
+        return match wal_history::replace_recycled_segment(source_path, target_path) {
+            Ok(()) => 0,
+            Err(_) => -1,
+        };
+    }
     if source_path.starts_with(SLOT_DIRECTORY) {
         // A process saves a slot before it releases it.
         reader_xmin::protect_worker_flags();
@@ -82,11 +90,15 @@ unsafe extern "C" fn rename(source: *const c_char, target: *const c_char) -> c_i
     if result != 0 {
         return result;
     }
-    let is_invalid = match save_change(change) {
-        Ok(INVALID_CONFIGURATION) => true,
-        Ok(_) => return 0,
-        Err(_) => false,
-    };
+    pause_for_test();
+    let outcome = save_change(change).ok();
+    let is_invalid = outcome == Some(INVALID_CONFIGURATION);
+    // A statement whose timeout has expired during the save returns no changes.
+    let is_cancelled =
+        change == FileChange::Slot && is_interrupt_pending() && slots::is_consuming_changes();
+    if outcome.is_some() && !is_invalid && !is_cancelled {
+        return 0;
+    }
     // PostgreSQL assumes that a failed call has changed nothing.
     match previous_contents {
         Ok(contents) => _ = fs::write(source_path, contents).map(|()| rename_path(source, target)),
@@ -99,6 +111,13 @@ unsafe extern "C" fn rename(source: *const c_char, target: *const c_char) -> c_i
         );
     }
     slots::undo_slot_advance();
+    if is_cancelled {
+        if outcome.is_some() {
+            // After a failure, the agent's periodic save archives the previous state.
+            let _ = save_change(change);
+        }
+        report_next_error_as_interrupt();
+    }
     report_failure()
 }
 

@@ -26,6 +26,7 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
             if !std::mem::replace(&mut was_primary, true) {
                 crate::backup::log_disabled_full_page_writes();
                 crate::restored_pages::log_restored_pages();
+                crate::takeover_repair::log_repaired_pages();
             }
             postgres::XLogFlush(postgres::get_inserted_wal_end());
         }
@@ -59,6 +60,7 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
     shared.has_reader_xmin.store(true, SeqCst);
     if !postgres::RecoveryInProgress() {
         crate::restored_pages::log_restored_pages();
+        crate::takeover_repair::log_repaired_pages();
     }
 }
 

@@ -13,7 +13,8 @@ use crate::libc::{self, IoVector, SparseFile};
 use crate::page_images::record_file_creation;
 use crate::retention::PAGE_BYTES;
 use crate::{
-    agent, cache, file_journal, overlay, postgres, redo, slots, slru_history, unlogged, wal_history,
+    agent, cache, file_journal, overlay, postgres, redo, slots, slru_history, takeover_repair,
+    unlogged, wal_history,
 };
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
@@ -69,6 +70,8 @@ unsafe extern "C" fn opendir(path: *const c_char) -> *mut c_void {
             return std::ptr::null_mut();
         }
         file_journal::record_checkpoint_end(directory);
+        slots::track_restartpoint(directory);
+        takeover_repair::repair_pages_after_redo(directory);
         libc::opendir(path)
     }
 }
@@ -123,7 +126,7 @@ unsafe extern "C" fn pwrite(descriptor: c_int, base: *mut u8, length: usize, off
         return unsafe { write_vectors(&segment, &[IoVector { base, length }], offset) };
     }
     let extends_init_fork = matches!(file, Some(OpenFile::InitFork(_)))
-        && SparseFile(descriptor).get_length().is_ok_and(|length| offset as u64 >= length);
+        && is_extension(SparseFile(descriptor), offset).unwrap_or(false);
     // SAFETY: the arguments are the caller's.
     let written_bytes = unsafe { libc::pwrite(descriptor, base, length, offset) };
     if let Some(OpenFile::InitFork(segment)) = file
@@ -302,7 +305,7 @@ unsafe fn write_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) ->
     });
     let total_bytes = vectors.iter().map(|vector| vector.length).sum();
     let result = get_first_index(vectors, offset).and_then(|first_index| {
-        if offset as u64 >= segment.file.get_length()? {
+        if is_extension(segment.file, offset)? {
             return overlay::append_pages(segment, first_index, pages);
         }
         (first_index..)
@@ -310,6 +313,12 @@ unsafe fn write_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) ->
             .try_for_each(|(index, page)| overlay::write_page(segment, index, page))
     });
     convert_result(result.inspect_err(crash_if_page_is_locked).map(|()| total_bytes))
+}
+
+/// Returns whether a page at `offset` extends `file`. PostgreSQL ignores a partial page at the end,
+/// which a short write on a stock server can leave.
+fn is_extension(file: SparseFile, offset: i64) -> io::Result<bool> {
+    Ok(offset as u64 + PAGE_BYTES as u64 > file.get_length()?)
 }
 
 fn get_first_index(vectors: &[IoVector], offset: i64) -> io::Result<u64> {

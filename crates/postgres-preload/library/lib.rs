@@ -9,8 +9,10 @@
 
 mod agent;
 mod backup;
+mod buffers;
 mod cache;
 mod cancellation;
+mod catalog;
 mod configuration_check;
 mod conflict;
 mod connection;
@@ -61,8 +63,11 @@ mod slots;
 #[path = "../src/slru.rs"]
 mod slru;
 mod slru_history;
+mod subtransactions;
 mod sweeper;
+mod takeover_repair;
 mod unlogged;
+mod vacuum_repair;
 mod visibility_map;
 mod wal_control;
 mod wal_history;
@@ -102,6 +107,7 @@ extern "C" fn _PG_init() {
     std::sync::LazyLock::force(&durable_files::ORIGINAL_KILL);
     primary_lease::install_lease_hook();
     page_images::install_transaction_hooks();
+    vacuum_repair::install_log_hook();
     memory_hooks::install_memory_hooks();
     cache::attach_cache();
     reply_polling::enable_polling();

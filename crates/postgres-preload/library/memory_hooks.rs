@@ -29,7 +29,8 @@ unsafe extern "C" fn request_memory() {
             previous_hook();
         }
         postgres::RequestAddinShmemSpace(size_of::<SharedState>());
-        postgres::RequestNamedLWLockTranche(NAME.as_ptr(), SEGMENT_LOCK_COUNT as i32);
+        // The restartpoint lock follows the segment locks.
+        postgres::RequestNamedLWLockTranche(NAME.as_ptr(), SEGMENT_LOCK_COUNT as i32 + 1);
     }
 }
 

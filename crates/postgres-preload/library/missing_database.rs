@@ -21,7 +21,6 @@ unsafe extern "C" {
     fn DropDatabaseBuffers(database: u32);
     fn EmitProcSignalBarrier(kind: c_int) -> u64;
     fn GetDatabasePath(database: u32, tablespace: u32) -> *mut c_char;
-    safe fn TransactionIdDidCommit(xid: u32) -> bool;
     fn WaitForProcSignalBarrier(generation: u64);
     fn pfree(pointer: *mut c_char);
 }
@@ -48,7 +47,7 @@ pub fn remove_abandoned_copies() {
         // A move to a tablespace is logged before its transaction has an id, and may have committed.
         if xid != 0
             && is_database_missing(Locator([tablespace, database, 0]))
-            && !TransactionIdDidCommit(xid)
+            && !postgres::TransactionIdDidCommit(xid)
         {
             remove_directory(&get_directory(database, tablespace))
                 .map_err(|error| format!("cannot remove the copy of database {database}: {error}"))

@@ -8,8 +8,6 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
-use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -19,7 +17,7 @@ use crate::cache::{self, Fill};
 use crate::cancellation::can_read_fail;
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
-use crate::message::{PAUSE_FILE_VARIABLE, Request};
+use crate::message::Request;
 use crate::page_images::is_image_pending;
 use crate::postgres::{self, BufferTag, LockMode};
 use crate::read_ahead;
@@ -27,8 +25,9 @@ use crate::restored_pages::wait_for_restored_pages;
 use crate::retention::{
     BUILD_LSN, PAGE_BYTES, Page, find_retention_rule, get_page_lsn, is_page_new,
 };
-use crate::server_state::{RunningServer, is_rule_enabled};
+use crate::server_state::{RunningServer, is_rule_enabled, pause_for_test};
 use crate::shared::{get_shared_state, run_with_segment_lock};
+use crate::takeover_repair::is_repair_pending;
 use crate::unlogged::{is_segment_unlogged, mark_unlogged_copy};
 use crate::visibility_map::is_fork_retained;
 
@@ -36,6 +35,14 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[repr(align(8))]
 pub struct AlignedPage(pub Page);
+
+impl AlignedPage {
+    pub fn set_checksum(&mut self, block: u32) {
+        // SAFETY: the buffer is one aligned, writable page.
+        let checksum = unsafe { postgres::pg_checksum_page(self.0.as_mut_ptr(), block) };
+        self.0[8..10].copy_from_slice(&checksum.to_le_bytes());
+    }
+}
 
 /// Reads consecutive `pages`, and returns how many of them are before the end of the file.
 pub fn read_pages(
@@ -64,7 +71,11 @@ pub fn read_pages(
 /// Stores `page` if a rule retains it, and discards it otherwise.
 pub fn write_page(segment: &Segment, index: u64, page: &Page) -> io::Result<()> {
     let (file, offset) = (segment.file, get_offset(index));
-    let is_retained = !postgres::RecoveryInProgress() && is_page_retained(segment, page);
+    let is_retained = if postgres::RecoveryInProgress() {
+        is_repair_pending(page)
+    } else {
+        is_page_retained(segment, page)
+    };
     let result = run_with_segment_lock(segment, LockMode::Shared, || {
         if is_retained {
             return file.write_at(page, offset);
@@ -93,16 +104,11 @@ pub fn append_pages<'a>(
     first_index: u64,
     pages: impl Iterator<Item = &'a Page> + Clone,
 ) -> io::Result<()> {
-    static PAUSE_FILE: LazyLock<Option<PathBuf>> =
-        LazyLock::new(|| std::env::var_os(PAUSE_FILE_VARIABLE).map(PathBuf::from));
     let end_index = first_index + pages.clone().count() as u64;
     let mut used_pages =
         (first_index..).zip(pages).filter(|(_, page)| !is_page_new(page)).peekable();
-    while cfg!(feature = "test-hooks")
-        && PAUSE_FILE.as_ref().is_some_and(|path| path.exists())
-        && used_pages.peek().is_some()
-    {
-        std::thread::sleep(Duration::from_millis(10));
+    if used_pages.peek().is_some() {
+        pause_for_test();
     }
     mark_unlogged_copy(segment)?;
     extend_file(segment, get_offset(end_index))?;
@@ -168,15 +174,12 @@ pub fn exclude_removed_pages() {
 pub fn mark_pages_unlogged(segment: &Segment) -> io::Result<()> {
     let file = segment.file;
     cache::invalidate_new_pages(segment, 0..count_pages(segment)?);
-    let AlignedPage(page) = &mut AlignedPage([0; PAGE_BYTES]);
-    let mut index = 0;
-    while file.read_at(page, get_offset(index))? {
-        if !is_page_new(page) {
-            page[..8].copy_from_slice(&BUILD_LSN.rotate_left(32).to_le_bytes());
-            // SAFETY: the buffer is one aligned, writable page.
-            let checksum = unsafe { postgres::pg_checksum_page(page.as_mut_ptr(), index as u32) };
-            page[8..10].copy_from_slice(&checksum.to_le_bytes());
-            file.write_at(page, get_offset(index))?;
+    let (mut page, mut index) = (AlignedPage([0; PAGE_BYTES]), 0);
+    while file.read_at(&mut page.0, get_offset(index))? {
+        if !is_page_new(&page.0) {
+            page.0[..8].copy_from_slice(&BUILD_LSN.rotate_left(32).to_le_bytes());
+            page.set_checksum(index as u32);
+            file.write_at(&page.0, get_offset(index))?;
         }
         index += 1;
     }
@@ -293,6 +296,7 @@ struct UnloggedRelation;
 fn is_page_retained(segment: &Segment, page: &Page) -> bool {
     is_fork_retained(segment.first_page.fork)
         || is_image_pending(page)
+        || is_repair_pending(page)
         || find_retention_rule(page, &RunningServer::default()).is_some()
         || (is_segment_unlogged(segment).unwrap_or(true) && is_rule_enabled(UnloggedRelation))
 }

@@ -5,80 +5,45 @@
 //! - `CREATE DATABASE` omits the space between `pd_lower` and `pd_upper`, where a visibility map and
 //!   a BRIN range map have their contents.
 //! - A copied or rewritten sequence keeps its `log_cnt`, and gives out that many values without WAL.
-//! - VACUUM repairs a wrong all-visible flag without WAL.
 //!
 //! The transaction logs an image of each such page before it commits.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{c_char, c_int};
+use std::ffi::c_int;
 use std::fs::File;
 use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::AsRawFd;
 use std::ptr::null_mut;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
+use crate::buffers::{LockedBuffer, count_permanent_blocks};
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
-use crate::postgres::{self, BufferTag, Locator, MAIN_FORK, Opaque};
+use crate::postgres::{BufferTag, Opaque};
 use crate::redo::find_buffer;
-use crate::report::{ErrorContext, convert_text, raise_error};
+use crate::report::raise_error;
 use crate::retention::{PAGE_BYTES, Page, clear_sequence_reserve, has_contents_in_hole};
 use crate::shared::get_shared_state;
 use crate::unlogged::is_segment_unlogged;
-use crate::visibility_map::get_map_tag;
-
-/// `ErrorData`.
-#[repr(C)]
-struct Report {
-    _level_and_location: [usize; 3],
-    function_name: *const c_char,
-    _domains_and_code: [usize; 3],
-    message: *const c_char,
-}
-
-type LogHook = Option<unsafe extern "C" fn(*const Report)>;
 
 unsafe extern "C" {
-    static mut BufferBlocks: *mut Page;
-    static mut CritSectionCount: u32;
-    static mut emit_log_hook: LogHook;
-
     fn FlushDatabaseBuffers(database: u32);
-    fn LockBuffer(buffer: c_int, mode: c_int);
-    fn MarkBufferDirty(buffer: c_int);
-    fn ReadBufferWithoutRelcache(
-        locator: Locator,
-        fork: c_int,
-        block: u32,
-        mode: c_int,
-        strategy: Opaque,
-        is_permanent: bool,
-    ) -> c_int;
     fn RegisterXactCallback(callback: extern "C" fn(c_int, Opaque), argument: Opaque);
-    fn UnlockReleaseBuffer(buffer: c_int);
-    fn log_newpage_buffer(buffer: c_int, is_standard: bool) -> u64;
 }
-
-static PREVIOUS_LOG_HOOK: OnceLock<LogHook> = OnceLock::new();
 
 // What the current transaction has done.
 thread_local! {
     static CREATED_DATABASE: Cell<Option<u32>> = const { Cell::new(None) };
     static CREATED_PATHS: ManuallyDrop<RefCell<Vec<String>>> =
         const { ManuallyDrop::new(RefCell::new(Vec::new())) };
-    /// Each page, and whether VACUUM has repaired it.
-    static PENDING_PAGES: ManuallyDrop<RefCell<Vec<(BufferTag, bool)>>> =
+    static PENDING_PAGES: ManuallyDrop<RefCell<Vec<BufferTag>>> =
         const { ManuallyDrop::new(RefCell::new(Vec::new())) };
 }
 
 pub fn install_transaction_hooks() {
     // SAFETY: the postmaster has one thread, and this is how extensions install hooks.
-    unsafe {
-        RegisterXactCallback(handle_transaction_event, null_mut());
-        PREVIOUS_LOG_HOOK.get_or_init(|| (&raw mut emit_log_hook).replace(Some(record_repair)));
-    }
+    unsafe { RegisterXactCallback(handle_transaction_event, null_mut()) };
 }
 
 /// Runs before `CREATE DATABASE` copies the files of `database`.
@@ -98,28 +63,6 @@ pub fn is_image_pending(page: &Page) -> bool {
     get_shared_state().database_copy_count.load(SeqCst) > 0 && has_contents_in_hole(page)
 }
 
-/// A warning that ends with the block number is the only sign of VACUUM's repair.
-unsafe extern "C" fn record_repair(report: *const Report) {
-    // SAFETY: PostgreSQL passes a valid report. In that function, the error context's argument is an
-    // `LVRelState`, which starts with the relation, which starts with its locator.
-    unsafe {
-        if convert_text((*report).function_name) == "lazy_scan_prune"
-            && let message = std::ffi::CStr::from_ptr((*report).message).to_string_lossy()
-            && let Some(Ok(block)) = message.rsplit_once(" page ").map(|(_, text)| text.parse())
-            && let Some(state) = ErrorContext::get_current_argument()
-        {
-            let tag =
-                BufferTag { locator: **state.cast::<*const Locator>(), fork: MAIN_FORK, block };
-            let tags = get_map_tag(tag).into_iter().chain([tag]);
-            PENDING_PAGES
-                .with(|pages| pages.borrow_mut().extend(tags.rev().map(|tag| (tag, true))));
-        }
-        if let Some(Some(previous_hook)) = PREVIOUS_LOG_HOOK.get() {
-            previous_hook(report);
-        }
-    }
-}
-
 extern "C" fn handle_transaction_event(event: c_int, _argument: Opaque) {
     const XACT_EVENT_PRE_COMMIT: c_int = 5;
     // The earlier events follow the end of the transaction.
@@ -136,8 +79,8 @@ extern "C" fn handle_transaction_event(event: c_int, _argument: Opaque) {
         unsafe { FlushDatabaseBuffers(database) };
     }
     find_created_pages().unwrap_or_else(raise_error);
-    while let Some((tag, is_repaired)) = PENDING_PAGES.with(|pages| pages.borrow_mut().pop()) {
-        log_image(tag, is_repaired);
+    while let Some(tag) = PENDING_PAGES.with(|pages| pages.borrow_mut().pop()) {
+        log_image(tag);
     }
 }
 
@@ -163,7 +106,7 @@ fn find_pages_in_file(path: &str) -> io::Result<()> {
     let add_page = |index: u64| {
         let tag =
             BufferTag { block: segment.first_page.block + index as u32, ..segment.first_page };
-        PENDING_PAGES.with(|pages| pages.borrow_mut().push((tag, false)));
+        PENDING_PAGES.with(|pages| pages.borrow_mut().push(tag));
     };
     if has_one_page && find_buffer(&segment.first_page).is_some() {
         add_page(0);
@@ -177,30 +120,10 @@ fn find_pages_in_file(path: &str) -> io::Result<()> {
     Ok(())
 }
 
-fn log_image(BufferTag { locator, fork, block }: BufferTag, is_repaired: bool) {
-    const INVALID_PROC_NUMBER: c_int = -1;
-    const RBM_NORMAL: c_int = 0;
-    const BUFFER_LOCK_EXCLUSIVE: c_int = 2;
-    // SAFETY: the transaction has created or locked the relation, and these are PostgreSQL's steps
-    // for a logged change of a shared buffer.
-    unsafe {
-        // VACUUM may have truncated the relation, and a temporary one has other file names.
-        let relation = postgres::smgropen(locator, INVALID_PROC_NUMBER);
-        if !postgres::smgrexists(relation, fork)
-            || postgres::smgrexists(relation, postgres::INIT_FORK)
-            || block >= postgres::smgrnblocks(relation, fork)
-        {
-            return;
-        }
-        let buffer = ReadBufferWithoutRelcache(locator, fork, block, RBM_NORMAL, null_mut(), true);
-        LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE);
-        CritSectionCount += 1;
-        let page = &mut *BufferBlocks.add(buffer as usize - 1);
-        if is_repaired || has_contents_in_hole(page) || clear_sequence_reserve(page) {
-            MarkBufferDirty(buffer);
-            log_newpage_buffer(buffer, false);
-        }
-        CritSectionCount -= 1;
-        UnlockReleaseBuffer(buffer);
+fn log_image(tag: BufferTag) {
+    if tag.block < count_permanent_blocks(tag.locator, tag.fork) {
+        let mut buffer = LockedBuffer::read(tag);
+        buffer.log_change(|page| has_contents_in_hole(page) || clear_sequence_reserve(page));
+        buffer.release();
     }
 }

@@ -54,6 +54,7 @@ unsafe extern "C" fn check_access(tables: Opaque, permissions: Opaque, is_report
 /// Returns once the node may answer a statement. Even one that names no relation can read some,
 /// through a function.
 pub fn wait_for_lease() {
+    crate::takeover_repair::wait_for_logged_repairs();
     while !postgres::RecoveryInProgress() && !confirm_lease() {
         std::thread::sleep(PRIMARY_LEASE);
         ProcessInterrupts();

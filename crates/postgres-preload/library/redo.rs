@@ -25,6 +25,7 @@ use crate::postgres::{
 };
 use crate::replay_delay::register_startup_process;
 use crate::shared::{get_catch_up_end, get_shared_state};
+use crate::subtransactions;
 use crate::visibility_map::{clears_map_bits, get_map_tag};
 
 // Record types, as the resource manager's id and the high bits of `xl_info`.
@@ -149,6 +150,7 @@ unsafe fn adapt_record(kind: (u8, u8), xid: u32, main_data: *mut u8) -> bool {
             STANDBY_LOCK => return !is_fixed(),
             // The flag `subxid_overflow`.
             RUNNING_TRANSACTIONS if is_fixed() => *main_data.add(8) = 0,
+            RUNNING_TRANSACTIONS => return !subtransactions::apply_running_transactions(main_data),
             // The location belongs to the server that wrote the WAL. An empty one is in place.
             TABLESPACE_CREATE => *main_data.add(4) = 0,
             SMGR_TRUNCATE => {
@@ -159,8 +161,11 @@ unsafe fn adapt_record(kind: (u8, u8), xid: u32, main_data: *mut u8) -> bool {
                 mark_database_missing(database, tablespace, xid);
                 return false;
             }
-            SHUTDOWN_CHECKPOINT => remove_abandoned_copies(),
-            _ => {}
+            SHUTDOWN_CHECKPOINT => {
+                remove_abandoned_copies();
+                subtransactions::end_all_transactions();
+            }
+            _ => subtransactions::record_transaction_end(kind, xid, main_data),
         }
     }
     true

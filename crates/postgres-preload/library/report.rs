@@ -6,6 +6,7 @@ use std::ptr::{null, null_mut};
 use crate::postgres::{self, Opaque};
 
 pub const ERRCODE_FEATURE_NOT_SUPPORTED: c_int = 1088;
+pub const WARNING: c_int = 19;
 
 /// # Safety
 /// `text` must be null or a C string that outlives the result.
@@ -24,7 +25,6 @@ pub fn raise_error(reason: String) {
 }
 
 pub fn log_warning(message: String) {
-    const WARNING: c_int = 19;
     report_message(WARNING, message);
 }
 

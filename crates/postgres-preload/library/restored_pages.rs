@@ -50,9 +50,11 @@ pub fn wait_for_restored_pages() -> io::Result<()> {
 }
 
 fn log_file(path: &Path, segment: Segment) -> io::Result<()> {
-    let (file, AlignedPage(page)) = (File::open(path)?, &mut AlignedPage([0; PAGE_BYTES]));
+    let (file, aligned_page) =
+        (File::options().read(true).write(true).open(path)?, &mut AlignedPage([0; PAGE_BYTES]));
     let BufferTag { locator, fork, block } = segment.first_page;
     for index in 0..file.metadata()?.len() / PAGE_BYTES as u64 {
+        let AlignedPage(page) = aligned_page;
         SparseFile(file.as_raw_fd()).read_at(page, index * PAGE_BYTES as u64)?;
         let is_sequence = is_sequence_page(page);
         if is_sequence || has_contents_in_hole(page) {
@@ -60,6 +62,9 @@ fn log_file(path: &Path, segment: Segment) -> io::Result<()> {
             let block = block + index as u32;
             // SAFETY: the buffer is one aligned, writable page.
             unsafe { postgres::log_newpage(&locator, fork, block, page.as_mut_ptr(), is_sequence) };
+            // After a sweep, the page's LSN is the position at which it is read.
+            aligned_page.set_checksum(block);
+            SparseFile(file.as_raw_fd()).write_at(&aligned_page.0, index * PAGE_BYTES as u64)?;
         }
     }
     Ok(())

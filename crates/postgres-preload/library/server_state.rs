@@ -1,12 +1,14 @@
 //! Answers the retention rules' questions from PostgreSQL's shared memory.
 
 use std::cell::OnceCell;
+use std::path::PathBuf;
 use std::ptr::null_mut;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
-use crate::message::DISABLED_RULE_VARIABLE;
+use crate::message::{DISABLED_RULE_VARIABLE, PAUSE_FILE_VARIABLE};
 use crate::postgres::{self, LockMode};
 use crate::reader_xmin::assign_unused_array_index;
 use crate::retention::{Rule, ServerState};
@@ -105,4 +107,13 @@ pub fn is_rule_enabled(rule: impl std::fmt::Debug) -> bool {
         || DISABLED_RULE
             .as_ref()
             .is_none_or(|names| names.split(',').all(|name| name != format!("{rule:?}")))
+}
+
+/// Waits while a test keeps the file of [`PAUSE_FILE_VARIABLE`].
+pub fn pause_for_test() {
+    static PAUSE_FILE: LazyLock<Option<PathBuf>> =
+        LazyLock::new(|| std::env::var_os(PAUSE_FILE_VARIABLE).map(PathBuf::from));
+    while cfg!(feature = "test-hooks") && PAUSE_FILE.as_ref().is_some_and(|path| path.exists()) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }

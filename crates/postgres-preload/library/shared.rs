@@ -42,6 +42,8 @@ pub struct SharedState {
     /// How many `CREATE DATABASE` are running.
     pub database_copy_count: AtomicU32,
     pub has_logged_restored_pages: AtomicBool,
+    /// Whether [`crate::takeover_repair`] has changed pages that it has not logged.
+    pub has_unlogged_repairs: AtomicBool,
     pub polling_backend_count: AtomicU32,
     /// When backends may poll again, in nanoseconds since the postmaster started.
     pub polling_resume_time: AtomicU64,
@@ -63,6 +65,11 @@ pub fn get_shared_state() -> &'static SharedState {
 pub fn get_catch_up_end() -> Option<u64> {
     static POSITION: OnceLock<Option<u64>> = OnceLock::new();
     *POSITION.get_or_init(|| std::env::var(CATCH_UP_END_VARIABLE).ok()?.parse().ok())
+}
+
+/// Returns the lock that keeps a restartpoint and the loading of slots from overlapping.
+pub fn get_restartpoint_lock() -> *mut PaddedLock {
+    SEGMENT_LOCKS.load(Relaxed).wrapping_add(SEGMENT_LOCK_COUNT)
 }
 
 /// Runs `action` under the lock of `segment`. Reads and writes share it, because the buffer manager

@@ -9,8 +9,10 @@ use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use crate::message::PENDING_PROMOTION_PATH;
-use crate::postgres;
+use crate::postgres::{self, LockMode, PaddedLock};
 use crate::report::raise_error;
+use crate::server_state::pause_for_test;
+use crate::shared::get_restartpoint_lock;
 use crate::slot_state::{SLOT_DIRECTORY, SlotState, read_slots};
 
 /// `ReplicationSlot`.
@@ -26,6 +28,9 @@ unsafe extern "C" {
     static mut MyReplicationSlot: *mut Slot;
     static am_walsender: bool;
     safe fn GetCurrentStatementStartTimestamp() -> i64;
+    fn LWLockConditionalAcquire(lock: *mut PaddedLock, mode: LockMode) -> bool;
+    fn LWLockHeldByMe(lock: *mut PaddedLock) -> bool;
+    safe fn RequestCheckpoint(flags: c_int);
     fn ReplicationSlotCreate(
         name: *const c_char,
         is_logical: bool,
@@ -64,21 +69,50 @@ pub fn record_decoding_start() {
     }
 }
 
+/// Returns the state of this process's slot before the current statement began to decode.
+fn find_initial_state() -> Option<SlotState> {
+    let (start_time, state) = DECODING_START.get().filter(|_| is_decoding())?;
+    // SAFETY: this process has acquired the slot.
+    let is_same_slot = state.get_name() == unsafe { (*MyReplicationSlot).state.get_name() };
+    (is_same_slot && start_time == GetCurrentStatementStartTimestamp()).then_some(state)
+}
+
+/// Returns whether an SQL function is advancing a persistent slot past the changes that it returns.
+pub fn is_consuming_changes() -> bool {
+    find_initial_state().is_some_and(|state| state.is_persistent())
+}
+
 /// Runs when a slot cannot be saved. PostgreSQL has already advanced it in shared memory, past the
 /// changes that the failing SQL function will not return.
 pub fn undo_slot_advance() {
-    let Some((start_time, state)) = DECODING_START.take().filter(|_| is_decoding()) else { return };
+    let Some(state) = find_initial_state() else { return };
+    DECODING_START.set(None);
     // SAFETY: this process has acquired the slot, and holds its spin lock during the write.
     unsafe {
         let slot = MyReplicationSlot;
-        if start_time == GetCurrentStatementStartTimestamp()
-            && state.get_name() == (*slot).state.get_name()
-        {
-            while (*slot).spin_lock.swap(1, Acquire) != 0 {
-                std::thread::yield_now();
+        while (*slot).spin_lock.swap(1, Acquire) != 0 {
+            std::thread::yield_now();
+        }
+        (*slot).state = state;
+        (*slot).spin_lock.store(0, Release);
+    }
+}
+
+/// Runs before `directory` is listed. Between these two listings, a restartpoint computes the oldest
+/// WAL that slots need, and then invalidates every slot that needs older WAL.
+pub fn track_restartpoint(directory: &str) {
+    if !postgres::is_checkpointer() {
+        return;
+    }
+    let lock = get_restartpoint_lock();
+    // SAFETY: the lock is in shared memory, and an error releases it.
+    unsafe {
+        match (directory, LWLockHeldByMe(lock)) {
+            ("pg_logical/snapshots", false) if postgres::RecoveryInProgress() => {
+                postgres::LWLockAcquire(lock, LockMode::Shared);
             }
-            (*slot).state = state;
-            (*slot).spin_lock.store(0, Release);
+            ("pg_wal", true) => postgres::LWLockRelease(lock),
+            _ => {}
         }
     }
 }
@@ -87,11 +121,21 @@ pub fn undo_slot_advance() {
 /// during a promotion, where any error stops the server.
 pub fn load_primary_slots() {
     const RS_PERSISTENT: c_int = 0;
+    const CHECKPOINT_IMMEDIATE: c_int = 0x4;
     // The postmaster also removes the promotion request, when it starts.
     if !postgres::is_startup_process() {
         return;
     }
     let states = read_slots(Path::new(".")).expect("the slots' state files are readable");
+    let lock = get_restartpoint_lock();
+    // SAFETY: the lock is in shared memory.
+    unsafe {
+        if !LWLockConditionalAcquire(lock, LockMode::Exclusive) {
+            // The request ends the pauses of the running restartpoint.
+            RequestCheckpoint(CHECKPOINT_IMMEDIATE);
+            postgres::LWLockAcquire(lock, LockMode::Exclusive);
+        }
+    }
     for state in states.into_iter().filter(SlotState::is_persistent) {
         let name = state.get_name();
         fs::remove_dir_all(Path::new(SLOT_DIRECTORY).join(&*name.to_string_lossy()))
@@ -101,6 +145,7 @@ pub fn load_primary_slots() {
             ReplicationSlotCreate(name.as_ptr(), false, RS_PERSISTENT, false, false, false);
             (*MyReplicationSlot).state = state;
             (*MyReplicationSlot).effective_xmins = state.get_xmins();
+            pause_for_test();
             ReplicationSlotMarkDirty();
             ReplicationSlotSave();
             ReplicationSlotsComputeRequiredXmin(false);
@@ -108,6 +153,8 @@ pub fn load_primary_slots() {
             ReplicationSlotRelease();
         }
     }
+    // SAFETY: this process holds the lock.
+    unsafe { postgres::LWLockRelease(lock) };
 }
 
 /// Raises an error if renaming `source` would create a slot that a read node cannot keep.

@@ -4,7 +4,7 @@
 use std::sync::OnceLock;
 
 use crate::postgres::{BufferTag, MAIN_FORK, VISIBILITY_MAP_FORK};
-use crate::retention::PAGE_BYTES;
+use crate::retention::{PAGE_BYTES, Page};
 
 const PAGE_HEADER_BYTES: usize = 24;
 const HEAP_BLOCKS_PER_PAGE: u32 = 4 * (PAGE_BYTES - PAGE_HEADER_BYTES) as u32;
@@ -42,4 +42,10 @@ pub fn clears_map_bits((resource_manager, info): (u8, u8), main_data: &[u8]) -> 
 pub fn get_map_tag(tag: BufferTag) -> Option<BufferTag> {
     let block = tag.block / HEAP_BLOCKS_PER_PAGE;
     (tag.fork == MAIN_FORK).then_some(BufferTag { fork: VISIBILITY_MAP_FORK, block, ..tag })
+}
+
+/// Clears both bits of `heap_block` in its `page` of the map.
+pub fn clear_map_bits(page: &mut Page, heap_block: u32) {
+    let index = (heap_block % HEAP_BLOCKS_PER_PAGE) as usize;
+    page[PAGE_HEADER_BYTES + index / 4] &= !(0b11 << (2 * (index % 4)));
 }

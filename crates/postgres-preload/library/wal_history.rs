@@ -1,6 +1,8 @@
-//! Old WAL segments, which the agent fetches because this node has not kept them.
+//! Old WAL segments, which the agent fetches because this node has not kept them, or which it
+//! recycles.
 
 use std::ffi::c_int;
+use std::{fs, io};
 
 use crate::agent::send_request;
 use crate::descriptor::OpenFile;
@@ -33,6 +35,22 @@ pub fn fetch_missing_segment(path: &str, flags: c_int) -> bool {
         *errno = libc::EIO;
         is_fetched
     }
+}
+
+/// Returns whether renaming `source` would recycle a segment on a read node.
+pub fn is_recycling_in_recovery(source: &str) -> bool {
+    matches!(OpenFile::from_path(-1, source), Some(OpenFile::Wal { .. }))
+        && postgres::is_checkpointer()
+        && postgres::RecoveryInProgress()
+}
+
+/// Creates an empty segment at `target`, and removes `source`. Recovery could take old bytes after
+/// the end of the log for the start of a record, and a promotion would then write after them.
+pub fn replace_recycled_segment(source: &str, target: &str) -> io::Result<()> {
+    const TEMPORARY_PATH: &str = "pg_wal/xlogtemp.recycled";
+    fs::File::create(TEMPORARY_PATH)?.set_len(fs::metadata(source)?.len())?;
+    fs::rename(TEMPORARY_PATH, target)?;
+    fs::remove_file(source)
 }
 
 /// Converts the two numbers that follow the timeline in a segment's name.

@@ -19,6 +19,10 @@ pub const PAGE_SOCKET_NAME: &str = "pages.sock";
 /// of the segment in which recovery begins.
 pub const WAL_START_PATH: &str = "surgepage/wal-start";
 
+/// A file that exists if the node's snapshot is a stock server's. A page whose LSN is above the number
+/// in it can come from that server's WAL.
+pub const REPAIR_START_PATH: &str = "surgepage/repair-start";
+
 /// A file that exists while a read node prepares to fence the primary.
 pub const PENDING_PROMOTION_PATH: &str = "surgepage/pending-promotion";
 
@@ -42,7 +46,7 @@ pub const CATCH_UP_END_VARIABLE: &str = "SURGEPAGE_CATCH_UP_END";
 pub const DISABLED_RULE_VARIABLE: &str = "SURGEPAGE_TEST_DISABLED_RULE";
 
 /// The environment variable that names a file. While a test keeps it in the data directory, bulk
-/// loads pause between logging a page and writing it.
+/// loads pause between logging a page and writing it. So do the load of a slot and the save of a file.
 pub const PAUSE_FILE_VARIABLE: &str = "SURGEPAGE_TEST_PAUSE_FILE";
 
 /// The environment variable that makes `postgres -C` check `pg_hba.conf` and certificates too.

@@ -74,15 +74,17 @@ pub fn is_sequence_page(page: &Page) -> bool {
         && read_u32(page, PAGE_BYTES - 8) == SEQUENCE_MAGIC
 }
 
+/// Returns the offset of `last_value`, `log_cnt` and `is_called`, if `page` is that of a sequence.
+pub fn find_sequence_fields(page: &Page) -> Option<usize> {
+    // They follow the only tuple's header.
+    let offset = usize::from(read_u16(page, HEADER_BYTES) & 0x7fff) + 24;
+    (is_sequence_page(page) && offset + 17 <= PAGE_BYTES).then_some(offset)
+}
+
 /// Zeroes `log_cnt`, the number of values that the sequence on `page` can give out without WAL.
 /// Returns whether `page` has changed.
 pub fn clear_sequence_reserve(page: &mut Page) -> bool {
-    if !is_sequence_page(page) {
-        return false;
-    }
-    // It follows the only tuple's header and `last_value`.
-    let offset = usize::from(read_u16(page, HEADER_BYTES) & 0x7fff) + 32;
-    let field = page.get_mut(offset..).and_then(<[u8]>::first_chunk_mut);
+    let field = find_sequence_fields(page).and_then(|offset| page[offset + 8..].first_chunk_mut());
     field.is_some_and(|field| std::mem::take(field) != [0; 8])
 }
 
@@ -142,14 +144,20 @@ impl Rule {
     ];
 }
 
-/// Iterates over the tuple headers of a heap page. A visibility map page has none.
-fn iterate_tuples(page: &Page) -> impl Iterator<Item = &[u8]> {
+/// Iterates over the item numbers of `page` that are in use, each with the page from its item on.
+pub fn iterate_items(page: &Page) -> impl Iterator<Item = (u16, &[u8])> {
     const LP_NORMAL: u32 = 1;
     let line_pointers = page.get(HEADER_BYTES..read_u16(page, 12).into()).unwrap_or_default();
     let line_pointers = line_pointers.as_chunks().0.iter().map(|bytes| u32::from_le_bytes(*bytes));
-    line_pointers
-        .filter(|line_pointer| (line_pointer >> 15) & 3 == LP_NORMAL)
-        .filter_map(|line_pointer| page.get(line_pointer as usize & 0x7fff..)?.get(..23))
+    (1..)
+        .zip(line_pointers)
+        .filter(|(_, line_pointer)| (line_pointer >> 15) & 3 == LP_NORMAL)
+        .filter_map(|(number, pointer)| Some((number, page.get(pointer as usize & 0x7fff..)?)))
+}
+
+/// Iterates over the tuple headers of a heap page. A visibility map page has none.
+fn iterate_tuples(page: &Page) -> impl Iterator<Item = &[u8]> {
+    iterate_items(page).filter_map(|(_, item)| item.get(..23))
 }
 
 fn needs_command_id(tuple: &[u8], server: &impl ServerState) -> bool {
@@ -169,10 +177,17 @@ fn needs_command_id(tuple: &[u8], server: &impl ServerState) -> bool {
     }
 }
 
-fn read_u16(bytes: &[u8], offset: usize) -> u16 {
+/// Reads the little-endian integer at `offset`.
+pub fn read_u16(bytes: &[u8], offset: usize) -> u16 {
     u16::from_le_bytes([bytes[offset], bytes[offset + 1]])
 }
 
-fn read_u32(bytes: &[u8], offset: usize) -> u32 {
+/// Reads the little-endian integer at `offset`.
+pub fn read_u32(bytes: &[u8], offset: usize) -> u32 {
     u32::from(read_u16(bytes, offset)) | u32::from(read_u16(bytes, offset + 2)) << 16
+}
+
+/// Reads the little-endian integer at `offset`.
+pub fn read_u64(bytes: &[u8], offset: usize) -> u64 {
+    u64::from(read_u32(bytes, offset)) | u64::from(read_u32(bytes, offset + 4)) << 32
 }

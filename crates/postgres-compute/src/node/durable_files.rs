@@ -4,6 +4,8 @@
 //! saves all other changes.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use surgepage_format::Position;
 use surgepage_postgres_preload::message::{
-    AUTO_CONFIGURATION_PATH, FAILURE, FileChange, INVALID_CONFIGURATION,
+    AUTO_CONFIGURATION_PATH, FAILURE, FileChange, INVALID_CONFIGURATION, REPAIR_START_PATH,
 };
 use tokio::sync::{Mutex, watch};
 
@@ -21,7 +23,7 @@ use super::slot_files::{install_replication_files, upload_replication_files};
 use super::slot_limits::check_slots;
 use super::user_files::{UserFiles, upload_user_files};
 use super::{NodeContext, archive_watcher};
-use crate::error::{Result, refuse};
+use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{
     Contents, DurableState, FileKind, FileSet, FileVersion, MetadataStore, PIECE_BYTES, PrimaryId,
     ProtectedChunks, Snapshot, StateVersion, compute_digests, list_changed_paths, list_chunks,
@@ -105,7 +107,20 @@ pub async fn restore_files(
 ) -> Result<Snapshot> {
     let snapshot = store.restore_snapshot(position, &user_files.data_directory).await?;
     user_files.merge_cluster_files(store, &load_state(store, &snapshot).await?.user_files).await?;
+    if !store.is_compute_snapshot(&snapshot) {
+        write_repair_start(&user_files.data_directory, &snapshot)?;
+    }
     Ok(snapshot)
+}
+
+/// Makes the library repair what a stock server's WAL omits, if the node becomes the primary without
+/// the files of that server's shutdown.
+fn write_repair_start(data_directory: &Path, snapshot: &Snapshot) -> Result<()> {
+    // The snapshot from the end of a stream follows the streamed WAL.
+    let start = if snapshot.shutdown.is_some() { Position(0) } else { snapshot.redo_start };
+    let path = data_directory.join(REPAIR_START_PATH);
+    path.parent().map_or(Ok(()), fs::create_dir_all).with_path(&path)?;
+    fs::write(&path, start.0.to_string()).with_path(&path)
 }
 
 /// Returns the cluster's current files. Until its first primary, those are in `snapshot`.

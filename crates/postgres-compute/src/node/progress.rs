@@ -36,11 +36,12 @@ impl fmt::Display for StartStep {
             Self::ReplayingWal { position, end } if position < end => {
                 write!(formatter, "replaying WAL, at {} of {}", Lsn(position), Lsn(end))
             }
-            Self::ReplayingWal { .. } => write!(
-                formatter,
-                "waiting for PostgreSQL to open: a primary must save a checkpoint, and a read node \
-                 waits for the primary's transactions that have over 64 subtransactions"
-            ),
+            Self::ReplayingWal { .. } => {
+                write!(
+                    formatter,
+                    "waiting for PostgreSQL to open: a primary must save a checkpoint"
+                )
+            }
             Self::RestoringRetainedWal => write!(formatter, "restoring the WAL that slots retain"),
         }
     }

@@ -169,3 +169,21 @@ fn import_replays_wal_without_images_as_postgres_does() -> Result<()> {
     assert_error_contains(import_source(&backup), "global/1262 fails its checksum");
     Ok(())
 }
+
+#[test]
+fn rows_survive_in_the_block_of_a_partial_page() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, path) = start_server(&installation)?;
+    server.stop()?;
+    // A full disk has cut an extension short.
+    File::options().write(true).open(server.data_directory.join(path))?.set_len(8192 + 4096)?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    let primary = database.start_node(&["-ccheckpoint_timeout=1h"])?;
+    let read_node = database.start_node(&["--read-node"])?;
+    primary.endpoint.run_sql("insert into t select generate_series(2, 300)")?;
+    read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+    assert_eq!(read_node.endpoint.run_sql("select count(*) from t")?, "300");
+    drop(primary);
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("select count(*) from t")?, "300");
+    Ok(())
+}

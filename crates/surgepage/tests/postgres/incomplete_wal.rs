@@ -3,9 +3,10 @@
 use std::fs;
 
 use anyhow::Result;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
-use crate::harness::{TestDatabase, assert_error_contains};
+use crate::harness::{TestDatabase, assert_error_contains, wait_until};
 
 /// Copies a database with a BRIN index and a sequence, rewrites another sequence, and uses both.
 pub const COPY_SCRIPT: &str = "
@@ -42,12 +43,51 @@ fn copied_maps_and_sequences_survive_a_crash() -> Result<()> {
 
 #[test]
 fn repair_of_a_visibility_map_survives_a_crash() -> Result<()> {
+    check_repair_of_visibility_map(|primary| {
+        primary.endpoint.run_sql(VACUUM)?;
+        assert!(primary.read_log().contains(REPAIR_WARNING));
+        Ok(())
+    })
+}
+
+#[test]
+fn repair_of_a_visibility_map_is_logged_if_its_warning_is_not() -> Result<()> {
+    check_repair_of_visibility_map(|primary| {
+        for level in ["error", "log", "fatal"] {
+            let script = format!("set log_min_messages = {level}; {VACUUM}; show log_min_messages");
+            assert_eq!(primary.endpoint.run_sql(&script)?, level);
+        }
+        assert!(!primary.read_log().contains(REPAIR_WARNING));
+        Ok(())
+    })
+}
+
+#[test]
+fn repair_of_a_visibility_map_survives_a_cancelled_vacuum() -> Result<()> {
+    check_repair_of_visibility_map(|primary| {
+        let script = format!("set vacuum_cost_delay = 100; set vacuum_cost_limit = 1; {VACUUM}");
+        std::thread::scope(|scope| {
+            let vacuum = scope.spawn(|| primary.endpoint.run_sql(&script));
+            wait_until("VACUUM warns", || Ok(primary.read_log().contains(REPAIR_WARNING)))?;
+            primary
+                .endpoint
+                .run_sql("select pg_cancel_backend(pid) from pg_stat_progress_vacuum")?;
+            assert_error_contains(vacuum.join().unwrap(), "canceling statement");
+            Ok(())
+        })
+    })
+}
+
+const VACUUM: &str = "vacuum (disable_page_skipping, index_cleanup off) t";
+const REPAIR_WARNING: &str = "page is not marked all-visible";
+
+fn check_repair_of_visibility_map(run_vacuum: fn(&NodeProcess) -> Result<()>) -> Result<()> {
     const QUERY: &str = "select count(id) from t where id <= 100";
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let mut server =
         TemporaryServer::start_new(&installation, &["fsync = off", "autovacuum = off"])?;
     let map_path = server.data_directory.join(server.endpoint.run_sql(
-        "create table t (id int primary key); insert into t select generate_series(1, 10000);
+        "create table t (id int primary key); insert into t select generate_series(1, 100000);
          vacuum analyze t; checkpoint; select pg_relation_filepath('t') || '_vm'",
     )?);
     let outdated_map = fs::read(&map_path)?;
@@ -57,9 +97,8 @@ fn repair_of_a_visibility_map_survives_a_crash() -> Result<()> {
     let database = TestDatabase::import(&server, |_| {})?;
     let primary = database.start_node(&[])?;
     assert_eq!(primary.endpoint.run_sql(QUERY)?, "100");
-    primary
-        .endpoint
-        .run_sql("vacuum (disable_page_skipping, index_cleanup off) t; create table u ()")?;
+    run_vacuum(&primary)?;
+    primary.endpoint.run_sql("create table u ()")?;
     assert_eq!(database.start_node(&[])?.endpoint.run_sql(QUERY)?, "0");
     Ok(())
 }

@@ -1,14 +1,15 @@
 //! The move from a streamed primary keeps everything, or is refused.
 
+use std::os::unix::fs::MetadataExt;
 use std::process::Stdio;
 
 use anyhow::Result;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
+use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer, run_command};
 
 use crate::harness::{
-    ChildGuard, TestDatabase, assert_error_contains, wait_until, wait_until_true,
+    ChildGuard, TestDatabase, WITHOUT_CACHE, assert_error_contains, wait_until, wait_until_true,
 };
 use crate::incomplete_wal::{COPY_QUERY, COPY_RESULT, COPY_SCRIPT};
 use crate::metadata::check_restored_primary;
@@ -93,22 +94,100 @@ fn move_by_promotion_is_refused() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the primary has a stock standby's pages")]
-fn move_by_promotion_keeps_what_the_wal_lacks() {
-    let run_scenario = || {
-        let Some(installation) = Installation::find_for_test() else { return Ok(String::new()) };
-        let (mut server, database) = import_server(&installation, &[])?;
-        let stream = start_stream(&database, &mut server)?;
-        let read_node = database.start_node(&["--read-node"])?;
-        server.endpoint.run_sql(COPY_SCRIPT)?;
-        server.stop()?;
-        stop_stream(stream)?;
-        end_stream(&database, "--accept-loss")?;
-        promote_node(&database, &read_node)?;
-        anyhow::Ok(read_node.endpoint.run_sql(COPY_QUERY)?)
-    };
-    let rows = run_scenario().unwrap();
-    assert_eq!(rows, COPY_RESULT, "known issue: the primary has a stock standby's pages");
+fn first_primary_reads_restored_pages_after_their_images() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = import_server(&installation, &[])?;
+    let stream = start_stream(&database, &mut server)?;
+    server.endpoint.run_sql(COPY_SCRIPT)?;
+    let path =
+        server.endpoint.run_sql("\\connect copy\n select pg_relation_filepath('summaries')")?;
+    server.stop()?;
+    stop_stream(stream)?;
+    let primary = database.start_node(&["-cautovacuum=off", WITHOUT_CACHE])?;
+    // The sequence's page stays local, so it shows the LSN at which a swept page is read.
+    let query = "\\connect copy\n select lsn from page_header(get_raw_page('copied_id_seq', 0))";
+    let local_lsn = primary.endpoint.run_sql(query)?;
+    primary.endpoint.run_sql("select pg_logical_emit_message(false, '', '', true)")?;
+    assert_eq!(database.start_node(&["--read-node"])?.endpoint.run_sql(query)?, local_lsn);
+    let path = primary.get_data_directory().join(path);
+    wait_until("the index is swept", || Ok(path.metadata()?.blocks() == 0))?;
+    assert_eq!(primary.endpoint.run_sql(COPY_QUERY)?, COPY_RESULT);
+    Ok(())
+}
+
+/// Follows [`COPY_SCRIPT`]. The sequence has a dead row in `pg_sequence`, and descends.
+const DESCENDING_SCRIPT: &str = "
+    create unlogged sequence descending increment -1; alter sequence descending increment -1000;
+    select nextval('descending'); alter sequence descending set logged; create table used (n bigint);
+    insert into used select nextval('descending') from generate_series(1, 20)";
+
+/// Checks the pages of [`COPY_SCRIPT`] on the primary at `endpoint`.
+fn check_repaired_pages(endpoint: &Endpoint) -> Result<()> {
+    // The range map grows to a second page, which moves the summaries of the first ranges.
+    let rows = endpoint.run_sql(
+        "\\connect copy
+         insert into copied default values; insert into rewritten default values;
+         select count(*) - count(distinct id) from copied;
+         select count(*) - count(distinct id) from rewritten;
+         select nextval('descending') < min(n) from used;
+         insert into copied values (-7);
+         insert into copied select 5000 from generate_series(1, 1400 * 226);
+         select brin_summarize_range('summaries', 1370);
+         set enable_seqscan = off; select count(*) from copied where id = -7",
+    )?;
+    assert_eq!(rows, "0\n0\nt\n1\n1");
+    Ok(())
+}
+
+fn stream_copies(
+    installation: &Installation,
+) -> Result<(TemporaryServer, TestDatabase, ChildGuard)> {
+    let (mut server, database) = import_server(installation, &[])?;
+    let stream = start_stream(&database, &mut server)?;
+    server.endpoint.run_sql(&format!("{COPY_SCRIPT}; {DESCENDING_SCRIPT}"))?;
+    Ok((server, database, stream))
+}
+
+#[test]
+fn move_by_promotion_keeps_what_the_wal_lacks() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database, stream) = stream_copies(&installation)?;
+    let read_node = database.start_node(&["--read-node"])?;
+    read_node.endpoint.run_sql("\\connect copy\n table copied_id_seq")?;
+    server.stop()?;
+    stop_stream(stream)?;
+    end_stream(&database, "--accept-loss")?;
+    promote_node(&database, &read_node)?;
+    check_repaired_pages(&read_node.endpoint)
+}
+
+#[test]
+fn repair_after_the_end_of_a_stream_survives_a_crash() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database, stream) = stream_copies(&installation)?;
+    server.stop()?;
+    stop_stream(stream)?;
+    end_stream(&database, "--accept-loss")?;
+    // This node starts from the stream's last snapshot, and replays none of the copies.
+    let read_node = database.start_node(&["--read-node"])?;
+    promote_node(&database, &read_node)?;
+    wait_until("a snapshot is published", || Ok(read_node.read_log().contains("published a")))?;
+    drop(read_node);
+    let primary = database.start_node(&[])?;
+    assert!(!primary.read_log().contains("WAL is incomplete"));
+    check_repaired_pages(&primary.endpoint)
+}
+
+#[test]
+fn restore_inside_a_stream_repairs_what_the_wal_lacks() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (server, database, _stream) = stream_copies(&installation)?;
+    let end = server.endpoint.run_sql("select pg_current_wal_flush_lsn()")?;
+    let query = format!("select write_lsn >= '{end}' from pg_stat_replication");
+    wait_until_true(&server.endpoint, &query)?;
+    let client = database.cluster.create_client()?;
+    let position = database.runtime.block_on(client.get_saved_position())?;
+    check_restored_primary(&database, position, |primary| check_repaired_pages(&primary.endpoint))
 }
 
 #[test]

@@ -59,26 +59,71 @@ fn node_with_lower_limits_than_the_primary_causes_no_outage() -> Result<()> {
     Ok(())
 }
 
+/// Makes later nodes start from a checkpoint that follows every open transaction's changes.
+fn publish_checkpoint(primary: &NodeProcess) -> Result<()> {
+    let script = "checkpoint; select checkpoint_lsn from pg_control_checkpoint()";
+    let checkpoint = primary.endpoint.run_sql(script)?;
+    wait_until("the snapshot is published", || Ok(primary.read_log().contains(&checkpoint)))
+}
+
 #[test]
-#[should_panic(expected = "known issue: no read node opens")]
-fn read_node_opens_after_a_crash_inside_many_subtransactions() {
-    let run_scenario = || {
-        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
-        let primary = database.start_node(&["-ccheckpoint_timeout=1h"])?;
+fn read_node_opens_after_a_crash_inside_many_subtransactions() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-ccheckpoint_timeout=1h"])?;
+    primary.endpoint.run_sql("create table t as select 0 n")?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    session.run_sql(&format!("begin; {INSERT_IN_SUBTRANSACTIONS}"))?;
+    publish_checkpoint(&primary)?;
+    drop(primary);
+    let read_node = database.start_node(&["--read-node"])?;
+    assert_eq!(read_node.endpoint.run_sql("select count(*) from t")?, "1");
+    promote_node(&database, &read_node)?;
+    assert_eq!(read_node.endpoint.run_sql("insert into t values (0); table t")?, "0\n0");
+    Ok(())
+}
+
+#[test]
+fn read_node_that_opens_inside_many_subtransactions_sees_whole_transactions() -> Result<()> {
+    const COUNT: &str = "select count(*) from t";
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let settings = ["-cmax_prepared_transactions=2", "-ccheckpoint_timeout=1h"];
+    let primary = database.start_node(&settings)?;
+    primary.endpoint.run_sql("create table t (n int)")?;
+    // Each transaction, oldest first, with its end and the rows that are visible after it.
+    let mut steps = Vec::new();
+    for (end, row_count) in [
+        ("commit", 200),
+        ("rollback", 200),
+        ("commit", 100),
+        ("prepare transaction 'a'; commit prepared 'a'", 300),
+        ("prepare transaction 'b'", 300),
+        ("", 300),
+    ] {
         let mut session = Session::connect(&primary.endpoint)?;
-        session.run_sql(&format!("begin; create table t (n int); {INSERT_IN_SUBTRANSACTIONS}"))?;
-        let checkpoint =
-            session.run_sql("checkpoint; select checkpoint_lsn from pg_control_checkpoint()")?;
-        wait_until("the snapshot is published", || Ok(primary.read_log().contains(&checkpoint)))?;
-        drop(primary);
-        let result = database.start_node(&["--read-node"]);
-        let has_opened = result.is_ok();
-        if !has_opened {
-            assert_error_contains(result, "over 64 subtransactions");
-        }
-        anyhow::Ok(has_opened)
+        session.run_sql(&format!("begin; {INSERT_IN_SUBTRANSACTIONS}"))?;
+        steps.push((session, end, row_count));
+    }
+    publish_checkpoint(&primary)?;
+    let read_node = database.start_node(&[settings[0], "--read-node"])?;
+    let mut snapshots = Vec::new();
+    let mut take_snapshot = |primary: &NodeProcess, row_count: u32| {
+        primary.endpoint.run_sql("select pg_logical_emit_message(true, '', '')")?;
+        read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+        let mut reader = Session::connect(&read_node.endpoint)?;
+        reader.run_sql("begin isolation level repeatable read")?;
+        snapshots.push((reader, row_count.to_string()));
+        snapshots.iter_mut().try_for_each(|(reader, expected)| reader.check_rows(COUNT, expected))
     };
-    assert!(run_scenario().unwrap(), "known issue: no read node opens");
+    take_snapshot(&primary, 0)?;
+    for index in [2, 0, 1, 3, 4] {
+        let (session, end, row_count) = &mut steps[index];
+        end.split(';').try_for_each(|statement| session.run_sql(statement).map(drop))?;
+        take_snapshot(&primary, *row_count)?;
+    }
+    let primary = database.start_node(&settings)?;
+    take_snapshot(&primary, 300)?;
+    primary.endpoint.run_sql("commit prepared 'b'")?;
+    take_snapshot(&primary, 400)
 }
 
 #[test]
@@ -98,10 +143,7 @@ fn fixed_node_opens_and_answers_inside_open_transactions() -> Result<()> {
     let mut session = Session::connect(&primary.endpoint)?;
     session.run_sql(&format!("begin; drop table dropped; {INSERT_IN_SUBTRANSACTIONS}"))?;
     let before_checkpoint = mark_position()?;
-    let checkpoint = primary
-        .endpoint
-        .run_sql("checkpoint; select checkpoint_lsn from pg_control_checkpoint()")?;
-    wait_until("the snapshot is published", || Ok(primary.read_log().contains(&checkpoint)))?;
+    publish_checkpoint(&primary)?;
     let after_checkpoint = mark_position()?;
     // Inside a record, and in the padding and the next header after a segment switch.
     let unaligned_lsns = primary.endpoint.run_sql(
@@ -109,11 +151,6 @@ fn fixed_node_opens_and_answers_inside_open_transactions() -> Result<()> {
          from pg_switch_wal() lsn, lateral (select lsn - (lsn - '0/0') % (1 << 24) + (1 << 24)) ends (segment_end)",
     )?;
 
-    // As a stock standby, a read node cannot open before that transaction ends.
-    assert_error_contains(
-        database.start_node(&["--read-node", "--timeout=1s"]),
-        "did not start within 1s",
-    );
     session.run_sql("commit")?;
     primary.endpoint.run_sql("commit prepared 'a'; vacuum")?;
     for lsn in [&*before_checkpoint, &after_checkpoint].into_iter().chain(unaligned_lsns.lines()) {

@@ -6,9 +6,10 @@ use std::time::UNIX_EPOCH;
 use anyhow::Result;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use surgepage_local_postgres::NodeProcess;
 
 use super::{get_archive_directory, list_objects, promote_node, publish_snapshot};
-use crate::harness::{TestDatabase, assert_error_contains, wait_until};
+use crate::harness::{Session, TestDatabase, assert_error_contains, wait_until, wait_until_true};
 
 const LOGICAL: &str = "-cwal_level=logical";
 const CREATE_SLOT: &str =
@@ -16,6 +17,14 @@ const CREATE_SLOT: &str =
 const COUNT_CHANGES: &str =
     "select count(*) from pg_logical_slot_get_changes('s', null, null) where data like 'table%'";
 const LIST_SLOTS: &str = "select slot_name from pg_replication_slots";
+
+/// Starts a node that waits in the save or the load of a slot while its file `pause` exists.
+fn start_pausable_node(database: &TestDatabase, arguments: &[&str]) -> Result<NodeProcess> {
+    let mut command = database.create_command("start");
+    command.env("SURGEPAGE_TEST_PAUSE_FILE", "pause").arg("-ccheckpoint_timeout=1h");
+    command.args(arguments);
+    Ok(NodeProcess::start(command, &database.installation)?)
+}
 
 #[test]
 fn slot_named_state_passes_to_the_next_primary() -> Result<()> {
@@ -41,6 +50,62 @@ fn call_that_fails_in_an_archive_outage_consumes_no_changes() -> Result<()> {
     assert_error_contains(primary.endpoint.run_sql(COUNT_CHANGES), "could not rename");
     fs::rename(archive.with_extension("unmounted"), &archive)?;
     assert_eq!(primary.endpoint.run_sql(COUNT_CHANGES)?, "2");
+    Ok(())
+}
+
+#[test]
+fn call_that_is_cancelled_during_a_slow_save_consumes_no_changes() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = start_pausable_node(&database, &[LOGICAL])?;
+    let endpoint = &primary.endpoint;
+    endpoint.run_sql(CREATE_SLOT)?;
+    endpoint.run_sql(
+        "insert into t values (1); select pg_log_standby_snapshot(); insert into t values (2)",
+    )?;
+    let [path, pause_path] =
+        ["pg_replslot/s/state", "pause"].map(|name| primary.get_data_directory().join(name));
+    let (state, mut session) = (fs::read(&path)?, Session::connect(endpoint)?);
+    let backend = Pid::from_raw(session.run_sql("select pg_backend_pid()")?.parse()?);
+    fs::write(&pause_path, "")?;
+    let call = std::thread::spawn(move || session.run_sql(COUNT_CHANGES));
+    wait_until("the save begins", || Ok(fs::read(&path)? != state))?;
+    kill(backend, Signal::SIGINT)?;
+    fs::remove_file(pause_path)?;
+    assert_error_contains(call.join().unwrap(), "canceling statement due to user request");
+    assert_eq!(endpoint.run_sql(&COUNT_CHANGES.replace("get_", "peek_"))?, "2");
+    assert_eq!(database.start_node(&[LOGICAL])?.endpoint.run_sql(COUNT_CHANGES)?, "2");
+    Ok(())
+}
+
+#[test]
+fn restartpoint_during_a_promotion_invalidates_no_slot() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("select pg_create_physical_replication_slot('s', true)")?;
+    let read_node = start_pausable_node(&database, &["--read-node"])?;
+    let endpoint = &read_node.endpoint;
+    primary.endpoint.run_sql("create table t (); select pg_switch_wal(); drop table t")?;
+    publish_snapshot(&primary)?;
+    endpoint.wait_for_replay(&primary.endpoint)?;
+    let pause_path = read_node.get_data_directory().join("pause");
+    fs::write(&pause_path, "")?;
+    std::thread::scope(|scope| {
+        let promotion = scope.spawn(|| promote_node(&database, &read_node));
+        let overlap =
+            wait_until_true(endpoint, "select restart_lsn > '0/0' from pg_replication_slots");
+        let restartpoint = scope.spawn(|| endpoint.run_sql("checkpoint"));
+        let overlap = overlap.and_then(|()| {
+            wait_until_true(
+                endpoint,
+                "select wait_event in ('surgepage', 'ReplicationSlotDrop') from pg_stat_activity
+                 where backend_type = 'checkpointer'",
+            )
+        });
+        fs::remove_file(&pause_path)?;
+        restartpoint.join().unwrap()?;
+        overlap.and(promotion.join().unwrap())
+    })?;
+    assert_eq!(endpoint.run_sql("select wal_status from pg_replication_slots")?, "reserved");
     Ok(())
 }
 

@@ -70,6 +70,28 @@ fn promotion_ignores_old_bytes_between_the_end_of_the_log_and_of_its_page() -> R
 }
 
 #[test]
+fn read_node_has_no_old_bytes_after_the_end_of_the_log() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let read_node = database.start_node(&["--read-node"])?;
+    primary.endpoint.run_sql(
+        "select pg_logical_emit_message(false, '', repeat('x', 50000000), true); checkpoint",
+    )?;
+    read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+    read_node.endpoint.run_sql("checkpoint")?;
+    let current_name = primary.endpoint.run_sql("select pg_walfile_name(pg_current_wal_lsn())")?;
+    let future_names = read_node
+        .endpoint
+        .run_sql(&format!("select name from pg_ls_waldir() where name > '{current_name}'"))?;
+    assert!(!future_names.is_empty());
+    for name in future_names.lines() {
+        let segment = fs::read(read_node.get_data_directory().join("pg_wal").join(name))?;
+        assert!(segment == vec![0; 16 << 20], "segment {name} has old bytes");
+    }
+    Ok(())
+}
+
+#[test]
 fn snapshot_has_no_file_that_its_checkpoint_removes() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let primary =
