@@ -12,6 +12,7 @@ use crate::direct_reads::refuse_direct_read;
 use crate::libc::{self, IoVector, SparseFile};
 use crate::page_images::record_file_creation;
 use crate::retention::PAGE_BYTES;
+use crate::server_state::pause_for_test;
 use crate::{
     agent, cache, file_journal, overlay, postgres, redo, slots, slru_history, takeover_repair,
     unlogged, wal_history,
@@ -126,7 +127,10 @@ unsafe extern "C" fn pwrite(descriptor: c_int, base: *mut u8, length: usize, off
         return unsafe { write_vectors(&segment, &[IoVector { base, length }], offset) };
     }
     let extends_init_fork = matches!(file, Some(OpenFile::InitFork(_)))
-        && is_extension(SparseFile(descriptor), offset).unwrap_or(false);
+        && SparseFile(descriptor).get_length().is_ok_and(|length| is_extension(offset, length));
+    if extends_init_fork && offset >= 2 * PAGE_BYTES as i64 {
+        pause_for_test();
+    }
     // SAFETY: the arguments are the caller's.
     let written_bytes = unsafe { libc::pwrite(descriptor, base, length, offset) };
     if let Some(OpenFile::InitFork(segment)) = file
@@ -305,8 +309,13 @@ unsafe fn write_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) ->
     });
     let total_bytes = vectors.iter().map(|vector| vector.length).sum();
     let result = get_first_index(vectors, offset).and_then(|first_index| {
-        if is_extension(segment.file, offset)? {
+        let (length, end) = (segment.file.get_length()?, (offset as usize + total_bytes) as u64);
+        if is_extension(offset, length) {
             return overlay::append_pages(segment, first_index, pages);
+        }
+        // Redo can extend a relation into a later segment that a snapshot already has.
+        if end > length {
+            overlay::extend_file(segment, end)?;
         }
         (first_index..)
             .zip(pages)
@@ -315,10 +324,10 @@ unsafe fn write_vectors(segment: &Segment, vectors: &[IoVector], offset: i64) ->
     convert_result(result.inspect_err(crash_if_page_is_locked).map(|()| total_bytes))
 }
 
-/// Returns whether a page at `offset` extends `file`. PostgreSQL ignores a partial page at the end,
-/// which a short write on a stock server can leave.
-fn is_extension(file: SparseFile, offset: i64) -> io::Result<bool> {
-    Ok(offset as u64 + PAGE_BYTES as u64 > file.get_length()?)
+/// Returns whether a page at `offset` extends a file of `length`. PostgreSQL ignores a partial page
+/// at the end, which a short write on a stock server can leave.
+fn is_extension(offset: i64, length: u64) -> bool {
+    offset as u64 + PAGE_BYTES as u64 > length
 }
 
 fn get_first_index(vectors: &[IoVector], offset: i64) -> io::Result<u64> {

@@ -76,10 +76,13 @@ fn set_mode(segment: &Segment, mode: u32) -> io::Result<()> {
 /// what the snapshot has left of the relation. Returns whether to repeat the call.
 ///
 /// PostgreSQL removes unlogged files before redo. A snapshot from the middle of an index build has
-/// the main fork, and only redo creates the init fork.
+/// the main fork, and only redo creates the init fork. Redo also tries to create an existing init
+/// fork, which must stay.
 pub fn remove_stale_forks(path: &str) -> bool {
     if io::Error::last_os_error().kind() != io::ErrorKind::AlreadyExists
-        || Segment::from_path(-1, path).is_none()
+        || Segment::from_path(-1, path).is_none_or(|segment| {
+            (segment.first_page.fork, segment.first_page.block) != (postgres::MAIN_FORK, 0)
+        })
         || !postgres::RecoveryInProgress()
     {
         return false;

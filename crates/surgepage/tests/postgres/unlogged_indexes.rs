@@ -1,9 +1,10 @@
 //! Unlogged indexes whose pages have real LSNs.
 
 use anyhow::{Context, Result};
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
-use crate::harness::{TestDatabase, WITHOUT_CACHE};
+use crate::harness::{Session, TestDatabase, WITHOUT_CACHE, wait_until};
 
 /// The method of each index, its column, and a condition that one row meets.
 const INDEXES: [(&str, &str, &str); 6] = [
@@ -45,5 +46,35 @@ fn imported_unlogged_indexes_survive_evictions_and_copies() -> Result<()> {
         ));
         assert_eq!(rows.context(change)?.trim(), ["7"; 6].join("\n"), "{change}");
     }
+    Ok(())
+}
+
+#[test]
+fn init_fork_survives_a_checkpoint_between_its_records() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut command = database.create_command("start");
+    command.env("SURGEPAGE_TEST_PAUSE_FILE", "pause").arg("-ccheckpoint_timeout=1h");
+    let primary = NodeProcess::start(command, &database.installation)?;
+    let read_node = database.start_node(&["--read-node"])?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    session.run_sql("create unlogged table t (n int)")?;
+    let pause_path = primary.get_data_directory().join("pause");
+    std::fs::write(&pause_path, "")?;
+    let build = std::thread::spawn(move || session.run_sql("create index on t using hash (n)"));
+    let query =
+        "select count(*) from pg_ls_dir('base/5') name, pg_stat_file('base/5/' || name, true)
+                 where name like '%init' and size = 16384";
+    wait_until("the init fork has two pages", || Ok(primary.endpoint.run_sql(query)? == "1"))?;
+    let checkpoint = primary
+        .endpoint
+        .run_sql("checkpoint; select checkpoint_lsn from pg_control_checkpoint()")?;
+    wait_until("the snapshot is published", || Ok(primary.read_log().contains(&checkpoint)))?;
+    std::fs::remove_file(pause_path)?;
+    build.join().unwrap()?;
+    drop(primary);
+    let script = "insert into t select generate_series(1, 100); select count(*) from t";
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(script)?, "100");
+    crate::takeover::promote_node(&database, &read_node)?;
+    assert_eq!(read_node.endpoint.run_sql(script)?, "100");
     Ok(())
 }
