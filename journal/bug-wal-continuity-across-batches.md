@@ -18,3 +18,5 @@ in padding, so its zeros are accepted, and the next record is refused if it link
 `large_record_is_completed_or_abandoned_before_the_next_one`.
 
 **Cost.** About 80 bytes of log entry for each batch of WAL.
+A cluster that 0.1.0 restored into such padding, and that has saved nothing since,
+needs `is_imported = true` for its first batch.

@@ -27,7 +27,7 @@ enum ValueType {
 
 /// `struct config_generic`, and the fields of the struct for its `value_type` as 8-byte words.
 #[repr(C)]
-struct SettingRecord {
+pub struct SettingRecord {
     name: *const c_char,
     _description_and_flags: [u8; 28],
     value_type: ValueType,
@@ -99,7 +99,7 @@ pub fn get_setting(name: &CStr) -> &str {
     unsafe { convert_text(postgres::GetConfigOption(name.as_ptr(), true, false)) }
 }
 
-fn find_record(name: &CStr) -> *mut SettingRecord {
+pub fn find_record(name: &CStr) -> *mut SettingRecord {
     // SAFETY: `name` is a C string. An unknown name raises an error.
     unsafe { find_option(name.as_ptr(), false, false, postgres::ERROR) }
 }

@@ -13,6 +13,7 @@ use crate::buffers::LockedBuffer;
 use crate::postgres::{self, BufferTag, Locator, MAIN_FORK, Opaque};
 use crate::redo::find_buffer;
 use crate::report::{ErrorContext, WARNING, convert_text};
+use crate::setting_check::find_record;
 use crate::visibility_map::{clear_map_bits, get_map_tag};
 
 /// `ErrorData`.
@@ -42,12 +43,6 @@ unsafe extern "C" {
     static mut log_min_messages: c_int;
 
     fn BufferIsPermanent(buffer: c_int) -> bool;
-    fn find_option(
-        name: *const c_char,
-        creates_placeholder: bool,
-        skips_errors: bool,
-        level: c_int,
-    ) -> *mut EnumSetting;
 }
 
 static PREVIOUS_LOG_HOOK: OnceLock<LogHook> = OnceLock::new();
@@ -57,8 +52,7 @@ static CONFIGURED_LEVEL: AtomicI32 = AtomicI32::new(0);
 pub fn install_log_hook() {
     // SAFETY: the postmaster has one thread, and the assertion checks the setting's layout.
     unsafe {
-        let setting =
-            &mut *find_option(c"log_min_messages".as_ptr(), false, false, postgres::ERROR);
+        let setting = &mut *find_record(c"log_min_messages").cast::<EnumSetting>();
         assert_eq!(setting.variable, &raw mut log_min_messages, "config_enum has another layout");
         CONFIGURED_LEVEL.store(log_min_messages, Relaxed);
         setting.variable = CONFIGURED_LEVEL.as_ptr();

@@ -144,7 +144,7 @@ impl LeaderService {
             limiter.set_earlier_headroom(headroom_bytes);
         }
         let shares = WriterShares::new(now, &proposer.state);
-        let empty_log_end = (!config.is_imported).then_some(config.start_position);
+        let empty_log_end = (config.is_imported != Some(true)).then_some(config.start_position);
         let may_lack_records = !consensus.has_proven_voters && proposer.state.last_writer.0 > 0;
         if may_lack_records {
             let annotation = Annotation::UnprovenTerm(consensus.get_vote().term);
