@@ -12,10 +12,14 @@ use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::discovery::MovedReplica;
 use tokio::sync::watch;
 
+use crate::Client;
+
 /// The addresses of `cluster.toml`, each replaced by the newest one that any node has reported.
 pub(crate) struct AddressTable {
     entries: Mutex<Vec<Entry>>,
     current_addresses: BTreeMap<ReplicaId, watch::Sender<String>>,
+    /// Each configured address that has replaced a stored move, with a version that supersedes it.
+    edited_replicas: Vec<MovedReplica>,
     /// Where the table is stored. The lock orders the writes.
     path: Option<Mutex<PathBuf>>,
 }
@@ -47,7 +51,14 @@ impl AddressTable {
         let current_addresses = (entries.iter())
             .map(|entry| (entry.replica.id, watch::Sender::new(entry.replica.address.clone())))
             .collect();
-        Self { entries: entries.into(), current_addresses, path: path.map(Mutex::new) }
+        let edited_replicas = entries.iter().filter_map(|Entry { replica, .. }| {
+            let stored =
+                &stored_entries.iter().find(|entry| entry.replica.id == replica.id)?.replica;
+            let version = stored.version.saturating_add(1);
+            (stored.version > replica.version).then(|| MovedReplica { version, ..replica.clone() })
+        });
+        let (edited_replicas, path) = (edited_replicas.collect(), path.map(Mutex::new));
+        Self { entries: entries.into(), current_addresses, edited_replicas, path }
     }
 
     pub fn watch_address(&self, id: ReplicaId) -> Option<watch::Receiver<String>> {
@@ -110,6 +121,15 @@ impl AddressTable {
 
     fn lock_entries(&self) -> MutexGuard<'_, Vec<Entry>> {
         self.entries.lock().expect("no holder panics")
+    }
+}
+
+impl Client {
+    /// Makes each edited address of the configuration supersede the stored move of its replica,
+    /// which other nodes still list. Call it only if the edit is known to be the newer of the two.
+    pub fn publish_edited_addresses(&self) {
+        let table = &self.shared.log_service.knowledge.addresses;
+        table.merge_replicas(&table.edited_replicas)
     }
 }
 

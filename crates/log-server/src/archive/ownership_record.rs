@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::LogHandle;
+use crate::relocation::has_majority_moved;
 
 const RECORD_FILE: &str = "archive.toml";
 
@@ -29,13 +30,7 @@ pub(super) struct OwnershipRecord {
 impl OwnershipRecord {
     /// Returns whether the directory last owned the archive as part of a cluster elsewhere.
     pub fn is_relocated(&self, handle: &LogHandle) -> bool {
-        let replicas = &handle.get_config().log_replicas;
-        let moved_ids = Vec::from_iter(replicas.iter().filter_map(|replica| {
-            (!self.addresses.contains(&replica.address)).then_some(replica.id)
-        }));
-        !self.addresses.is_empty()
-            && moved_ids.contains(&handle.get_id())
-            && 2 * moved_ids.len() > replicas.len()
+        has_majority_moved(handle.get_config(), handle.get_id(), &self.addresses)
     }
 }
 

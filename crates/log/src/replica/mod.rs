@@ -3,6 +3,7 @@
 //! Call [`Replica::poll_output`] after each group of inputs.
 
 mod health;
+mod relocation;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ReplicaId, ServiceError};
 
+pub(crate) use self::relocation::find_configured_address;
 use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::Entry;
 use crate::handover::{HandoverCause, HandoverPolicy, LeaderObserver};
@@ -44,6 +46,9 @@ pub struct Replica {
     service: Option<LeaderService>,
     /// The processes whose messages count. The shell tells it which one each address leads to.
     pub peer_processes: PeerProcesses,
+    /// Whether the log may be a copy of another cluster's. The replica then gives out only a shard
+    /// map with the configured addresses, and proposes one when it is elected.
+    pub is_relocated: bool,
     saved_history: SavedHistory,
     leader_observer: LeaderObserver,
     handover: HandoverPolicy,
@@ -76,6 +81,7 @@ impl Replica {
             service: None,
             archive_problem: None,
             peer_processes: PeerProcesses::default(),
+            is_relocated: false,
             offered_map: ShardMap::default(),
             saved_history: SavedHistory::default(),
             leader_observer: LeaderObserver::default(),
@@ -295,8 +301,6 @@ impl Replica {
         self.check_proven()?;
         self.check_archive()?;
         let lineage = self.get_log().get_state().get_lineage();
-        let is_settled =
-            self.is_current() && self.get_log().get_commit().term == self.consensus.get_vote().term;
         let unknown_origin = origin.filter(|origin| !lineage.contains_history(start, *origin));
         match (lineage.get_newest_origin(), unknown_origin) {
             (Some(_), None) => Ok(lineage.clone()),
@@ -308,7 +312,7 @@ impl Replica {
                     "this replica has not saved position {start}"
                 )))
             }
-            (Some(_), Some(_)) if is_settled => Err(ServiceError::Fenced {
+            (Some(_), Some(_)) if self.is_settled() => Err(ServiceError::Fenced {
                 reason: format!("the subscriber's records up to {start} are not part of this log"),
             }),
             _ => Err(ServiceError::unavailable("this replica does not know the newest term yet")),
@@ -328,7 +332,10 @@ impl Replica {
         if map.get_id().version == 0 {
             return Err(ServiceError::unavailable("no shard map is known to be committed yet"));
         }
-        Ok(map.clone())
+        match self.find_relocation_problem() {
+            Some(problem) => Err(ServiceError::unavailable(problem.cause)),
+            None => Ok(map.clone()),
+        }
     }
 
     /// Returns whether every replica can read a compact shard map.
@@ -341,6 +348,11 @@ impl Replica {
     /// Returns whether the replica has recently been at the end of the saved log.
     pub fn is_current(&self) -> bool {
         self.consensus.get_staleness() < MAX_STALENESS
+    }
+
+    /// Returns whether the replica is current, and knows a committed entry of its term.
+    fn is_settled(&self) -> bool {
+        self.is_current() && self.get_log().get_commit().term == self.consensus.get_vote().term
     }
 
     /// Returns the argument for [`crate::storage::LogStorage::trim_segments`].
@@ -416,6 +428,7 @@ impl Replica {
     fn list_problems(&self) -> Vec<Problem> {
         let mut problems = self.peer_processes.list_problems(self.consensus.get_time());
         problems.extend(self.archive_problem.clone());
+        problems.extend(self.find_relocation_problem());
         if let Some(service) = &self.service {
             problems.extend(service.list_problems(self.consensus.get_time()));
             problems.extend(self.list_follower_problems());
@@ -441,6 +454,9 @@ impl Replica {
                 allows_compact_map,
                 &mut self.consensus,
             ));
+            if self.is_relocated {
+                service.propose_configured_addresses(allows_compact_map);
+            }
             let now = self.consensus.get_time();
             service.set_earlier_log_rate(self.saved_history.compute_earlier_rate(now));
         }

@@ -51,6 +51,7 @@ use self::writer_shares::WriterShares;
 use crate::annotations::Annotation;
 use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::ControlCommand;
+use crate::replica::find_configured_address;
 use crate::{EncodedShardMap, Limits, Reply, Request, RequestToken, Response};
 
 /// How often the horizon and the trim position advance.
@@ -177,6 +178,21 @@ impl LeaderService {
             divergence_proof_index: None,
             lost_append: None,
             ignored_workers: RejectedReports::default(),
+        }
+    }
+
+    /// Gives each page server of the shard map its address in the configuration, if it has one.
+    pub fn propose_configured_addresses(&mut self, allows_compact_map: bool) {
+        let previous_map = self.proposer.state.get_shard_map().decode_logged_map();
+        let mut map = ShardMap { version: previous_map.version + 1, ..previous_map.clone() };
+        for server in &mut map.servers {
+            if let Some(address) = find_configured_address(&self.config, server.id) {
+                address.clone_into(&mut server.address);
+            }
+        }
+        if map.servers != previous_map.servers {
+            let map = EncodedShardMap::new(&map, allows_compact_map);
+            self.proposer.propose_control(ControlCommand::SetShardMap(map));
         }
     }
 

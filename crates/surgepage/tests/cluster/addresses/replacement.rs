@@ -2,6 +2,7 @@
 
 use surgepage_client::{Client, PageId};
 use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
+use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::{ReplicaId, ServerId};
 
 use crate::checked_load::CheckedLoad;
@@ -137,4 +138,46 @@ async fn every_silent_connection_is_replaced() {
         (placement.silent_servers == [ServerId(0)]).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn replicas_move_at_once_after_one_was_replaced() {
+    let mut cluster = TestCluster::start().await;
+    let replicas = cluster.list_nodes()[..3].to_vec();
+    let ports = [(); 4].map(|()| PortReservation::acquire().unwrap());
+    cluster.kill(replicas[2]);
+    cluster.set_address(replicas[2], &ports[3].get_address(), None);
+    publish_address(&cluster, replicas[2]);
+    cluster.start_and_wait().await;
+    wait_until("every node has stored the address", async || {
+        let is_stored = cluster.get_config().list_nodes().all(|node| {
+            let text = std::fs::read_to_string(node.data_directory.join("replica-addresses.json"));
+            text.is_ok_and(|text| text.contains(&ports[3].get_address()))
+        });
+        is_stored.then_some(())
+    })
+    .await;
+
+    for (node, port) in replicas.iter().zip(&ports) {
+        cluster.kill(*node);
+        cluster.set_address(*node, &port.get_address(), None);
+    }
+    // Without a majority, this replica and this client ask the page servers.
+    cluster.start(replicas[0]).unwrap();
+    let client = cluster.connect();
+    wait_until("the client has an address from another node", async || {
+        client.discover_replicas().await;
+        client.call_replica(ReplicaId(0), &GetLogView {}).await.ok()?.moved_replicas.pop()
+    })
+    .await;
+    cluster.start_all().unwrap();
+    wait_until("the claim succeeds", async || {
+        (cluster.run_command(&["archive", "claim"]).exit_code == Some(0)).then_some(())
+    })
+    .await;
+    cluster.list_nodes()[3..].iter().for_each(|node| cluster.kill(*node));
+    cluster.start_and_wait().await;
+    let writer = client.open_writer().await.unwrap();
+    let position = writer.append(encode_write(PageId::new(1, 0), 0, b"x")).await.unwrap().end;
+    assert!(client.get_page(PageId::new(1, 0), position).await.unwrap().is_some());
 }

@@ -2,6 +2,7 @@
 
 mod claims;
 mod commands;
+mod copies;
 mod outages;
 mod ownership;
 mod unverified_snapshots;

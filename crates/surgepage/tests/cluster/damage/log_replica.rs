@@ -98,6 +98,7 @@ impl Scenario for LogReplicaScenario {
             ..Row::new("identity", |path| path.ends_with("identity.toml"))
         },
         Row::new("settings", |path| path.ends_with("settings.toml")),
+        Row::new("location", |path| path.ends_with("location.toml")),
     ];
 
     fn create() -> Self {

@@ -1,0 +1,34 @@
+//! Keeps a log that may be a copy from sending clients to its original's page servers.
+
+use surgepage_config::ClusterConfig;
+use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::shard::ServerEntry;
+use surgepage_protocol::{NodeId, ServerId};
+
+use super::Replica;
+
+/// Returns the address that `config` gives the page server `id`.
+pub(crate) fn find_configured_address(config: &ClusterConfig, id: ServerId) -> Option<&str> {
+    Some(config.find_node(NodeId::PageServer(id)).ok()?.address)
+}
+
+impl Replica {
+    /// Returns the reason for which a relocated replica withholds its committed shard map.
+    pub(super) fn find_relocation_problem(&self) -> Option<Problem> {
+        let map = self.is_relocated.then(|| self.get_log().get_state().get_shard_map())?;
+        let ServerEntry { id, address, .. } = map.get_summary().servers.iter().find(|server| {
+            find_configured_address(&self.config, server.id) != Some(&server.address)
+        })?;
+        let cause = format!(
+            "most log replicas have new addresses, so this cluster may be a copy, and page server \
+             {id} at {address} may be its original's; give that server one address in every \
+             replica's cluster.toml, and restart them"
+        );
+        Some(Problem::new("shard_map_unconfirmed", Impact::NodeUnavailable, cause))
+    }
+
+    /// Returns whether the cluster's current shard map has only the configured addresses.
+    pub fn is_relocation_complete(&self) -> bool {
+        self.is_settled() && self.find_relocation_problem().is_none()
+    }
+}
