@@ -13,3 +13,5 @@ stopped.
 **Test.** `metadata::local_damage::start_follows_no_link_in_the_node_directory`.
 
 **Cost.** A few `lstat` calls for each written file.
+
+The race is [closed](bug-pgmeta-root-agent-link-race.md) since.

@@ -2,6 +2,7 @@
 
 mod archive;
 mod cluster;
+pub mod file_access;
 mod fixed_settings;
 mod node;
 mod size;

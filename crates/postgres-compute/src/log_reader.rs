@@ -174,14 +174,14 @@ impl LogReader {
 
 /// Returns `log_end`, or the start of the large record inside which the log ends there.
 pub async fn find_last_record_end(
-    client: &Client,
+    client: Option<&Client>,
     store: &MetadataStore,
     log_end: Position,
 ) -> Result<Position> {
     if log_end <= store.log_start || !log_end.0.is_multiple_of(WAL_PAGE_BYTES) {
         return Ok(log_end);
     }
-    let mut log = LogReader::new(Some(client), store, Position(log_end.0 - 1));
+    let mut log = LogReader::new(client, store, Position(log_end.0 - 1));
     log.read_wal().await?;
     Ok(log.get_record_end())
 }

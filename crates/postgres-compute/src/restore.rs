@@ -7,7 +7,7 @@ use surgepage_postgres::{Lsn, WalCutter};
 use tempfile::TempDir;
 
 use crate::error::{ComputeError, Result, refuse};
-use crate::log_reader::LogReader;
+use crate::log_reader::{LogReader, find_last_record_end};
 use crate::snapshot::{LocalObjects, MetadataStore, Snapshot, is_damage};
 
 /// What a compute node needs to start on a restored cluster.
@@ -71,6 +71,22 @@ impl RestoredDatabase {
             }
         }
         Ok(None)
+    }
+
+    /// Returns `position`, the end of an archived batch, or the start of the large WAL record inside
+    /// which that batch ends.
+    pub async fn find_newest_position(
+        source: &ClusterConfig,
+        position: Position,
+    ) -> Result<Position> {
+        if source.record_format != "postgres" {
+            return Ok(position);
+        }
+        match find_last_record_end(None, &MetadataStore::open(source).await?, position).await {
+            // The archive starts at `position`.
+            Err(ComputeError::Archive(ArchiveError::Expired { .. })) => Ok(position),
+            result => result,
+        }
     }
 
     /// Returns the first end of a record from `start` on that recovery from a snapshot reaches.

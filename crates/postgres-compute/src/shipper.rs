@@ -50,7 +50,7 @@ impl WalShipper {
     ) -> Result<Self> {
         store.record_epoch(client).await?;
         let writer = client.open_persistent_exclusive_writer().await?;
-        let saved = find_last_record_end(client, store, writer.get_initial_log_end()).await?;
+        let saved = find_last_record_end(Some(client), store, writer.get_initial_log_end()).await?;
         let cutter = WalCutter::new(identity, saved);
         let saved = WalPrefix { record_end: saved, identifying_record: None };
         Ok(Self {

@@ -1,6 +1,7 @@
-//! Keeps an agent that runs as root from following a link that PostgreSQL's account has made.
+//! Keeps an agent from replacing or deleting files outside its directory through a link.
 //!
-//! A node's directory has a canonical path, so any link in a path below it is unexpected.
+//! A node's directory has a canonical path, so any link in a path below it is unexpected. These
+//! checks catch mistakes. They are no defence, which is why the agent has only PostgreSQL's rights.
 
 use std::fs::{File, OpenOptions};
 use std::io;

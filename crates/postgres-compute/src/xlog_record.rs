@@ -15,6 +15,8 @@ pub struct WalSummary {
     /// The highest value to which each capacity setting changes, in the control file's order.
     pub capacity_changes: [u32; 5],
     pub prepares_transaction: bool,
+    /// Whether an existing catalog in a relation map gets a new file, or a database a new map.
+    pub moves_catalogs: bool,
     /// The database and the tablespace of each copy without WAL that has not been dropped.
     missing_databases: BTreeSet<(u32, u32)>,
     /// The transaction of each of those copies, until it commits.
@@ -68,6 +70,7 @@ impl WalSummary {
                     *capacity = value.max(*capacity);
                 }
             }
+            RecordType::UPDATE_RELATION_MAP => self.moves_catalogs = true,
             RecordType::PREPARE_TRANSACTION => self.prepares_transaction = true,
             RecordType::COPY_DATABASE_FILES => {
                 if let [database, tablespace, ..] = list_words(record)[..] {

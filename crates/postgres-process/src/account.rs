@@ -1,12 +1,18 @@
 //! The operating system account under which PostgreSQL runs.
 
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use nix::unistd::{Uid, User};
+use rustix::fs::{self, AtFlags, CWD, Dir, Mode, OFlags, openat};
+use rustix::io::Errno;
 
 /// The caller's account, or an unprivileged one if the caller is root.
 #[derive(Clone, Debug)]
@@ -38,26 +44,88 @@ impl Account {
         }
     }
 
-    /// Makes the account the owner of `path` and everything under it. Follows no symbolic link.
-    pub fn take_ownership(&self, path: &Path) -> io::Result<()> {
-        self.take_ownership_except(path, &[])
+    /// Returns the user id and the group id, if they differ from the caller's.
+    pub fn get_ids(&self) -> Option<(u32, u32)> {
+        self.unprivileged_user.as_ref().map(|user| (user.uid.as_raw(), user.gid.as_raw()))
     }
 
-    /// Like [`Self::take_ownership`], without the trees at `excluded_paths`.
-    pub fn take_ownership_except(&self, path: &Path, excluded_paths: &[PathBuf]) -> io::Result<()> {
-        let Some(user) = &self.unprivileged_user else { return Ok(()) };
-        let metadata = path.symlink_metadata()?;
+    /// Makes the account the owner of `path` and everything under it. Follows no symbolic link.
+    pub fn take_ownership(&self, path: &Path) -> io::Result<()> {
+        self.take_ownership_at(CWD, path)
+    }
+
+    /// Like [`Self::take_ownership`], for `path` in `directory`. Each file is inspected and changed
+    /// through one descriptor, so the account may replace names meanwhile. A file with a second
+    /// hard link may belong elsewhere, and keeps its owner.
+    pub fn take_ownership_at(&self, directory: impl AsFd, path: &Path) -> io::Result<()> {
+        let Some((user_id, group_id)) = self.get_ids() else { return Ok(()) };
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = File::from(openat(directory, path, flags, Mode::empty())?);
+        let metadata = file.metadata()?;
         if metadata.is_dir() {
-            for entry in path.read_dir()? {
-                let path = entry?.path();
-                if !excluded_paths.contains(&path) {
-                    self.take_ownership_except(&path, excluded_paths)?;
+            for name in list_directory(&file)? {
+                match self.take_ownership_at(file.as_fd(), &name) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    result => result?,
                 }
             }
         }
-        if (metadata.uid(), metadata.gid()) == (user.uid.as_raw(), user.gid.as_raw()) {
-            return Ok(());
+        if (metadata.uid(), metadata.gid()) != (user_id, group_id)
+            && (metadata.is_dir() || metadata.nlink() == 1)
+        {
+            let (user, group) = (fs::Uid::from_raw(user_id), fs::Gid::from_raw(group_id));
+            fs::chownat(&file, "", Some(user), Some(group), AtFlags::EMPTY_PATH)?;
         }
-        std::os::unix::fs::lchown(path, Some(user.uid.as_raw()), Some(user.gid.as_raw()))
+        Ok(())
     }
+
+    /// Opens the directory `path`, and creates it and its parents if they are missing. Follows no
+    /// symbolic link of the account, which could lead to any directory of the caller.
+    pub fn create_directory(&self, path: &Path) -> io::Result<File> {
+        const MAX_LINK_COUNT: usize = 40;
+        let split_path = |path: &Path| Vec::from_iter(path.iter().rev().map(OsString::from));
+        let (mut names, mut link_count) = (split_path(&std::path::absolute(path)?), 0);
+        let mut directory = File::open("/")?;
+        while let Some(name) = names.pop() {
+            let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let open_entry = || openat(&directory, &name, flags, Mode::empty());
+            let file = File::from(match open_entry() {
+                Err(Errno::NOENT) => match fs::mkdirat(&directory, &name, Mode::from(0o777)) {
+                    Ok(()) | Err(Errno::EXIST) => open_entry()?,
+                    Err(error) => return Err(error.into()),
+                },
+                result => result?,
+            });
+            let metadata = file.metadata()?;
+            if !metadata.is_symlink() {
+                directory = file;
+            } else if self.get_ids().is_some_and(|(user_id, _)| user_id == metadata.uid()) {
+                return Err(io::Error::other(format!(
+                    "{} is a symbolic link of PostgreSQL's account, to a directory that this \
+                     account does not own",
+                    name.display()
+                )));
+            } else if link_count == MAX_LINK_COUNT {
+                return Err(Errno::LOOP.into());
+            } else {
+                let target = fs::readlinkat(&file, "", Vec::new())?;
+                names.extend(split_path(OsStr::from_bytes(target.as_bytes()).as_ref()));
+                link_count += 1;
+            }
+        }
+        Ok(directory)
+    }
+}
+
+/// Returns the names of the entries of the open `directory`.
+pub fn list_directory(directory: &File) -> io::Result<Vec<PathBuf>> {
+    let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let mut names = Vec::new();
+    for entry in Dir::new(openat(directory, ".", flags, Mode::empty())?)? {
+        match entry?.file_name().to_bytes() {
+            b"." | b".." => {}
+            name => names.push(OsStr::from_bytes(name).into()),
+        }
+    }
+    Ok(names)
 }

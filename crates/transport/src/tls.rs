@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
+use surgepage_config::file_access::run_unrestricted;
 use surgepage_config::{ClusterConfig, format_certificate_name, read_text};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::Role;
@@ -65,7 +66,7 @@ impl TlsFiles {
     /// Reads the files, and parses them unless they equal those of `current`.
     fn load_settings(&self, current: Option<&Arc<TlsSettings>>) -> io::Result<Arc<TlsSettings>> {
         let read = |path| {
-            fs::File::open(path)
+            run_unrestricted(|| fs::File::open(path))
                 .and_then(read_text)
                 .map(String::into_bytes)
                 .map_err(|error| describe_file_error(path, error))

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
+use surgepage_config::file_access::run_restricted;
 use surgepage_config::{ClusterConfig, PUBLIC_MODE, write_text};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::discovery::MovedReplica;
@@ -116,7 +117,7 @@ impl AddressTable {
         let Some(path) = &self.path else { return Ok(()) };
         let path = path.lock().expect("no holder panics");
         let text = serde_json::to_string_pretty(&*self.lock_entries())?;
-        write_text(&path, &text, PUBLIC_MODE)
+        run_restricted(|| write_text(&path, &text, PUBLIC_MODE))
     }
 
     fn lock_entries(&self) -> MutexGuard<'_, Vec<Entry>> {

@@ -3,6 +3,7 @@
 //! The backup's own WAL is replayed here, and its end becomes the cluster's `start_position`. So
 //! the cluster never holds a position at which the backup is inconsistent. The backup is only read.
 
+mod catalog;
 mod manifest;
 mod pages;
 mod source;
@@ -88,6 +89,12 @@ impl Backup {
             );
         }
         pages.finish_replay(end)?;
+        if !is_stopped_server
+            && !summary.moves_catalogs
+            && !directory.join("backup_manifest").exists()
+        {
+            catalog::check_relations(&source, Some(&pages))?;
+        }
         Ok(Self { source, control_file, pages: pages.into(), end, is_stopped_server })
     }
 

@@ -103,6 +103,11 @@ impl BackupPages {
         }
     }
 
+    /// Returns whether the WAL changes `page_id`. Call it after [`Self::finish_replay`].
+    pub fn is_changed(&self, page_id: PageId) -> bool {
+        self.changed_offsets.contains_key(&page_id)
+    }
+
     /// Rewrites each page that has pending records, on every core.
     fn apply_pending_records(&mut self) -> Result<()> {
         let pages = Vec::from_iter(std::mem::take(&mut self.pending_records));

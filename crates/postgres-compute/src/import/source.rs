@@ -75,8 +75,8 @@ impl SourceDirectory {
         Ok(())
     }
 
-    /// Fails if a relation's other files show that one is missing or cut short. That holds only for
-    /// a stopped server, since relations grow and vanish during a backup.
+    /// Fails if a relation's other files or the catalogs show that one is missing or cut short. That
+    /// holds only for a stopped server, since relations grow and vanish during a backup.
     pub fn check_relation_files(&self) -> Result<()> {
         const SEGMENT_BYTES: u64 = SEGMENT_BLOCKS as u64 * PAGE_SIZE as u64;
         let segments: HashMap<_, _> = (self.files.iter())
@@ -98,7 +98,7 @@ impl SourceDirectory {
             };
             refuse!("the {problem} of {} is missing or incomplete", self.path.join(path).display());
         }
-        Ok(())
+        super::catalog::check_relations(self, None)
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use surgepage_archive::Archive;
 use surgepage_config::ClusterConfig;
+use surgepage_config::file_access::run_unrestricted;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use tokio::sync::watch;
 use uuid::Uuid;
@@ -71,7 +72,7 @@ async fn refresh_archive(context: &NodeContext) -> Result<()> {
         }
     };
     if let Some(Ok(ClusterConfig { archive, .. })) =
-        watcher.config_path.as_deref().map(ClusterConfig::load)
+        watcher.config_path.as_deref().map(|path| run_unrestricted(|| ClusterConfig::load(path)))
         && archive != config.archive
         && let new_config = (ClusterConfig { archive, ..config.clone() })
         && let Ok(archive) = Archive::open(&new_config).await

@@ -2,28 +2,26 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use surgepage_postgres_preload::message::LIBRARY_PATH;
-use surgepage_postgres_process::{Account, ProcessError};
 use tempfile::TempDir;
 
 use super::directory::CHECK_DIRECTORY_PREFIX;
-use super::postmaster::{CONFIG_FILE_NAME, Launcher};
+use super::postmaster::{CONFIG_FILE_NAME, Launcher, is_objection};
 use crate::control_file::CONTROL_FILE_PATH;
 use crate::error::{ComputeError, Result, WithPath};
 use crate::snapshot::{Contents, FileSet, MetadataStore, list_changed_paths, run_blocking};
 
 pub struct ConfigurationChecker {
     launcher: Launcher,
-    account: Account,
     data_directory: PathBuf,
     /// What PostgreSQL needs besides the user's files to check a configuration.
     server_files: FileSet,
 }
 
 impl ConfigurationChecker {
-    pub fn new(launcher: Launcher, account: Account, data_directory: PathBuf) -> Result<Self> {
+    pub fn new(launcher: Launcher, data_directory: PathBuf) -> Result<Self> {
         let mut server_files = FileSet::new();
         for name in ["global", "surgepage"] {
             server_files.insert(name.to_owned(), Contents::Directory);
@@ -35,7 +33,7 @@ impl ConfigurationChecker {
         }
         let target = data_directory.join(LIBRARY_PATH).into();
         server_files.insert(LIBRARY_PATH.to_owned(), Contents::Link { target });
-        Ok(Self { launcher, account, data_directory, server_files })
+        Ok(Self { launcher, data_directory, server_files })
     }
 
     /// Returns `edited`, but with the `accepted` version of each file whose change is invalid.
@@ -77,11 +75,33 @@ impl ConfigurationChecker {
     }
 
     /// Returns PostgreSQL's objection to starting with `user_files`. Fails if the check cannot run.
-    async fn find_error(
+    pub async fn find_error(
         &self,
         store: &MetadataStore,
         user_files: &FileSet,
     ) -> Result<Option<ComputeError>> {
+        match self.run_in_copy(store, user_files, Launcher::check_configuration).await? {
+            Err(error) if is_objection(&error) => Ok(Some(error)),
+            result => result.map(|()| None),
+        }
+    }
+
+    /// Returns `name=value` for each of the settings of the certificate, as `user_files` set them.
+    pub async fn query_tls_settings(
+        &self,
+        store: &MetadataStore,
+        user_files: &FileSet,
+    ) -> Result<Vec<String>> {
+        self.run_in_copy(store, user_files, Launcher::query_tls_settings).await?
+    }
+
+    /// Runs `action` on a temporary data directory with `user_files`.
+    async fn run_in_copy<T: Send + 'static>(
+        &self,
+        store: &MetadataStore,
+        user_files: &FileSet,
+        action: fn(Launcher, &Path) -> T,
+    ) -> Result<T> {
         let mut files = self.server_files.clone();
         for (path, contents) in user_files {
             let is_linked = !is_configuration_file(path) && contents.list_chunks().next().is_some();
@@ -95,20 +115,10 @@ impl ConfigurationChecker {
         let path = directory.path().to_owned();
         fs::set_permissions(&path, fs::Permissions::from_mode(0o700)).with_path(&path)?;
         store.download_files(&path, &files).await?;
-        let (launcher, account) = (self.launcher.clone(), self.account.clone());
+        let launcher = self.launcher.clone();
         run_blocking(move || {
-            account.take_ownership(&path).with_path(&path)?;
-            let result = launcher.check_configuration(&path);
-            directory.close().with_path(&path)?;
-            match result {
-                Err(
-                    error @ ComputeError::Process(ProcessError::Failed {
-                        exit_code: Some(1 | 2),
-                        ..
-                    }),
-                ) => Ok(Some(error)),
-                result => result.map(|()| None),
-            }
+            let result = action(launcher, &path);
+            directory.close().with_path(&path).map(|()| result)
         })
         .await
     }

@@ -1,12 +1,14 @@
 //! A node's private directory: a lock file, PostgreSQL's socket, and the data directory.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use surgepage_config::file_access::{restrict_thread, run_unrestricted};
 use surgepage_postgres_preload::slru::SLRU_DIRECTORIES;
-use surgepage_postgres_process::Account;
+use surgepage_postgres_process::{Account, list_directory};
 use tokio::net::UnixListener;
 
 use crate::error::{Result, WithPath, refuse};
@@ -30,19 +32,39 @@ const OBSOLETE_DIRECTORY_NAME: &str = ".obsolete";
 pub struct NodeDirectory {
     pub path: PathBuf,
     pub data_directory: PathBuf,
-    account: Account,
+    pub owner: DirectoryOwner,
     _lock_file: File,
 }
 
+/// Gives PostgreSQL's account the files that root has put in a node's directory.
+#[derive(Clone)]
+pub struct DirectoryOwner {
+    account: Account,
+    directory: Arc<File>,
+}
+
+impl DirectoryOwner {
+    pub fn transfer_ownership(&self) -> io::Result<()> {
+        run_unrestricted(|| self.account.take_ownership_at(&self.directory, ".".as_ref()))
+    }
+}
+
 impl NodeDirectory {
-    /// Creates and locks `path`.
+    /// Creates and locks `path`. From here on, the thread uses files with the rights of `account`.
     pub fn create(path: &Path, account: &Account) -> Result<Self> {
-        fs::create_dir_all(path).with_path(path)?;
-        let path = path.canonicalize().with_path(path)?;
-        let lock_path = path.join(LOCK_FILE_NAME);
-        if !lock_path.exists() && path.read_dir().with_path(&path)?.next().is_some() {
+        account.get_ids().map_or(Ok(()), |(user, group)| restrict_thread(user, group))?;
+        let directory = open_directory(path, account).with_path(path)?;
+        let names = run_unrestricted(|| list_directory(&directory)).with_path(path)?;
+        if !names.is_empty() && !names.contains(&LOCK_FILE_NAME.into()) {
             refuse!("{} is neither empty nor the directory of a compute node", path.display());
         }
+        let owner = DirectoryOwner { account: account.clone(), directory: directory.into() };
+        owner.transfer_ownership().with_path(path)?;
+        let path = run_unrestricted(|| path.canonicalize()).with_path(path)?;
+        if let Err(error) = path.read_dir() {
+            refuse!("PostgreSQL's account cannot reach {}: {error}", path.display());
+        }
+        let lock_path = path.join(LOCK_FILE_NAME);
         for entry in path.read_dir().with_path(&path)? {
             entry.and_then(|entry| refuse_links(&entry.path())).with_path(&path)?;
         }
@@ -62,7 +84,7 @@ impl NodeDirectory {
             }
         }
         let data_directory = path.join(DATA_DIRECTORY_NAME);
-        Ok(Self { path, data_directory, account: account.clone(), _lock_file: lock_file })
+        Ok(Self { path, data_directory, owner, _lock_file: lock_file })
     }
 
     /// Starts a data directory with only the previous run's logs and user files.
@@ -87,11 +109,15 @@ impl NodeDirectory {
             .and_then(|mut file| file.write_all(contents.as_ref()))
             .with_path(&path)
     }
+}
 
-    /// Gives every file to PostgreSQL's account.
-    pub fn transfer_ownership(&self) -> Result<()> {
-        let excluded_paths = [self.path.join(OBSOLETE_DIRECTORY_NAME)];
-        self.account.take_ownership_except(&self.path, &excluded_paths).with_path(&self.path)
+/// Root's rights are used only if those of `account` give no directory that it owns.
+fn open_directory(path: &Path, account: &Account) -> io::Result<File> {
+    let result = fs::create_dir_all(path).and_then(|()| File::open(path));
+    match (result, account.get_ids()) {
+        (result, None) => result,
+        (Ok(directory), Some((user, _))) if directory.metadata()?.uid() == user => Ok(directory),
+        _ => run_unrestricted(|| account.create_directory(path)),
     }
 }
 
@@ -108,7 +134,7 @@ fn start_removal(directory: PathBuf) {
 /// Processes of an earlier run reach the agent's socket through their working directory, so
 /// replacing that directory keeps them from reaching the new agent. A later call completes an
 /// interrupted one.
-fn replace_data_directory(data_directory: &Path) -> std::io::Result<()> {
+fn replace_data_directory(data_directory: &Path) -> io::Result<()> {
     let previous_directory = data_directory.with_extension("previous");
     if data_directory.exists() && !previous_directory.exists() {
         fs::rename(data_directory, &previous_directory)?;

@@ -18,9 +18,11 @@ use surgepage_postgres_preload::message::{
 use tokio::sync::{Mutex, watch};
 
 use super::configuration_check::{ConfigurationChecker, is_configuration_file};
+use super::history_limiter::HistoryLimiter;
 use super::postmaster::Launcher;
 use super::slot_files::{install_replication_files, upload_replication_files};
 use super::slot_limits::check_slots;
+use super::tls_fallback;
 use super::user_files::{UserFiles, upload_user_files};
 use super::{NodeContext, archive_watcher};
 use crate::error::{Result, WithPath, refuse};
@@ -36,8 +38,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long PostgreSQL waits for the archive before its statement fails.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often a file that keeps changing, such as a log, enters the history without a reload.
-const HISTORY_INTERVAL: Duration = Duration::from_mins(10);
 
 pub struct DurableFiles {
     user_files: UserFiles,
@@ -63,33 +63,12 @@ struct PublishedState {
     attempted_sequence: u64,
     /// The local user files from which `state` resulted, including invalid edits.
     checked_digests: BTreeMap<String, u64>,
-    /// When a change of each file last caused an entry in the history, if that was recent.
-    history_times: BTreeMap<String, Instant>,
-    /// Whether `state` has a change that the history lacks.
-    has_unrecorded_change: bool,
-}
-
-impl PublishedState {
-    /// Returns whether a restore must see the change to `user_files` from now on.
-    fn needs_history_entry(&mut self, user_files: &FileSet) -> bool {
-        self.history_times.retain(|_, time| time.elapsed() < HISTORY_INTERVAL);
-        let mut is_needed = self.attempted_sequence != self.version.sequence;
-        for path in list_changed_paths(&self.state.user_files, user_files) {
-            if is_configuration_file(&path) || !self.history_times.contains_key(&path) {
-                self.history_times.insert(path, Instant::now());
-                is_needed = true;
-            } else {
-                self.has_unrecorded_change = true;
-            }
-        }
-        is_needed
-    }
+    history_limiter: HistoryLimiter,
 }
 
 impl DurableFiles {
     pub fn new(user_files: UserFiles, launcher: Launcher) -> Result<Self> {
-        let UserFiles { account, data_directory, .. } = user_files.clone();
-        let checker = ConfigurationChecker::new(launcher, account, data_directory)?;
+        let checker = ConfigurationChecker::new(launcher, user_files.data_directory.clone())?;
         let (published, primary, configuration_version) = Default::default();
         Ok(Self { user_files, checker, published, primary, configuration_version })
     }
@@ -144,13 +123,12 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     let predecessor = store.find_last_primary().await?;
     let (log_end, writer) = context.flusher.open_writer(context).await?;
     store.check_stream_end(log_end).await?;
+    let has_all_wal = has_wal_of_earlier_epochs(context, predecessor, log_end).await?;
     let primary = store.register_primary(predecessor, writer).await?;
     durable_files.primary.send_replace(Some(primary));
     store.delete_orphaned_snapshots(primary, log_end).await?;
     let snapshot = store.load_snapshot(log_end).await?;
     let mut state = load_state(store, &snapshot).await?;
-    let has_all_wal = snapshot.shutdown.is_some()
-        && snapshot.state_version.map(|version| version.primary) == predecessor;
     if !state.replication_files.is_empty()
         && (state.saved_position > log_end
             || (!has_all_wal && is_of_earlier_epoch(context, state.saved_position).await?))
@@ -166,25 +144,48 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     let version = StateVersion { primary, sequence: 0 };
     store_state(context, version, &state, true).await?;
     durable_files.user_files.merge_cluster_files(store, &state.user_files).await?;
-    let account = &durable_files.user_files.account;
-    install_replication_files(context, account, &state.replication_files).await?;
+    install_replication_files(context, &state.replication_files).await?;
     let checked_digests = compute_digests(&state.user_files);
-    let history_times = BTreeMap::new();
     *published = Some(PublishedState {
         state,
         version,
         attempted_sequence: 0,
         checked_digests,
-        history_times,
-        has_unrecorded_change: false,
+        history_limiter: HistoryLimiter::default(),
     });
     drop(published);
     if let Err(error) = save_files(context, None, None).await {
-        // The node stays a read node, whose changes are its own.
-        *durable_files.published.lock().await = None;
+        abandon_takeover(context).await;
         return Err(error);
     }
     Ok(log_end)
+}
+
+/// Runs if the node stays a read node after [`take_over`]. Its changes are then its own again.
+pub async fn abandon_takeover(context: &NodeContext) {
+    *context.durable_files.published.lock().await = None;
+}
+
+/// Returns whether the last primary before the current epoch shut down cleanly at or before
+/// `log_end`, so that no consumer has read lost WAL. It must run before a registration replaces
+/// that of `predecessor`, and records its result for the next start in case this one fails.
+async fn has_wal_of_earlier_epochs(
+    context: &NodeContext,
+    predecessor: Option<PrimaryId>,
+    log_end: Position,
+) -> Result<bool> {
+    let (store, lineage) = (&context.store, context.client.get_lineage().await?);
+    let epoch = lineage.get_epoch();
+    if epoch == lineage.get_first_epoch() || store.is_lossless_epoch(epoch).await? {
+        return Ok(true);
+    }
+    let snapshot = store.load_snapshot(log_end).await?;
+    let is_lossless = snapshot.shutdown.is_some()
+        && snapshot.state_version.map(|version| version.primary) == predecessor;
+    if is_lossless {
+        store.record_lossless_epoch(epoch).await?;
+    }
+    Ok(is_lossless)
 }
 
 async fn is_of_earlier_epoch(context: &NodeContext, position: Position) -> Result<bool> {
@@ -304,11 +305,16 @@ async fn save_files(
     let mut state = published.state.clone();
     let mut checked_digests = published.checked_digests.clone();
     let mut reusable = state.clone();
+    let mut removes_tls_fallback = false;
     if large_files.is_some() {
         store.retain_complete_files(&mut reusable.user_files).await?;
         store.retain_complete_files(&mut reusable.replication_files).await?;
     }
     if change != Some(FileChange::Slot) {
+        let is_alter_system = change == Some(FileChange::AlterSystem);
+        if is_alter_system {
+            tls_fallback::create_file(context, &durable_files.checker, &state.user_files).await?;
+        }
         let edited =
             upload_user_files(context, &state.user_files, &reusable.user_files, large_files)
                 .await?;
@@ -323,9 +329,12 @@ async fn save_files(
             let checker = &durable_files.checker;
             state.user_files =
                 checker.exclude_invalid_edits(store, state.user_files, edited).await?;
+            removes_tls_fallback =
+                tls_fallback::exclude_unneeded_file(store, checker, &mut state.user_files).await?
+                    && checked_digests.remove(tls_fallback::FILE_NAME).is_some();
         }
         let auto_configuration = state.user_files.get(AUTO_CONFIGURATION_PATH);
-        if change == Some(FileChange::AlterSystem)
+        if is_alter_system
             && auto_configuration.map(Contents::compute_digest).as_ref()
                 != checked_digests.get(AUTO_CONFIGURATION_PATH)
         {
@@ -339,8 +348,11 @@ async fn save_files(
     }
     let [digests, published_digests] = [&state, &published.state]
         .map(|state| [&state.user_files, &state.replication_files].map(compute_digests));
-    let records_history = published.needs_history_entry(&state.user_files)
-        || (published.has_unrecorded_change && change == Some(FileChange::Edit));
+    let records_history = published.history_limiter.needs_entry(
+        list_changed_paths(&published.state.user_files, &state.user_files),
+        change == Some(FileChange::Edit),
+        Instant::now(),
+    ) || published.attempted_sequence != published.version.sequence;
     if digests != published_digests
         || records_history
         || large_files.is_some()
@@ -350,13 +362,18 @@ async fn save_files(
         published.attempted_sequence += 1;
         let version = StateVersion { sequence: published.attempted_sequence, ..published.version };
         store_state(context, version, &state, records_history).await?;
-        published.has_unrecorded_change &= !records_history;
+        if records_history {
+            published.history_limiter.record_entry();
+        }
         durable_files.user_files.write_baseline(store, &state.user_files).await?;
         (published.state, published.version) = (state, version);
         let [new, old] = [digests, published_digests].map(|[user_digests, _]| {
             user_digests.into_iter().filter(|(path, _)| is_configuration_file(path))
         });
         durable_files.configuration_version.fetch_add(new.ne(old).into(), Relaxed);
+    }
+    if removes_tls_fallback {
+        tls_fallback::remove_file(&context.data_directory)?;
     }
     let has_rejected_edit = change == Some(FileChange::Edit)
         && checked_digests != compute_digests(&published.state.user_files);

@@ -188,6 +188,17 @@ impl MetadataBackup {
         tolerate_local_failure(result)
     }
 
+    /// Copies the WAL from `start` up to the snapshot, which slots need from a new archive. If that
+    /// fails, [`copy_saved_wal`] copies as much as the cluster has.
+    pub async fn copy_retained_wal(&self, start: Position, identity: WalIdentity) {
+        let redo_start = *self.redo_start.borrow();
+        if let Some(end) = redo_start.filter(|redo_start| start < *redo_start)
+            && let Err(error) = self.copy_wal(identity.get_segment_start(start)..end).await
+        {
+            tracing::debug!(%error, "the local copy lacks some of the retained WAL");
+        }
+    }
+
     async fn copy_wal(&self, range: Range<Position>) -> Result<()> {
         while self.copy_first_gap(range.clone()).await? {}
         Ok(())

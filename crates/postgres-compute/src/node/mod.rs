@@ -13,6 +13,7 @@ mod earlier_epoch;
 mod file_inventory;
 mod flusher;
 mod follower;
+mod history_limiter;
 mod lease;
 mod listener;
 mod metadata_backup;
@@ -20,6 +21,7 @@ mod page_cache;
 mod page_service;
 mod polling;
 mod postmaster;
+mod previous_server;
 mod primary_lease;
 mod progress;
 mod promotion;
@@ -29,6 +31,7 @@ mod service;
 mod slot_files;
 mod slot_limits;
 mod slru_history;
+mod tls_fallback;
 mod user_files;
 mod wal_history;
 
@@ -43,11 +46,13 @@ use nix::sys::signal::Signal;
 pub use promotion::request_promotion;
 use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
+use surgepage_config::file_access::unrestrict_thread;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalIdentity};
 use surgepage_postgres_preload::message::{PAGE_SOCKET_NAME, SOCKET_NAME, ServerPhase};
 use surgepage_postgres_preload::page_cache::PageCache;
 use surgepage_postgres_process::Installation;
+use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 
@@ -144,9 +149,19 @@ pub struct ComputeNode {
 }
 
 impl ComputeNode {
+    /// Creates a runtime with one thread for the node. Its blocking threads use the archive, and so
+    /// keep the process's rights.
+    pub fn create_runtime() -> std::io::Result<Runtime> {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().on_thread_start(unrestrict_thread).build()
+    }
+
     /// Starts a node, and returns once it accepts connections. It then has every transaction that
     /// was committed before the call, or up to its fixed position. If `stop_request` completes
     /// first, it shuts the node down cleanly and returns `None`.
+    ///
+    /// Under root, the calling thread keeps only the file rights of PostgreSQL's account. So the
+    /// runtime must come from [`Self::create_runtime`].
     pub async fn start(
         config: &ClusterConfig,
         installation: &Installation,
@@ -201,7 +216,6 @@ impl ComputeNode {
             cluster_id: config.cluster_id,
             node_directory: directory.path.clone(),
             data_directory: data_directory.clone(),
-            account: installation.account.clone(),
         };
         // A forced recovery can leave snapshots past the end of the log.
         let position = match options.role {
@@ -220,6 +234,7 @@ impl ComputeNode {
             Role::Primary => store.check_stream_end(position).await,
             _ => Ok(false),
         };
+        previous_server::release_sockets(&directory).await?;
         if !file_inventory::appears_intact(&data_directory) {
             user_files.forget_missing_files()?;
         }
@@ -304,10 +319,10 @@ impl ComputeNode {
         if options.role == Role::Primary {
             download.summary.check_completeness()?;
         }
+        // The takeover has merged the previous primary's last edits.
+        launcher.select_tls_files()?;
         let minimums = download.list_minimum_settings(options.role)?;
         if options.role == Role::Primary && minimums.iter().any(|(_, minimum)| *minimum > 0) {
-            // The takeover has merged the previous primary's last edits.
-            directory.transfer_ownership()?;
             settings = launcher.perform_dry_run()?;
         }
         let capacity_settings = launcher.raise_settings(&settings, minimums)?;
@@ -326,13 +341,14 @@ impl ComputeNode {
         if let Some(cache) = page_cache.clone() {
             tasks.spawn(page_cache::protect_free_space(cache, directory.path.clone()));
         }
-        let postmaster = launcher.spawn_postmaster(&directory, target, page_cache)?;
+        let postmaster = launcher.spawn_postmaster(target, page_cache)?;
         let promoter = promotion::Promoter {
             context: context.clone(),
             role: options.role,
             feedback: feedback.subscribe(),
             postmaster_id: postmaster.id,
             capacity_settings,
+            directory_owner: directory.owner.clone(),
         };
         tasks.spawn(promoter.serve_requests(promotion_listener));
         tasks.spawn(durable_files::save_edits(context.clone()));

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use rustix::process::set_parent_process_death_signal;
 use surgepage_format::Position;
 use surgepage_postgres_preload::LIBRARY;
 use surgepage_postgres_preload::message::{
@@ -20,11 +21,11 @@ use surgepage_postgres_preload::message::{
 };
 use surgepage_postgres_preload::page_cache::PageCache;
 use surgepage_postgres_preload::settings::{DRY_RUN_VARIABLE, RESTRICTED_SETTINGS, Restriction};
-use surgepage_postgres_process::{Installation, run_command};
+use surgepage_postgres_process::{Installation, ProcessError, run_command};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::directory::NodeDirectory;
-use super::{NodeOptions, Role};
+use super::{NodeOptions, Role, tls_fallback};
 use crate::error::{ComputeError, Result, refuse};
 
 pub const CONFIG_FILE_NAME: &str = "surgepage.conf";
@@ -70,11 +71,13 @@ pub struct Launcher {
     data_directory: PathBuf,
     /// `name=value`, where a later value replaces an earlier one.
     settings: Vec<String>,
+    /// They precede `settings`. See [`tls_fallback`].
+    fallback_settings: Vec<String>,
     allows_test_features: bool,
 }
 
 impl Launcher {
-    /// Writes the node's own files, and gives the directory to PostgreSQL's account.
+    /// Writes the node's own files.
     pub fn prepare(
         installation: &Installation,
         directory: &NodeDirectory,
@@ -100,14 +103,15 @@ impl Launcher {
         if options.role != Role::Primary {
             directory.write_file("standby.signal", "")?;
         }
-        directory.transfer_ownership()?;
         let mut launcher = Self {
             installation: installation.clone(),
             data_directory: directory.data_directory.clone(),
             settings: list_settings(directory, options)?,
+            fallback_settings: Vec::new(),
             allows_test_features,
         };
         launcher.add_library_setting()?;
+        launcher.select_tls_files()?;
         Ok(launcher)
     }
 
@@ -124,6 +128,35 @@ impl Launcher {
         self.data_directory = directory.to_owned();
         self.settings.retain(|setting| !setting.contains(LIBRARY_PATH));
         self.add_library_setting()?;
+        self.select_tls_files()?;
+        self.check_files()
+    }
+
+    /// Returns `name=value` for each of the settings of the certificate in `directory`.
+    pub fn query_tls_settings(mut self, directory: &Path) -> Result<Vec<String>> {
+        self.data_directory = directory.to_owned();
+        self.fallback_settings.clear();
+        let query = |name| Ok(format!("{name}={}", self.query_setting(name)?));
+        tls_fallback::SETTING_NAMES.into_iter().map(query).collect()
+    }
+
+    /// Uses the previous certificate and key if `ALTER SYSTEM` has changed only one of them so far.
+    pub fn select_tls_files(&mut self) -> Result<()> {
+        self.fallback_settings.clear();
+        let settings = tls_fallback::read_settings(&self.data_directory)?;
+        if !settings.is_empty() {
+            match self.check_files() {
+                Err(error) if is_objection(&error) => {
+                    tracing::warn!(%error, "a node that starts now keeps the previous certificate and key");
+                    self.fallback_settings = settings;
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    fn check_files(&self) -> Result<()> {
         // Computing this setting loads the libraries.
         let arguments = ["-C", "shared_memory_size"];
         run_command(
@@ -162,18 +195,20 @@ impl Launcher {
 
     pub fn spawn_postmaster(
         &self,
-        directory: &NodeDirectory,
         catch_up_end: Position,
         page_cache: Option<Arc<PageCache>>,
     ) -> Result<Postmaster> {
-        directory.transfer_ownership()?;
         let mut command = self.create_command(catch_up_end);
         if let Some(cache) = page_cache {
             super::page_cache::share_cache(cache, &mut command);
         }
         // Signals from the terminal go to the agent alone, and its output is for scripts.
         command.process_group(0).stdout(std::io::stderr());
-        let child = command.spawn()?;
+        // The library notices the agent's end only once it has connected, and not if it is stuck.
+        let stop_with_agent =
+            || Ok(set_parent_process_death_signal(Some(rustix::process::Signal::QUIT))?);
+        // SAFETY: `prctl` is async-signal-safe.
+        let child = unsafe { command.pre_exec(stop_with_agent) }.spawn()?;
         let id = Pid::from_raw(child.id().cast_signed());
         Ok(Postmaster { child, id, exit_status: None })
     }
@@ -185,7 +220,8 @@ impl Launcher {
     fn create_command(&self, catch_up_end: Position) -> Command {
         let mut command = self.installation.create_command("postgres");
         command.current_dir(&self.data_directory).arg("-D").arg(&self.data_directory);
-        command.args(self.settings.iter().flat_map(|setting| ["-c", setting])).stdin(Stdio::null());
+        let settings = self.fallback_settings.iter().chain(&self.settings);
+        command.args(settings.flat_map(|setting| ["-c", setting])).stdin(Stdio::null());
         command
             .env("LD_PRELOAD", LIBRARY_PATH)
             .env(CATCH_UP_END_VARIABLE, catch_up_end.to_string());
@@ -194,6 +230,11 @@ impl Launcher {
         }
         command
     }
+}
+
+/// Returns whether `error` is PostgreSQL's rejection of its configuration, and no failure to run.
+pub fn is_objection(error: &ComputeError) -> bool {
+    matches!(error, ComputeError::Process(ProcessError::Failed { exit_code: Some(1 | 2), .. }))
 }
 
 fn check_port(options: &NodeOptions) -> Result<()> {

@@ -16,12 +16,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 
-use super::directory::DATA_DIRECTORY_NAME;
+use super::directory::{DATA_DIRECTORY_NAME, DirectoryOwner};
 use super::promotion_check::prepare_promotion;
 use super::{NodeContext, Role, durable_files, wal_history};
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, WithPath, refuse};
 use crate::replication::sender::Feedback;
+use crate::snapshot::run_blocking;
 use crate::wal_directory::WalDirectory;
 
 pub const SOCKET_NAME: &str = "control.sock";
@@ -52,6 +53,7 @@ pub struct Promoter {
     pub postmaster_id: Pid,
     /// A read node's values, in the control file's order.
     pub capacity_settings: [u32; 5],
+    pub directory_owner: DirectoryOwner,
 }
 
 impl Promoter {
@@ -73,11 +75,30 @@ impl Promoter {
             Role::Primary => refuse!("the node is already the primary"),
             Role::FixedPosition(_) => refuse!("a node at a fixed LSN cannot be promoted"),
         }
+        // The takeover may replace files that root has added.
+        let owner = self.directory_owner.clone();
+        run_blocking(move || Ok(owner.transfer_ownership()?)).await?;
         let _promotion = match prepare_promotion(&self.context, self.capacity_settings).await {
             Ok(promotion) => promotion,
             Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
         };
         let log_end = durable_files::take_over(&self.context).await?;
+        if let Err(error) = self.end_recovery(log_end).await {
+            durable_files::abandon_takeover(&self.context).await;
+            return Err(error);
+        }
+        while !ControlFile::read(&self.context.data_directory)
+            .is_ok_and(|file| file.is_in_production())
+        {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        self.role = Role::Primary;
+        wal_history::wait_for_retained_segments(&self.context, ServerPhase::Primary).await?;
+        Ok(log_end)
+    }
+
+    /// Makes PostgreSQL replay up to `log_end`, and then open for writes.
+    async fn end_recovery(&mut self, log_end: Position) -> Result<()> {
         // The postmaster reloads the configuration before it handles the promotion.
         kill(self.postmaster_id, Signal::SIGHUP).map_err(io::Error::from)?;
         self.feedback
@@ -98,13 +119,6 @@ impl Promoter {
         let signal_path = self.context.data_directory.join("promote");
         std::fs::File::create_new(&signal_path).with_path(&signal_path)?;
         kill(self.postmaster_id, Signal::SIGUSR1).map_err(io::Error::from)?;
-        while !ControlFile::read(&self.context.data_directory)
-            .is_ok_and(|file| file.is_in_production())
-        {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-        self.role = Role::Primary;
-        wal_history::wait_for_retained_segments(&self.context, ServerPhase::Primary).await?;
-        Ok(log_end)
+        Ok(())
     }
 }

@@ -65,7 +65,7 @@ pub async fn prepare_promotion(
 
 async fn find_replay_target(context: &NodeContext) -> Result<Position> {
     let log_end = context.client.get_saved_position().await?;
-    find_last_record_end(&context.client, &context.store, log_end).await
+    find_last_record_end(Some(&context.client), &context.store, log_end).await
 }
 
 /// Only a new heartbeat counts, which shows that the server still runs.

@@ -3,7 +3,6 @@
 use std::fs;
 
 use surgepage_postgres_preload::slot_state::{SLOT_DIRECTORY, SlotState, read_slots};
-use surgepage_postgres_process::Account;
 
 use super::NodeContext;
 use crate::error::{Result, WithPath};
@@ -11,11 +10,7 @@ use crate::snapshot::{Contents, FileKind, FileSet, create_staging_directory, lis
 use crate::symbolic_links::refuse_links;
 
 /// Writes `files` to the data directory, in place of the slots that a failed promotion has left.
-pub async fn install_replication_files(
-    context: &NodeContext,
-    account: &Account,
-    files: &FileSet,
-) -> Result<()> {
+pub async fn install_replication_files(context: &NodeContext, files: &FileSet) -> Result<()> {
     let NodeContext { store, data_directory, .. } = context;
     let mut removed_paths = Vec::new();
     for slot in read_slots(data_directory).with_path(data_directory)? {
@@ -32,7 +27,6 @@ pub async fn install_replication_files(
     let mut downloads = files.clone();
     downloads.insert("pg_logical/snapshots".to_owned(), Contents::Directory);
     store.download_files(staging.path(), &downloads).await?;
-    account.take_ownership(staging.path()).with_path(staging.path())?;
     for name in files.keys().filter(|name| !is_slot_state(name)) {
         let path = data_directory.join(name);
         refuse_links(&path)

@@ -86,6 +86,11 @@ pub async fn restore_retained_segments(context: Arc<NodeContext>) -> Result<()> 
         };
         phase = new_phase;
         restore_segments_before(&context, end, phase).await;
+        // The operator may discard the previous primary's directory once this one is ready.
+        if phase == ServerPhase::Primary && *context.restored_wal_phase.borrow() != phase {
+            let start = context.heartbeat.borrow().retained_start;
+            context.metadata_backup.copy_retained_wal(start, context.identity).await;
+        }
         context.restored_wal_phase.send_replace(phase);
     }
     Ok(())

@@ -2,9 +2,7 @@
 
 use std::fs::{DirBuilder, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{
-    DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown, symlink,
-};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt, symlink};
 use std::path::{Component, Path, PathBuf};
 use std::time::SystemTime;
 
@@ -85,12 +83,10 @@ impl MetadataStore {
     }
 }
 
-/// Creates the sparse relation files among `files`, with the owner of `directory`.
+/// Creates the sparse relation files among `files`.
 pub async fn create_relation_files(directory: &Path, files: &FileSet) -> Result<()> {
     // The kernel serializes the creations in one directory, but not the other calls.
     const THREAD_COUNT: usize = 2;
-    let owner = directory.metadata().with_path(directory)?;
-    let (user_id, group_id) = (owner.uid(), owner.gid());
     let mut shares = [const { Vec::new() }; THREAD_COUNT];
     for (index, (name, contents)) in files.iter().enumerate() {
         let Contents::Hole { length } = *contents else { continue };
@@ -100,10 +96,8 @@ pub async fn create_relation_files(directory: &Path, files: &FileSet) -> Result<
         }
         shares[index % THREAD_COUNT].push((join_relative_path(directory, name)?, length));
     }
-    let create_hole = move |path: &Path, length| {
-        let file = build_open_options().create_new(true).open(path)?;
-        fchown(&file, Some(user_id), Some(group_id)).and_then(|()| file.set_len(length))
-    };
+    let create_hole =
+        |path: &Path, length| build_open_options().create_new(true).open(path)?.set_len(length);
     let threads = shares.map(|share| {
         run_blocking(move || {
             share.iter().try_for_each(|(path, length)| create_hole(path, *length).with_path(path))
@@ -112,8 +106,8 @@ pub async fn create_relation_files(directory: &Path, files: &FileSet) -> Result<
     try_join_all(threads).await.map(drop)
 }
 
-/// Atomically creates `path` with `bytes`, the owner of its directory, and the mode and modification
-/// time of `contents`, unless it exists. The temporary file is in `staging_directory`.
+/// Atomically creates `path` with `bytes` and the mode and modification time of `contents`,
+/// unless it exists. The temporary file is in `staging_directory`.
 pub fn create_complete_file(
     path: &Path,
     staging_directory: &Path,
@@ -122,8 +116,6 @@ pub fn create_complete_file(
 ) -> io::Result<()> {
     refuse_links(staging_directory).and_then(|()| refuse_links(path))?;
     let mut file = tempfile::NamedTempFile::with_prefix_in("xlogtemp.", staging_directory)?;
-    let owner = path.with_file_name(".").metadata()?;
-    fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
     file.write_all(bytes)?;
     contents.map_or(Ok(()), |contents| finish_file(file.path(), contents))?;
     match file.persist_noclobber(path).map_err(io::Error::from) {

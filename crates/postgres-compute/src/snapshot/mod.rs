@@ -41,9 +41,10 @@ use serde::{Deserialize, Serialize};
 pub use shutdown::ShutdownFiles;
 pub use store::{MetadataStore, is_damage};
 pub use stream_state::StreamEnd;
-use surgepage_format::Position;
+use surgepage_config::file_access::run_restricted;
+use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_postgres::wal::WAL_PAGE_BYTES;
-use surgepage_postgres::{Fork, RelationFile, WalIdentity};
+use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS, WalIdentity};
 pub use upload::{compute_local_digest, read_identical_file};
 
 use crate::control_file::{CONTROL_FILE_PATH, ControlFile, has_valid_trailing_crc};
@@ -117,11 +118,12 @@ pub fn create_staging_directory(data_directory: &Path) -> Result<tempfile::TempD
     fs::create_dir_all(&parent).and_then(|()| tempfile::tempdir_in(&parent)).with_path(&parent)
 }
 
-/// Runs `action` on a blocking thread, since the runtime's own thread serves commits.
+/// Runs `action` on a blocking thread, since the runtime's own thread serves commits. In an
+/// agent, it has only the rights of PostgreSQL's account.
 pub async fn run_blocking<T: Send + 'static>(
     action: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    tokio::task::spawn_blocking(action).await.map_err(std::io::Error::from)?
+    tokio::task::spawn_blocking(|| run_restricted(action)).await.map_err(std::io::Error::from)?
 }
 
 fn read_wal_headers(
@@ -164,9 +166,55 @@ fn separate_holes(
             _ => copied_files.push(file),
         }
     }
+    empty_inactive_segments(&mut holes);
     Ok((holes, copied_files))
+}
+
+/// Empties each segment that follows an incomplete one. A listing can see the old length of a later
+/// segment and the truncated length of an earlier one, and replay then skips that truncation.
+fn empty_inactive_segments(holes: &mut FileSet) {
+    const SEGMENT_BYTES: u64 = SEGMENT_BLOCKS as u64 * PAGE_SIZE as u64;
+    let mut segments = Vec::from_iter(holes.iter_mut().filter_map(|(path, contents)| {
+        let Contents::Hole { length } = contents else { return None };
+        Some((RelationFile::parse_path(path)?, length))
+    }));
+    segments.sort_unstable_by_key(|(segment, _)| *segment);
+    let mut active_segment = None;
+    for ((file, first_block), length) in segments {
+        if first_block > 0 && active_segment != Some((file, first_block)) {
+            *length = 0;
+        }
+        let next_block =
+            first_block.checked_add(SEGMENT_BLOCKS).filter(|_| *length >= SEGMENT_BYTES);
+        active_segment = next_block.map(|block| (file, block));
+    }
 }
 
 fn get_fork(path: &str) -> Option<Fork> {
     RelationFile::parse_path(path).map(|(file, _)| file.fork)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshot_keeps_no_length_past_a_truncated_segment() -> anyhow::Result<()> {
+        const FULL: u64 = 1 << 30;
+        let directory = tempfile::tempdir()?;
+        let mut lengths = vec![("7".to_owned(), FULL, FULL), ("7.1".to_owned(), 8192, 8192)];
+        lengths.extend([("7.2".to_owned(), FULL, 0), ("7.3".to_owned(), 8192, 0)]);
+        lengths.push(("8".to_owned(), FULL, FULL));
+        lengths.extend((1..12).map(|index| (format!("8.{index}"), FULL, FULL)));
+        fs::create_dir_all(directory.path().join("base/5"))?;
+        for (name, length, _) in &lengths {
+            fs::File::create(directory.path().join("base/5").join(name))?.set_len(*length)?;
+        }
+        let files = list_files(directory.path(), FileKind::Database, true)?;
+        let (holes, _) = separate_holes(directory.path(), files)?;
+        for (name, _, length) in lengths {
+            assert!(holes[&format!("base/5/{name}")] == Contents::Hole { length }, "{name}");
+        }
+        Ok(())
+    }
 }

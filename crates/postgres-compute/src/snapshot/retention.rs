@@ -24,7 +24,13 @@ const RECENT_SNAPSHOT_COUNT: usize = 16;
 
 /// The chunks of each snapshot and history entry that has been read, since those never change.
 #[derive(Default)]
-pub struct ChunkReferences(BTreeMap<String, Vec<ChunkId>>);
+pub struct ChunkReferences(BTreeMap<String, ManifestSummary>);
+
+struct ManifestSummary {
+    chunks: Vec<ChunkId>,
+    /// Whether it is a snapshot of a stock server, which has files that no WAL reproduces.
+    is_from_stock_server: bool,
+}
 
 /// The chunks that a primary's durable state needs.
 pub struct ProtectedChunks {
@@ -35,7 +41,8 @@ pub struct ProtectedChunks {
 }
 
 impl MetadataStore {
-    /// Runs after a snapshot of a running primary, which makes all shutdown files obsolete.
+    /// Runs after a snapshot of a running primary, which makes earlier primaries' shutdown files
+    /// obsolete.
     /// Returns the argument for [`Self::pin_snapshot_wal`].
     pub async fn delete_unneeded_objects(
         &self,
@@ -59,9 +66,20 @@ impl MetadataStore {
 
         let is_readable = |name: &SnapshotName| references.0.contains_key(&name.to_object_name());
         let mut readable_names: Vec<_> = names.iter().copied().filter(is_readable).collect();
-        let mut unneeded_names = remove_unneeded_names(&mut names.clone(), retention_start);
+        let is_irreplaceable = |name: &SnapshotName| {
+            references
+                .0
+                .get(&name.to_object_name())
+                .is_some_and(|summary| summary.is_from_stock_server)
+        };
+        let mut unneeded_names =
+            remove_unneeded_names(&mut names.clone(), retention_start, is_irreplaceable);
         unneeded_names.retain(|name| !is_readable(name));
-        unneeded_names.extend(remove_unneeded_names(&mut readable_names, retention_start));
+        unneeded_names.extend(remove_unneeded_names(
+            &mut readable_names,
+            retention_start,
+            is_irreplaceable,
+        ));
         names.retain(|name| !unneeded_names.contains(name));
         let Some(oldest_redo_start) = names.iter().map(|name| name.redo_start).min() else {
             refuse!("the listing of the metadata snapshots is empty");
@@ -75,7 +93,7 @@ impl MetadataStore {
             list_object_names(&names, &entries).map(|name| references.0.get(&name)).collect();
         let mut unneeded_chunks = Vec::new();
         if let (Some(retained_chunks), Some(maps)) = (retained_chunks, free_space_maps) {
-            needed_chunks.extend(retained_chunks.into_iter().flatten());
+            needed_chunks.extend(retained_chunks.into_iter().flat_map(|summary| &summary.chunks));
             needed_chunks.extend(list_chunks(&maps));
             for [uploader, sequence] in chunks {
                 let id = ChunkId { uploader, sequence };
@@ -114,17 +132,21 @@ impl MetadataStore {
         }
         for name in names.iter().copied().map(SnapshotName::to_object_name) {
             if !known_names.contains(&name)
-                && let Some(snapshot) = self.load_undamaged_manifest::<Snapshot>(&name).await?
+                && let Some(mut snapshot) = self.load_undamaged_manifest::<Snapshot>(&name).await?
             {
-                let chunks = list_chunks(&snapshot.files).chain(list_chunks(&snapshot.user_files));
-                references.0.insert(name, chunks.collect());
+                // A restore at a stock server's shutdown uses the files of that shutdown.
+                let is_from_stock_server = !self.is_compute_snapshot(&snapshot);
+                snapshot.shutdown.take_if(|_| !is_from_stock_server);
+                let chunks = snapshot.list_file_sets().into_iter().flat_map(list_chunks).collect();
+                references.0.insert(name, ManifestSummary { chunks, is_from_stock_server });
             }
         }
         for name in entries.iter().copied().map(HistoryEntry::to_object_name) {
             if !known_names.contains(&name)
                 && let Some(files) = self.load_undamaged_manifest::<FileSet>(&name).await?
             {
-                references.0.insert(name, list_chunks(&files).collect());
+                let chunks = list_chunks(&files).collect();
+                references.0.insert(name, ManifestSummary { chunks, is_from_stock_server: false });
             }
         }
         Ok(())
@@ -202,6 +224,7 @@ fn list_object_names(
 fn remove_unneeded_names(
     names: &mut Vec<SnapshotName>,
     retention_start: Position,
+    is_irreplaceable: impl Fn(&SnapshotName) -> bool,
 ) -> Vec<SnapshotName> {
     let old_count = names.len().saturating_sub(RECENT_SNAPSHOT_COUNT);
     let expired_count = names.iter().take_while(|name| name.consistent <= retention_start).count();
@@ -210,6 +233,7 @@ fn remove_unneeded_names(
     let mut previous_hour = None;
     unneeded.extend(names.extract_if(..old_count - unneeded.len(), |name| {
         previous_hour.replace(name.unix_seconds / 3600) == Some(name.unix_seconds / 3600)
+            && !is_irreplaceable(name)
     }));
     unneeded
 }
@@ -225,13 +249,14 @@ mod tests {
             redo_start: Position(minute),
             unix_seconds: minute * 60,
         };
+        let is_irreplaceable = |name: &SnapshotName| [5, 77].contains(&name.consistent.0);
         let mut names: Vec<_> = (0..200).map(create_name).collect();
-        assert_eq!(remove_unneeded_names(&mut names, Position(69)).len(), 181);
+        assert_eq!(remove_unneeded_names(&mut names, Position(69), is_irreplaceable).len(), 180);
         let expected: Vec<_> =
-            [69, 120, 180].into_iter().chain(184..200).map(create_name).collect();
+            [69, 77, 120, 180].into_iter().chain(184..200).map(create_name).collect();
         assert_eq!(names, expected);
 
-        remove_unneeded_names(&mut names, Position::MAX);
-        assert_eq!(names, expected[3..]);
+        remove_unneeded_names(&mut names, Position::MAX, is_irreplaceable);
+        assert_eq!(names, expected[4..]);
     }
 }

@@ -6,6 +6,7 @@
 //! | `state/GENERATION-WRITER-SEQUENCE` | The current [`super::DurableState`]. |
 //! | `primaries/GENERATION-WRITER` | Empty. It fences earlier primaries. |
 //! | `epochs/EPOCH` | Empty. The database was written in that epoch, or restored if it is 0. |
+//! | `lossless-epochs/EPOCH` | Empty. The forced recovery before that epoch lost no WAL. |
 //! | `stream` | Whether, and where, the last stream has ended. |
 //! | `free-space` | Recent free space maps. |
 //! | `chunks/UPLOADER-SEQUENCE` | A piece of a file that the objects above refer to. |

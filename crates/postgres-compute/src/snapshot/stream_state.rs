@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use surgepage_config::file_access::run_unrestricted;
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
 
@@ -48,8 +49,11 @@ impl MetadataStore {
     /// Returns whether the next primary must restore the stopped server's files.
     pub async fn check_stream_end(&self, log_end: Position) -> Result<bool> {
         let last_primary = self.find_last_primary().await?;
+        let is_log_end = |end: &StreamEnd| end.position == log_end;
         let end = match self.load_manifest::<StreamState>(OBJECT_NAME).await {
             Ok(Some(state)) if state.last_primary == last_primary => state.end,
+            // The compute nodes that have registered since have failed before their first WAL.
+            Ok(Some(state)) if state.end.as_ref().is_some_and(is_log_end) => state.end,
             // Earlier releases did not record their streams.
             Ok(None) if last_primary.is_none() && log_end > self.log_start => None,
             Err(error) if last_primary.is_none() || !super::is_damage(&error) => return Err(error),
@@ -59,7 +63,7 @@ impl MetadataStore {
         if self.is_compute_snapshot(&snapshot) {
             return Ok(false);
         }
-        let Some(end) = end.filter(|end| end.position == log_end) else {
+        let Some(end) = end.filter(is_log_end) else {
             refuse!(
                 "the streamed primary is not known to have shut down at LSN {}, so a new primary \
                  could lose its last commits, its unlogged tables and its configuration: shut it \
@@ -70,7 +74,7 @@ impl MetadataStore {
         };
         // Only a node on the server's own machine can see this.
         if let Some(path) = &end.data_directory
-            && let Ok(control_file) = ControlFile::read(path)
+            && let Ok(control_file) = run_unrestricted(|| ControlFile::read(path))
             && control_file.get_identity().system_id == snapshot.identity.system_id
             && (control_file.is_in_production() || control_file.get_checkpoint() >= log_end)
         {

@@ -17,6 +17,7 @@ use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
 use crate::error::Result;
 
 pub const EPOCH_DIRECTORY: &str = "epochs";
+const LOSSLESS_EPOCH_DIRECTORY: &str = "lossless-epochs";
 
 /// The result is above the timelines that promotions reach, and leaves room for those.
 fn compute_timeline(epoch: u64) -> u32 {
@@ -50,6 +51,15 @@ impl MetadataStore {
     /// Records that the cluster continues a part of another cluster's history.
     pub async fn record_restore(&self) -> Result<()> {
         self.store_epoch(ANY_EPOCH).await
+    }
+
+    /// Records that the forced recovery that began `epoch` lost no WAL.
+    pub async fn record_lossless_epoch(&self, epoch: u64) -> Result<()> {
+        self.store_copies(&format_name(LOSSLESS_EPOCH_DIRECTORY, &[epoch]), Bytes::new()).await
+    }
+
+    pub async fn is_lossless_epoch(&self, epoch: u64) -> Result<bool> {
+        Ok(self.list_names(LOSSLESS_EPOCH_DIRECTORY).await?.contains(&[epoch]))
     }
 
     async fn store_epoch(&self, epoch: u64) -> Result<()> {

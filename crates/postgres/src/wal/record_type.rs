@@ -8,6 +8,7 @@ pub(crate) mod manager {
     pub const TRANSACTION: u8 = 1;
     pub const STORAGE: u8 = 2;
     pub const DATABASE: u8 = 4;
+    pub const RELATION_MAP: u8 = 7;
     pub const HEAP2: u8 = 9;
     pub const HEAP: u8 = 10;
     pub const BTREE: u8 = 11;
@@ -104,6 +105,8 @@ impl RecordType {
     pub const COPY_DATABASE_FILES: Self = Self { manager: manager::DATABASE, opcode: 0 };
     /// The record that removes a database's directories.
     pub const DROP_DATABASE: Self = Self { manager: manager::DATABASE, opcode: 2 };
+    /// The record that replaces a `pg_filenode.map`.
+    pub const UPDATE_RELATION_MAP: Self = Self { manager: manager::RELATION_MAP, opcode: 0 };
     /// The page image that precedes a change of hint bits.
     pub(crate) const HINT_IMAGE: Self = Self { manager: manager::XLOG, opcode: 10 };
 

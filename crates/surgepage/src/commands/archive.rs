@@ -67,6 +67,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         Action::Range(_) => {
             let mut range = Archive::open(config).await?.find_restorable_range().await?;
             if let Some(oldest) = range.oldest {
+                range.newest = RestoredDatabase::find_newest_position(config, range.newest).await?;
                 let oldest = RestoredDatabase::find_oldest_position(config, oldest).await?;
                 range.oldest = oldest.filter(|oldest| *oldest <= range.newest);
             }
@@ -83,6 +84,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             {
                 check_uploads(&client, position).await?;
             }
+            let position = RestoredDatabase::find_newest_position(config, position).await?;
             common.output.print(&position, ToString::to_string)
         }
         Action::Claim { are_old_replicas_stopped, .. } => {

@@ -1,12 +1,14 @@
 //! WAL records that exceed the log's batch size.
 
 use anyhow::{Context, Result};
+use surgepage_archive::Archive;
+use surgepage_format::Position;
 use surgepage_postgres::large_record::{MAX_PART_BYTES, encode_parts};
 use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
-use surgepage_postgres_compute::request_promotion;
-use surgepage_postgres_process::{Installation, TemporaryServer};
+use surgepage_postgres_compute::{RestoredDatabase, request_promotion};
+use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 
-use crate::harness::{ChildGuard, TestDatabase, wait_until_true};
+use crate::harness::{BINARY, ChildGuard, TestDatabase, wait_until, wait_until_true};
 use crate::stream::create_stream_command;
 
 /// With `wal_level = logical`, the record of an update of this row holds its old 45 MB.
@@ -100,4 +102,23 @@ fn save_parts_of_an_update(part_count: usize) -> Result<Option<(TestDatabase, Te
             return Ok(Some((database, server)));
         }
     }
+}
+
+#[test]
+fn restore_accepts_the_newest_position_of_a_log_that_ends_inside_a_record() -> Result<()> {
+    let Some((database, _)) = save_parts_of_an_update(1)? else { return Ok(()) };
+    let (config, runtime) = (database.cluster.get_config(), &database.runtime);
+    let log_end = runtime.block_on(database.cluster.create_client()?.get_saved_position())?;
+    let archive = runtime.block_on(Archive::open(config))?;
+    wait_until("the log is archived", || {
+        Ok(runtime.block_on(archive.find_last_segment_end())? == log_end)
+    })?;
+    let mut command = std::process::Command::new(BINARY);
+    command
+        .args(["archive", "range", "--json", "--cluster"])
+        .arg(database.cluster.get_config_path());
+    let range: serde_json::Value = serde_json::from_str(&run_command(&mut command)?)?;
+    let newest = Position(range["newest"].as_u64().context("the range has no end")?);
+    runtime.block_on(RestoredDatabase::prepare(config, newest))?;
+    Ok(())
 }

@@ -8,6 +8,7 @@ mod faults;
 mod forked_history;
 mod harness;
 mod import;
+mod import_catalog;
 mod import_source;
 mod incomplete_wal;
 mod large_record;

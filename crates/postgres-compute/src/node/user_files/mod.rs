@@ -15,7 +15,6 @@ use std::path::{Path, PathBuf};
 use atomic_write_file::AtomicWriteFile;
 use serde::{Deserialize, Serialize};
 use surgepage_postgres_preload::message::AUTO_CONFIGURATION_PATH;
-use surgepage_postgres_process::Account;
 pub use upload::upload_user_files;
 use uuid::Uuid;
 
@@ -66,7 +65,6 @@ pub struct UserFiles {
     pub cluster_id: Uuid,
     pub node_directory: PathBuf,
     pub data_directory: PathBuf,
-    pub account: Account,
 }
 
 impl UserFiles {
@@ -250,11 +248,9 @@ impl UserFiles {
             .take_while(|directory| !directory.exists())
             .collect();
         for directory in missing_directories.into_iter().rev() {
-            let result = fs::create_dir(directory);
-            result.and_then(|()| self.account.take_ownership(directory)).with_path(directory)?;
+            fs::create_dir(directory).with_path(directory)?;
         }
         if !is_directory {
-            self.account.take_ownership(&source).with_path(&source)?;
             sync_if_present(&source)?;
             fs::rename(&source, &path).with_path(&path)?;
         }

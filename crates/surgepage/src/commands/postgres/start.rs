@@ -58,8 +58,11 @@ pub struct Arguments {
     output: OutputArguments,
 }
 
-#[tokio::main(flavor = "current_thread")]
-pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    ComputeNode::create_runtime()?.block_on(run_node(arguments))
+}
+
+async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments {
         cluster,
         directory,

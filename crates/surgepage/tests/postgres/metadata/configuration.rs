@@ -199,3 +199,19 @@ fn logs_stay_on_their_machine_and_other_files_reach_every_node() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn restore_has_the_last_of_several_versions_of_a_file() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-ccheckpoint_timeout=1h"])?;
+    super::publish_snapshot(&primary)?;
+    for text in ["first", "second"] {
+        std::fs::write(primary.get_data_directory().join("words"), text)?;
+        // This statement saves every file. It changes none, and is no reload.
+        primary.endpoint.run_sql("alter system reset jit")?;
+    }
+    super::check_restored_primary(&database, super::save_record_after(&primary, "")?, |node| {
+        assert_eq!(std::fs::read_to_string(node.get_data_directory().join("words"))?, "second");
+        Ok(())
+    })
+}

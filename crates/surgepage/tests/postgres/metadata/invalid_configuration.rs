@@ -166,27 +166,33 @@ fn reload_returns_false_until_later_nodes_can_get_every_edit() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each ALTER SYSTEM is checked alone")]
-fn alter_system_switches_to_a_new_certificate_and_key() {
-    let run_scenario = || {
-        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
-        let primary = database.start_node(&[])?;
-        for name in ["server", "new"] {
-            // PostgreSQL runs the program, so that its account owns the key.
-            primary.endpoint.run_sql(&format!(
-                "copy (select where false) to program 'openssl req -new -x509 -nodes \
-                 -subj /CN=localhost -keyout {name}.key -out {name}.crt'"
-            ))?;
-        }
-        primary.endpoint.run_sql("alter system set ssl = on; select pg_reload_conf()")?;
-        let result = primary.endpoint.run_sql(
-            "alter system set ssl_cert_file = 'new.crt'; alter system set ssl_key_file = 'new.key'",
-        );
-        let has_switched = result.is_ok();
-        if !has_switched {
-            assert_error_contains(result, "no compute node would start with this configuration");
-        }
-        anyhow::Ok(has_switched)
-    };
-    assert!(run_scenario().unwrap(), "known issue: each ALTER SYSTEM is checked alone");
+fn alter_system_switches_to_a_new_certificate_and_key() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    for name in ["server", "second", "third"] {
+        // PostgreSQL runs the program, so that its account owns the key.
+        primary.endpoint.run_sql(&format!(
+            "copy (select where false) to program 'openssl req -new -x509 -nodes \
+             -subj /CN=localhost -keyout {name}.key -out {name}.crt'"
+        ))?;
+    }
+    primary.endpoint.run_sql(
+        "alter system set ssl = on; select pg_reload_conf();
+         alter system set ssl_cert_file = 'second.crt'; alter system set ssl_key_file = 'second.key';
+         alter system set ssl_key_file = 'third.key'; alter system set jit = off",
+    )?;
+    let result = primary.endpoint.run_sql("alter system set ssl_ca_file = 'absent'");
+    assert_error_contains(result, "no compute node would start");
+
+    // A primary that starts between the two statements has the last valid pair, and the first change.
+    let (primary, query) =
+        (database.start_node(&[])?, "show ssl_cert_file; show ssl_key_file; show jit");
+    assert_eq!(primary.endpoint.run_sql(query)?, "second.crt\nsecond.key\noff");
+    primary
+        .endpoint
+        .run_sql("alter system set ssl_cert_file = 'third.crt'; select pg_reload_conf()")?;
+    let primary = database.start_node(&[])?;
+    assert_eq!(primary.endpoint.run_sql(query)?, "third.crt\nthird.key\noff");
+    assert!(!primary.get_data_directory().join("surgepage.tls-fallback").exists());
+    Ok(())
 }

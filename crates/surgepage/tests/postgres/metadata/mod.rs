@@ -2,12 +2,15 @@
 
 mod configuration;
 mod damage;
+mod failed_start;
 mod invalid_configuration;
 mod local_damage;
 mod new_archive;
 mod object_retention;
 mod random_ddl;
 mod restored_files;
+mod restored_stock_files;
+mod root_agent;
 mod shutdown;
 mod slot_files;
 mod slru_segments;

@@ -119,6 +119,28 @@ fn crashed_primary_has_the_wal_that_the_log_has_trimmed() -> Result<()> {
 }
 
 #[test]
+fn primary_has_the_wal_of_its_slots_once_it_is_ready() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let mut first = database.start_node(&[])?;
+    let script = "alter system set wal_level = logical; create table t (n int)";
+    first.endpoint.run_sql(script)?;
+    shut_down_node(&mut first)?;
+    first.restart(database.create_command("start"))?;
+    let script =
+        "select pg_create_logical_replication_slot('s', 'test_decoding'); insert into t values (1)";
+    write_until_trimmed(&database, &first, save_record_after(&first, script)?)?;
+    shut_down_node(&mut first)?;
+    let mut second = database.start_node(&[])?;
+    second.send_signal(Signal::SIGKILL);
+    lose_archive(&database)?;
+    create_archive(&database)?;
+    second.restart(database.create_command("start"))?;
+    let query = "select count(*) from pg_logical_slot_get_changes('s', null, null) where data like 'table%'";
+    assert_eq!(second.endpoint.run_sql(query)?, "1");
+    Ok(())
+}
+
+#[test]
 fn earlier_primary_keeps_its_files_and_starts_only_with_accepted_loss() -> Result<()> {
     let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
     let mut first = database.start_node(&[])?;

@@ -1,0 +1,79 @@
+//! A start or a promotion that fails, or a node that is killed, changes nothing for the next one.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::Result;
+use surgepage_postgres_process::{Installation, TemporaryServer};
+
+use super::restored_stock_files::stream_until_shutdown;
+use super::{get_archive_directory, list_objects, promote_node, shut_down_node};
+use crate::epochs::force_recovery;
+use crate::harness::{ChildGuard, TIMEOUT, TestDatabase, assert_error_contains};
+
+/// Starts a primary that registers, and then cannot use the history of the user's files.
+fn fail_start_after_registration(database: &TestDatabase) -> Result<()> {
+    let prefix = format!("objects/postgres/{}", database.cluster.get_config().cluster_id);
+    let path = get_archive_directory(database).join(prefix).join("user-files");
+    let (moved_path, registrations) =
+        (path.with_extension("moved"), list_objects(database, "primaries").unwrap_or_default());
+    fs::create_dir_all(&path)?;
+    fs::rename(&path, &moved_path)?;
+    fs::write(&path, "")?;
+    assert_error_contains(database.start_node(&[]), "user-files");
+    assert_ne!(list_objects(database, "primaries")?, registrations);
+    fs::remove_file(&path)?;
+    Ok(fs::rename(moved_path, path)?)
+}
+
+#[test]
+fn slots_of_a_clean_shutdown_outlast_a_forced_recovery_and_a_failed_start() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("select pg_create_physical_replication_slot('s', true)")?;
+    shut_down_node(&mut primary)?;
+    force_recovery(&database)?;
+    database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?;
+    fail_start_after_registration(&database)?;
+    let query = "select slot_name from pg_replication_slots";
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(query)?, "s");
+    Ok(())
+}
+
+#[test]
+fn end_of_a_stream_is_checked_after_a_failed_start() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::create(&installation, &[])?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    stream_until_shutdown(&database, &mut server, "create table t ()")?;
+    fail_start_after_registration(&database)?;
+    server.start()?;
+    assert_error_contains(database.start_node(&[]), "has run since it shut down");
+    Ok(())
+}
+
+#[test]
+fn alter_system_stays_local_after_a_failed_promotion() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let read_node = database.start_node(&["--read-node"])?;
+    let signal_path = read_node.get_data_directory().join("standby.signal");
+    fs::remove_file(&signal_path)?;
+    fs::create_dir(&signal_path)?;
+    assert_error_contains(promote_node(&database, &read_node), "standby.signal");
+    let _primary = database.start_node(&[])?;
+    read_node.endpoint.run_sql("alter system set jit = off")?;
+    Ok(())
+}
+
+#[test]
+fn start_ignores_a_socket_lock_whose_process_id_is_reused() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    shut_down_node(&mut primary)?;
+    let mut command = Command::new("sleep");
+    database.installation.account.configure_command(command.arg("1000"));
+    let process = ChildGuard::spawn(&mut command)?;
+    let lock_path = primary.endpoint.socket_directory.join(".s.PGSQL.5432.lock");
+    fs::write(lock_path, format!("{}\n", process.0.id()))?;
+    Ok(primary.restart(database.create_command("start"))?)
+}

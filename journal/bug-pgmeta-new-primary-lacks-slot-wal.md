@@ -1,0 +1,13 @@
+# A new primary's local copy lacked the WAL of its slots
+
+Found by a model reading the compute node's code.
+
+**Symptom.** If the archive was lost just after a change of primary, a slot's old WAL did not reach the new archive.
+
+**Cause.** The primary copied that WAL only in the background, from 0.5 s after its start.
+
+**Fix.** It copies it before it reports that it is ready, unless slots retain over 1 GiB.
+
+**Test.** `metadata::new_archive::primary_has_the_wal_of_its_slots_once_it_is_ready`.
+
+**Cost.** `start` and `promote` report later if slots retain WAL. PostgreSQL accepts connections as early as before.

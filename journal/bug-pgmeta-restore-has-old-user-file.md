@@ -1,0 +1,15 @@
+# A restore had an old version of a file that changed twice
+
+Found by a model reading the fix of [restored configuration](bug-pgfail-restore-omits-acknowledged-configuration.md).
+
+**Symptom.** A file not named `*.conf` that changed twice within 10 minutes was restored in its first version, for up to an hour.
+
+**Cause.** The history took one change of such a file in 10 minutes, and never caught up.
+
+**Fix.** It takes 20, and records the current version as soon as the limit allows.
+
+**Test.** `metadata::configuration::restore_has_the_last_of_several_versions_of_a_file`, and the unit test of `HistoryLimiter`.
+
+**Cost.** Up to 20 times as many history objects for a file that changes all the time.
+
+**Limit.** Such a file can still be up to 10 minutes older. Without a limit, a log in the data directory would add 43,000 objects a day.
