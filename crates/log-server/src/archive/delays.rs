@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use surgepage_archive::SegmentRange;
+use surgepage_archive::{Archive, ArchiveError, SegmentRange};
 use surgepage_format::Position;
-use surgepage_log::Replica;
+use surgepage_protocol::control::log::GetReplicaStatus;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::ownership::call_peer;
 use crate::LogHandle;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,6 +26,34 @@ pub(super) async fn record_delays(handle: &LogHandle, upload_interval: Duration)
     );
 }
 
+/// Records the delay of the log after `archived`, if it has one. It precedes the upload, because the
+/// other replicas may be unable to write the archive until a restart discards what they know.
+pub(super) async fn record_backlog_delay(
+    handle: &LogHandle,
+    archive: &Archive,
+    archived: Position,
+) -> Result<(), ArchiveError> {
+    let (link, saved) = (&handle.0.archive, *handle.watch_saved_position().borrow());
+    let known_overdue = saved.min(*link.known_overdue.borrow());
+    let own_overdue = saved.min(link.status.borrow().overdue.unwrap_or(saved));
+    // Log of unknown age counts as overdue, unless a peer has seen it being saved.
+    let mut end = own_overdue;
+    for &peer in handle.0.peer_addresses.keys() {
+        if end > archived.max(known_overdue)
+            && let Some(status) = call_peer(handle, peer, &GetReplicaStatus {}).await
+            && status.is_current
+            && status.saved >= own_overdue
+            && let Some(overdue) = status.archive.and_then(|archive| archive.overdue)
+        {
+            end = end.min(overdue).max(known_overdue);
+        }
+    }
+    if end > archived {
+        archive.record_upload_delay(SegmentRange { start: archived, end }).await?;
+    }
+    Ok(())
+}
+
 async fn detect_delays(
     handle: &LogHandle,
     max_age: Duration,
@@ -32,17 +61,27 @@ async fn detect_delays(
 ) {
     let (mut samples, mut detected_end) = (VecDeque::new(), Position(0));
     let (initial_end, mut overdue) = (handle.get_status().log_end, Position(0));
+    let (mut unknown_age_end, mut has_caught_up) = (initial_end, false);
     loop {
+        let (is_leader, is_current) =
+            handle.inspect_replica(|replica| (replica.is_leader(), replica.is_current()));
         let saved = *handle.watch_saved_position().borrow();
         samples.push_back((Instant::now(), saved));
         while let Some((_, position)) = samples.pop_front_if(|(time, _)| time.elapsed() > max_age) {
             overdue = overdue.max(position);
         }
-        // The age of log from before this process is unknown. It counts as overdue, unless another
-        // replica leads, which then either knows its age or applies this rule.
-        if handle.inspect_replica(Replica::is_leader) {
+        // The age of log from before this process is unknown. A leader counts it as overdue, because
+        // an uploader of an earlier release relies on that.
+        if is_leader {
             overdue = overdue.max(initial_end);
+        } else if !has_caught_up {
+            unknown_age_end = unknown_age_end.max(saved);
         }
+        has_caught_up |= is_current;
+        handle.0.archive.known_overdue.send_replace(overdue);
+        handle.0.archive.status.send_modify(|status| {
+            status.overdue = has_caught_up.then_some(overdue.max(unknown_age_end))
+        });
         let (archived, end) = (handle.0.archive.status.borrow().archived, overdue.min(saved));
         let is_verified = handle.0.archive.status.borrow().archive_id.is_some();
         if is_verified && (detected_end..end).contains(&archived) {

@@ -31,6 +31,8 @@ pub(crate) struct ArchiveLink {
     pub(super) announcement_sender: mpsc::Sender<Announcement>,
     pub(super) announcements: Mutex<mpsc::Receiver<Announcement>>,
     pub(super) start_time: Instant,
+    /// The end of the log that this process knows to be overdue, unless it is archived.
+    pub(super) known_overdue: watch::Sender<Position>,
     pub(super) checksums: Mutex<LogChecksums>,
     pub(super) download_permits: Arc<Semaphore>,
     download_timeout: Mutex<Duration>,
@@ -48,6 +50,7 @@ impl ArchiveLink {
             announcement_sender,
             announcements: announcements.into(),
             start_time: Instant::now(),
+            known_overdue: watch::Sender::default(),
             checksums: LogChecksums::new(Position(0)).into(),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS).into(),
             download_timeout: MIN_DOWNLOAD_TIMEOUT.into(),

@@ -49,7 +49,7 @@ pub(super) async fn create_claimant(
     result.map(|_| claimant)
 }
 
-async fn call_peer<Request: ControlRequest>(
+pub(super) async fn call_peer<Request: ControlRequest>(
     handle: &LogHandle,
     peer: ReplicaId,
     request: &Request,

@@ -13,6 +13,7 @@ use surgepage_log::Replica;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
+use super::delays::record_backlog_delay;
 use super::mirror::Mirror;
 use super::ownership::{apply_claim, record_conflict, record_ownership, wait_for_conflict};
 use super::update_health;
@@ -132,6 +133,7 @@ async fn upload_backlog(
     archive: &Archive,
     archived: Position,
 ) -> Result<Position, UploadError> {
+    record_backlog_delay(handle, archive, archived).await?;
     let mut uploader = LogUploader::new(archive.clone(), archived);
     loop {
         let mut segment = uploader.start_segment();

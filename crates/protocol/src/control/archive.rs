@@ -86,6 +86,9 @@ pub struct ArchiveStatus {
     pub error: Option<String>,
     /// The time until unarchived log fills the replica's disk, if that log is growing.
     pub seconds_until_log_full: Option<f64>,
+    /// The replica has seen the log after this position being saved too recently for its upload to
+    /// be late. It is `None` until the process has caught up with the log.
+    pub overdue: Option<Position>,
 }
 
 impl ArchiveStatus {
@@ -93,6 +96,7 @@ impl ArchiveStatus {
     pub fn merge(self, other: Self) -> Self {
         let seconds = self.seconds_until_log_full.into_iter().chain(other.seconds_until_log_full);
         Self {
+            overdue: self.overdue.max(other.overdue),
             archive_id: self.archive_id.or(other.archive_id),
             archived: self.archived.max(other.archived),
             error: self.error.or(other.error),

@@ -206,3 +206,35 @@ async fn restart_of_a_follower_is_no_upload_delay() {
         }
     }
 }
+
+#[tokio::test]
+async fn follower_that_restarts_to_end_an_outage_records_the_delay() {
+    for is_down_during_outage in [false, true] {
+        let (mut cluster, mut history) = start_with_history(1000).await;
+        let (client, archived) = (cluster.connect(), history.end);
+        let leader = cluster.find_leader().await;
+        let follower = cluster.list_nodes().into_iter().find(|node| *node != leader).unwrap();
+        if is_down_during_outage {
+            cluster.stop(follower).await.unwrap();
+        }
+        // Only a process that starts with the new url can write the archive.
+        let [path, moved_path] =
+            ["archive", "moved"].map(|name| cluster.directory.path().join(name));
+        fs::rename(&path, &moved_path).unwrap();
+        history.append_records(&client.open_writer().await.unwrap(), 1000).await;
+        let outage_duration = Duration::from_secs(5);
+        tokio::time::sleep(outage_duration).await;
+        let time = SystemTime::now();
+        let url = ArchiveConfig::for_directory(&moved_path).url;
+        cluster.update_config(|config| config.archive.as_mut().unwrap().url = url).unwrap();
+        cluster.stop(follower).await.unwrap();
+        cluster.start(follower).unwrap();
+        let archive = Archive::open(cluster.get_config()).await.unwrap();
+        wait_until("the follower has uploaded the log", async || {
+            (archive.find_log_end().await.unwrap() == history.end).then_some(())
+        })
+        .await;
+        let message = archive.find_position_at(time).await.unwrap_err().to_string();
+        assert!(message.contains(&format!("delayed at position {archived}")), "{message}");
+    }
+}
