@@ -40,6 +40,23 @@ impl Archive {
         Ok(RestorableRange { oldest: None, newest: runs[runs.len() - 1].end })
     }
 
+    /// Like [`Self::find_restorable_range`], but `oldest` is not inside a batch, as a snapshot's end
+    /// can be. It may download one segment.
+    pub async fn find_restorable_batches(&self) -> Result<RestorableRange, ArchiveError> {
+        loop {
+            let range = self.find_restorable_range().await?;
+            let Some(oldest) = range.oldest else { return Ok(range) };
+            match self.find_enclosing_batch(oldest).await {
+                // Retention has deleted the segment since the listing.
+                Err(_) if self.find_restorable_range().await?.oldest > range.oldest => {}
+                result => {
+                    let oldest = Some(result?.map_or(oldest, |batch| batch.end));
+                    return Ok(RestorableRange { oldest, ..range });
+                }
+            }
+        }
+    }
+
     /// Returns the oldest position that snapshots and the log from `log_start` to `newest` restore.
     async fn find_oldest_restorable(
         &self,

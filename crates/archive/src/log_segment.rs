@@ -236,22 +236,30 @@ impl Archive {
 
     /// Checks that `position` is archived, and is not inside a batch.
     pub async fn check_batch_end(&self, position: Position) -> Result<(), ArchiveError> {
-        self.check_archived(position).await?;
-        let next_segments = self.list_next_segments(position).await?;
-        if position == self.read_log_start().await?
-            || next_segments.first().is_some_and(|next| next.range.start == position)
-        {
-            return Ok(());
-        }
-        let batches = self.read_batches(Position(position.0 - 1)).await?;
-        let (start, end) = (batches[0].start, batches[0].get_end());
-        if end != position {
+        if let Some(SegmentRange { start, end }) = self.find_enclosing_batch(position).await? {
             return Err(ArchiveError::Invalid(format!(
                 "position {position} is inside an atomic batch: use position {start}, which \
                  precedes the batch, or {end}, which includes it"
             )));
         }
         Ok(())
+    }
+
+    /// Returns the range of the batch that the archived `position` splits, if there is one.
+    pub(crate) async fn find_enclosing_batch(
+        &self,
+        position: Position,
+    ) -> Result<Option<SegmentRange>, ArchiveError> {
+        self.check_archived(position).await?;
+        let next_segments = self.list_next_segments(position).await?;
+        if position == self.read_log_start().await?
+            || next_segments.first().is_some_and(|next| next.range.start == position)
+        {
+            return Ok(None);
+        }
+        let batches = self.read_batches(Position(position.0 - 1)).await?;
+        let (start, end) = (batches[0].start, batches[0].get_end());
+        Ok((end != position).then_some(SegmentRange { start, end }))
     }
 
     /// Returns consecutive batches from one segment. The first is the first that ends after `after`.

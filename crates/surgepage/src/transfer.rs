@@ -32,6 +32,11 @@ pub fn build_reconstruct_options(
     })
 }
 
+/// PostgreSQL's unit of atomicity is the WAL record, and its batches are arbitrary runs of them.
+pub fn has_atomic_batches(config: &ClusterConfig) -> bool {
+    config.record_format != "postgres"
+}
+
 /// Opens the archive once it holds `position`, which defaults to the end of the saved log. The
 /// position must not split an atomic batch.
 pub async fn open_archive_at(
@@ -39,8 +44,7 @@ pub async fn open_archive_at(
     position: Option<Position>,
 ) -> anyhow::Result<(Archive, Position)> {
     let (archive, position) = wait_until_archived(config, position).await?;
-    // PostgreSQL's unit of atomicity is the WAL record, and its batches are arbitrary runs of them.
-    if config.record_format != "postgres" {
+    if has_atomic_batches(config) {
         archive.check_batch_end(position).await?;
     }
     Ok((archive, position))

@@ -8,6 +8,7 @@ use surgepage_protocol::control::log::ReplicaStatus;
 
 use super::archive_claim::claim_archive;
 use crate::arguments::{ClientArguments, OutputArguments};
+use crate::transfer::has_atomic_batches;
 
 /// Show what the archive can restore, or replace a lost archive
 #[derive(clap::Args)]
@@ -65,7 +66,12 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     let config = &common.client.cluster.load_config()?;
     match action {
         Action::Range(_) => {
-            let mut range = Archive::open(config).await?.find_restorable_range().await?;
+            let archive = Archive::open(config).await?;
+            let mut range = if has_atomic_batches(config) {
+                archive.find_restorable_batches().await?
+            } else {
+                archive.find_restorable_range().await?
+            };
             if let Some(oldest) = range.oldest {
                 range.newest = RestoredDatabase::find_newest_position(config, range.newest).await?;
                 let oldest = RestoredDatabase::find_oldest_position(config, oldest).await?;

@@ -2,9 +2,11 @@
 
 use std::fs;
 
+use surgepage_archive::{Archive, LogUploader, SnapshotWriter};
 use surgepage_client::{ClusterConfig, Position};
 use surgepage_format::{FileId, PAGE_SIZE, PageId};
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use surgepage_protocol::shard::ShardId;
 
 use super::{shorten_intervals, start_with_history, wait_until_archived};
 use crate::harness::{BINARY, TIMEOUT, TestCluster};
@@ -159,5 +161,24 @@ async fn online_import_leaves_the_pages_under_a_trailing_hole() {
         let page = client.get_page(PageId::new(1, 2), saved).await.unwrap();
         assert_eq!(page.unwrap()[0], 1);
         assert_eq!(client.get_file_size(FileId(1), saved).await.unwrap(), page_count);
+    }
+}
+
+#[tokio::test]
+async fn range_starts_at_a_batch_end_if_a_snapshot_ends_inside_a_batch() {
+    let cluster = TestCluster::create(ClusterLayout::default(), |config| config.shard_count = 1);
+    Archive::create_at(cluster.get_config(), Position(0)).await.unwrap();
+    let archive = Archive::open(cluster.get_config()).await.unwrap();
+    let mut uploader = LogUploader::new(archive.clone(), Position(0));
+    let mut segment = uploader.start_segment();
+    (0..3).for_each(|_| segment.push_batch(&[0; 100]));
+    uploader.submit_segment(segment).await.unwrap();
+    uploader.finish().await.unwrap();
+    for (snapshot_end, expected_oldest) in [(250, 300), (200, 200), (101, 200)] {
+        let mut writer = SnapshotWriter::new(archive.clone(), Position(0));
+        writer.write_pages(ShardId(0), Position(0), &[]).await.unwrap();
+        writer.publish(Position(snapshot_end)).await.unwrap();
+        let range = cluster.run_command(&["archive", "range", "--json"]).expect_json();
+        assert_eq!(range["oldest"], expected_oldest);
     }
 }
