@@ -39,7 +39,7 @@ were taken from their call sites and comments.
 
 | What | Where | Proof |
 |---|---|---|
-| Deletes snapshots and segments | `retention.rs` | Every shard has a newer snapshot before the retention, the horizon and all pins. An unverified snapshot supersedes no verified base. |
+| Deletes snapshots and segments | `retention.rs` | Every shard has a newer snapshot before the retention, the horizon and all pins. Its blocks were read back first. An unverified snapshot supersedes no verified base. |
 | Deletes packs and staged files | `retention.rs` | They have had no manifest for 24 hours, and a writer gives up after 12. |
 | Deletes the log sorted by shard | `shard_log` | It duplicates the segments. |
 | Overwrites a segment | `log-server`: `archive/verify.rs` | It fails its checksum, and the replica has the same range. |
@@ -57,6 +57,5 @@ were taken from their call sites and comments.
 
 ## Where the proof is weaker
 
-- Retention does not read a new snapshot back before it deletes the previous one.
 - A disk that returns wrong bytes for three reads in a row, without an error, counts as damaged.
 - Replay drops a version between two others without reading the previous version again. Damage to that one is repaired like any other.

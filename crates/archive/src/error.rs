@@ -65,6 +65,9 @@ pub enum ArchiveError {
     /// An object is damaged, or has an unknown format version.
     #[error("the archive object {object} is unreadable: {reason}")]
     Corrupt { object: String, reason: String },
+    /// A snapshot cannot replace older data, because a part of it is missing or damaged.
+    #[error("the snapshot {manifest} is damaged, so the older snapshots and log are kept: {cause}")]
+    DamagedSnapshot { manifest: String, cause: Box<Self> },
     /// The position is past the archived log. It may be uploaded later.
     #[error("position {requested} is not archived: the archived log ends at {archived}")]
     NotYetArchived { requested: Position, archived: Position },

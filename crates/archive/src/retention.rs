@@ -12,12 +12,14 @@ use object_store::PutMode;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+use surgepage_protocol::shard::ShardId;
 use uuid::Uuid;
 
 use crate::archive::parse_name_fields;
+use crate::catalog::ShardSnapshot;
 use crate::log_segment::LOG_START_PATH;
 use crate::paths::MANIFEST_DIRECTORY;
-use crate::snapshot::{ABANDONED_AGE, PACK_DIRECTORY, build_pack_directory};
+use crate::snapshot::{ABANDONED_AGE, PACK_DIRECTORY, SnapshotName, build_pack_directory};
 use crate::{Archive, ArchiveError};
 
 /// How many ends of the log are remembered over one retention.
@@ -153,10 +155,42 @@ impl Archive {
         self.replace_unverified_snapshots(&mut needed, oldest).await?;
         needed_names.extend(needed.values().map(|snapshot| snapshot.name));
         names.retain(|name| !needed_names.contains(name));
+        let replay_start = self.get_oldest_replay_start(&shards, &needed);
+        self.verify_replacements(needed, &names, replay_start).await?;
         self.delete_all(names.iter().map(|name| name.to_path()).collect()).await?;
         self.delete_directories(names.iter().map(|name| build_pack_directory(name.id)).collect())
             .await?;
-        self.delete_log_before(self.get_oldest_replay_start(&shards, &needed)).await
+        self.delete_log_before(replay_start).await
+    }
+
+    /// Reads back the parts of `needed` that replace the `superseded` snapshots, or the empty start
+    /// of the database, which is lost with the first segment before `replay_start`.
+    async fn verify_replacements(
+        &self,
+        mut needed: BTreeMap<ShardId, ShardSnapshot>,
+        superseded: &[SnapshotName],
+        replay_start: Position,
+    ) -> Result<(), ArchiveError> {
+        let deletes_empty_start = self.identity.starts_empty()
+            && self.read_log_start().await? == self.identity.start_position
+            && !self.list_segments_before(replay_start).await?.is_empty();
+        if !deletes_empty_start {
+            match self.select_snapshots(&self.list_shards(), superseded, |_| true).await {
+                Ok((replaced, None)) => needed.retain(|shard, _| replaced.contains_key(shard)),
+                Err(error) if !error.is_damage() => return Err(error),
+                // An unreadable manifest may have held any shard.
+                _ => {}
+            }
+        }
+        let mut blocks = BTreeMap::<_, Vec<_>>::new();
+        for snapshot in needed.into_values() {
+            blocks.entry(snapshot.name).or_default().extend(snapshot.blocks);
+        }
+        let archive = self.clone().with_long_retries();
+        for (name, blocks) in blocks {
+            archive.verify_blocks(name, blocks).await?;
+        }
+        Ok(())
     }
 
     /// One segment always shows where the log starts, so a later pass can repeat a failed write.

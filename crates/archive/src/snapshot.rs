@@ -14,6 +14,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, BufMut};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::PutMode;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -198,6 +199,37 @@ impl SnapshotWriter {
 }
 
 impl Archive {
+    /// Reads `blocks` of `snapshot` with one request for each pack, and verifies their checksums.
+    pub(crate) async fn verify_blocks(
+        &self,
+        snapshot: SnapshotName,
+        mut blocks: Vec<BlockLocation>,
+    ) -> Result<(), ArchiveError> {
+        blocks.sort_by_key(|block| (block.pack_index, block.bytes.start));
+        let packs = blocks.chunk_by(|left, right| left.pack_index == right.pack_index);
+        let verify_pack = |blocks: Vec<BlockLocation>| async move {
+            let path = build_pack_path(snapshot.id, blocks[0].pack_index);
+            let (start, end) = (blocks[0].bytes.start, blocks[blocks.len() - 1].bytes.end);
+            let bytes = self.backend.get(&path, Some(start..end)).await?;
+            if bytes.len() as u64 != end - start {
+                return Err(ArchiveError::corrupt(path, "it is truncated"));
+            }
+            blocks.iter().try_for_each(|block| {
+                let range =
+                    (block.bytes.start - start) as usize..(block.bytes.end - start) as usize;
+                self.get_envelope(&path).extract_body(bytes.slice(range), &path).map(drop)
+            })
+        };
+        let reads = stream::iter(Vec::from_iter(packs.map(<[_]>::to_vec))).map(verify_pack);
+        match reads.buffered(self.backend.get_max_writes_in_flight()).try_collect().await {
+            Err(error) if error.is_damage() || matches!(error, ArchiveError::Missing { .. }) => {
+                let manifest = snapshot.to_path().to_string();
+                Err(ArchiveError::DamagedSnapshot { manifest, cause: error.into() })
+            }
+            result => result,
+        }
+    }
+
     /// Returns the position and the pages of a block of `shard`.
     pub(crate) async fn read_block(
         &self,

@@ -106,3 +106,30 @@ async fn abandoned_staged_file_is_deleted() -> Result<()> {
     assert!(!staged.path().exists());
     Ok(())
 }
+
+#[tokio::test]
+async fn damaged_snapshot_supersedes_neither_a_snapshot_nor_the_log() -> Result<()> {
+    for (has_older_snapshot, is_missing) in [(true, true), (true, false), (false, false)] {
+        let fixture = Fixture::create().await?;
+        fixture.upload_log(0..RECORD_COUNT, 100).await?;
+        if has_older_snapshot {
+            fixture.write_snapshot(0..SHARD_COUNT, 200..300).await?;
+            expire_log(&fixture.archive, Position::MAX).await?;
+        }
+        let older_packs = fixture.list_files("packs");
+        fixture.write_snapshot(0..SHARD_COUNT, 1000..1100).await?;
+        let mut packs = fixture.list_files("packs").into_iter();
+        let path = packs.find(|path| !older_packs.contains(path)).unwrap();
+        let mut contents = fs::read(&path)?;
+        *contents.last_mut().unwrap() ^= 1;
+        if is_missing { fs::remove_file(&path) } else { fs::write(&path, contents) }?;
+        assert_error(expire_log(&fixture.archive, Position::MAX).await, "packs/");
+        fixture.assert_pages_match(1099).await?;
+
+        fixture.write_snapshot(0..SHARD_COUNT, 1500..1600).await?;
+        expire_log(&fixture.archive, Position::MAX).await?;
+        assert_eq!(fixture.list_files("manifests").len(), 1);
+        fixture.assert_pages_match(RECORD_COUNT).await?;
+    }
+    Ok(())
+}

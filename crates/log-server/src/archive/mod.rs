@@ -14,7 +14,7 @@ mod verify;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use surgepage_archive::{SEGMENT_BYTES, UnrecordedTime};
+use surgepage_archive::{ArchiveError, SEGMENT_BYTES, UnrecordedTime};
 use surgepage_config::ArchiveConfig;
 use tokio::time::sleep;
 
@@ -76,14 +76,14 @@ async fn refresh_health(handle: &LogHandle) {
 /// Time is a count of ticks as the leader, so that neither a clock's jump nor a pause adds to it.
 async fn run_retention(handle: &LogHandle, retention: Duration) {
     let max_interval = (retention / 10).min(Duration::from_mins(10));
-    let mut leader_time = Duration::ZERO;
+    let (mut leader_time, mut should_retry) = (Duration::ZERO, false);
     let (link, mut unrecorded_time) = (&handle.0.archive, UnrecordedTime::default());
     loop {
         sleep(RETENTION_TICK).await;
         let status = handle.get_status();
         let verified = link.verified.borrow().clone();
         let Some((archive, _)) = verified.filter(|_| status.leader == Some(status.id)) else {
-            (unrecorded_time, leader_time) = Default::default();
+            (unrecorded_time, leader_time, should_retry) = Default::default();
             update_health(handle, |health| health.retention_error = None);
             continue;
         };
@@ -91,8 +91,10 @@ async fn run_retention(handle: &LogHandle, retention: Duration) {
         leader_time += RETENTION_TICK;
         // A leader change discards the unrecorded time, so a new leader records it more often.
         let interval = (leader_time / 8).clamp(max_interval / 10, max_interval);
-        if unrecorded_time.elapsed >= interval || link.health.borrow().retention_error.is_some() {
+        if unrecorded_time.elapsed >= interval || should_retry {
             let result = archive.delete_expired(&mut unrecorded_time, status.horizon).await;
+            // A retry would only download the damaged snapshot again.
+            should_retry = !matches!(result, Ok(()) | Err(ArchiveError::DamagedSnapshot { .. }));
             let error = result.err().map(|error| error.to_string());
             update_health(handle, |health| health.retention_error = error);
         }
