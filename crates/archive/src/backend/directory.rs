@@ -92,6 +92,17 @@ fn sync_ancestors(root: &Path, directory: &Path) -> io::Result<()> {
     directories.try_for_each(|directory| File::open(directory)?.sync_all())
 }
 
+/// Makes the deletion of `file` durable, which may have removed its empty ancestors too.
+pub fn sync_deletion(root: &Path, file: &Path) -> io::Result<()> {
+    for directory in file.ancestors().skip(1).take_while(|ancestor| ancestor.starts_with(root)) {
+        match File::open(directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => return result?.sync_all(),
+        }
+    }
+    check_identity_file(root)
+}
+
 /// Makes the entries of `directory` durable, whoever wrote them.
 pub fn sync_directory(root: &Path, directory: &Path) -> io::Result<()> {
     // After a failed sync, the next one can succeed without a write, unless something has changed.

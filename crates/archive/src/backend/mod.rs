@@ -312,13 +312,19 @@ impl Backend {
         }
     }
 
-    /// Deletes the object at `path`, if it exists.
+    /// Deletes the object at `path` durably, if it exists.
     pub async fn delete(&self, path: &Path) -> Result<(), ArchiveError> {
         let delete = |timeout| wait_for_reply(timeout, self.store.delete(path));
         match self.retry_request(STALL_TIMEOUT, delete).await {
-            Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => Ok(()),
-            result => result,
+            Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {}
+            result => result?,
         }
+        let Some(root) = self.directory.clone() else { return Ok(()) };
+        let file = root.join(path.as_ref());
+        run_blocking(move || {
+            directory::sync_deletion(&root, &file).map_err(ArchiveError::for_file(&file))
+        })
+        .await
     }
 
     /// Calls `send_request` with a timeout until it succeeds, fails permanently or runs out of time.

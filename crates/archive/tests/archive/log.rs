@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::Result;
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use surgepage_archive::Archive;
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use uuid::Uuid;
@@ -89,6 +90,28 @@ async fn owner_and_group_can_use_a_directory_archive() -> Result<()> {
     for path in fixture.list_files("") {
         assert_eq!(path.metadata()?.mode() & 0o777, 0o660);
         assert_eq!(path.parent().unwrap().metadata()?.mode() & 0o777, 0o770);
+    }
+    Ok(())
+}
+
+#[test]
+fn deletion_fails_if_its_directory_cannot_be_synced() -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let fixture = runtime.block_on(Fixture::create())?;
+    // The second deletion also removes the directory.
+    let names = ["directory/first", "directory/second"];
+    for name in names {
+        runtime.block_on(fixture.archive.put_object(name, "contents".into()))?;
+    }
+    let (rules, failure) =
+        ([(libc::SYS_fsync, Vec::new())], SeccompAction::Errno(libc::EIO as u32));
+    let architecture = std::env::consts::ARCH.try_into()?;
+    let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, failure, architecture)?;
+    seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?;
+    // Only new threads inherit the filter.
+    let runtime = tokio::runtime::Runtime::new()?;
+    for name in names {
+        assert_error(runtime.block_on(fixture.archive.delete_object(name)), "os error 5");
     }
     Ok(())
 }
