@@ -263,10 +263,21 @@ impl Backend {
 
     /// Fails if S3 lists `path`, because a gateway can answer 404 for an object that exists.
     async fn confirm_absence(&self, path: &Path, timeout: Duration) -> Result<(), ArchiveError> {
-        // Without an identity, the bucket may not exist yet. A conditional write protects it.
-        if self.directory.is_some() || path.as_ref() == IDENTITY_PATH {
+        if self.directory.is_some() {
             return Ok(());
         }
+        match self.check_unlisted(path, timeout).await {
+            // Some servers create a bucket at its first write. The library has no distinct error.
+            Err(error)
+                if path.as_ref() == IDENTITY_PATH && error.to_string().contains("NoSuchBucket") =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    async fn check_unlisted(&self, path: &Path, timeout: Duration) -> Result<(), ArchiveError> {
         let mut offset = path.to_string();
         offset.pop();
         let mut objects = self.store.list_with_offset(path.parent().as_ref(), &offset.into());

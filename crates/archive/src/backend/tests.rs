@@ -141,3 +141,20 @@ async fn listing_omits_objects_outside_its_directory() -> anyhow::Result<()> {
     assert_eq!(backend.list_descendants(&"pins".into()).await?, []);
     Ok(())
 }
+
+#[tokio::test]
+async fn identity_is_missing_only_if_it_is_unlisted_or_has_no_bucket() -> anyhow::Result<()> {
+    let (not_found, path) = (("404 Not Found", ""), Path::from(IDENTITY_PATH));
+    let listing = LISTING.replace("pins/a", IDENTITY_PATH).leak();
+    let replies = vec![not_found, ("200 OK", listing), ("200 OK", "body")];
+    assert_eq!(open_mock_s3_with_bodies(replies).await?.get(&path, None).await?, "body");
+    let result = open_mock_s3_with_bodies(vec![not_found; 2]).await?.get(&path, None).await;
+    assert!(matches!(result, Err(ArchiveError::Store(_))), "{result:?}");
+    let no_bucket = ("404 Not Found", "<Error><Code>NoSuchBucket</Code></Error>");
+    for second_reply in [("200 OK", LISTING), no_bucket] {
+        let backend = open_mock_s3_with_bodies(vec![not_found, second_reply]).await?;
+        let result = backend.get(&path, None).await;
+        assert!(matches!(result, Err(ArchiveError::Missing { .. })), "{result:?}");
+    }
+    Ok(())
+}
