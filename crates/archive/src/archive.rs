@@ -172,14 +172,17 @@ impl Archive {
 
     /// Adopts the stored identity, which `archive create` may have replaced.
     pub(crate) async fn load_identity(mut self) -> Result<Self, ArchiveError> {
-        let stored = match self.find_json::<Identity>(&IDENTITY_PATH.into()).await {
-            Ok(Some(stored)) => stored,
+        let body = match self.find_body(&IDENTITY_PATH.into()).await {
+            Ok(Some(body)) => body,
             Ok(None) => return Err(ArchiveError::NotCreated { url: self.config.url }),
             Err(ArchiveError::ForeignObject { id, .. }) => {
                 return Err(ArchiveError::OtherCluster { owner: id, cluster_id: self.cluster_id });
             }
             Err(error) => return Err(error),
         };
+        let stored: Identity = serde_json::from_slice(&body)
+            .map_err(|error| ArchiveError::corrupt(IDENTITY_PATH, error))?;
+        self.backend.identity_body = Some(body);
         self.identity.archive_id = stored.archive_id;
         self.identity.import_source.clone_from(&stored.import_source);
         self.identity.first_archived = stored.first_archived;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
+use object_store::path::Path;
 use surgepage_format::Position;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
@@ -65,6 +66,16 @@ impl Archive {
         Ok(self.select_snapshots(shards, &self.list_snapshots(position).await?, |_| true).await?.0)
     }
 
+    /// In an archive that replaced a lost one, a late manifest of the lost one holds no shard.
+    async fn find_manifest(&self, path: &Path) -> Result<Option<Manifest>, ArchiveError> {
+        match self.find_json(path).await {
+            Err(ArchiveError::ForeignObject { .. }) if self.identity.first_archived.is_some() => {
+                Ok(Some(Manifest::default()))
+            }
+            result => result,
+        }
+    }
+
     /// Returns, for each of `shards` that has one, the last of `names` that holds it and satisfies
     /// `predicate`. It also returns a name that it skipped because the manifest is missing, if any.
     pub(crate) async fn select_snapshots(
@@ -87,7 +98,7 @@ impl Archive {
                 return Ok((snapshots, skipped_name));
             }
             let paths: Vec<_> = candidates.iter().map(|name| name.to_path()).collect();
-            let reads = paths.iter().map(|path| self.find_json::<Manifest>(path));
+            let reads = paths.iter().map(|path| self.find_manifest(path));
             for (name, manifest) in candidates.into_iter().zip(try_join_all(reads).await?) {
                 if manifest.is_none() {
                     skipped_name = Some(name);

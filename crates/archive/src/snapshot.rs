@@ -104,7 +104,8 @@ fn build_pack_path(snapshot_id: u64, pack_index: u32) -> Path {
     build_pack_directory(snapshot_id).join(format!("{pack_index:08x}"))
 }
 
-/// Writes one snapshot. After an error it must be dropped; retention deletes its packs.
+/// Writes one snapshot. After an error it must be discarded or dropped. Retention deletes the packs
+/// of a dropped writer after a day.
 pub struct SnapshotWriter {
     archive: Archive,
     id: u64,
@@ -171,12 +172,33 @@ impl SnapshotWriter {
         let mut shards = self.manifest.shards.keys().copied();
         let Some(first_shard) = shards.next() else { return Ok(()) };
         let last_shard = shards.next_back().unwrap_or(first_shard);
+        if let Err(error) = self.complete_packs().await {
+            self.discard().await;
+            return Err(error);
+        }
+        let name = SnapshotName { end, start: self.start, first_shard, last_shard, id: self.id };
+        self.archive.write_json(&name.to_path(), &self.manifest, PutMode::Overwrite).await
+    }
+
+    /// Deletes the packs of a snapshot that will not be published. Retention deletes any that remain.
+    pub async fn discard(mut self) {
+        self.archive.backend.retry_timeout = Duration::ZERO;
+        let _ = self.archive.delete_directories(vec![build_pack_directory(self.id)]).await;
+    }
+
+    /// Uploads the last pack, and checks that the archive is the same one and still has every pack.
+    async fn complete_packs(&mut self) -> Result<(), ArchiveError> {
         if !self.pack.is_empty() {
             self.upload_pack().await?;
         }
-        self.renew_packs()?;
-        let name = SnapshotName { end, start: self.start, first_shard, last_shard, id: self.id };
-        self.archive.write_json(&name.to_path(), &self.manifest, PutMode::Overwrite).await
+        for path in (0..self.pack_index).map(|index| build_pack_path(self.id, index)) {
+            if self.archive.backend.find_metadata(&path).await?.is_none() {
+                self.archive.check_identity().await?;
+                return Err(ArchiveError::Missing { object: path.to_string() });
+            }
+        }
+        self.archive.check_identity().await?;
+        self.renew_packs()
     }
 
     /// Fails if the writer was paused for so long that its packs may count as abandoned.

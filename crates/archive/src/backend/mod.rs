@@ -11,7 +11,7 @@ mod tests;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -69,6 +69,8 @@ pub struct Backend {
     /// The root, if it is a directory.
     directory: Option<PathBuf>,
     pub retry_timeout: Duration,
+    /// The body of the opened archive's `identity`. A write is repeated only while that is stored.
+    pub identity_body: Option<Bytes>,
     pub read_counters: Arc<ReadCounters>,
 }
 
@@ -98,7 +100,13 @@ impl Backend {
 
     fn new(store: impl ObjectStore, directory: Option<PathBuf>) -> Self {
         let (store, read_counters) = (Arc::new(store), Arc::default());
-        Self { store, directory, retry_timeout: DEFAULT_RETRY_TIMEOUT, read_counters }
+        Self {
+            store,
+            directory,
+            retry_timeout: DEFAULT_RETRY_TIMEOUT,
+            identity_body: None,
+            read_counters,
+        }
     }
 
     /// A directory may share its disk with page reads, so it takes one write at a time.
@@ -310,8 +318,16 @@ impl Backend {
         }
         let transfer_time = Duration::from_secs(bytes.len() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
         let payload = PutPayload::from(bytes);
+        let is_repeated = AtomicBool::new(false);
         let upload = |timeout| {
-            wait_for_reply(timeout, self.store.put_opts(path, payload.clone(), mode.clone().into()))
+            let (payload, options) = (payload.clone(), mode.clone().into());
+            let is_repeated = is_repeated.swap(true, Relaxed);
+            async move {
+                if is_repeated {
+                    self.check_identity_body(timeout).await?;
+                }
+                wait_for_reply(timeout, self.store.put_opts(path, payload, options)).await
+            }
         };
         match self.retry_request(STALL_TIMEOUT + transfer_time, upload).await {
             Err(ArchiveError::Store(object_store::Error::AlreadyExists { .. }))
@@ -321,6 +337,15 @@ impl Backend {
             }
             result => result.map(|_| true),
         }
+    }
+
+    /// Fails if the store has returned from an outage empty, or with another archive.
+    async fn check_identity_body(&self, timeout: Duration) -> Result<(), ArchiveError> {
+        let Some(body) = &self.identity_body else { return Ok(()) };
+        if !self.download_object(&IDENTITY_PATH.into(), None, timeout).await?.ends_with(body) {
+            return Err(ArchiveError::Invalid("the archive has been replaced".to_owned()));
+        }
+        Ok(())
     }
 
     /// Deletes the object at `path` durably, if it exists.

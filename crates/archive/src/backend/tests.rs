@@ -158,3 +158,19 @@ async fn identity_is_missing_only_if_it_is_unlisted_or_has_no_bucket() -> anyhow
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn write_is_repeated_only_in_the_same_archive() -> anyhow::Result<()> {
+    for (identity_replies, is_written) in [
+        (vec![("200 OK", "first")], true),
+        (vec![("200 OK", "second")], false),
+        (vec![("404 Not Found", ""), ("200 OK", LISTING)], false),
+    ] {
+        let replies = [vec![("503 Slow Down", ""); 2], identity_replies, vec![("200 OK", "")]];
+        let mut backend = open_mock_s3_with_bodies(replies.concat()).await?;
+        backend.identity_body = Some("first".into());
+        let result = backend.put(&"object".into(), Vec::new(), PutMode::Overwrite).await;
+        assert_eq!(result.is_ok(), is_written, "{result:?}");
+    }
+    Ok(())
+}

@@ -9,4 +9,5 @@ mod pages;
 mod retention;
 mod s3;
 mod shard_log;
+mod snapshot_writer;
 mod transfer;
