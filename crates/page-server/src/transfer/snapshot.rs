@@ -175,13 +175,22 @@ impl Snapshotter {
             let start = self.worker.get_received_position().await;
             let mut writer = SnapshotWriter::new(archive.clone(), start);
             let mut written_shards = Vec::new();
-            while let Some(shard) = shards.next_if(|_| !writer.is_full()) {
-                self.write_shard(&mut writer, shard, log_share).await?;
-                written_shards.push(shard);
-            }
-            let end = self.worker.get_received_position().await;
-            // A visible snapshot never holds a record that the archived log lacks.
-            wait_until_archived(&self.server, archive, end).await?;
+            let write_shards = async {
+                while let Some(shard) = shards.next_if(|_| !writer.is_full()) {
+                    self.write_shard(&mut writer, shard, log_share).await?;
+                    written_shards.push(shard);
+                }
+                let end = self.worker.get_received_position().await;
+                // A visible snapshot never holds a record that the archived log lacks.
+                wait_until_archived(&self.server, archive, end).await.map(|()| end)
+            };
+            let end = match write_shards.await {
+                Ok(end) => end,
+                Err(error) => {
+                    report_stall(&self.server, writer.discard()).await;
+                    return Err(error);
+                }
+            };
             report_stall(&self.server, writer.publish(end)).await?;
             let shard_count = written_shards.len();
             tracing::info!(worker = self.worker.id.index, shard_count, %start, %end, "wrote a snapshot");

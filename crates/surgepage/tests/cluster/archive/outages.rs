@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use surgepage_archive::Archive;
-use surgepage_client::{Client, Position};
+use surgepage_client::{Client, PAGE_SIZE, PageId, Position};
 use surgepage_config::ArchiveConfig;
 use surgepage_local_cluster::ClusterLayout;
 
@@ -13,7 +13,7 @@ use super::{
     PAGE_SERVERS, assert_restore_matches, list_replicas, shorten_intervals, start_with_history,
     wait_for_problem, wait_for_replicas, wait_until_archived,
 };
-use crate::harness::{TIMEOUT, TestCluster, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
 use crate::page_history::PageHistory;
 use crate::page_server::exhaustion::mount_small_disk;
 
@@ -237,4 +237,27 @@ async fn follower_that_restarts_to_end_an_outage_records_the_delay() {
         let message = archive.find_position_at(time).await.unwrap_err().to_string();
         assert!(message.contains(&format!("delayed at position {archived}")), "{message}");
     }
+}
+
+#[tokio::test]
+async fn failed_snapshot_deletes_its_packs() {
+    let layout = ClusterLayout { log_replica_count: 1, page_server_count: 1, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        shorten_intervals(config);
+        // The snapshot waits for the upload of its log.
+        config.archive.as_mut().unwrap().upload_interval = 10 * TIMEOUT;
+    })
+    .await;
+    let encode_page = |block| encode_write(PageId::new(1, block), 0, &[1; PAGE_SIZE]);
+    let batch = Vec::from_iter((0..900).flat_map(encode_page));
+    let client = cluster.connect();
+    client.open_writer().await.unwrap().append(batch).await.unwrap();
+    let pack_directory = cluster.directory.path().join("archive/packs");
+    let path = wait_until("a pack is uploaded", async || {
+        let mut entries = fs::read_dir(&pack_directory).ok()?.flatten();
+        entries.find_map(|entry| Some(entry.path().join("00000000")).filter(|path| path.exists()))
+    })
+    .await;
+    cluster.kill(cluster.list_nodes()[0]);
+    wait_until("the pack is deleted", async || (!path.exists()).then_some(())).await;
 }
