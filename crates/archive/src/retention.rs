@@ -199,7 +199,8 @@ impl Archive {
         let expired_end = ranges.last().map(|last| last.end);
         let next_start =
             self.list_next_segments(position).await?.first().map(|next| next.range.start);
-        if next_start.is_none() {
+        // Only the time of the segment that ends at `position` dates that restorable position.
+        if next_start.is_none() || expired_end == Some(position) {
             ranges.pop();
         }
         let (path, stored_start) = (LOG_START_PATH.into(), self.read_log_start().await?);

@@ -155,3 +155,18 @@ async fn position_at_a_time_before_the_first_retained_segment_is_the_log_start()
     assert_eq!(fixture.archive.find_position_at(time - Duration::from_hours(2)).await?, None);
     Ok(())
 }
+
+#[tokio::test]
+async fn position_of_an_idle_log_keeps_its_time_when_the_log_continues() -> Result<()> {
+    let fixture = create_with_log().await?;
+    let idle_time = SystemTime::now() - Duration::from_hours(1);
+    for path in fixture.list_files("log") {
+        File::open(path)?.set_modified(idle_time - Duration::from_hours(1))?;
+    }
+    fixture.write_snapshot(0..SHARD_COUNT, 90..90).await?;
+    expire_log(&fixture.archive, Position::MAX).await?;
+    fixture.upload_log(90..120, 30).await?;
+    expire_log(&fixture.archive, Position::MAX).await?;
+    assert_eq!(fixture.archive.find_position_at(idle_time).await?, Some(fixture.get_position(90)));
+    Ok(())
+}
