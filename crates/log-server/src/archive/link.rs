@@ -80,7 +80,20 @@ impl ArchiveLink {
         let download = async {
             let permit = self.download_permits.clone().acquire_owned().await;
             // The task keeps its permit after a timeout, since a file read cannot be cancelled.
-            runtime.spawn(async move { (archive.read_batches(after).await, permit).0 }).await
+            let read = async move {
+                let result = match archive.read_batches(after).await {
+                    Err(ArchiveError::Expired { .. }) => {
+                        archive.read_log_start().await.map(|log_start| {
+                            let oldest_readable = log_start.min(trimmed);
+                            Err(ServiceError::TooOld { requested: after, oldest_readable })
+                        })
+                    }
+                    result => result.map(Ok),
+                };
+                drop(permit);
+                result
+            };
+            runtime.spawn(read).await
         };
         let (timeout, start_time) = (*self.download_timeout.lock().await, Instant::now());
         let result = tokio::time::timeout(timeout, download).await;
@@ -88,11 +101,6 @@ impl ArchiveLink {
             .max(timeout / 2)
             .clamp(MIN_DOWNLOAD_TIMEOUT, MAX_DOWNLOAD_TIMEOUT);
         let result = result.unwrap_or(Ok(Err(ArchiveError::Timeout(timeout))));
-        result.map_err(ServiceError::unavailable)?.map_err(|error| match error {
-            ArchiveError::Expired { .. } => {
-                ServiceError::TooOld { requested: after, oldest_readable: trimmed }
-            }
-            error => ServiceError::unavailable(error),
-        })
+        result.map_err(ServiceError::unavailable)?.map_err(ServiceError::unavailable)?
     }
 }

@@ -3,13 +3,14 @@
 use std::fs;
 
 use surgepage_archive::{Archive, LogUploader, SnapshotWriter};
-use surgepage_client::{ClusterConfig, Position};
+use surgepage_client::{ClientError, ClusterConfig, Position};
 use surgepage_format::{FileId, PAGE_SIZE, PageId};
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::shard::ShardId;
 
-use super::{shorten_intervals, start_with_history, wait_until_archived};
-use crate::harness::{BINARY, TIMEOUT, TestCluster};
+use super::{shorten_intervals, start_with_history, wait_for_replicas, wait_until_archived};
+use crate::harness::{BINARY, TIMEOUT, TestCluster, encode_write};
 use crate::page_history::PageHistory;
 
 #[tokio::test]
@@ -180,5 +181,29 @@ async fn range_starts_at_a_batch_end_if_a_snapshot_ends_inside_a_batch() {
         writer.publish(Position(snapshot_end)).await.unwrap();
         let range = cluster.run_command(&["archive", "range", "--json"]).expect_json();
         assert_eq!(range["oldest"], expected_oldest);
+    }
+}
+
+#[tokio::test]
+async fn subscription_before_the_archived_log_is_told_its_start() {
+    let start = Position(1000);
+    let layout = ClusterLayout { log_replica_count: 1, page_server_count: 1, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        shorten_intervals(config);
+        config.start_position = start;
+    })
+    .await;
+    let client = cluster.connect();
+    let writer = client.open_writer().await.unwrap();
+    let batch = encode_write(PageId::new(1, 0), 0, &[1; PAGE_SIZE]).repeat(128);
+    for _ in 0..70 {
+        writer.append(batch.clone()).await.unwrap();
+    }
+    wait_for_replicas(&client, "the log is trimmed", |replica| replica.trimmed > start).await;
+    match client.subscribe(Position(0)).read_batch().await.map(drop) {
+        Err(ClientError::Service(ServiceError::TooOld { oldest_readable, .. })) => {
+            assert_eq!(oldest_readable, start)
+        }
+        result => panic!("expected too_old, got {result:?}"),
     }
 }
