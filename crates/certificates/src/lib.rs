@@ -66,21 +66,33 @@ impl CertificateAuthority {
         Ok(Self { cluster_id: config.cluster_id, tls: config.tls.clone().ok_or_else(no_tls)? })
     }
 
-    /// Creates whatever is missing of the authority, a credential for each node of `config`, and
-    /// the credentials `reader`, `writer` and `admin`.
+    /// Creates whatever is missing of the authority and a credential for each node of `config`. Until
+    /// a node has one, it also creates the credentials `reader`, `writer` and `admin`.
     pub fn initialize(config: &ClusterConfig) -> Result<Self> {
         let authority = Self::new(config)?;
-        let mut credentials: Vec<_> =
-            config.list_nodes().map(|node| (node.id.to_label(), Role::Node)).collect();
-        if !authority.tls.get_authority_path().exists() {
+        let (authority_path, signer_path) =
+            (authority.tls.get_authority_path(), authority.get_signer_path());
+        let is_new = !authority_path.try_exists().map_err(describe_file_error(&authority_path))?;
+        if is_new {
+            if signer_path.try_exists().map_err(describe_file_error(&signer_path))? {
+                return Err(CertificateError::Invalid(format!(
+                    "{} is missing, although {} exists: copy it from any node",
+                    authority_path.display(),
+                    signer_path.display()
+                )));
+            }
             let directory = &authority.tls.directory;
             fs::create_dir_all(directory).map_err(describe_file_error(directory))?;
             authority.create_signer("")?;
-            credentials.extend(
-                [Role::Reader, Role::Writer, Role::Admin].map(|role| (role.to_string(), role)),
-            );
         }
-        for (name, role) in credentials {
+        let nodes =
+            Vec::from_iter(config.list_nodes().map(|node| (node.id.to_label(), Role::Node)));
+        // The nodes come last, so a credential of theirs shows that the first run wrote the others.
+        let has_node_credential =
+            nodes.iter().any(|(name, _)| authority.tls.get_credential_path(name).exists());
+        let roles = [Role::Reader, Role::Writer, Role::Admin].map(|role| (role.to_string(), role));
+        let roles = roles.into_iter().filter(|_| is_new || !has_node_credential);
+        for (name, role) in roles.chain(nodes) {
             if !authority.tls.get_credential_path(&name).exists() {
                 authority.issue_credential(&name, role, DEFAULT_VALIDITY)?;
             }

@@ -13,7 +13,7 @@ use surgepage_protocol::{ServerId, ServiceError, WorkerId};
 use surgepage_transport::{Connection, TransportError};
 use tokio::time::timeout;
 
-use crate::harness::TIMEOUT;
+use crate::harness::{TIMEOUT, TestCluster};
 use crate::invalid_input::{build_frame, list_endpoints, open_connection, send_bytes};
 use crate::security::{build_config, start_tls_cluster};
 
@@ -76,4 +76,31 @@ async fn node_cannot_speak_for_another_node() {
     let mut connection = open_connection(&build_config(&cluster, "log-replica-1"), leader).await;
     let error = send_bytes(&mut connection, &frame).await;
     assert!(matches!(error, Some(ServiceError::PermissionDenied { .. })), "{error:?}");
+}
+
+#[test]
+fn create_keeps_the_authority_key_and_completes_an_interrupted_run() {
+    let cluster =
+        TestCluster::create(Default::default(), |config| config.tls = Some(TlsConfig::default()));
+    let tls = cluster.get_config().tls.as_ref().unwrap();
+    let (authority_path, admin_path) = (tls.get_authority_path(), tls.get_credential_path("admin"));
+    let (key_path, moved_path) =
+        (authority_path.with_extension("key"), cluster.directory.path().join("moved"));
+    let expected_key = fs::read(&key_path).unwrap();
+    let create_certificates = || cluster.run_command(&["certificates", "create"]);
+    fs::rename(&authority_path, &moved_path).unwrap();
+    let output = create_certificates();
+    assert!(fs::read(&key_path).unwrap() == expected_key);
+    output.expect_error(2, "authority.pem is missing");
+    fs::rename(&moved_path, &authority_path).unwrap();
+
+    // A credential that the operator has removed stays so.
+    fs::remove_file(&admin_path).unwrap();
+    create_certificates().expect_success();
+    assert!(!admin_path.exists());
+    for node in cluster.list_nodes() {
+        fs::remove_file(tls.get_credential_path(&node.to_label())).unwrap();
+    }
+    create_certificates().expect_success();
+    assert!(admin_path.exists());
 }
