@@ -14,6 +14,7 @@ use surgepage_format::{
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use uuid::Uuid;
 
+use crate::page_file::{BLOCKS_PER_FILE, format_file_name};
 use crate::shard_tasks::run_shard_tasks;
 use crate::zero_pages::ZeroPages;
 use crate::{
@@ -234,7 +235,9 @@ fn write_pages(
     zero_pages: &Mutex<ZeroPages>,
 ) -> Result<(), ArchiveError> {
     let is_adjacent = |left: &StoredPage, right: &StoredPage| {
-        left.page_id.file == right.page_id.file && left.page_id.block + 1 == right.page_id.block
+        left.page_id.file == right.page_id.file
+            && left.page_id.block + 1 == right.page_id.block
+            && !right.page_id.block.is_multiple_of(BLOCKS_PER_FILE)
     };
     for run in pages.chunk_by(is_adjacent) {
         let mut images = Vec::with_capacity(run.len());
@@ -249,15 +252,16 @@ fn write_pages(
                 zero_pages.lock().expect("no task panics with the lock").insert_page(*page_id);
             }
         }
-        let first_page = run[0].page_id;
-        let path = directory.join(first_page.file.to_string());
-        let offset = u64::from(first_page.block) * PAGE_SIZE as u64;
+        let (name, first_block) =
+            (format_file_name(run[0].page_id), run[0].page_id.block % BLOCKS_PER_FILE);
+        let path = directory.join(&name);
+        let offset = u64::from(first_block) * PAGE_SIZE as u64;
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path);
         file.and_then(|file| file.write_all_at(images.as_flattened(), offset))
             .map_err(ArchiveError::for_file(&path))?;
-        let summary = FileSummary::from_pages(first_page.block, &images);
+        let summary = FileSummary::from_pages(first_block, &images);
         let mut files = files.lock().expect("no task panics with the lock");
-        files.entry(first_page.file.to_string()).or_default().merge(summary);
+        files.entry(name).or_default().merge(summary);
     }
     Ok(())
 }

@@ -31,6 +31,7 @@ mod log_download;
 mod log_segment;
 mod owner;
 mod page_directory;
+mod page_file;
 mod page_window;
 mod paths;
 mod reconstruct;

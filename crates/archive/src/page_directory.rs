@@ -1,6 +1,6 @@
 //! Reads a directory of page files, the format of `import` and `export`.
 //!
-//! A file's name is its decimal file id, and block N is at offset N x 8,192. An export lists
+//! A file has consecutive pages from the one that [`crate::page_file`] names on. An export lists
 //! its written pages that hold only zeros. Without that list, a hole in a sparse file is a page that
 //! was never written. Names that start with a dot are ignored.
 
@@ -13,9 +13,10 @@ use std::sync::Mutex;
 
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
-use surgepage_format::{FileId, PAGE_SIZE, Page, PageId, compute_checksum, mix_bits};
+use surgepage_format::{PAGE_SIZE, Page, PageId, compute_checksum, mix_bits};
 
 use crate::export::{ExportProgress, FileSummaries, FileSummary, PROGRESS_FILE};
+use crate::page_file::{BLOCKS_PER_FILE, format_file_name, parse_file_name};
 use crate::zero_pages::ZeroPages;
 use crate::{ArchiveError, Extent, PageSource};
 
@@ -26,8 +27,8 @@ const READER_THREAD_COUNT: usize = 8;
 pub struct PageDirectory {
     path: PathBuf,
     extents: Vec<Extent>,
-    /// A hash of each file's name, size and modification time.
-    file_fingerprints: BTreeMap<FileId, u64>,
+    /// A hash of each file's name, size and modification time, by its first page.
+    file_fingerprints: BTreeMap<PageId, u64>,
     /// A checksum of the progress file, if that lists the zero pages.
     progress_checksum: u32,
     /// Whether the files were compared with the checksums of an export.
@@ -64,10 +65,19 @@ impl PageDirectory {
             is_verified: false,
             padding_pages: BTreeSet::new(),
         };
+        let mut file_ranges = Vec::new();
         for entry in fs::read_dir(path).map_err(&to_error)? {
             let name = entry.map_err(&to_error)?.file_name().to_string_lossy().into_owned();
             if name != PROGRESS_FILE && !name.starts_with('.') {
-                directory.add_file(&name).map_err(ArchiveError::for_file(&path.join(&name)))?;
+                let range = directory.add_file(&name);
+                file_ranges.push(range.map_err(ArchiveError::for_file(&path.join(&name)))?);
+            }
+        }
+        for (start, last_page) in file_ranges {
+            if directory.find_file_start(last_page) != start {
+                let [name, other_name] =
+                    [start, directory.find_file_start(last_page)].map(format_file_name);
+                return Err(to_error(io::Error::other(format!("{name} overlaps {other_name}"))));
             }
         }
         if let Some(progress @ ExportProgress { files: Some(expected_files), .. }) = &progress {
@@ -122,9 +132,10 @@ impl PageDirectory {
                         push_page(&mut nonzero_extents, PageId { block, ..first });
                     }
                 }
-                let summary = FileSummary::from_pages(first.block, &pages);
+                let start = self.find_file_start(first);
+                let summary = FileSummary::from_pages(first.block - start.block, &pages);
                 let mut files = files.lock().expect("no reader panics");
-                files.entry(first.file.to_string()).or_default().merge(summary);
+                files.entry(format_file_name(start)).or_default().merge(summary);
             }
             Ok(nonzero_extents)
         };
@@ -135,52 +146,64 @@ impl PageDirectory {
         Ok((files.into_inner().expect("no reader panics"), extents?.concat()))
     }
 
-    fn add_file(&mut self, name: &str) -> io::Result<()> {
-        let file_id = name.parse::<FileId>().ok().filter(|file_id| file_id.to_string() == name);
-        let file_id = file_id.ok_or_else(|| {
-            io::Error::other("the name is not a decimal file id without leading zeros")
+    /// Returns the first page of the file that holds `page_id`. A file that an earlier release has
+    /// written can have more than [`BLOCKS_PER_FILE`] pages.
+    fn find_file_start(&self, page_id: PageId) -> PageId {
+        let first_page = PageId { block: 0, ..page_id };
+        let mut files = self.file_fingerprints.range(first_page..=page_id);
+        files.next_back().map_or(first_page, |(start, _)| *start)
+    }
+
+    /// Returns the file's first and last page, which for an empty file is also the first.
+    fn add_file(&mut self, name: &str) -> io::Result<(PageId, PageId)> {
+        let start = parse_file_name(name).ok_or_else(|| {
+            io::Error::other("the name is not a decimal file id without leading zeros, alone or with .1, .2 or .3")
         })?;
         let metadata = fs::metadata(self.path.join(name))?;
         let length = metadata.len();
-        if !metadata.is_file() || length % PAGE_BYTES != 0 || length / PAGE_BYTES > u32::MAX.into()
-        {
+        let max_page_count = u32::MAX - start.block.saturating_sub(1);
+        let is_too_long = length / PAGE_BYTES > max_page_count.into();
+        if !metadata.is_file() || length % PAGE_BYTES != 0 || is_too_long {
             return Err(io::Error::other(format!(
-                "expected a regular file of whole {PAGE_SIZE}-byte pages, fewer than 2^32; its \
-                 size is {length} bytes"
+                "expected a regular file of whole {PAGE_SIZE}-byte pages, at most \
+                 {max_page_count}; its size is {length} bytes"
             )));
         }
-        self.file_fingerprints.insert(file_id, compute_fingerprint(file_id, &metadata));
+        self.file_fingerprints.insert(start, compute_fingerprint(start, &metadata));
+        let last_block = start.block + (length / PAGE_BYTES).saturating_sub(1) as u32;
+        let last_page = PageId { block: last_block, ..start };
         let file = File::open(self.path.join(name))?;
         let mut offset = 0;
         while offset < length {
             let (data_start, data_end) = match seek(&file, SeekFrom::Data(offset)) {
                 Err(Errno::NXIO) => {
-                    let block = (length / PAGE_BYTES - 1) as u32;
-                    self.padding_pages.insert(PageId { file: file_id, block });
+                    self.padding_pages.insert(last_page);
                     (length - PAGE_BYTES, length)
                 }
                 result => (result?, seek(&file, SeekFrom::Hole(result?))?),
             };
             let (first_block, end_block) = (data_start / PAGE_BYTES, data_end.div_ceil(PAGE_BYTES));
-            let first = PageId { file: file_id, block: first_block as u32 };
+            let first = PageId { block: start.block + first_block as u32, ..start };
             self.extents.push(Extent { first, page_count: (end_block - first_block) as u32 });
             offset = end_block * PAGE_BYTES;
         }
-        Ok(())
+        Ok((start, last_page))
     }
 }
 
-fn compute_fingerprint(file_id: FileId, metadata: &Metadata) -> u64 {
+fn compute_fingerprint(PageId { file: file_id, block }: PageId, metadata: &Metadata) -> u64 {
     let fields =
         [file_id.0 as u64, metadata.len(), metadata.mtime() as u64, metadata.mtime_nsec() as u64];
-    fields.iter().fold((file_id.0 >> 64) as u64, |hash, field| mix_bits(hash ^ field))
+    let seed = (file_id.0 >> 64) as u64 ^ u64::from(block);
+    fields.iter().fold(seed, |hash, field| mix_bits(hash ^ field))
 }
 
 fn push_page(extents: &mut Vec<Extent>, page_id: PageId) {
     match extents.last_mut() {
         Some(Extent { first, page_count })
             if first.file == page_id.file
-                && first.block.checked_add(*page_count) == Some(page_id.block) =>
+                && first.block.checked_add(*page_count) == Some(page_id.block)
+                && !page_id.block.is_multiple_of(BLOCKS_PER_FILE) =>
         {
             *page_count += 1
         }
@@ -210,11 +233,14 @@ impl PageSource for PageDirectory {
     }
 
     fn read_pages(&self, first: PageId, pages: &mut [Page]) -> io::Result<()> {
-        let file = File::open(self.path.join(first.file.to_string()))?;
-        file.read_exact_at(pages.as_flattened_mut(), u64::from(first.block) * PAGE_BYTES)?;
-        let fingerprint = compute_fingerprint(first.file, &file.metadata()?);
-        if self.file_fingerprints.get(&first.file) != Some(&fingerprint) {
-            let message = format!("the file {} has changed during the import", first.file);
+        let start = self.find_file_start(first);
+        let name = format_file_name(start);
+        let file = File::open(self.path.join(&name))?;
+        let offset = u64::from(first.block - start.block) * PAGE_BYTES;
+        file.read_exact_at(pages.as_flattened_mut(), offset)?;
+        let fingerprint = compute_fingerprint(start, &file.metadata()?);
+        if self.file_fingerprints.get(&start) != Some(&fingerprint) {
+            let message = format!("the file {name} has changed during the import");
             return Err(io::Error::other(message));
         }
         Ok(())

@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use surgepage_archive::{
-    Archive, ArchiveError, LogUploader, PageDirectory, SnapshotWriter, StoredPage, export_pages,
-    import_pages, restore_cluster,
+    Archive, ArchiveError, LogUploader, PageDirectory, PageSource, SnapshotWriter, StoredPage,
+    export_pages, import_pages, restore_cluster,
 };
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
@@ -168,5 +168,37 @@ async fn position_of_an_idle_log_keeps_its_time_when_the_log_continues() -> Resu
     fixture.upload_log(90..120, 30).await?;
     expire_log(&fixture.archive, Position::MAX).await?;
     assert_eq!(fixture.archive.find_position_at(idle_time).await?, Some(fixture.get_position(90)));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn highest_blocks_are_exported_and_imported() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    let blocks = [0, (1 << 30) - 1, 1 << 30, (1 << 31) - 1, 1 << 31, u32::MAX - 1, u32::MAX];
+    let expected_pages: Pages = (blocks.into_iter().zip([1, 2, 3, 0, 4, 5, 6]))
+        .map(|(block, byte)| (PageId::new(1, block), Box::new([byte; PAGE_SIZE])))
+        .collect();
+    let position = fixture.get_position(0);
+    let mut writer = SnapshotWriter::new(fixture.archive.clone(), position);
+    for (&page_id, image) in &expected_pages {
+        let page = StoredPage { page_id, image: Some(image.clone()) };
+        writer.write_pages(ShardId::for_page(page_id, SHARD_COUNT), position, &[page]).await?;
+    }
+    writer.publish(position).await?;
+    let directory = export_records(&fixture, 0).await?;
+    let target = build_target(&fixture, Position(0));
+    import_pages(&target, Arc::new(PageDirectory::open(&directory)?)).await?;
+    let pages = fixture.read_pages(&Archive::open(&target).await?, Position(0)).await?;
+    assert!(pages == expected_pages, "{:?}", pages.keys());
+
+    // Earlier releases wrote every block to the file without a suffix.
+    fs::remove_file(directory.join("export.json"))?;
+    let file = File::options().write(true).open(directory.join("1"))?;
+    file.write_all_at(&[7; PAGE_SIZE], (PAGE_SIZE as u64) << 30)?;
+    assert_error(PageDirectory::open(&directory), "overlaps");
+    fs::remove_file(directory.join("1.1"))?;
+    let mut page = [[0; PAGE_SIZE]];
+    PageDirectory::open(&directory)?.read_pages(PageId::new(1, 1 << 30), &mut page)?;
+    assert_eq!(page, [[7; PAGE_SIZE]]);
     Ok(())
 }
