@@ -1,7 +1,7 @@
 //! Exports, imports and restores that must be complete, and of one source and one position.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use surgepage_archive::{
     Archive, ArchiveError, LogUploader, PageDirectory, PageSource, SnapshotWriter, StoredPage,
-    export_pages, import_pages, restore_cluster,
+    export_pages, find_interrupted_export, import_pages, restore_cluster,
 };
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
@@ -200,5 +200,21 @@ async fn highest_blocks_are_exported_and_imported() -> Result<()> {
     let mut page = [[0; PAGE_SIZE]];
     PageDirectory::open(&directory)?.read_pages(PageId::new(1, 1 << 30), &mut page)?;
     assert_eq!(page, [[7; PAGE_SIZE]]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_stays_incomplete_if_a_file_cannot_be_synced() -> Result<()> {
+    let fixture = create_with_log().await?;
+    let directory = export_records(&fixture, 90).await?;
+    let progress_path = directory.join("export.json");
+    let mut progress: serde_json::Value = serde_json::from_slice(&fs::read(&progress_path)?)?;
+    (progress["exported_shard_count"], progress["files"]) = (0.into(), serde_json::json!({}));
+    fs::write(progress_path, progress.to_string())?;
+    // This device accepts every write, and fails `fsync`.
+    fs::remove_file(directory.join("1"))?;
+    symlink("/dev/null", directory.join("1"))?;
+    assert_error(export_records(&fixture, 90).await, "os error 22");
+    assert_eq!(find_interrupted_export(&directory)?, Some(fixture.get_position(90)));
     Ok(())
 }
