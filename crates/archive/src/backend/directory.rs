@@ -1,8 +1,8 @@
 //! The blocking file operations of a directory archive.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 use object_store::path::Path as ObjectPath;
@@ -24,6 +24,13 @@ const FILE_MODE: u32 = 0o660;
 /// The set-group-ID bit gives new files the directory's group.
 const DIRECTORY_MODE: u32 = 0o2770;
 
+/// The mode between `mkdir` and `chmod`. The sticky bit, which no umask clears, tells a directory
+/// whose creator was killed there from one whose mode an operator has set.
+const INCOMPLETE_DIRECTORY_MODE: u32 = 0o1750;
+
+/// The bits of [`INCOMPLETE_DIRECTORY_MODE`] that do not depend on the umask.
+const INCOMPLETE_MASK: u32 = 0o1027;
+
 /// Creates the archive's directory and its ancestors, unless they exist.
 pub fn create_root(root: &Path) -> io::Result<()> {
     let missing_count = root.ancestors().take_while(|path| !path.exists()).count();
@@ -41,11 +48,17 @@ pub fn check_identity_file(root: &Path) -> io::Result<()> {
 }
 
 fn create_directory(directory: &Path) -> io::Result<()> {
-    match fs::create_dir(directory) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-        Err(error) => Err(error),
-        Ok(()) => fs::set_permissions(directory, Permissions::from_mode(DIRECTORY_MODE)),
+    match DirBuilder::new().mode(INCOMPLETE_DIRECTORY_MODE).create(directory) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            if fs::metadata(directory)?.permissions().mode() & INCOMPLETE_MASK
+                != INCOMPLETE_DIRECTORY_MODE & INCOMPLETE_MASK
+            {
+                return Ok(());
+            }
+        }
+        result => result?,
     }
+    fs::set_permissions(directory, Permissions::from_mode(DIRECTORY_MODE))
 }
 
 /// Like [`fs::create_dir_all`], but never creates `root`, which may have just disappeared.

@@ -1,7 +1,7 @@
 //! Ownership of a prefix, the archived log, and named objects.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 
 use anyhow::Result;
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
@@ -112,6 +112,24 @@ fn deletion_fails_if_its_directory_cannot_be_synced() -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     for name in names {
         assert_error(runtime.block_on(fixture.archive.delete_object(name)), "os error 5");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_a_directory_whose_creator_was_killed_gets_its_mode_later() -> Result<()> {
+    for (initial_mode, expected_mode) in [(0o1700, 0o770), (0o700, 0o700)] {
+        let directory = tempfile::tempdir()?;
+        let root = directory.path().join("archive");
+        let paths = [root.clone(), root.join("objects")];
+        for path in &paths {
+            fs::DirBuilder::new().mode(initial_mode).create(path)?;
+        }
+        let fixture = Fixture::create_with(|_| ArchiveConfig::for_directory(&root)).await?;
+        fixture.archive.put_object("name", "contents".into()).await?;
+        for path in paths {
+            assert_eq!(path.metadata()?.mode() & 0o1777, expected_mode, "{path:?}");
+        }
     }
     Ok(())
 }
