@@ -10,7 +10,8 @@ use bytesize::ByteSize;
 use serde_json::json;
 use surgepage_certificates::CertificateAuthority;
 use surgepage_config::{
-    ArchiveConfig, ClusterConfig, LogReplicaConfig, PageServerConfig, TlsConfig, parse_host,
+    ArchiveConfig, ClusterConfig, LogReplicaConfig, PUBLIC_MODE, PageServerConfig, TlsConfig,
+    parse_host, write_text,
 };
 use surgepage_placement::choose_shard_count;
 use surgepage_protocol::{NodeId, ReplicaId, ServerId};
@@ -186,7 +187,8 @@ impl Arguments {
             let unit = UNIT_TEMPLATE
                 .replace("{subcommand}", subcommand)
                 .replace("{data_directory}", &quoted_directory);
-            fs::write(unit_directory.join(format!("surgepage-{subcommand}@.service")), unit)
+            let path = unit_directory.join(format!("surgepage-{subcommand}@.service"));
+            write_text(&path, &unit, PUBLIC_MODE)
         })
     }
 }
@@ -221,7 +223,10 @@ pub fn link_credential_files(
         let link = directory.join("hosts").join(host).join(&file);
         if !link.is_symlink() {
             fs::create_dir_all(link.parent().unwrap_or(directory))?;
-            symlink(Path::new(&"../".repeat(1 + file.iter().count())).join(&file), link)?;
+            symlink(Path::new(&"../".repeat(1 + file.iter().count())).join(&file), &link)?;
+            for ancestor in link.ancestors().skip(1).take(1 + file.iter().count()) {
+                fs::File::open(ancestor)?.sync_all()?;
+            }
         }
     }
     Ok(())

@@ -169,3 +169,19 @@ fn import_updates_the_target_of_a_linked_configuration_and_keeps_its_mode() {
     );
     assert_eq!(fs::metadata(&config_path).unwrap().permissions().mode() & 0o777, 0o640);
 }
+
+#[test]
+fn init_replaces_a_systemd_unit_atomically() {
+    let directory = create_directory();
+    let [unit_path, link_path] =
+        ["systemd/surgepage-log-server@.service", "link"].map(|name| directory.path().join(name));
+    fs::create_dir(unit_path.parent().unwrap()).unwrap();
+    fs::write(&unit_path, "old").unwrap();
+    fs::hard_link(&unit_path, &link_path).unwrap();
+    let path = directory.path().to_str().unwrap();
+    let hosts = ["--log-replicas=127.0.0.1", "--page-servers=127.0.0.1"];
+    let options = ["--cores-per-server=1", "--memory-limit=512 MiB", "--no-archive"];
+    run_command(&[&["init", "--dir", path][..], &hosts, &options].concat()).expect_success();
+    assert!(fs::read_to_string(unit_path).unwrap().contains("log-server"));
+    assert_eq!(fs::read_to_string(link_path).unwrap(), "old");
+}
