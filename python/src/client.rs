@@ -68,9 +68,9 @@ impl Client {
         page_id: PageTuple,
         position: Option<u64>,
     ) -> PyResult<Option<Bound<'py, PyBytes>>> {
-        let position = self.resolve_position(py, position)?;
-        let page = self
-            .run_call(py, |client| client.get_page(PageId::new(page_id.0, page_id.1), position))?;
+        let page_id = PageId::new(page_id.0, page_id.1);
+        let page =
+            self.run_read(py, position, |client, position| client.get_page(page_id, position))?;
         Ok(page.map(|page| PyBytes::new(py, &page)))
     }
 
@@ -85,15 +85,14 @@ impl Client {
             .try_iter()?
             .map(|item| item?.extract().map(|(file, block): PageTuple| PageId::new(file, block)));
         let page_ids: Vec<PageId> = page_ids.collect::<PyResult<_>>()?;
-        let position = self.resolve_position(py, position)?;
-        let pages = self.run_call(py, |client| client.get_pages(&page_ids, position))?;
+        let pages =
+            self.run_read(py, position, |client, position| client.get_pages(&page_ids, position))?;
         Ok(pages.into_iter().map(|page| page.map(|page| PyBytes::new(py, &page))).collect())
     }
 
     #[pyo3(signature = (file, position = None))]
     fn get_file_size(&self, py: Python<'_>, file: u128, position: Option<u64>) -> PyResult<u64> {
-        let position = self.resolve_position(py, position)?;
-        self.run_call(py, |client| client.get_file_size(FileId(file), position))
+        self.run_read(py, position, |client, position| client.get_file_size(FileId(file), position))
     }
 
     fn get_saved_position(&self, py: Python<'_>) -> PyResult<u64> {
@@ -161,8 +160,19 @@ impl Client {
         runtime.wait_for(py, start_call(client))
     }
 
-    fn resolve_position(&self, py: Python<'_>, position: Option<u64>) -> PyResult<Position> {
-        position.map_or_else(|| self.get_saved_position(py), Ok).map(Position)
+    /// Runs `read` at `position`, or without one at the end of the saved log.
+    fn run_read<'a, T: Send, Call: Future<Output = Result<T, ClientError>> + Send>(
+        &'a self,
+        py: Python<'_>,
+        position: Option<u64>,
+        read: impl Fn(&'a surgepage_client::Client, Position) -> Call + Send,
+    ) -> PyResult<T> {
+        match position {
+            Some(position) => self.run_call(py, |client| read(client, Position(position))),
+            None => self.run_call(py, |client| {
+                client.read_at_saved_position(move |position| read(client, position))
+            }),
+        }
     }
 }
 

@@ -12,7 +12,10 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::discovery::GetLogView;
-use surgepage_protocol::control::log::{GetSavedPosition, ShardMapUpdate};
+use surgepage_protocol::control::holders::RenewWriter;
+use surgepage_protocol::control::log::{
+    ConfirmAppend, GetReplicaStatus, GetSavedPosition, OpenWriter, ShardMapUpdate,
+};
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
@@ -29,6 +32,15 @@ use crate::machines::HedgePolicy;
 use crate::routing::{Router, Routes};
 
 const ADDRESS_FILE_NAME: &str = "replica-addresses.json";
+
+/// Their replies name the epoch, reach no application, or need no leader.
+const METHODS_WITHOUT_EPOCH_CONFIRMATION: [&str; 5] = [
+    GetSavedPosition::METHOD,
+    OpenWriter::METHOD,
+    ConfirmAppend::METHOD,
+    RenewWriter::METHOD,
+    GetReplicaStatus::METHOD,
+];
 
 /// A set of connections to one cluster. Clones share it, and any number of calls may run at once.
 ///
@@ -218,9 +230,20 @@ impl Client {
         &self,
         request: &Request,
     ) -> Result<Request::Response, ClientError> {
-        self.shared.log_service.knowledge.epoch.check_pin()?;
-        self.call_with_discovery(|| self.shared.log_service.call_leader(request, self.timeout))
-            .await
+        let (log_service, start_time) = (&self.shared.log_service, Instant::now());
+        let result =
+            self.call_with_discovery(|| log_service.call_leader(request, self.timeout)).await;
+        if log_service.knowledge.epoch.is_pinned()
+            && !METHODS_WITHOUT_EPOCH_CONFIRMATION.contains(&Request::METHOD)
+            && !result.as_ref().is_err_and(ClientError::is_retryable)
+        {
+            log_service.knowledge.epoch.check_pin()?;
+            // The reply names no epoch. It came from the pinned one if that is still current.
+            let timeout = self.with_remaining_timeout(start_time).timeout;
+            let saved = Box::pin(log_service.call_leader(&GetSavedPosition {}, timeout)).await?;
+            log_service.observe_epoch(saved.epoch)?;
+        }
+        result
     }
 
     /// Sends `request` to one log replica, once.

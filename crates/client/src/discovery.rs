@@ -181,19 +181,23 @@ impl Client {
     }
 
     /// Runs `call` to the log. After a refused handshake it runs it once more if a replica has
-    /// moved, because another node may have taken that replica's address.
+    /// moved, because another node may have taken that replica's address. It fails if the pinned
+    /// epoch is known to have ended, before or after `call`.
     pub(crate) async fn call_with_discovery<T, Call: Future<Output = Result<T, ClientError>>>(
         &self,
         call: impl Fn() -> Call,
     ) -> Result<T, ClientError> {
+        let epoch = &self.shared.log_service.knowledge.epoch;
         self.start_polling();
-        match call().await {
+        epoch.check_pin()?;
+        let result = match call().await {
             Err(error @ ClientError::Handshake { .. }) => {
                 self.discover_replicas().await;
                 if self.list_moved_replicas().is_empty() { Err(error) } else { call().await }
             }
             result => result,
-        }
+        };
+        epoch.check_pin().and(result)
     }
 
     /// Returns once a read that began at `start_time` may name the client's epoch.

@@ -30,10 +30,6 @@ impl Client {
         loop {
             let lease = self.with_remaining_timeout(start_time).call_leader(&request).await?;
             let cleanup = self.call_on_drop(ReleaseLease { lease });
-            if self.shared.log_service.knowledge.epoch.is_pinned() {
-                // The reply names no epoch. One that is still current has granted the lease.
-                self.with_remaining_timeout(start_time).get_saved_position().await?;
-            }
             if first_duration == duration {
                 cleanup.disarm();
                 return Ok(lease);

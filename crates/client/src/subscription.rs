@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use surgepage_format::Position;
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::frame::FrameKind;
@@ -54,6 +54,8 @@ pub struct Subscription {
     /// When the replica counts as silent, unless the connection's buffered bytes have changed.
     silence_check: Option<(Instant, usize)>,
     failures: FailureRun,
+    /// The entries of the connection's partial frames, which precede those of the next range.
+    partial_entries: BytesMut,
     /// The entries that [`Self::read_batch`] has yet to return, and their range.
     unread_entries: Bytes,
     unread_header: RecordsHeader,
@@ -79,6 +81,7 @@ impl Client {
             connection_attempt: JoinSet::new(),
             silence_check: None,
             failures: FailureRun::default(),
+            partial_entries: BytesMut::new(),
             unread_entries: Bytes::new(),
             unread_header: RecordsHeader::default(),
         }
@@ -94,6 +97,7 @@ impl Client {
     pub fn subscribe_to_shards(&self, start: Position, shards: ShardSet) -> Subscription {
         let mut subscription = self.subscribe(start);
         subscription.request.shards = Some(shards);
+        subscription.request.accepts_partial_frames = true;
         subscription
     }
 }
@@ -148,6 +152,7 @@ impl Subscription {
                 Err(_) => ClientError::Timeout { timeout: SILENCE_TIMEOUT },
             };
             (self.connection, self.connection_attempt) = (None, JoinSet::new());
+            self.partial_entries = BytesMut::new();
             self.replica_index = (self.replica_index + 1) % log_service.replicas.len();
             let failures = &mut self.failures;
             let start_time = *failures.start_time.get_or_insert(now);
@@ -203,7 +208,12 @@ impl Subscription {
         let connection = self.connection.as_mut().expect("the connection is open");
         let mut frame = connection.reader.read_frame().await?;
         while frame.kind == FrameKind::ControlReply {
-            self.lineage = frame.parse_json()?;
+            let lineage: Lineage = frame.parse_json()?;
+            if lineage.get_epoch() != self.lineage.get_epoch() {
+                // A new connection checks the epoch and the origin.
+                return Err(ServiceError::unavailable("the replica has begun a new epoch").into());
+            }
+            self.lineage = lineage;
             frame = connection.reader.read_frame().await?;
         }
         let RecordsFrame { header, entries } = match frame.kind {
@@ -218,6 +228,12 @@ impl Subscription {
             .into());
         }
         self.request.start = header.end;
-        Ok(SavedRange { header, entries: frame.body.slice_ref(entries) })
+        if self.partial_entries.is_empty() && !(RecordsFrame { header, entries }).is_partial() {
+            return Ok(SavedRange { header, entries: frame.body.slice_ref(entries) });
+        }
+        self.partial_entries.extend_from_slice(entries);
+        let entries =
+            (header.end > header.start).then(|| std::mem::take(&mut self.partial_entries));
+        Ok(SavedRange { header, entries: entries.unwrap_or_default().freeze() })
     }
 }

@@ -1,7 +1,7 @@
 //! The size of a file, which is the maximum over workers that together hold every shard.
 //! Fewer will not do: a file can be sparse, so its last page can be in any shard.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use surgepage_format::{FileId, Position};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::GetFileSize;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::{Read, ReadOptions};
 use crate::client::retry_until_timeout;
@@ -26,29 +26,40 @@ impl Client {
         file: FileId,
         position: Position,
     ) -> Result<u64, ClientError> {
-        let start_time = Instant::now();
         let read = Read::new(self, position, 1, ReadOptions::default());
-        let block_count = retry_until_timeout(self.timeout, || async {
-            let routes = self.wait_for_routes(self.timeout).await?;
-            self.wait_for_epoch(start_time, self.timeout).await?;
-            let epoch = self.shared.log_service.knowledge.epoch.get_epoch();
+        read.run_in_one_epoch(|| read.fetch_file_size(file)).await
+    }
+}
+
+impl Read<'_> {
+    async fn fetch_file_size(&self, file: FileId) -> Result<u64, ClientError> {
+        let (client, position) = (self.client, self.position);
+        let remaining_time = self.timeout.saturating_sub(self.start_time.elapsed());
+        let result = retry_until_timeout(remaining_time, || async {
+            let routes = client.wait_for_routes(self.timeout).await?;
+            client.wait_for_epoch(self.start_time, self.timeout).await?;
+            let epoch = self.select_epoch();
             let request = GetFileSize { file, position, epoch, shard_map_version: routes.version };
             query_workers(
                 &routes,
                 request,
-                self.shared.config.position_wait_timeout + REPLY_TIMEOUT,
+                client.shared.config.position_wait_timeout + REPLY_TIMEOUT,
             )
             .await
-            .inspect_err(|_| {
-                self.shared.router.refresh_in_background(REFRESH_INTERVAL);
-            })
-        })
-        .await?;
-        read.check_file_copies([file]).await.map(|()| block_count)
+            .inspect_err(|_| client.shared.router.refresh_in_background(REFRESH_INTERVAL))
+        });
+        let block_count = result.await.map_err(|error| match error {
+            ClientError::Timeout { timeout } if timeout == remaining_time => {
+                ClientError::Timeout { timeout: self.timeout }
+            }
+            error => error,
+        })?;
+        self.check_file_copies([file]).await.map(|()| block_count)
     }
 }
 
-/// Asks every serving worker, and returns as soon as one copy of each shard has answered.
+/// Asks every serving worker, and returns as soon as one copy of each shard has answered. The
+/// error is permanent only if every copy of some shard has given a permanent one.
 async fn query_workers(
     routes: &Routes,
     request: GetFileSize,
@@ -61,10 +72,12 @@ async fn query_workers(
     let mut unanswered_sets = routes.copy_sets.iter().peekable();
     let mut answered_workers = HashSet::new();
     let mut failure = RoundFailure::default();
+    let mut permanent_errors = HashMap::new();
     let mut block_count = 0;
     loop {
         // A worker that failed is asked again, instead of waiting for a silent copy of its shards.
-        let limit = if failure.error.is_some() { reply_timeout } else { Duration::MAX };
+        let has_failure = failure.error.is_some() || !permanent_errors.is_empty();
+        let limit = if has_failure { reply_timeout } else { Duration::MAX };
         let (worker_id, reply) = match timeout(limit, replies.next()).await {
             Ok(Some(reply)) => reply,
             Ok(None) => break,
@@ -82,8 +95,12 @@ async fn query_workers(
                 failure.merge_error(ServiceError::unavailable(error).into());
                 continue;
             }
-            Err(error) => {
+            Err(error) if error.is_retryable() => {
                 failure.merge_error(error);
+                continue;
+            }
+            Err(error) => {
+                permanent_errors.insert(worker_id, error);
                 continue;
             }
         }
@@ -96,5 +113,9 @@ async fn query_workers(
             return Ok(block_count);
         }
     }
-    Err(failure.error.unwrap_or(ServiceError::unavailable("a shard has no serving copy").into()))
+    let lost_set = routes.copy_sets.iter().find(|set| {
+        !set.is_empty() && set.iter().all(|worker| permanent_errors.contains_key(&worker.id))
+    });
+    let error = lost_set.and_then(|set| permanent_errors.remove(&set[0].id)).or(failure.error);
+    Err(error.unwrap_or(ServiceError::unavailable("a shard has no serving copy").into()))
 }

@@ -6,7 +6,7 @@ mod probe;
 mod round_driver;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +14,8 @@ use futures_util::future::try_join_all;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::backoff::Backoff;
+use surgepage_protocol::control::log::GetSavedPosition;
+use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::message::MAX_PAGES_PER_REQUEST;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -52,6 +54,10 @@ struct Read<'a> {
     start_time: Instant,
     timeout: Duration,
     page_count: usize,
+    /// The epoch of the latest request.
+    epoch: AtomicU64,
+    /// Whether the requests of the current attempt have named more than one epoch.
+    has_mixed_epochs: AtomicBool,
 }
 
 impl Client {
@@ -74,15 +80,12 @@ impl Client {
         position: Position,
         options: ReadOptions,
     ) -> Result<Option<Bytes>, ClientError> {
-        let mut slot = PageSlot { page_id, caller_index: 0, body: None };
         let read = Read::new(self, position, 1, options);
-        read.fill_slots(std::slice::from_mut(&mut slot)).await?;
-        let page = slot.into_page();
-        read.check_file_copies(page.is_none().then_some(page_id.file)).await.map(|()| page)
+        read.run_in_one_epoch(|| read.fetch_page(page_id)).await
     }
 
-    /// Reads any number of pages at one position, from all their servers at once. The results are
-    /// in the order of `page_ids`.
+    /// Reads any number of pages at one position of one epoch, from all their servers at once. The
+    /// results are in the order of `page_ids`.
     pub async fn get_pages(
         &self,
         page_ids: &[PageId],
@@ -99,25 +102,24 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Vec<Option<Bytes>>, ClientError> {
         let read = Read::new(self, position, page_ids.len(), options);
-        let mut slots: Vec<PageSlot> = (0..)
-            .zip(page_ids)
-            .map(|(caller_index, &page_id)| PageSlot { page_id, caller_index, body: None })
-            .collect();
-        let routes = self.wait_for_routes(read.timeout).await?;
-        let get_key = |slot: &PageSlot| routes.get_copy_set_index(slot.page_id);
-        slots.sort_by_cached_key(get_key);
-        let mut requests = Vec::new();
-        for group in slots.chunk_by_mut(|left, right| get_key(left) == get_key(right)) {
-            requests.extend(
-                group.chunks_mut(MAX_PAGES_PER_REQUEST).map(|chunk| read.fill_slots(chunk)),
-            );
+        read.run_in_one_epoch(|| read.fetch_pages(page_ids)).await
+    }
+
+    /// Runs `read` at [`Self::get_saved_position`]. It starts again if a new epoch has begun
+    /// meanwhile, in whose log that position may be inside a batch.
+    pub async fn read_at_saved_position<T, Call: Future<Output = Result<T, ClientError>>>(
+        &self,
+        read: impl Fn(Position) -> Call,
+    ) -> Result<T, ClientError> {
+        let log_service = &self.shared.log_service;
+        loop {
+            let saved = self.call_leader(&GetSavedPosition {}).await?;
+            log_service.observe_epoch(saved.epoch)?;
+            let output = read(saved.position).await?;
+            if log_service.knowledge.epoch.get_epoch() == saved.epoch {
+                return Ok(output);
+            }
         }
-        try_join_all(requests).await?;
-        slots.sort_unstable_by_key(|slot| slot.caller_index);
-        let pages: Vec<_> = slots.into_iter().map(PageSlot::into_page).collect();
-        let unwritten = page_ids.iter().zip(&pages).filter(|(_, page)| page.is_none());
-        let files: Vec<_> = unwritten.map(|(page_id, _)| page_id.file).collect();
-        read.check_file_copies(files).await.map(|()| pages)
     }
 }
 
@@ -135,7 +137,60 @@ impl<'a> Read<'a> {
             start_time: Instant::now(),
             timeout: options.timeout.unwrap_or(client.timeout).min(Client::MAX_TIMEOUT),
             page_count,
+            epoch: ANY_EPOCH.into(),
+            has_mixed_epochs: false.into(),
         }
+    }
+
+    /// Repeats `attempt` until all its requests have named the same epoch.
+    async fn run_in_one_epoch<T, Attempt: Future<Output = Result<T, ClientError>>>(
+        &self,
+        attempt: impl Fn() -> Attempt,
+    ) -> Result<T, ClientError> {
+        loop {
+            let output = attempt().await?;
+            if !self.has_mixed_epochs.swap(false, Relaxed) {
+                return Ok(output);
+            }
+        }
+    }
+
+    /// Returns the epoch for the next requests, and records whether it has changed.
+    fn select_epoch(&self) -> u64 {
+        let epoch = self.client.shared.log_service.knowledge.epoch.get_epoch();
+        if ![ANY_EPOCH, epoch].contains(&self.epoch.swap(epoch, Relaxed)) {
+            self.has_mixed_epochs.store(true, Relaxed);
+        }
+        epoch
+    }
+
+    async fn fetch_page(&self, page_id: PageId) -> Result<Option<Bytes>, ClientError> {
+        let mut slot = PageSlot { page_id, caller_index: 0, body: None };
+        self.fill_slots(std::slice::from_mut(&mut slot)).await?;
+        let page = slot.into_page();
+        self.check_file_copies(page.is_none().then_some(page_id.file)).await.map(|()| page)
+    }
+
+    async fn fetch_pages(&self, page_ids: &[PageId]) -> Result<Vec<Option<Bytes>>, ClientError> {
+        let mut slots: Vec<PageSlot> = (0..)
+            .zip(page_ids)
+            .map(|(caller_index, &page_id)| PageSlot { page_id, caller_index, body: None })
+            .collect();
+        let routes = self.client.wait_for_routes(self.timeout).await?;
+        let get_key = |slot: &PageSlot| routes.get_copy_set_index(slot.page_id);
+        slots.sort_by_cached_key(get_key);
+        let mut requests = Vec::new();
+        for group in slots.chunk_by_mut(|left, right| get_key(left) == get_key(right)) {
+            requests.extend(
+                group.chunks_mut(MAX_PAGES_PER_REQUEST).map(|chunk| self.fill_slots(chunk)),
+            );
+        }
+        try_join_all(requests).await?;
+        slots.sort_unstable_by_key(|slot| slot.caller_index);
+        let pages: Vec<_> = slots.into_iter().map(PageSlot::into_page).collect();
+        let unwritten = page_ids.iter().zip(&pages).filter(|(_, page)| page.is_none());
+        let files: Vec<_> = unwritten.map(|(page_id, _)| page_id.file).collect();
+        self.check_file_copies(files).await.map(|()| pages)
     }
 
     fn get_deadline(&self) -> Instant {
@@ -260,6 +315,7 @@ impl<'a> Read<'a> {
             client: self.client,
             routes,
             position: self.position,
+            epoch: self.select_epoch(),
             // Half of the timeout leaves time for the refusal to arrive.
             wait_timeout: self.position_wait_timeout.unwrap_or(self.timeout / 2),
             allows_hedging: permit.is_none(),

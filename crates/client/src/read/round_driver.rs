@@ -22,6 +22,7 @@ pub(super) struct RoundDriver<'a> {
     pub client: &'a Client,
     pub routes: &'a Routes,
     pub position: Position,
+    pub epoch: u64,
     /// How long each worker may wait for `position`.
     pub wait_timeout: Duration,
     /// See [`Round::allows_hedging`].
@@ -93,9 +94,12 @@ impl<'a> RoundIo for RoundDriver<'a> {
         worker: Self::Copy,
         page_ids: &[[u8; PageId::ENCODED_BYTES]],
     ) -> PendingRequest {
-        let epoch = self.client.shared.log_service.knowledge.epoch.get_epoch();
-        let message =
-            GetPages { position: self.position, epoch, wait_timeout: self.wait_timeout, page_ids };
+        let message = GetPages {
+            position: self.position,
+            epoch: self.epoch,
+            wait_timeout: self.wait_timeout,
+            page_ids,
+        };
         worker.channel.send(|output, request_id| message.encode(output, request_id))
     }
 

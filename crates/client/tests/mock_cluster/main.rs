@@ -1,17 +1,19 @@
 //! The client against mock nodes, for replies that real nodes rarely give.
 
 mod appends;
+mod epochs;
 mod reads;
 mod subscriptions;
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use surgepage_client::{Client, ClusterConfig, Endpoint, ServiceError};
+use surgepage_client::{Client, ClusterConfig, Endpoint, Position, ServiceError};
 use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_protocol::control::discovery::{GetLogView, LogView};
 use surgepage_protocol::control::log::{
-    CloseWriter, GetShardMap, GetShardMapVersion, OpenWriter, OpenedWriter, Subscribe,
+    AcquireLease, CloseWriter, GetSavedPosition, GetShardMap, GetShardMapVersion, OpenWriter,
+    OpenedWriter, ReleaseLease, SavedPosition, Subscribe,
 };
 use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
@@ -23,7 +25,7 @@ use tokio::sync::mpsc;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// An append, a subscription, or any request to a mock worker.
+/// An append, a subscription, a lease request, or any request to a mock worker.
 struct Request {
     endpoint: Endpoint,
     frame: Frame,
@@ -149,14 +151,16 @@ async fn serve_connection(
             continue;
         }
         if frame.parse_json::<ControlCall>().is_ok_and(|call| call.method == GetLogView::METHOD) {
-            let view = LogView { epoch: 1, is_proven: true, ..Default::default() };
+            let epoch = shard_map.lock().unwrap().epoch;
+            let view = LogView { epoch, is_proven: true, ..Default::default() };
             sender.send(|output| GetLogView::encode_reply(output, frame.request_id, &Ok(view)));
             continue;
         }
-        let is_subscription =
-            frame.parse_json::<ControlCall>().is_ok_and(|call| call.method == Subscribe::METHOD);
+        let is_answered_by_test = frame.parse_json::<ControlCall>().is_ok_and(|call| {
+            [Subscribe::METHOD, AcquireLease::METHOD, ReleaseLease::METHOD].contains(&&*call.method)
+        });
         if frame.kind != FrameKind::Control
-            || is_subscription
+            || is_answered_by_test
             || matches!(endpoint, Endpoint::Worker(_))
         {
             let _ = requests.send(Request { endpoint, frame, sender: sender.clone() });
@@ -169,6 +173,10 @@ async fn serve_connection(
             GetShardMap::METHOD => GetShardMap::encode_reply(output, id, &Ok(map)),
             GetShardMapVersion::METHOD => {
                 GetShardMapVersion::encode_reply(output, id, &Ok(map.version))
+            }
+            GetSavedPosition::METHOD => {
+                let saved = SavedPosition { position: Position(100 * map.epoch), epoch: map.epoch };
+                GetSavedPosition::encode_reply(output, id, &Ok(saved))
             }
             CloseWriter::METHOD => CloseWriter::encode_reply(output, id, &Ok(())),
             _ => OpenWriter::encode_reply(output, id, &Ok(opened)),

@@ -38,7 +38,7 @@ impl Request {
         }
     }
 
-    fn send_body(&self, index: u16, body: &[u8]) {
+    pub fn send_body(&self, index: u16, body: &[u8]) {
         self.sender.send(|output| {
             encode_frame(output, FrameKind::Page, self.frame.request_id, index, |output| {
                 output.extend_from_slice(body)
@@ -277,5 +277,28 @@ async fn corrupt_error_is_retryable_while_the_other_copy_is_silent_or_unavailabl
         let error =
             cluster.run_with(find_answering_server(&client), handle_request).await.unwrap_err();
         assert!(error.is_retryable(), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn file_size_fails_for_good_only_if_every_copy_does() {
+    let too_old = ServiceError::TooOld { requested: POSITION, oldest_readable: POSITION + 1 };
+    for error in [too_old, create_corrupt_error()] {
+        for other_reply in [Ok(7), Err(error.clone())] {
+            let mut cluster = MockCluster::start().await;
+            let client = cluster.client.clone();
+            let mut first_error = Some(ServiceError::unavailable("it is starting"));
+            let handle_request = |request: Request| {
+                let reply = match request.get_server() {
+                    0 => Err(error.clone()),
+                    _ => first_error.take().map_or(other_reply.clone(), Err),
+                };
+                let request_id = request.frame.request_id;
+                request.sender.send(|output| GetFileSize::encode_reply(output, request_id, &reply));
+            };
+            let result =
+                cluster.run_with(client.get_file_size(PAGE.file, POSITION), handle_request).await;
+            assert_eq!(result, other_reply.map_err(ClientError::Service));
+        }
     }
 }

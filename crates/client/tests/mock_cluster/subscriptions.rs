@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use surgepage_client::{Position, ServiceError};
-use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::Subscribe;
+use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::WHOLE_REQUEST;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
 use tokio::time::{sleep, timeout};
@@ -100,4 +100,38 @@ async fn range_continues_after_the_last_batch_that_was_read() {
     let range = cluster.run_with(scenario, handle_request).await;
     assert_eq!(range.header, RecordsHeader { start: Position(50), ..header });
     assert_eq!(range.entries, entries[1]);
+}
+
+#[tokio::test]
+async fn partial_frames_are_joined_once_across_a_lost_connection() {
+    let mut cluster = MockCluster::start().await;
+    let mut subscription = cluster.client.subscribe_to_shards(Position(0), Default::default());
+    let mut is_first_request = true;
+    let handle_request = |request: Request| {
+        let call: ControlCall = request.frame.parse_json().unwrap();
+        assert!(call.parse_params::<Subscribe>().unwrap().accepts_partial_frames);
+        let send_frame = |end, entries: &[u8]| {
+            let header = RecordsHeader { end, saved: SAVED, ..Default::default() };
+            let frame = RecordsFrame { header, entries };
+            request.sender.send(|output| frame.encode(output, request.frame.request_id));
+        };
+        accept_subscription(&request, SAVED);
+        send_frame(Position(0), b"ab");
+        if std::mem::take(&mut is_first_request) {
+            return request.send_error(WHOLE_REQUEST, ServiceError::unavailable("it is stopping"));
+        }
+        send_frame(Position(0), b"");
+        send_frame(Position(0), b"cd");
+        send_frame(SAVED, b"ef");
+    };
+    let scenario = async {
+        loop {
+            let range = subscription.read_range().await.unwrap();
+            if range.header.end == SAVED {
+                return range.entries;
+            }
+            assert!(range.entries.is_empty());
+        }
+    };
+    assert_eq!(cluster.run_with(scenario, handle_request).await, b"abcdef"[..]);
 }

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use futures_util::TryFutureExt;
 use serde_json::json;
 use surgepage_format::{PageId, Position};
 
@@ -47,14 +48,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let page_id = arguments.page.or(relation_page_id).context("no page is named")?;
     let requested_position = arguments.position.or(arguments.relation.lsn.map(|lsn| lsn.0));
-    let position = match requested_position {
-        Some(position) => position,
-        None => client.get_saved_position().await?,
-    };
     // A position from the command line may never arrive, so its refusal is not retried.
     let position_wait_timeout = requested_position.map(|_| client.get_timeout() / 2);
     let options = surgepage_client::ReadOptions { timeout: None, position_wait_timeout };
-    let page = client.get_page_with_options(page_id, position, options).await?;
+    let read_page = |position| {
+        client
+            .get_page_with_options(page_id, position, options)
+            .map_ok(move |page| (position, page))
+    };
+    let (position, page) = match requested_position {
+        Some(position) => read_page(position).await?,
+        None => client.read_at_saved_position(read_page).await?,
+    };
     let title = format!("page {page_id} at position {position}");
     if let Some(path) = &arguments.output_path {
         let page = page.with_context(|| format!("{title} is unwritten"))?;

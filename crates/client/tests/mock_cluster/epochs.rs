@@ -1,0 +1,113 @@
+//! Calls that are in flight when the log begins a new epoch.
+
+use std::time::Duration;
+
+use surgepage_client::{ClientError, LeaseId, PAGE_SIZE, PageId, Position, ServiceError};
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::{AcquireLease, ReleaseLease, Subscribe};
+use surgepage_protocol::frame::WHOLE_REQUEST;
+use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::message::GetPages;
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
+
+use crate::{MockCluster, Request};
+
+const EPOCH_ENDED: ClientError = ClientError::EpochEnded { pinned_epoch: 1, current_epoch: 2 };
+
+/// Returns a handler whose epoch 1 ends after one page. A page's bytes are its epoch and position.
+fn create_read_handler(cluster: &MockCluster) -> impl FnMut(Request) + use<> {
+    let shard_map = cluster.shard_map.clone();
+    move |request| {
+        let message = GetPages::decode(&request.frame.body).unwrap();
+        let epoch = &mut shard_map.lock().unwrap().epoch;
+        for index in 0..message.page_ids.len() as u16 {
+            if std::mem::replace(epoch, 2) == message.epoch {
+                let page = [message.epoch as u8, message.position.0 as u8].repeat(PAGE_SIZE / 2);
+                request.send_body(index, &page);
+            } else {
+                request.send_error(index, ServiceError::unavailable("the epoch differs"));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn pages_of_one_call_come_from_one_epoch() {
+    for page_count in [2, 300] {
+        let mut cluster = MockCluster::start().await;
+        let (client, handle_request) = (cluster.client.clone(), create_read_handler(&cluster));
+        let page_ids = Vec::from_iter((0..page_count).map(|block| PageId::new(1, block)));
+        let read = client.get_pages(&page_ids, Position(100));
+        let pages = cluster.run_with(read, handle_request).await.unwrap();
+        let epochs = Vec::from_iter(pages.into_iter().map(|page| page.unwrap()[0]));
+        assert_eq!(epochs, vec![2; page_ids.len()]);
+    }
+}
+
+#[tokio::test]
+async fn pinned_lease_call_fails_if_the_next_epoch_answers_it() {
+    for is_renewal in [true, false] {
+        let mut cluster = MockCluster::start().await;
+        let (client, shard_map) = (cluster.client.clone(), cluster.shard_map.clone());
+        client.pin_epoch().await.unwrap();
+        let handle_request = |Request { frame, sender, .. }| {
+            shard_map.lock().unwrap().epoch = 2;
+            sender.send(|output| match is_renewal {
+                true => AcquireLease::encode_reply(output, frame.request_id, &Ok(LeaseId(1))),
+                false => ReleaseLease::encode_reply(output, frame.request_id, &Ok(())),
+            });
+        };
+        let call = async {
+            match is_renewal {
+                true => client.renew_lease(LeaseId(1), Position(0), Duration::MAX).await.map(drop),
+                false => client.release_lease(LeaseId(1)).await,
+            }
+        };
+        assert_eq!(cluster.run_with(call, handle_request).await, Err(EPOCH_ENDED));
+        assert_eq!(client.get_shard_map().await, Err(EPOCH_ENDED));
+    }
+}
+
+#[tokio::test]
+async fn pinned_writer_does_not_close_successfully_in_the_next_epoch() {
+    let cluster = MockCluster::start().await;
+    cluster.client.pin_epoch().await.unwrap();
+    let writer = cluster.client.open_writer().await.unwrap();
+    cluster.shard_map.lock().unwrap().epoch = 2;
+    assert_eq!(writer.close().await, Err(EPOCH_ENDED));
+}
+
+#[tokio::test]
+async fn pinned_subscription_fails_if_its_connection_enters_the_next_epoch() {
+    let mut cluster = MockCluster::start().await;
+    let shard_map = cluster.shard_map.clone();
+    cluster.client.pin_epoch().await.unwrap();
+    let mut subscription = cluster.client.subscribe(Position(0));
+    let handle_request = |request: Request| {
+        let (request_id, mut lineage) = (request.frame.request_id, Lineage::default());
+        if std::mem::replace(&mut shard_map.lock().unwrap().epoch, 2) == 2 {
+            return request.send_error(WHOLE_REQUEST, ServiceError::unavailable("it is starting"));
+        }
+        for epoch in [1, 2] {
+            lineage.start_term(Position(0), Origin { epoch, term: epoch });
+            let reply = Ok(lineage.clone());
+            request.sender.send(|output| Subscribe::encode_reply(output, request_id, &reply));
+        }
+        let header = RecordsHeader { end: Position(100), ..Default::default() };
+        request
+            .sender
+            .send(|output| RecordsFrame { header, entries: &[] }.encode(output, request_id));
+    };
+    assert_eq!(cluster.run_with(subscription.read_range(), handle_request).await, Err(EPOCH_ENDED));
+}
+
+#[tokio::test]
+async fn saved_position_is_not_read_in_the_next_epoch() {
+    let mut cluster = MockCluster::start().await;
+    let (client, handle_request) = (cluster.client.clone(), create_read_handler(&cluster));
+    let page_ids = [0, 1].map(|block| PageId::new(1, block));
+    let read = client.read_at_saved_position(|position| client.get_pages(&page_ids, position));
+    for page in cluster.run_with(read, handle_request).await.unwrap() {
+        assert_eq!(page.unwrap()[..2], [2, 200]);
+    }
+}
