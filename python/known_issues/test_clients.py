@@ -1,13 +1,10 @@
 """Open bugs in the limits on clients."""
 
-import itertools
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from compute_records import encode_compute_record
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster
 
@@ -48,36 +45,3 @@ os._exit(0)
             check_promise(False, f"8 s after the exit, {error}")
         seconds = time.monotonic() - start_time
         check_promise(seconds < 4, f"a shared writer opened {8 + seconds:.1f} s after the exit")
-
-
-@known_issue
-def test_writers_get_equal_bytes_when_one_batch_takes_seconds_to_replay() -> None:
-    # 16 MiB, with 1.6 s of redo.
-    records = [encode_compute_record(index % 8192, 100, bytes(997)) for index in range(16384)]
-    small_batches = [b"".join(records[start : start + 64]) for start in range(0, 8192, 64)]
-    small_batch_bytes, is_finished = 0, False
-    with (
-        Cluster(enable_test_features=True, max_apply_lag="64MB", history="1s") as cluster,
-        ThreadPoolExecutor() as pool,
-    ):
-
-        def append_small_batches() -> None:
-            nonlocal small_batch_bytes
-            writer, batches = cluster.create_client().open_writer(), itertools.cycle(small_batches)
-            while not is_finished:
-                appended = writer.append(next(batches))
-                small_batch_bytes += appended.end - appended.start
-
-        task, writer = pool.submit(append_small_batches), cluster.client.open_writer()
-        samples = []
-        try:
-            for _ in range(9):
-                writer.append(b"".join(records))
-                samples.append(small_batch_bytes)
-        finally:
-            is_finished = True
-        task.result()
-        # The first five batches use up max_apply_lag.
-        shares = [(end - start) >> 20 for start, end in itertools.pairwise(samples[4:])]
-        is_equal = all(12 <= mebibytes <= 20 for mebibytes in shares)
-        check_promise(is_equal, f"for each 16 MiB of one writer, the other got {shares} MiB")

@@ -20,6 +20,8 @@ struct WriterQueue<T> {
     memory_bytes: u64,
     /// The virtual time, in bytes, at which the first item is due.
     start_tag: u64,
+    /// Whether no item of the writer has left the queue before.
+    is_new: bool,
     /// When the queue was created or last served.
     progress_time: Duration,
 }
@@ -63,6 +65,7 @@ impl<T> FairQueue<T> {
         let mut queue = self.remove_writer(writer).unwrap_or_else(|| WriterQueue {
             items: VecDeque::new(),
             memory_bytes: 0,
+            is_new: !self.idle_start_tags.contains_key(&writer),
             start_tag: self.idle_start_tags.remove(&writer).unwrap_or(0).max(self.virtual_time),
             progress_time: now,
         });
@@ -96,11 +99,26 @@ impl<T> FairQueue<T> {
         let mut queue = self.remove_writer(writer)?;
         let (_, item) = queue.items.pop_front()?;
         self.virtual_time = self.virtual_time.max(queue.start_tag);
+        if std::mem::take(&mut queue.is_new) {
+            self.advance_past_new_writer(byte_count);
+        }
         queue.start_tag += byte_count;
         queue.memory_bytes -= byte_count + ITEM_OVERHEAD_BYTES;
         queue.progress_time = now;
         self.insert_writer(writer, queue);
         Some(item)
+    }
+
+    /// A new writer starts at the virtual time, so a series of them would keep that from ever reaching
+    /// the tags of the others.
+    fn advance_past_new_writer(&mut self, byte_count: u64) {
+        let mut queues = self.by_start_tag.iter().map(|(_, _, writer)| &self.writers[writer]);
+        if let Some(queue) = queues.find(|queue| !queue.is_new) {
+            // The new writers that wait already are half a round behind, on average.
+            let share_bytes = (2 * byte_count).div_ceil(self.writers.len() as u64);
+            self.virtual_time =
+                queue.start_tag.clamp(self.virtual_time, self.virtual_time + share_bytes);
+        }
     }
 
     /// Returns an item of a writer without progress since `expiry_time` or, while the queue exceeds

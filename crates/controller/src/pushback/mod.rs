@@ -266,6 +266,15 @@ impl<T> WriteLimiter<T> {
         self.status.clone()
     }
 
+    /// Returns the log's recent bytes per second, if the last tick delayed writers for a limit that
+    /// time relieves. One that has stopped them for memory or disk space may last.
+    pub fn get_throttled_rate(&self) -> Option<f64> {
+        let PushbackStatus { resource, allowed_bytes_per_second, .. } = *self.status.as_ref()?;
+        let is_space =
+            matches!(resource, Resource::Memory | Resource::DiskSpace | Resource::LogSpace);
+        self.write_rate.get_ratio().filter(|_| allowed_bytes_per_second > 0.0 || !is_space)
+    }
+
     /// Returns the total length of the ticks in which an append was delayed.
     pub fn get_pushback_time(&self) -> Duration {
         self.pushback_time

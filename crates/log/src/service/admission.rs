@@ -83,6 +83,9 @@ impl AppendAdmission {
     /// Proposes waiting appends while replication has room and pushback allows them.
     pub fn admit_appends(&mut self, proposer: &mut Proposer, consensus: &mut Consensus) {
         let now = consensus.get_time();
+        if let Some(bytes_per_second) = self.limiter.get_throttled_rate() {
+            self.shares.record_throttling(now, bytes_per_second);
+        }
         while !(self.backlog.is_empty()
             && self.delayed_appends.is_empty()
             && self.shares.get_holding_count() == 0)

@@ -2,6 +2,9 @@
 //!
 //! A bulk writer has many times the rate of the lighter writers. Its excess gets only the capacity
 //! that causes them no pushback and no slow commit.
+//!
+//! Under pushback, a very large batch also makes its writer wait until another has had as many bytes.
+//! The fair queue alone would admit it whenever the others are between a reply and their next append.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -34,11 +37,27 @@ const CAP_BURST_DURATION: Duration = Duration::from_millis(100);
 const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
+/// A large batch has at least this size, and takes this long at the admitted rate.
+const MIN_LARGE_BATCH_BYTES: u64 = 1 << 20;
+const MIN_LARGE_BATCH_SECONDS: f64 = 0.25;
+
+/// The longest wait after a large batch while pushback slows no writer, and in total.
+const MAX_IDLE_LEAD_SECONDS: f64 = 2.0;
+const MAX_LEAD_DURATION: Duration = Duration::from_secs(10);
+
 /// The bound on all held appends together.
 const MAX_HELD_BYTES: usize = 512 << 20;
 
 /// The memory that a waiting append can hold besides its batch, in its connection's read buffer.
 pub(super) const APPEND_OVERHEAD_BYTES: usize = 4096;
+
+/// How far a large batch has put its session ahead of the others.
+struct Lead {
+    byte_count: f64,
+    /// The rate at which it shrinks if the others leave capacity unused.
+    idle_bytes_per_second: f64,
+    expiry_time: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct SessionLoad {
@@ -50,6 +69,9 @@ pub(super) struct SessionLoad {
     interval_bulk_delay: Duration,
     interval_bytes: u64,
     recent_bytes: f64,
+    /// The bytes since the last tick.
+    tick_bytes: u64,
+    lead: Option<Lead>,
     has_been_heavy: bool,
     /// When it last appended, or its appends began to be held.
     progress_time: Duration,
@@ -83,6 +105,8 @@ pub(super) struct WriterShares {
     bulk_threshold: Option<f64>,
     /// The same once another session appends.
     next_bulk_threshold: Option<f64>,
+    /// When pushback last slowed a writer, and the log's bytes per second then.
+    throttling: Option<(Duration, f64)>,
     tick_time: Duration,
     interval_start: Duration,
 }
@@ -126,8 +150,32 @@ impl WriterShares {
         self.sessions.get(&writer).is_some_and(|session| {
             !session.held_appends.is_empty()
                 || session.is_above(self.bulk_threshold)
+                || session.lead.is_some()
                 || !self.get_cap_delay(now, session).is_zero()
+                || self.iter_cap_holders(session).next().is_some()
         })
+    }
+
+    /// Returns the sessions that have held appends, and the same cap as `session`.
+    fn iter_cap_holders(&self, session: &SessionLoad) -> impl Iterator<Item = &SessionLoad> {
+        let writers = session.cap_name.iter().flat_map(|_| &self.holding_writers);
+        writers
+            .map(|writer| &self.sessions[writer])
+            .filter(|other| other.cap_name == session.cap_name)
+    }
+
+    /// A new session is the lightest, so it must not overtake those that already wait for its cap.
+    fn is_waiting_for_turn(&self, session: &SessionLoad) -> bool {
+        session.lead.is_some()
+            || (session.recent_bytes == 0.0
+                && self
+                    .iter_cap_holders(session)
+                    .any(|other| other.progress_time < session.progress_time))
+    }
+
+    /// Records that pushback slows writers, and that the log grows by `bytes_per_second`.
+    pub fn record_throttling(&mut self, now: Duration, bytes_per_second: f64) {
+        self.throttling = Some((now, bytes_per_second));
     }
 
     pub fn hold_append(&mut self, now: Duration, token: RequestToken, append: Append) {
@@ -150,7 +198,9 @@ impl WriterShares {
         let sessions = self.holding_writers.iter().map(|writer| (*writer, &self.sessions[writer]));
         let (writer, session) = sessions
             .filter(|(writer, session)| {
-                self.get_cap_delay(now, session).is_zero() && is_ready(*writer)
+                self.get_cap_delay(now, session).is_zero()
+                    && !self.is_waiting_for_turn(session)
+                    && is_ready(*writer)
             })
             .min_by(|(_, left), (_, right)| left.recent_bytes.total_cmp(&right.recent_bytes))?;
         let byte_count = session.held_appends.front()?.1.batch.len() as u64;
@@ -212,6 +262,7 @@ impl WriterShares {
         byte_count: u64,
         state: &LogState,
     ) {
+        let has_competitors = self.sessions.len() > 1;
         let Some(session) = self.sessions.get_mut(&writer) else {
             self.add_session(now, writer, state);
             return self.record_batch(now, writer, byte_count, state);
@@ -219,6 +270,22 @@ impl WriterShares {
         session.progress_time = now;
         session.interval_bytes += byte_count;
         session.recent_bytes += byte_count as f64;
+        session.tick_bytes += byte_count;
+        if let Some((time, bytes_per_second)) = self.throttling
+            && has_competitors
+            && now < time + RATE_INTERVAL
+            && byte_count
+                >= MIN_LARGE_BATCH_BYTES.max((bytes_per_second * MIN_LARGE_BATCH_SECONDS) as u64)
+        {
+            let byte_count = byte_count as f64;
+            let idle_bytes_per_second = bytes_per_second.max(byte_count / MAX_IDLE_LEAD_SECONDS);
+            session.lead = Some(Lead {
+                byte_count,
+                idle_bytes_per_second,
+                expiry_time: now + MAX_LEAD_DURATION,
+            });
+            session.tick_bytes = 0;
+        }
         if let Some(bucket) = session.cap_name.as_ref().and_then(|name| self.caps.get_mut(name)) {
             bucket.charge_tokens(now, byte_count as f64);
         }
@@ -227,6 +294,7 @@ impl WriterShares {
     pub fn handle_tick(&mut self, now: Duration, state: &LogState) {
         let elapsed = now - std::mem::replace(&mut self.tick_time, now);
         let decay = (-elapsed.as_secs_f64() / DECAY_SECONDS).exp();
+        self.reduce_leads(now, elapsed);
         let (mut byte_counts, mut has_brief_session) = (Vec::new(), false);
         for (writer, session) in &mut self.sessions {
             if !session.held_appends.is_empty()
@@ -261,6 +329,20 @@ impl WriterShares {
                 session.is_bulk_writer =
                     std::mem::take(&mut session.interval_bulk_delay) > RATE_INTERVAL / 4;
                 now < session.progress_time + ACTIVITY_TIMEOUT || !session.held_appends.is_empty()
+            });
+        }
+    }
+
+    fn reduce_leads(&mut self, now: Duration, elapsed: Duration) {
+        let tick_bytes =
+            self.sessions.values_mut().map(|session| std::mem::take(&mut session.tick_bytes));
+        let served_bytes = tick_bytes.max().unwrap_or(0) as f64;
+        let is_throttling = self.throttling.is_some_and(|(time, _)| now <= time + RETRY_DELAY);
+        let idle_seconds = if is_throttling { 0.0 } else { elapsed.as_secs_f64() };
+        for session in self.sessions.values_mut() {
+            session.lead.take_if(|lead| {
+                lead.byte_count -= served_bytes.max(lead.idle_bytes_per_second * idle_seconds);
+                lead.byte_count <= 0.0 || now >= lead.expiry_time
             });
         }
     }

@@ -1,5 +1,7 @@
 //! Bulk writers, caps and warnings, with a simulated disk and page server.
 
+mod fairness;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 
