@@ -14,7 +14,7 @@ use crate::error::{Result, refuse};
 pub struct WalSummary {
     /// The highest value to which each capacity setting changes, in the control file's order.
     pub capacity_changes: [u32; 5],
-    pub prepares_transaction: bool,
+    pub prepared_xids: BTreeSet<u32>,
     /// Whether an existing catalog in a relation map gets a new file, or a database a new map.
     pub moves_catalogs: bool,
     /// The database and the tablespace of each copy without WAL that has not been dropped.
@@ -71,7 +71,7 @@ impl WalSummary {
                 }
             }
             RecordType::UPDATE_RELATION_MAP => self.moves_catalogs = true,
-            RecordType::PREPARE_TRANSACTION => self.prepares_transaction = true,
+            RecordType::PREPARE_TRANSACTION => _ = self.prepared_xids.insert(xid),
             RecordType::COPY_DATABASE_FILES => {
                 if let [database, tablespace, ..] = list_words(record)[..] {
                     self.missing_databases.insert((database, tablespace));

@@ -77,6 +77,13 @@ impl Segment {
         str::from_utf8(&self.relation_path).expect("the path is UTF-8").trim_end_matches('\0')
     }
 
+    /// Returns the segment's own path, if it belongs to the main fork.
+    pub fn format_main_fork_path(&self) -> Option<String> {
+        let (path, number) = (self.get_relation_path(), self.first_page.block / SEGMENT_PAGES);
+        (self.first_page.fork == MAIN_FORK)
+            .then(|| if number == 0 { path.to_owned() } else { format!("{path}.{number}") })
+    }
+
     pub fn get_page_key(&self, index: u64) -> PageKey {
         PageKey::from(self.first_page).add_pages(index as usize)
     }

@@ -1,5 +1,5 @@
-//! Reports the files that PostgreSQL creates and removes, so that the agent can tell a dropped
-//! relation or slot from a file that another program has deleted.
+//! Reports the files that PostgreSQL creates, truncates and removes, so that the agent can tell
+//! those changes from another program's.
 
 use std::ffi::c_int;
 use std::fs::File;
@@ -40,6 +40,16 @@ pub fn rename_and_record(source: &str, target: &str, rename_path: impl Fn() -> c
     let result = rename_path();
     if result == 0 && is_recorded(&target) {
         append_line('=', &target);
+    }
+    result
+}
+
+/// Calls `truncate_file`, and records that as a replacement of `path`.
+pub fn truncate_and_record(path: &str, truncate_file: impl FnOnce() -> c_int) -> c_int {
+    record_removal(path);
+    let result = truncate_file();
+    if result == 0 && is_recorded(path) {
+        append_line('=', path);
     }
     result
 }

@@ -177,8 +177,19 @@ unsafe extern "C" fn ftruncate(descriptor: c_int, length: i64) -> c_int {
             return convert_result(Err(error)) as c_int;
         }
     }
+    let path = get_segment(descriptor).and_then(|segment| segment.format_main_fork_path());
     // SAFETY: the arguments are the caller's.
-    unsafe { libc::ftruncate(descriptor, length) }
+    let truncate_file = || unsafe { libc::ftruncate(descriptor, length) };
+    file_journal::truncate_and_record(&path.unwrap_or_default(), truncate_file)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn truncate(path: *const c_char, length: i64) -> c_int {
+    // SAFETY: the caller passes a C string.
+    unsafe {
+        let file_path = CStr::from_ptr(path).to_str().unwrap_or_default();
+        file_journal::truncate_and_record(file_path, || libc::truncate(path, length))
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -275,6 +286,7 @@ define_aliases! {
     preadv64 = preadv(file: c_int, vectors: *const IoVector, count: c_int, offset: i64) -> isize;
     pwritev64 = pwritev(file: c_int, vectors: *const IoVector, count: c_int, offset: i64) -> isize;
     ftruncate64 = ftruncate(file: c_int, length: i64) -> c_int;
+    truncate64 = truncate(path: *const c_char, length: i64) -> c_int;
     posix_fallocate64 = posix_fallocate(file: c_int, offset: i64, length: i64) -> c_int;
     posix_fadvise64 = posix_fadvise(file: c_int, offset: i64, length: i64, advice: c_int) -> c_int;
 }

@@ -94,6 +94,7 @@ declare_originals! {
     posix_fallocate(descriptor: c_int, offset: i64, length: i64) -> c_int;
     posix_fadvise(descriptor: c_int, offset: i64, length: i64, advice: c_int) -> c_int;
     fsync(descriptor: c_int) -> c_int;
+    truncate(path: *const c_char, length: i64) -> c_int;
     unlink(path: *const c_char) -> c_int;
 }
 

@@ -25,7 +25,10 @@ pub(crate) use self::source::SourceDirectory;
 use self::wal::BackupWal;
 use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
-use crate::snapshot::{FileKind, FileSet, MetadataStore, ShutdownFiles, Snapshot, list_files};
+use crate::snapshot::{
+    FileKind, FileSet, ListedFile, MetadataStore, ShutdownFiles, Snapshot,
+    exclude_incomplete_prepared_transactions, list_files,
+};
 use crate::xlog_record::{WalSummary, contains_backup_end};
 
 const CONCURRENT_WAL_UPLOADS: usize = 6;
@@ -35,6 +38,8 @@ pub struct Backup {
     source: SourceDirectory,
     /// It names the checkpoint at which the backup started.
     control_file: ControlFile,
+    /// The database's files that the snapshot gets.
+    files: Vec<ListedFile>,
     pages: Arc<BackupPages>,
     end: Position,
     /// Whether the source is a stopped server, which has state that a base backup omits.
@@ -95,7 +100,12 @@ impl Backup {
         {
             catalog::check_relations(&source, Some(&pages))?;
         }
-        Ok(Self { source, control_file, pages: pages.into(), end, is_stopped_server })
+        let files = exclude_incomplete_prepared_transactions(
+            directory,
+            &source.files,
+            &summary.prepared_xids,
+        )?;
+        Ok(Self { source, control_file, files, pages: pages.into(), end, is_stopped_server })
     }
 
     /// Sets the keys of `config` that the backup determines.
@@ -107,8 +117,8 @@ impl Backup {
     /// Writes the backup to the archive of `config`, after [`Self::configure_cluster`]. Repeating
     /// an interrupted call resumes it.
     pub async fn upload(self, config: &ClusterConfig) -> Result<TransferSummary> {
-        let Self { source, control_file, pages, end, is_stopped_server } = self;
-        let (directory, files) = (source.path.clone(), source.files.clone());
+        let Self { source, control_file, files, pages, end, is_stopped_server } = self;
+        let directory = source.path.clone();
         // A change of the source explains any other failure.
         let summary = import_pages(config, pages).await;
         source.check_unchanged()?;

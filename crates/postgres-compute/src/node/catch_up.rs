@@ -56,8 +56,8 @@ impl<'a> WalDownload<'a> {
     /// Returns the lowest capacity settings with which a node of `role` can replay the WAL.
     pub fn list_minimum_settings(&self, role: Role) -> Result<[(&'static str, u32); 5]> {
         let path = self.context.data_directory.join("pg_twophase");
-        let has_prepared_transaction =
-            self.summary.prepares_transaction || path.read_dir().with_path(&path)?.next().is_some();
+        let has_prepared_transaction = !self.summary.prepared_xids.is_empty()
+            || path.read_dir().with_path(&path)?.next().is_some();
         let mut settings =
             ControlFile::read(&self.context.data_directory)?.list_capacity_settings();
         for ((name, minimum), value) in settings.iter_mut().zip(self.summary.capacity_changes) {

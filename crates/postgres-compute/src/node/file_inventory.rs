@@ -1,5 +1,5 @@
-//! Detects that another program has removed files from the data directory, before the node
-//! publishes their absence to every later node.
+//! Detects that another program has removed or truncated files of the data directory, before the
+//! node publishes that loss to every later node.
 //!
 //! The expected files are those that the start restored, with the changes in the library's journal.
 
@@ -11,7 +11,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, fallocate};
-use surgepage_format::Position;
+use surgepage_format::{PAGE_SIZE, Position};
+use surgepage_postgres::{Fork, RelationFile};
 use surgepage_postgres_preload::message::{FILE_JOURNAL_PATH, LIBRARY_PATH};
 
 use super::NodeContext;
@@ -52,10 +53,17 @@ struct JournalReader {
     file: File,
     offset: u64,
     allocated_end: u64,
-    /// Each path has the journal offset of its creation, which tells it from an earlier file.
-    expected_paths: BTreeMap<String, u64>,
+    expected_paths: BTreeMap<String, ExpectedFile>,
     completed_redo_start: Position,
     lost_path: Option<String>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ExpectedFile {
+    /// The journal offset of its creation or last truncation, which tells it from an earlier file.
+    offset: u64,
+    /// The most pages that a segment of a main fork was seen to have since then.
+    page_count: u64,
 }
 
 impl FileInventory {
@@ -66,15 +74,19 @@ impl FileInventory {
             Contents::Directory => !path.starts_with("base/") && !path.starts_with("pg_tblspc/"),
             _ => is_tracked(path),
         };
-        let paths = snapshot.files.iter().filter(is_expected).map(|(path, _)| path.as_str());
-        let paths = paths.chain(SENTINEL_PATHS).chain([FILE_JOURNAL_PATH]);
+        let files = snapshot.files.iter().filter(is_expected).map(|(path, contents)| {
+            let length = if let Contents::Hole { length } = contents { *length } else { 0 };
+            (path.clone(), ExpectedFile { offset: 0, page_count: count_pages(path, length) })
+        });
+        let own_paths = SENTINEL_PATHS.into_iter().chain([FILE_JOURNAL_PATH]);
+        let own_files = own_paths.map(|path| (path.to_owned(), ExpectedFile::default()));
         let path = data_directory.join(FILE_JOURNAL_PATH);
         let mut journal = JournalReader {
             file: open_without_links(File::options().read(true).write(true), &path)
                 .with_path(&path)?,
             offset: 0,
             allocated_end: 0,
-            expected_paths: paths.map(|path| (path.to_owned(), 0)).collect(),
+            expected_paths: files.chain(own_files).collect(),
             completed_redo_start: snapshot.redo_start,
             lost_path: None,
         };
@@ -94,12 +106,14 @@ impl FileInventory {
         self.visit_journal(|journal| {
             journal.expected_paths.retain(|path, _| !removed_paths.contains(path));
             let files = files.iter().filter(|(_, contents)| **contents != Contents::Directory);
-            journal.expected_paths.extend(files.map(|(path, _)| (path.clone(), 0)));
+            journal
+                .expected_paths
+                .extend(files.map(|(path, _)| (path.clone(), ExpectedFile::default())));
         })
     }
 
     /// Fails if an expected file that `is_selected` accepts is missing, or was and has been
-    /// created again.
+    /// created again, or is a relation that has lost pages.
     pub async fn check_files(
         &self,
         is_selected: impl Fn(&str) -> bool + Send + 'static,
@@ -108,18 +122,28 @@ impl FileInventory {
         run_blocking(move || {
             let files: Vec<_> = inventory.visit_journal(|journal| {
                 let files = journal.expected_paths.iter().filter(|(path, _)| is_selected(path));
-                files.map(|(path, offset)| (path.clone(), *offset)).collect()
+                files.map(|(path, file)| (path.clone(), *file)).collect()
             })?;
-            for (name, offset) in files {
+            for (name, expected) in files {
                 let path = inventory.data_directory.join(&name);
-                if !fs::exists(&path).with_path(&path)? {
-                    // PostgreSQL records a removal before it performs it.
-                    inventory.visit_journal(|journal| {
-                        if journal.expected_paths.get(&name) == Some(&offset) {
-                            journal.lost_path = Some(name);
-                        }
-                    })?;
+                let page_count = match fs::metadata(&path) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+                    result => Some(count_pages(&name, result.with_path(&path)?.len())),
+                };
+                if page_count == Some(expected.page_count) {
+                    continue;
                 }
+                // PostgreSQL records a removal or a truncation before it performs it.
+                inventory.visit_journal(|journal| {
+                    let file = journal.expected_paths.get_mut(&name);
+                    match (file.filter(|file| file.offset == expected.offset), page_count) {
+                        (None, _) => {}
+                        (Some(file), Some(count)) if count > expected.page_count => {
+                            file.page_count = file.page_count.max(count)
+                        }
+                        _ => journal.lost_path = Some(name),
+                    }
+                })?;
             }
             Ok(())
         })
@@ -134,7 +158,7 @@ impl FileInventory {
             // Without this sentinel, the next start takes no missing user file for an edit.
             let _ = fs::remove_file(self.data_directory.join(CONFIG_FILE_NAME));
             refuse!(
-                "another program has removed {}: start the node again, which restores the file",
+                "another program has removed or truncated {}: start the node again, which restores the file",
                 self.data_directory.join(path).display()
             );
         }
@@ -152,8 +176,10 @@ impl JournalReader {
             match String::from_utf8_lossy(&line).trim_end().split_at_checked(1) {
                 Some(("-", path)) => drop(self.expected_paths.remove(path)),
                 Some((operation @ ("+" | "="), path)) if is_tracked(path) => {
-                    let previous_offset = self.expected_paths.insert(path.to_owned(), self.offset);
-                    if previous_offset.is_some() && operation == "+" {
+                    let file = ExpectedFile { offset: self.offset, page_count: 0 };
+                    if self.expected_paths.insert(path.to_owned(), file).is_some()
+                        && operation == "+"
+                    {
                         self.lost_path = Some(path.to_owned());
                     }
                 }
@@ -184,6 +210,14 @@ impl JournalReader {
         {
             self.allocated_end += ALLOCATION_BYTES;
         }
+    }
+}
+
+/// Returns 0 for any file but a main fork's, whose length alone says which pages exist.
+fn count_pages(path: &str, length: u64) -> u64 {
+    match RelationFile::parse_path(path) {
+        Some((file, _)) if file.fork == Fork::Main => length / PAGE_SIZE as u64,
+        _ => 0,
     }
 }
 

@@ -3,7 +3,6 @@
 //! A snapshot is published only after all WAL that was inserted during its copy is saved. It then
 //! holds no trace of WAL that a crash or a fence could still discard.
 
-use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -207,8 +206,7 @@ impl Publisher {
         let mut snapshot =
             Snapshot::capture(store, data_directory, control_file, files, &self.previous_files)
                 .await?;
-        let captured_paths: HashSet<_> = snapshot.files.keys().cloned().collect();
-        context.file_inventory.check_files(move |path| !captured_paths.contains(path)).await?;
+        context.file_inventory.check_files(|_| true).await?;
         self.previous_files = select_reusable_files(&snapshot.files);
         durable_files::save_all_files(context, &mut snapshot).await?;
         Ok(snapshot)

@@ -13,6 +13,7 @@ mod local_copy;
 mod local_objects;
 mod mirror;
 mod objects;
+mod prepared_transactions;
 mod recovery_wal;
 mod retention;
 mod shutdown;
@@ -35,6 +36,8 @@ pub use file_set::{
 pub use listing::{FileKind, ListedFile, classify_path, list_files, list_node_files};
 pub use local_copy::{LocalCopy, LocalState};
 pub use local_objects::LocalObjects;
+pub use prepared_transactions::exclude_incomplete_prepared_transactions;
+use prepared_transactions::{capture_prepared_transactions, is_prepared_transaction};
 pub use recovery_wal::LocalWal;
 pub use retention::{ChunkReferences, ProtectedChunks};
 use serde::{Deserialize, Serialize};
@@ -47,7 +50,7 @@ use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS, WalIdentity};
 pub use upload::{compute_local_digest, read_identical_file};
 
-use crate::control_file::{CONTROL_FILE_PATH, ControlFile, has_valid_trailing_crc};
+use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
 use crate::error::{Result, WithPath};
 use crate::symbolic_links::refuse_links;
 use crate::wal_directory::WalDirectory;
@@ -79,10 +82,15 @@ impl Snapshot {
     ) -> Result<Self> {
         let (identity, redo_start) = (control_file.get_identity(), control_file.get_redo_start());
         let path = data_directory.to_owned();
+        let (prepared_files, files): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(is_prepared_transaction);
         let (wal_headers, (mut files, copied_files)) = run_blocking(move || {
-            Ok((read_wal_headers(&path, identity, redo_start)?, separate_holes(&path, files)?))
+            Ok((read_wal_headers(&path, identity, redo_start)?, separate_holes(files)))
         })
         .await?;
+        files.extend(
+            capture_prepared_transactions(data_directory, prepared_files, previous_files).await?,
+        );
         files.extend(store.upload_files(data_directory, &copied_files, previous_files).await?);
         let control_file = Contents::from_bytes(&control_file.encode_as_crashed())?;
         files.insert(CONTROL_FILE_PATH.to_owned(), control_file);
@@ -142,32 +150,18 @@ fn read_wal_headers(
 }
 
 /// Splits `files` into the relation files of which only lengths are kept, and the files to copy.
-fn separate_holes(
-    data_directory: &Path,
-    files: Vec<ListedFile>,
-) -> Result<(FileSet, Vec<ListedFile>)> {
+fn separate_holes(files: Vec<ListedFile>) -> (FileSet, Vec<ListedFile>) {
     let (mut holes, mut copied_files) = (FileSet::new(), Vec::new());
     for file in files.into_iter().filter(|file| file.path != CONTROL_FILE_PATH) {
         match (file.length, get_fork(&file.path)) {
             (Some(length), Some(fork)) if fork != Fork::Init => {
                 holes.insert(file.path, Contents::Hole { length });
             }
-            (Some(_), _) if file.path.starts_with("pg_twophase/") => {
-                let path = data_directory.join(&file.path);
-                let bytes = match fs::read(&path) {
-                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
-                    result => result.with_path(&path)?,
-                };
-                // Otherwise a later checkpoint is writing the file, so recovery finds it in the WAL.
-                if has_valid_trailing_crc(&bytes) {
-                    copied_files.push(ListedFile { length: Some(bytes.len() as u64), ..file });
-                }
-            }
             _ => copied_files.push(file),
         }
     }
     empty_inactive_segments(&mut holes);
-    Ok((holes, copied_files))
+    (holes, copied_files)
 }
 
 /// Empties each segment that follows an incomplete one. A listing can see the old length of a later
@@ -211,7 +205,7 @@ mod tests {
             fs::File::create(directory.path().join("base/5").join(name))?.set_len(*length)?;
         }
         let files = list_files(directory.path(), FileKind::Database, true)?;
-        let (holes, _) = separate_holes(directory.path(), files)?;
+        let (holes, _) = separate_holes(files);
         for (name, _, length) in lengths {
             assert!(holes[&format!("base/5/{name}")] == Contents::Hole { length }, "{name}");
         }

@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result};
 use surgepage_local_postgres::NodeProcess;
+use surgepage_postgres_compute::Backup;
 use surgepage_postgres_preload::message::FILE_JOURNAL_PATH;
-use surgepage_postgres_process::BIN_DIRECTORY_VARIABLE;
+use surgepage_postgres_process::{BIN_DIRECTORY_VARIABLE, Installation, TemporaryServer};
 
 use super::{append_line, publish_snapshot, shut_down_node, write_random_file};
 use crate::harness::{BINARY, Session, TestDatabase, assert_error_contains, wait_until};
@@ -44,6 +46,51 @@ fn removed_database_file_stops_the_node_and_the_next_one_has_it() -> Result<()> 
             primary.endpoint.run_sql("table t; select slot_name from pg_replication_slots")?;
         assert_eq!(rows, "7\ns", "{path}");
     }
+    Ok(())
+}
+
+#[test]
+fn truncated_relation_file_stops_the_node_unless_postgres_truncated_it() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-cautovacuum=off"])?;
+    for name in ["t", "vacuumed", "dropped", "truncated"] {
+        primary
+            .endpoint
+            .run_sql(&format!("create table {name} as select generate_series(1, 1000)"))?;
+    }
+    publish_snapshot(&primary)?;
+    let script = "delete from vacuumed; vacuum vacuumed; drop table dropped; truncate truncated";
+    primary.endpoint.run_sql(script)?;
+    publish_snapshot(&primary)?;
+    let path = primary.endpoint.run_sql("select pg_relation_filepath('t')")?;
+    fs::File::options().write(true).open(primary.get_data_directory().join(path))?.set_len(8192)?;
+    attempt_snapshot(&primary)?;
+    drop(primary);
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("select count(*) from t")?, "1000");
+    Ok(())
+}
+
+#[test]
+fn damaged_prepared_transaction_is_refused_by_an_import_and_outlasts_a_primary() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let flip_bit = |data_directory: &Path| {
+        let entry = data_directory.join("pg_twophase").read_dir()?.next();
+        let path = entry.context("no transaction is prepared")??.path();
+        let mut bytes = fs::read(&path)?;
+        bytes[20] ^= 1;
+        anyhow::Ok(fs::write(path, bytes)?)
+    };
+    let mut server = TemporaryServer::start_new(&installation, &["max_prepared_transactions = 1"])?;
+    server.endpoint.run_sql("begin; create table t as select 7; prepare transaction 'p'")?;
+    server.stop()?;
+    flip_bit(&server.data_directory)?;
+    assert_error_contains(Backup::open(&server.data_directory), "fails its CRC");
+    flip_bit(&server.data_directory)?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    let primary = database.start_node(&[])?;
+    flip_bit(&primary.get_data_directory())?;
+    publish_snapshot(&primary)?;
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("commit prepared 'p'; table t")?, "7");
     Ok(())
 }
 
