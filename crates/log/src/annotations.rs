@@ -33,6 +33,7 @@ pub(crate) enum Annotation {
     EndedKey(u64),
     UnprovenTerm(u64),
     TruncationEnd(Position),
+    TrimPosition(Position),
     MemoryHeadroom(u64),
     Tail(Position, TailState),
 }
@@ -63,6 +64,8 @@ pub(crate) struct Annotations {
     pub batch_checksums: BTreeMap<WriterId, BatchChecksums>,
     /// The end of the last batch that was exempt from pushback because of its truncation.
     pub truncation_end: Position,
+    /// A leader of this epoch without an archive has allowed trimming up to here.
+    pub trim_position: Position,
     /// Every in-sync worker had this many bytes for new pages after the last batch.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub memory_headroom: Option<u64>,
@@ -109,6 +112,7 @@ impl Annotations {
             Annotation::TruncationEnd(position) => self.truncation_end = position,
             Annotation::MemoryHeadroom(byte_count) => self.memory_headroom = Some(byte_count),
             Annotation::Tail(end, state) => self.tail = Some((end, state)),
+            Annotation::TrimPosition(position) => self.trim_position = position,
             Annotation::EndedKey(key) => {
                 self.ended_keys.truncate(MAX_SESSIONS - 1);
                 self.ended_keys.push_front(key);

@@ -4,6 +4,7 @@
 //! A small map is JSON. A large one is [`COMPACT_MARKER`], its [`ShardMapId`] and a [`CompactMap`]
 //! in postcard encoding, which a version-1 replica cannot read.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -76,8 +77,10 @@ pub(crate) struct MapSummary {
     pub servers: Vec<ServerEntry>,
     pub shard_count: usize,
     pub topology: ServingTopology,
-    /// Whether every shard has two serving copies, and none that is being built.
+    /// Whether every shard has two serving copies.
     pub is_redundant: bool,
+    /// The workers that load a shard.
+    pub loading_workers: BTreeSet<WorkerId>,
 }
 
 impl MapSummary {
@@ -86,8 +89,13 @@ impl MapSummary {
             servers: map.servers.clone(),
             shard_count: map.shards.len(),
             topology: map.into(),
-            is_redundant: (map.shards.iter())
-                .all(|copies| copies.serving.len() >= 2 && copies.loading.is_empty()),
+            is_redundant: map.shards.iter().all(|copies| copies.serving.len() >= 2),
+            loading_workers: map
+                .shards
+                .iter()
+                .flat_map(|copies| &copies.loading)
+                .copied()
+                .collect(),
         }
     }
 

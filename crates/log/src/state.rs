@@ -251,6 +251,8 @@ impl LogState {
                     // The state may come from a snapshot that is ahead of the surviving log.
                     self.horizon = self.horizon.min(start);
                     self.json.annotations.applied = self.json.annotations.applied.min(start);
+                    // Emptied page servers may need all of the surviving log.
+                    self.json.annotations.trim_position = Position(0);
                     self.json.annotations.tail.take_if(|(end, _)| *end != start);
                 }
                 let Annotations { writers, leases, batch_checksums, truncation_end, .. } =

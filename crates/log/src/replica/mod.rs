@@ -108,6 +108,10 @@ impl Replica {
         self.handover.add_tick(now, leader_term, commit.index, durable_index);
         let service = self.service.as_mut()?;
         service.handle_tick(&self.saved_history, &mut self.consensus);
+        if self.config.archive.is_some() {
+            // During a rolling change to or from `no_archive`, a follower checks no archive itself.
+            self.consensus.trim_position = self.consensus.trim_position.min(self.archived);
+        }
         let is_disk_stalled = self.get_log().get_unsynced_bytes() >= 3 * self.limits.window_bytes;
         if self.consensus.is_stopping || !self.consensus.has_space || is_disk_stalled {
             self.consensus.start_transfer(commit.index, |_| true);
@@ -358,7 +362,10 @@ impl Replica {
     /// Returns the argument for [`crate::storage::LogStorage::trim_segments`].
     pub fn get_trim_position(&self) -> Position {
         match (&self.config.archive, self.consensus.has_space) {
-            (None, _) => self.consensus.trim_position,
+            (None, _) => {
+                let annotations = self.get_log().get_state().get_annotations();
+                self.consensus.trim_position.max(annotations.trim_position)
+            }
             (Some(_), true) => self.consensus.trim_position.min(self.archived),
             (Some(_), false) => self.archived,
         }
@@ -366,13 +373,9 @@ impl Replica {
 
     /// Returns the lowest checkpoint from which a worker is certain to catch up after a restart.
     ///
-    /// Trimming stops while a copy loads, but a replica may still act on an earlier trim position.
+    /// The trim position falls for a copy that loads, but a replica may still act on an earlier one.
     pub fn get_min_checkpoint(&self) -> Position {
-        match (&self.config.archive, &self.service) {
-            (Some(_), _) => Position(0),
-            (None, Some(service)) => service.max_trim_position,
-            (None, None) => Position::MAX,
-        }
+        self.service.as_ref().map_or(Position::MAX, |service| service.max_trim_position)
     }
 
     /// Returns each worker's latest report, without its limits and with its age, if this replica is the leader.

@@ -60,6 +60,9 @@ const RETENTION_INTERVAL: Duration = Duration::from_millis(100);
 /// The applied position is replicated each time it advances by this part of `max_apply_lag`.
 const APPLIED_STEPS_PER_BOUND: u64 = 32;
 
+/// The trim position is replicated each time it advances by this part of a segment.
+const TRIM_STEPS_PER_SEGMENT: u64 = 32;
+
 /// The bound on replies that await a commit.
 const MAX_WAITING_REPLIES: usize = 1 << 18;
 
@@ -82,6 +85,7 @@ pub(crate) struct LeaderService {
     /// The version of the shard map that `reports` and the limiter follow.
     shard_map_version: u64,
     next_retention_time: Duration,
+    segment_bytes: u64,
     /// The workers that have more log than this leader. Appending would reuse their positions.
     diverged_workers: RejectedReports,
     /// Until this entry commits, `diverged_workers` may just be following a newer leader.
@@ -174,6 +178,7 @@ impl LeaderService {
             max_trim_position: log_end,
             shard_map_version: 0,
             next_retention_time: now,
+            segment_bytes: limits.segment_bytes as u64,
             diverged_workers: RejectedReports::default(),
             divergence_proof_index: None,
             lost_append: None,
@@ -342,6 +347,7 @@ impl LeaderService {
                 &mut self.proposer,
             );
             self.update_trim_position(consensus);
+            self.replicate_trim_position(consensus.trim_position);
         } else if now >= self.next_retention_time && !consensus.has_quorum_with_space() {
             self.next_retention_time = now + RETENTION_INTERVAL;
             self.trim_before_first_commit(consensus);
@@ -349,10 +355,33 @@ impl LeaderService {
     }
 
     fn update_trim_position(&mut self, consensus: &mut Consensus) {
-        consensus.trim_position =
-            self.reports.compute_trim_position(consensus.get_time(), self.config.archive.is_some());
+        let has_archive = self.config.archive.is_some();
+        let position = self.reports.compute_trim_position(consensus.get_time(), has_archive);
+        // A load can replay the log only if nothing may be trimmed, and this position frees nothing.
+        let may_replay = !has_archive
+            && !self.reports.loading_workers.is_empty()
+            && self.is_in_first_segment(position);
+        consensus.trim_position = if may_replay { Position(0) } else { position };
         let trim_position = consensus.trim_position.min(self.proposer.get_log_end());
         self.max_trim_position = self.max_trim_position.max(trim_position);
+    }
+
+    fn is_in_first_segment(&self, position: Position) -> bool {
+        position.bytes_since(self.config.start_position) < self.segment_bytes
+    }
+
+    /// Lets a replica that is down trim as far as the others, even if no later leader hears from
+    /// every worker. With an archive, it can compare that with its log instead.
+    fn replicate_trim_position(&mut self, position: Position) {
+        let position = position.min(self.proposer.get_log_end());
+        let replicated = self.proposer.state.get_annotations().trim_position;
+        if self.config.archive.is_none()
+            && !self.is_in_first_segment(position)
+            && position.bytes_since(replicated) > self.segment_bytes / TRIM_STEPS_PER_SEGMENT
+        {
+            let annotation = Annotation::TrimPosition(position);
+            self.proposer.propose_control(ControlCommand::Annotate(annotation));
+        }
     }
 
     /// Admits appends, seals the open entry if it is due, and collects the replies that are ready.

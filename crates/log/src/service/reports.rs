@@ -32,6 +32,7 @@ pub(crate) struct WorkerReports {
     server_ids: Vec<ServerId>,
     topology: ServingTopology,
     is_redundant: bool,
+    pub loading_workers: BTreeSet<WorkerId>,
     /// Each worker's latest report, with its arrival time. It has no limits, so a copy is cheap.
     pub latest: BTreeMap<WorkerId, (Duration, ReportProgress)>,
     /// The arrival times and checkpoints of `latest`, in id order, for a scan that commits wait for.
@@ -53,6 +54,7 @@ impl WorkerReports {
 
     pub fn set_shard_map(&mut self, map: &MapSummary) {
         (self.topology, self.is_redundant) = (map.topology.clone(), map.is_redundant);
+        self.loading_workers.clone_from(&map.loading_workers);
         let previous_ids = std::mem::take(&mut self.server_ids);
         self.server_ids = map.servers.iter().map(|server| server.id).collect();
         for server in
@@ -137,6 +139,16 @@ impl WorkerReports {
             let checkpointed = if has_shards || has_archive { checkpointed } else { Position(0) };
             (!has_archive || now - time < SILENCE_TIMEOUT).then_some(checkpointed)
         });
+        // A new copy must be able to catch up after a restart, from the moment at which it serves.
+        let loading_positions = self.loading_workers.iter().filter_map(|worker| {
+            let Some((time, report)) = self.latest.get(worker) else {
+                return (!has_archive).then_some(Position(0));
+            };
+            let is_deferred = report.is_load_deferred && report.loading_shard_count > 0;
+            let is_silent = has_archive && now - *time >= SILENCE_TIMEOUT;
+            (!is_deferred && !is_silent).then_some(report.checkpointed)
+        });
+        let positions = positions.chain(loading_positions);
         if PlantedBug::TrimEarly.is_active() { positions.max() } else { positions.min() }
             .unwrap_or(Position::MAX)
     }

@@ -366,3 +366,40 @@ fn loading_copy_must_checkpoint_past_every_earlier_trim_position() {
         assert_eq!(report.is_loaded(3, replica.get_min_checkpoint()), is_loaded);
     }
 }
+
+/// Returns a leader whose only shard has two serving copies and a loading one, with those workers.
+fn start_leader_with_move() -> (Replica, [WorkerId; 3]) {
+    let (mut replica, _) = start_leader();
+    let mut map = replica.get_shard_map().unwrap().decode_map().unwrap();
+    let create_server = |id| PageServerConfig { id, worker_count: 1, ..Default::default() };
+    let workers = [0, 1, 2].map(|id| WorkerId { server: ServerId(id), index: 0 });
+    map.servers = workers.iter().map(|worker| (&create_server(worker.server)).into()).collect();
+    (map.shards[0].serving, map.shards[0].loading) = (workers[..2].into(), workers[2..].into());
+    let map = ShardMap { version: 2, ..map };
+    send_request(&mut replica, Request::ReplaceShardMap(map.into())).unwrap();
+    (replica, workers)
+}
+
+#[test]
+fn move_holds_only_the_log_that_its_target_needs() {
+    let (mut replica, workers) = start_leader_with_move();
+    let [source_checkpoint, target_checkpoint] = [200 << 20, 100 << 20].map(Position);
+    for (second, is_load_deferred, expected) in
+        [(0, false, target_checkpoint), (1, true, source_checkpoint)]
+    {
+        let checkpointed = source_checkpoint;
+        let report = ReportProgress { is_serving: true, checkpointed, ..Default::default() };
+        let target_report = ReportProgress {
+            checkpointed: target_checkpoint,
+            loading_shard_count: 1,
+            is_load_deferred,
+            ..report.clone()
+        };
+        for (worker, report) in workers.into_iter().zip([report.clone(), report, target_report]) {
+            let request = Request::ReportProgress(ReportProgress { worker, ..report });
+            send_request(&mut replica, request).unwrap();
+        }
+        run_timers(&mut replica, Duration::from_secs(second)..Duration::from_secs(second + 1));
+        assert_eq!(replica.get_trim_position(), expected);
+    }
+}

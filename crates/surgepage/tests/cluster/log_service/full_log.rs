@@ -99,3 +99,40 @@ async fn leader_without_room_for_an_entry_trims_behind_the_page_servers() {
     cluster.start_all().unwrap();
     append_text(&cluster, b"last").await;
 }
+
+#[tokio::test]
+async fn follower_that_missed_a_trim_repeats_it_while_no_page_server_reports() {
+    let cluster = LogCluster::start().await;
+    let [leader, other, follower] = cluster.find_roles().await;
+    let end = append_megabytes(&cluster.connect().open_writer().await.unwrap(), 40).await[39].end;
+    cluster.wait_for_status(follower, "has the log", |status| status.saved == end).await;
+    cluster.kill_replica(follower);
+    for id in [leader, other] {
+        cluster.report_checkpoint(2, end).await;
+        cluster.wait_for_status(id, "has trimmed", |status| status.trimmed.0 > 0).await;
+    }
+    append_text(&cluster, b"after the trim").await;
+    cluster.kill_all();
+    cluster.start_all_replicas().await;
+    cluster.wait_for_status(follower, "has trimmed", |status| status.trimmed.0 > 0).await;
+}
+
+#[tokio::test]
+async fn follower_without_an_archive_trims_nothing_that_the_leader_has_not_archived() {
+    let mut cluster = start_with_unmounted_archive().await;
+    let follower = ReplicaId(2);
+    start_replicas(&cluster, &[ReplicaId(0), ReplicaId(1)]).await;
+    let end = append_text(&cluster, b"not archived").await.end;
+    cluster.update_config(|config| (config.archive, config.no_archive) = (None, true)).unwrap();
+    cluster.start_replica(follower);
+    cluster.wait_for_status(follower, "has the log", |status| status.saved == end).await;
+    // Each report precedes a leader's tick, whose result the following entries carry.
+    for _ in 0..5 {
+        cluster.report_checkpoint(2, end).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let saved = append_text(&cluster, b"later").await.end;
+        let status =
+            cluster.wait_for_status(follower, "follows", |status| status.saved == saved).await;
+        assert!(status.trim_limit < end, "trim_limit is {}", status.trim_limit);
+    }
+}
