@@ -352,6 +352,12 @@ async fn copy_entry(
         }
     }
     entries.retain(|entry| entry.end.index <= last_index);
+    // After most disks have returned older, two logs of one epoch can differ.
+    let lineage =
+        handle.inspect_replica(|replica| replica.get_log().get_state().get_lineage().clone());
+    let is_own =
+        |entry: &Entry| lineage.allows_entry(entry.start, entry.end.position, entry.end.term);
+    entries.truncate(entries.iter().take_while(|entry| is_own(entry)).count());
     let write_entry = handle.run_blocking(move |node| {
         let _guard = node.maintenance_lock.lock();
         node.storage.repair_entries(damage, &entries)

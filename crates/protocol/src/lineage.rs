@@ -78,6 +78,14 @@ impl Lineage {
         self.terms.iter().rfind(|(start, _)| *start < position).map(|(_, origin)| *origin)
     }
 
+    /// Returns whether the leader of `term` can have written this log's entry from `start` to `end`.
+    pub fn allows_entry(&self, start: Position, end: Position, term: u64) -> bool {
+        let [last_term, next_term] = [end, Position(end.0.saturating_add(1))]
+            .map(|position| self.find_origin(position).map(|origin| origin.term));
+        let max_term = if start < end { last_term } else { next_term };
+        last_term.is_none_or(|min| min <= term) && max_term.is_none_or(|max| term <= max)
+    }
+
     /// Returns whether a log in which `origin` wrote `position` is known to be a prefix of this one.
     pub fn contains_history(&self, position: Position, origin: Origin) -> bool {
         let is_current_epoch = self.get_epoch_start().is_some_and(|own| own.epoch == origin.epoch);

@@ -1,6 +1,7 @@
 //! Elections. A pre-vote comes first, so a replica that is cut off cannot depose a live leader.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use surgepage_protocol::ReplicaId;
@@ -17,6 +18,9 @@ use crate::storage::VoteRecord;
 const DISCONNECT_DELAY: Duration = Duration::from_millis(5);
 
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+
+/// How many terms an election skips if its voters' disks may be older copies.
+const SKIPPED_TERM_COUNTS: Range<u64> = 16..1040;
 
 pub(super) struct Election {
     is_pre_vote: bool,
@@ -56,6 +60,10 @@ impl Consensus {
     }
 
     pub(super) fn start_election(&mut self, is_pre_vote: bool) {
+        self.start_election_skipping_terms(is_pre_vote, 0)
+    }
+
+    fn start_election_skipping_terms(&mut self, is_pre_vote: bool, skipped_term_count: u64) {
         if self.is_stopping {
             return;
         }
@@ -65,7 +73,7 @@ impl Consensus {
                 return;
             }
         } else {
-            self.cast_vote(self.vote.term + 1, self.id, self.log.get_end());
+            self.cast_vote(self.vote.term + skipped_term_count + 1, self.id, self.log.get_end());
         }
         // A repeated pre-vote keeps its id, so replies that are slower than the retries still count.
         let election_id = match &self.role {
@@ -185,12 +193,19 @@ impl Consensus {
         if !election.is_pre_vote && stale_count > self.peer_ids.len() / 2 {
             return;
         }
-        if election.is_pre_vote {
-            return self.start_election(false);
-        }
         let voters = election.voters.values().copied();
-        self.has_proven_voters =
-            self.has_quorum(voters.filter(|trust| *trust == DiskTrust::Proven));
+        let has_proven_voters = self.has_quorum(voters.filter(|trust| *trust == DiskTrust::Proven));
+        if election.is_pre_vote {
+            if has_proven_voters || self.is_log_empty() {
+                return self.start_election(false);
+            }
+            // A lost continuation of this log may have used the next terms. Only the term tells its
+            // records from new ones at the same positions.
+            let Range { start, end } = SKIPPED_TERM_COUNTS;
+            let skipped_term_count = start + self.draw_random() % (end - start);
+            return self.start_election_skipping_terms(false, skipped_term_count);
+        }
+        self.has_proven_voters = has_proven_voters;
         self.become_leader()
     }
 }

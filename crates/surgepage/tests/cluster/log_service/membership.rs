@@ -11,7 +11,7 @@ use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::log::{DiskTrust, GetLineage, Subscribe};
 
 use super::commands::force_recovery;
-use super::{LogCluster, append_batch, generate_batch};
+use super::{LogCluster, append_batch, append_megabytes, generate_batch};
 use crate::damage::backup::copy_path;
 use crate::harness::{encode_write, wait_until};
 use crate::monitoring::wait_for_problem;
@@ -150,6 +150,67 @@ async fn older_disks_give_no_position_while_a_page_server_holds_more() {
     wait_for_problem(&cluster.client, "page_server_ahead_of_log").await;
     cluster.assert_no_leader().await;
     assert!(cluster.client.with_timeout(Duration::from_secs(1)).open_writer().await.is_err());
+}
+
+#[tokio::test]
+async fn late_page_server_never_serves_the_records_that_older_disks_lack() {
+    let cluster = LogCluster::start().await;
+    let lost_batch = roll_back_batch(&cluster, &cluster.list_replicas()).await;
+    cluster.stop_all().await.unwrap();
+    cluster.start_all_replicas().await;
+    assert_eq!(append_text(&cluster, b"two").await.end, lost_batch.end);
+    cluster.start_all().unwrap();
+    let client = cluster.client.with_timeout(Duration::from_millis(500));
+    wait_until("the page servers are reported", async || {
+        let page = client.get_page(PageId::new(1, 0), lost_batch.end).await.ok().flatten();
+        assert!(page.is_none_or(|page| page.starts_with(b"two")), "the lost batch was served");
+        let status = cluster.client.get_cluster_status().await;
+        status
+            .find_leader()?
+            .problems
+            .iter()
+            .any(|problem| problem.kind == "store_diverged")
+            .then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn damaged_entry_is_not_replaced_with_that_of_older_disks() {
+    let cluster = LogCluster::start_with(5, |_| {}).await;
+    let [older @ .., witness] = cluster.find_roles::<5>().await;
+    append_text(&cluster, b"old").await;
+    older.iter().for_each(|id| copy_host(&cluster, *id));
+    let append_log = async |ids: &[ReplicaId]| {
+        start_replicas(&cluster, ids).await;
+        let batches = append_megabytes(&cluster.connect().open_writer().await.unwrap(), 36).await;
+        for &id in ids {
+            cluster.assert_replica_holds(id, &batches[35..]).await;
+        }
+    };
+    append_log(&cluster.list_replicas()).await;
+    cluster.kill_all();
+    older.iter().for_each(|id| restore_disk(&cluster, *id));
+    append_log(&older).await;
+    let directory = cluster.get_data_directory(witness);
+    let read_segments = || {
+        let paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+        let paths = paths.filter(|path| path.extension().is_some_and(|name| name == "segment"));
+        Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)))
+    };
+    // Byte 16 is the lowest of the segment's sequence number.
+    let (mut bytes, path) = read_segments().into_iter().find(|(bytes, _)| bytes[16] == 1).unwrap();
+    bytes[500_000] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    cluster.start_replica(witness);
+    let status = cluster
+        .wait_for_status(witness, "has tried the repair", |status| {
+            status.repair_count > 0
+                || status.problems.iter().any(|problem| problem.kind == "log_entry_damaged")
+        })
+        .await;
+    assert_eq!(status.repair_count, 0);
+    assert!(fs::read(&path).unwrap() == bytes, "the last copy of the lost records has changed");
 }
 
 #[tokio::test]
