@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use anyhow::{anyhow, bail, ensure};
 use surgepage_archive::{Archive, ArchiveError};
-use surgepage_client::Client;
+use surgepage_client::{Client, ClientError};
 use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::control::log::{ComputeLogChecksum, ReplicaStatus};
 use surgepage_protocol::control::page_server::{GetServerStatus, GetStoredShardMap, ServerStatus};
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{NodeId, WorkerId};
+use surgepage_protocol::{NodeId, ServiceError, WorkerId};
 
 /// Refuses to reuse positions that hold other records in the archive. Returns whether the archive
 /// and the log of `survivor` can rebuild every shard.
@@ -45,9 +45,16 @@ pub async fn check_archive(client: &Client, survivor: &ReplicaStatus) -> anyhow:
         let batches = archive.read_segment(range).await?;
         let batches = batches.into_iter().filter(|batch| batch.get_end() > start);
         let checksum = compute_checksum(&Vec::from_iter(batches.map(|batch| batch.bytes)).concat());
+        let result = client.call_replica(survivor.id, &ComputeLogChecksum { start, end }).await;
+        if let Err(ClientError::Service(ServiceError::Invalid { reason })) = &result {
+            bail!(
+                "log replica {} cannot compare its log with the archive ({reason}); restart it \
+                 with this release's binary, and run the command again",
+                survivor.id
+            );
+        }
         ensure!(
-            client.call_replica(survivor.id, &ComputeLogChecksum { start, end }).await?
-                == Some(checksum),
+            result? == Some(checksum),
             "the archive's log differs from the surviving log between {start} and {end}; use \
              `surgepage restore` instead"
         );
