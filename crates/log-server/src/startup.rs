@@ -10,7 +10,9 @@ use surgepage_archive::{Archive, ArchiveError};
 use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
-use surgepage_log::storage::{LogDamage, LogStorage, RecoveredLog, SegmentWriter};
+use surgepage_log::storage::{
+    LogDamage, LogStorage, RecoveredLog, SegmentWriter, StorageError, UnreadableLog, is_media_error,
+};
 use surgepage_log::{Limits, Replica, TICK_INTERVAL};
 use surgepage_protocol::control::log::GetSavedPosition;
 use surgepage_protocol::control::problem::{Impact, Problem};
@@ -37,9 +39,25 @@ pub(crate) async fn open_log(
     let build_refusal =
         |reason| LogServerError::Damaged { path: disk.directory.get_path().to_owned(), reason };
     let has_settings = check_fixed_settings(&disk.directory, config)?;
-    let (storage, mut recovered) =
-        LogStorage::open(disk.clone(), config, Limits::default().segment_bytes)
-            .map_err(|error| build_refusal(error.to_string()))?;
+    let segment_bytes = Limits::default().segment_bytes;
+    let open_storage = || LogStorage::open(disk.clone(), config, segment_bytes);
+    let result = match open_storage() {
+        Err(StorageError::Io(error)) if is_media_error(&error) => {
+            let log = UnreadableLog::open(disk.clone(), config, segment_bytes)?;
+            if !can_copy_log(config, disk, log.compute_epoch()).await? {
+                return Err(build_refusal(format!(
+                    "{error}, and no leader of this log answers; repair the disk, or start the \
+                     other replicas and then this one"
+                )));
+            }
+            tracing::warn!(%error, "discarding the unreadable log, to copy it from the leader");
+            disk.raise_version()?;
+            log.discard_log()?;
+            open_storage()
+        }
+        result => result,
+    };
+    let (storage, mut recovered) = result.map_err(|error| build_refusal(error.to_string()))?;
     // A new directory gets its vote file, then its settings, and only then a term or an entry.
     let is_used = recovered.vote.term > 0 || recovered.get_end().index > 0;
     if is_used && !has_settings {

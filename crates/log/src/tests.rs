@@ -58,8 +58,10 @@ impl LogDisk for MemoryDisk {
         Ok(())
     }
 
-    fn remove_file(&self, _file: LogFile) -> io::Result<()> {
-        unreachable!("these tests do not trim")
+    fn remove_file(&self, file: LogFile) -> io::Result<()> {
+        self.0.lock().unwrap().remove(&Some(file));
+        self.1.lock().unwrap().unreadable_block.take_if(|block| block.0 == file);
+        Ok(())
     }
 
     fn read_bytes(&self, file: LogFile, offset: usize, byte_count: usize) -> io::Result<Bytes> {
@@ -67,7 +69,7 @@ impl LogDisk for MemoryDisk {
             && faulty_file == file
             && offset.max(start) < (offset + byte_count).min(start + BLOCK_BYTES)
         {
-            return Err(io::Error::other("medium error"));
+            return Err(io::Error::from_raw_os_error(5));
         }
         let mut contents = self.0.lock().unwrap().get(&Some(file)).cloned().unwrap_or_default();
         contents.resize(offset + byte_count, 0);

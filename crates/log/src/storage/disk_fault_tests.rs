@@ -1,5 +1,8 @@
 //! Full disks and unreadable blocks.
 
+use surgepage_config::ClusterConfig;
+use surgepage_protocol::control::log::DiskTrust;
+
 use super::format::FILE_HEADER_BYTES;
 use super::*;
 use crate::tests::{MemoryDisk, open_storage, run_term};
@@ -31,4 +34,23 @@ fn unreadable_blocks_are_repaired() {
         (0..).map_while(|age| storage.repair_header(age).unwrap()).any(|is_repaired| is_repaired)
     );
     assert_eq!(open_storage(&disk).unwrap().1.entries, expected_entries);
+}
+
+#[test]
+fn unreadable_log_is_discarded_as_stale_and_keeps_its_term() {
+    let segment = LogFile::Segment(0);
+    let blocks = [0, BLOCK_BYTES, FILE_HEADER_BYTES].map(|offset| (segment, offset));
+    for block in blocks.into_iter().chain([(LogFile::Vote, 0)]) {
+        let disk = Arc::<MemoryDisk>::default();
+        run_term(&disk, 7, 0, &vec![vec![1; 500]; 4]);
+        let segment_bytes = open_storage(&disk).unwrap().0.segment_bytes;
+        disk.1.lock().unwrap().unreadable_block = Some(block);
+        let result = open_storage(&disk);
+        assert!(matches!(result, Err(StorageError::Io(error)) if is_media_error(&error)));
+        let log = UnreadableLog::open(disk.clone(), &ClusterConfig::default(), segment_bytes);
+        log.unwrap().discard_log().unwrap();
+        let (_, recovered) = open_storage(&disk).unwrap();
+        assert_eq!((recovered.vote.term, recovered.vote.trust), (7, DiskTrust::Stale));
+        assert!(recovered.damage.is_some() && recovered.get_end().index == 0, "{block:?}");
+    }
 }
