@@ -4,7 +4,8 @@
 
 **Symptom.** The restartpoint terminated the slot's owner, which is the startup process, after the old primary was fenced.
 
-**Cause.** A restartpoint computes the oldest WAL that slots need, and then invalidates each slot with an older position. A slot that was being loaded had its position but did not count yet.
+**Cause.** A restartpoint computes the oldest WAL that slots need, and then invalidates each slot with an older position. A slot that was being loaded had its position but did not count yet,
+if the restartpoint had begun before the load.
 
 **Fix.** A lock keeps the load and a restartpoint from overlapping.
 

@@ -110,6 +110,7 @@ pub fn track_restartpoint(directory: &str) {
         match (directory, LWLockHeldByMe(lock)) {
             ("pg_logical/snapshots", false) if postgres::RecoveryInProgress() => {
                 postgres::LWLockAcquire(lock, LockMode::Shared);
+                pause_for_test();
             }
             ("pg_wal", true) => postgres::LWLockRelease(lock),
             _ => {}

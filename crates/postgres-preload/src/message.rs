@@ -47,7 +47,7 @@ pub const DISABLED_RULE_VARIABLE: &str = "SURGEPAGE_TEST_DISABLED_RULE";
 
 /// The environment variable that names a file. While a test keeps it in the data directory, bulk
 /// loads pause between logging a page and writing it. So do the load of a slot, the save of a file,
-/// and the extension of an init fork past two pages.
+/// a restartpoint, and the extension of an init fork past two pages.
 pub const PAUSE_FILE_VARIABLE: &str = "SURGEPAGE_TEST_PAUSE_FILE";
 
 /// The environment variable that makes `postgres -C` check `pg_hba.conf` and certificates too.

@@ -180,7 +180,7 @@ pub fn compute_channel_binding(encoded: &CertificateDer) -> Option<Vec<u8>> {
     })
 }
 
-fn parse_certificate<'a>(encoded: &'a CertificateDer) -> Result<X509Certificate<'a>, Error> {
+pub fn parse_certificate<'a>(encoded: &'a CertificateDer) -> Result<X509Certificate<'a>, Error> {
     Ok(X509Certificate::from_der(encoded).map_err(|_| CertificateError::BadEncoding)?.1)
 }
 

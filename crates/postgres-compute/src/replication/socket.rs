@@ -12,10 +12,12 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+use tokio_rustls::rustls::crypto::aws_lc_rs::sign::any_supported_type;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
 
-use super::certificate::{LibpqVerifier, compute_channel_binding};
+use super::certificate::{LibpqVerifier, compute_channel_binding, parse_certificate};
 use super::parameters::ConnectionParameters;
 use super::wire::Socket;
 use crate::error::{Result, WithPath, refuse};
@@ -90,18 +92,31 @@ fn build_tls_config(parameters: &ConnectionParameters) -> Result<ClientConfig> {
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier));
     let mut config = match &parameters.client_certificate {
-        Some((certificate_path, key_path)) => builder
-            .with_client_auth_cert(
-                read_pem_file(certificate_path)?,
-                read_pem_file(key_path)?.remove(0),
-            )
-            .map_err(io::Error::other)
-            .with_path(certificate_path)?,
+        Some((certificate_path, key_path)) => {
+            let key = load_client_key(certificate_path, key_path)?;
+            builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(key)))
+        }
         None => builder.with_no_client_auth(),
     };
     config.enable_sni = parameters.sslsni;
     config.alpn_protocols = vec![b"postgresql".to_vec()];
     Ok(config)
+}
+
+/// Unlike rustls's own check of the two files, this one accepts a certificate of X.509 version 1.
+fn load_client_key(certificate_path: &Path, key_path: &Path) -> Result<CertifiedKey> {
+    let (chain, name) = (read_pem_file(certificate_path)?, certificate_path.display());
+    let key = match any_supported_type(&read_pem_file(key_path)?.remove(0)) {
+        Ok(key) => key,
+        Err(error) => refuse!("sslkey {} is not supported: {error}", key_path.display()),
+    };
+    let Ok(certificate) = parse_certificate(&chain[0]) else {
+        refuse!("sslcert {name} is not a valid certificate");
+    };
+    if key.public_key().is_some_and(|actual| *actual != *certificate.public_key().raw) {
+        refuse!("sslcert {name} is not the certificate of sslkey {}", key_path.display());
+    }
+    Ok(CertifiedKey::new(chain, key))
 }
 
 /// Returns at least one object.

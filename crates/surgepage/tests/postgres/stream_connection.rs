@@ -39,6 +39,7 @@ const CERTIFICATE_SCRIPT: &str = r#"
     openssl x509 -req -in request -signkey pinned.key -extfile extensions -out pinned.crt
     create_signed from_pinned pinned other subjectAltName=DNS:localhost
     create_signed client root certified basicConstraints=CA:false
+    create_signed client_version_1 root certified
     chmod 600 *.key
 "#;
 
@@ -118,6 +119,8 @@ fn stream_accepts_the_connections_that_libpq_accepts() -> Result<()> {
         ("channel_binding=require user=trusted", false),
         ("require_auth=scram-sha-256 user=trusted", false),
         ("user=certified sslcert=client.crt sslkey=client.key", true),
+        ("user=certified sslcert=client_version_1.crt sslkey=client_version_1.key", true),
+        ("user=certified sslcert=client_version_1.crt sslkey=client.key", false),
         ("target_session_attrs=read-write keepalives_idle=5", true),
         ("target_session_attrs=standby", false),
         ("sslrootcert=intermediate.crt", false),

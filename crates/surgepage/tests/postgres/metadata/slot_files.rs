@@ -9,7 +9,7 @@ use nix::unistd::Pid;
 use surgepage_local_postgres::NodeProcess;
 
 use super::{get_archive_directory, list_objects, promote_node, publish_snapshot};
-use crate::harness::{Session, TestDatabase, assert_error_contains, wait_until, wait_until_true};
+use crate::harness::{Session, TestDatabase, assert_error_contains, wait_until};
 
 const LOGICAL: &str = "-cwal_level=logical";
 const CREATE_SLOT: &str =
@@ -18,7 +18,7 @@ const COUNT_CHANGES: &str =
     "select count(*) from pg_logical_slot_get_changes('s', null, null) where data like 'table%'";
 const LIST_SLOTS: &str = "select slot_name from pg_replication_slots";
 
-/// Starts a node that waits in the save or the load of a slot while its file `pause` exists.
+/// Starts a node that waits in a restartpoint, and in the save or the load of a slot, while its file `pause` exists.
 fn start_pausable_node(database: &TestDatabase, arguments: &[&str]) -> Result<NodeProcess> {
     let mut command = database.create_command("start");
     command.env("SURGEPAGE_TEST_PAUSE_FILE", "pause").arg("-ccheckpoint_timeout=1h");
@@ -82,28 +82,37 @@ fn restartpoint_during_a_promotion_invalidates_no_slot() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let primary = database.start_node(&[])?;
     primary.endpoint.run_sql("select pg_create_physical_replication_slot('s', true)")?;
-    let read_node = start_pausable_node(&database, &["--read-node"])?;
+    let read_node = start_pausable_node(&database, &["--read-node", "-clog_checkpoints=on"])?;
     let endpoint = &read_node.endpoint;
     primary.endpoint.run_sql("create table t (); select pg_switch_wal(); drop table t")?;
     publish_snapshot(&primary)?;
     endpoint.wait_for_replay(&primary.endpoint)?;
     let pause_path = read_node.get_data_directory().join("pause");
+    let query = "select pid from pg_stat_activity where backend_type = 'startup'";
+    let startup_id = Pid::from_raw(endpoint.run_sql(query)?.parse()?);
+    let is_true = |condition: &str| {
+        let query = format!(
+            "select exists (select from pg_stat_activity
+                            where wait_event in ('surgepage', 'ReplicationSlotDrop')) or {condition}"
+        );
+        Ok(endpoint.run_sql(&query)? == "t")
+    };
     fs::write(&pause_path, "")?;
     std::thread::scope(|scope| {
-        let promotion = scope.spawn(|| promote_node(&database, &read_node));
-        let overlap =
-            wait_until_true(endpoint, "select restart_lsn > '0/0' from pg_replication_slots");
         let restartpoint = scope.spawn(|| endpoint.run_sql("checkpoint"));
-        let overlap = overlap.and_then(|()| {
-            wait_until_true(
-                endpoint,
-                "select wait_event in ('surgepage', 'ReplicationSlotDrop') from pg_stat_activity
-                 where backend_type = 'checkpointer'",
-            )
-        });
+        let has_begun = || Ok(read_node.read_log().contains("restartpoint starting: immediate"));
+        let result = wait_until("the restartpoint begins", has_begun);
+        let promotion = scope.spawn(|| promote_node(&database, &read_node));
+        let has_slot = "exists (select from pg_replication_slots where restart_lsn > '0/0')";
+        let result = result.and(wait_until("the load waits or begins", || is_true(has_slot)));
+        // Only the restartpoint continues, until it ends or waits for the startup process.
+        let result = result.and(kill(startup_id, Signal::SIGSTOP).map_err(Into::into));
         fs::remove_file(&pause_path)?;
-        restartpoint.join().unwrap()?;
-        overlap.and(promotion.join().unwrap())
+        let result = result.and(wait_until("the restartpoint ends or waits", || {
+            Ok(restartpoint.is_finished() || is_true("false")?)
+        }));
+        kill(startup_id, Signal::SIGCONT)?;
+        result.and(promotion.join().unwrap())
     })?;
     assert_eq!(endpoint.run_sql("select wal_status from pg_replication_slots")?, "reserved");
     Ok(())
