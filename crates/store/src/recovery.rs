@@ -162,7 +162,7 @@ fn recover_catalog(
         let byte_count =
             table.get_index_bytes() + table.get_active_bytes() + file_sizes.get_memory_bytes();
         if let Some(expiry) = &mut expiry {
-            expiry.expire_pages(catalog, manifest, chunk);
+            expiry.expire_pages(catalog, manifest, chunk, entries);
         } else if next_expiry.is_some() || byte_count as u64 > config.memory_limit_bytes {
             let expiry = next_expiry.get_or_insert_with(|| RecoveryExpiry::new(manifest, chunk));
             expiry.record_entries(catalog, manifest, chunk, entries);

@@ -1,11 +1,11 @@
 //! Expires history while recovery reads a journal that changes more pages than fit in memory.
 //!
-//! Expiry is not journaled, and a page's later entries may depend on history that has since expired.
-//! So a first pass finds each page's last entry, after which the second pass expires the page.
+//! Expiry is not journaled, and some entries depend on history that has since expired.
+//! So a first pass finds each page's last such entry, after which the second pass expires the page.
 
 use surgepage_format::Position;
 
-use crate::catalog::{Catalog, Update};
+use crate::catalog::{Catalog, PageChange, Update};
 use crate::ordinal::list_masked_ordinals;
 use crate::storage::{Entry, JournalCursor, Manifest};
 
@@ -15,9 +15,39 @@ fn get_part_index(manifest: &Manifest, chunk: JournalCursor) -> u8 {
     ((chunk.address - start) * u64::from(u8::MAX) / (end - start)) as u8
 }
 
+/// Returns whether `change` needs history that is behind `horizon`.
+fn needs_expired_history(change: PageChange, horizon: Position) -> bool {
+    match change {
+        PageChange::AddVersion { version, replaces_latest, .. } => {
+            replaces_latest && version.position > horizon
+        }
+        PageChange::AddRun { .. }
+        | PageChange::Restore { .. }
+        | PageChange::RestoreVersion(_)
+        | PageChange::RestoreRun(_) => false,
+        _ => true,
+    }
+}
+
+/// Returns whether `entry` may be part of a stripe's snapshot that an earlier entry has started.
+fn continues_snapshot(entry: &Entry<'_>) -> bool {
+    matches!(
+        entry,
+        Entry::Update(
+            Update::StageHistory(..)
+                | Update::ChangePage(
+                    _,
+                    PageChange::Restore { .. }
+                        | PageChange::RestoreVersion(_)
+                        | PageChange::RestoreRun(_)
+                )
+        )
+    )
+}
+
 #[derive(Default)]
 pub(crate) struct RecoveryExpiry {
-    /// For each ordinal, the last part of the journal that has an entry for it.
+    /// For each ordinal, the last part of the journal in which it needs expired history.
     last_part_indexes: Vec<u8>,
     /// The part before which pages have last been expired, or from which entries are recorded.
     part_index: u8,
@@ -51,10 +81,11 @@ impl RecoveryExpiry {
                     catalog.apply_update(update);
                     continue;
                 }
-                Entry::Record(ordinal, _)
-                | Entry::Update(
-                    Update::ChangePage(ordinal, _) | Update::StageHistory(ordinal, _),
-                ) => ordinal as usize,
+                Entry::Update(Update::ChangePage(ordinal, change))
+                    if needs_expired_history(change, manifest.horizon) =>
+                {
+                    ordinal as usize
+                }
                 _ => continue,
             };
             self.last_part_indexes.resize(self.last_part_indexes.len().max(ordinal + 1), 0);
@@ -62,17 +93,19 @@ impl RecoveryExpiry {
         }
     }
 
-    /// Expires the pages whose entries all precede the part that has `chunk`.
+    /// Expires the pages that need no expired history from the part that has `chunk` on.
     pub fn expire_pages(
         &mut self,
         catalog: &mut Catalog,
         manifest: &Manifest,
         chunk: JournalCursor,
+        entries: &[Entry<'_>],
     ) {
         let part_index = get_part_index(manifest, chunk);
-        if part_index <= self.part_index {
+        if part_index <= self.part_index || entries.first().is_none_or(continues_snapshot) {
             return;
         }
+        catalog.table.packed_pages.stop_packing_records();
         self.part_index = part_index;
         for stripe_index in 0..catalog.table.get_stripe_count() {
             for ordinal in

@@ -128,6 +128,11 @@ impl PackedPages {
         true
     }
 
+    /// Must precede any expiry, since a page that was packed twice would have two queue entries.
+    pub fn stop_packing_records(&mut self) {
+        self.max_record_bytes = 0;
+    }
+
     /// Builds the queue, after the last insertion. Its first entry is a packed page's.
     pub fn build_queue(&mut self) {
         self.pages_per_sample = self.page_count.div_ceil(MAX_SAMPLE_COUNT).max(1);

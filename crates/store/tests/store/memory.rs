@@ -198,3 +198,24 @@ fn holes_between_record_buffers_pause_ingest_until_they_are_compacted() {
     harness.run_until_idle(Position(0));
     assert!(harness.store.can_ingest());
 }
+
+#[test]
+fn restart_stays_within_the_limit_if_the_journal_changes_many_pages_twice() {
+    const LIMIT_BYTES: u64 = 1 << 20;
+    let mut harness = Harness::new(31, LIMIT_BYTES);
+    harness.store.allow_compaction(false);
+    for first_block in (0..20_000).step_by(1000).cycle().take(40) {
+        for block in first_block..first_block + 1000 {
+            harness.log.append_record(PageId::new(1, block), Operation::Delete { key: 0 });
+        }
+        harness.horizon = harness.log.end;
+        harness.apply_everything();
+    }
+    harness.restart(true);
+    // The table of active pages keeps its largest size until maintenance runs.
+    let usage = harness.store.get_usage();
+    assert!(usage.pinned_memory_bytes < 2 * LIMIT_BYTES, "{usage:?}");
+    for page_id in harness.list_page_ids().into_iter().step_by(7) {
+        assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
+    }
+}
