@@ -1,10 +1,12 @@
 """Open bugs in the time and memory that page servers use."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 from compute_records import encode_compute_record
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster, wait_until
 
-from surgepage import Batch, PendingAppend
+from surgepage import Batch, PendingAppend, Writer
 from surgepage.errors import UnavailableError
 
 
@@ -54,24 +56,30 @@ def test_smaller_server_catches_up_with_a_batch_of_many_temporary_files() -> Non
         check_log_is_indexed(cluster, end)
 
 
+def is_saved(append: PendingAppend) -> bool:
+    try:
+        append.wait(5)
+    except TimeoutError:
+        return False
+    return True
+
+
+def open_stopped_writer(cluster: Cluster) -> Writer:
+    """Return a writer of which one batch waits for memory."""
+    writer = cluster.client.open_writer()
+    for first_file in range(0, 10**6, 500):
+        batch = Batch()
+        for file in range(first_file, first_file + 500):
+            batch.write((file, 0), 0, b"x")
+        if not is_saved(writer.submit(batch)) and has_problem(cluster, "resource_exhausted"):
+            break
+    return writer
+
+
 @known_issue
 def test_truncation_passes_memory_pushback_behind_2_mib_of_its_writer() -> None:
     with create_cluster_with_small_server(server_count=1, copies=1) as cluster:
-        writer = cluster.client.open_writer()
-
-        def is_saved(append: PendingAppend) -> bool:
-            try:
-                append.wait(5)
-            except TimeoutError:
-                return False
-            return True
-
-        for first_file in range(0, 10**6, 500):
-            batch = Batch()
-            for file in range(first_file, first_file + 500):
-                batch.write((file, 0), 0, b"x")
-            if not is_saved(writer.submit(batch)) and has_problem(cluster, "resource_exhausted"):
-                break
+        writer = open_stopped_writer(cluster)
         # These pages cannot fit, even if replay frees some memory.
         batch = Batch()
         for file in range(80_000):
@@ -79,3 +87,20 @@ def test_truncation_passes_memory_pushback_behind_2_mib_of_its_writer() -> None:
         writer.submit(batch)
         truncation = writer.submit(Batch().truncate(0, 0))
         check_promise(is_saved(truncation), "the truncation has no outcome after 5 s")
+
+
+@known_issue
+def test_truncation_passes_memory_pushback_behind_a_full_window() -> None:
+    with (
+        create_cluster_with_small_server(server_count=1, copies=1) as cluster,
+        ThreadPoolExecutor() as pool,
+    ):
+        _stopped_writer = open_stopped_writer(cluster)
+        writer = cluster.create_client(timeout_seconds=10).open_writer()
+        for _ in range(64):
+            writer.submit(Batch().write((1, 0), 0, b"y"))
+        task = pool.submit(writer.append, Batch().truncate(0, 0))
+        has_outcome = bool(wait([task], timeout=5).done)
+        # It fences both writers, which ends the task.
+        cluster.client.open_writer(exclusive=True)
+        check_promise(has_outcome, "the truncation has no outcome after 5 s")
