@@ -86,6 +86,17 @@ impl ReaderLease {
     }
 }
 
+/// Returns whether the log reports that the pages at `position` are gone.
+pub async fn is_position_expired(client: &Client, position: Position) -> bool {
+    let mut lease = ReaderLease { id: None, position };
+    let result = lease.send_renewal(client, None).await;
+    if let Some(id) = lease.id {
+        // Otherwise it expires.
+        let _ = client.release_lease(id).await;
+    }
+    matches!(result, Err(ClientError::Service(ServiceError::TooOld { .. })))
+}
+
 /// Follows the oldest xmin of all read nodes, or 0 without any, until the result is dropped.
 /// Returns once it is known, because a provisional 0 would let VACUUM cancel their queries.
 pub async fn watch_reader_xmin(client: Client) -> watch::Receiver<u64> {

@@ -428,6 +428,16 @@ impl ComputeNode {
         &self.directory.path
     }
 
+    /// Ends a node whose [`Self::wait_for_exit`] has failed. Returns whether it was no primary and
+    /// the pages at its position are gone, as after a pause that outlasted its lease and `history`.
+    pub async fn stop_and_check_expiry(self) -> bool {
+        let (client, is_primary) =
+            (self.context.client.clone(), self.context.flusher.get_saved_position().is_some());
+        let position = self.context.heartbeat.borrow().read_position.max(self.start_position);
+        drop(self);
+        !is_primary && lease::is_position_expired(&client, position).await
+    }
+
     /// Starts a fast shutdown, which [`Self::wait_for_exit`] completes.
     pub fn request_shutdown(&self) {
         self.postmaster.send_signal(Signal::SIGINT);

@@ -6,10 +6,16 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use nix::sys::signal::Signal;
+use surgepage_config::ClusterConfig;
 use surgepage_postgres_compute::request_promotion;
 use surgepage_postgres_process::Endpoint;
+use surgepage_protocol::control::holders::ListLeases;
+use surgepage_protocol::control::log::GetReplicaStatus;
 
-use crate::harness::{Session, TestDatabase, assert_error_contains, run_amcheck, wait_until_true};
+use crate::harness::{
+    Session, TestDatabase, assert_error_contains, run_amcheck, wait_until, wait_until_true,
+};
 
 const SCHEMA: &str = "
     create table state as select 0 as version;
@@ -190,5 +196,34 @@ fn fixed_node_keeps_its_lsn_readable_past_the_history() -> Result<()> {
         runtime.block_on(request_promotion(&node.endpoint.socket_directory)),
         "cannot be promoted",
     );
+    Ok(())
+}
+
+#[test]
+fn read_node_starts_again_after_a_pause_that_outlasts_its_lease() -> Result<()> {
+    let shorten_history = |config: &mut ClusterConfig| config.history = Duration::from_secs(5);
+    let Some(database) = TestDatabase::create(shorten_history)? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let mut read_node = database.start_node(&["--read-node"])?;
+    read_node.endpoint.run_sql("select pg_wal_replay_pause()")?;
+    wait_until_true(&read_node.endpoint, "select pg_get_wal_replay_pause_state() = 'paused'")?;
+    read_node.send_signal(Signal::SIGSTOP);
+    primary.endpoint.run_sql("create table t as select 7")?;
+    let (client, runtime) = (database.cluster.create_client()?, &database.runtime);
+    let position = runtime.block_on(client.get_saved_position())?;
+    wait_until("the history has passed the read node", || {
+        for lease in runtime.block_on(client.call_leader(&ListLeases {}))? {
+            let _ = runtime.block_on(client.release_lease(lease.id));
+        }
+        Ok(runtime.block_on(client.call_leader(&GetReplicaStatus {}))?.horizon >= position)
+    })?;
+    read_node.send_signal(Signal::SIGCONT);
+    wait_until("the read node follows again", || {
+        let log = read_node.read_log();
+        ensure!(!log.contains("\nerror: "), "the read node has ended:\n{log}");
+        Ok(read_node.endpoint.run_sql("table t").is_ok_and(|rows| rows == "7"))
+    })?;
+    runtime.block_on(request_promotion(&read_node.endpoint.socket_directory))?;
+    read_node.endpoint.run_sql("insert into t values (8)")?;
     Ok(())
 }

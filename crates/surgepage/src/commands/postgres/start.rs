@@ -97,30 +97,51 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
     let mut wait_for_signal = super::catch_stop_signals()?;
     let stop_request = Notify::new();
     let mut is_stopping = false;
-    let mut start =
-        pin!(ComputeNode::start(&config, &installation, &options, stop_request.notified()));
-    let node = loop {
-        tokio::select! {
-            node = &mut start => break node?,
-            () = wait_for_signal() => {
-                if std::mem::replace(&mut is_stopping, true) {
-                    return Ok(());
+    let mut is_restart = false;
+    let mut node = loop {
+        let mut start =
+            pin!(ComputeNode::start(&config, &installation, &options, stop_request.notified()));
+        let node = loop {
+            tokio::select! {
+                node = &mut start => break node?,
+                () = wait_for_signal() => {
+                    if std::mem::replace(&mut is_stopping, true) {
+                        return Ok(());
+                    }
+                    stop_request.notify_one();
                 }
-                stop_request.notify_one();
             }
+        };
+        let Some(mut node) = node else { return Ok(()) };
+        let (lsn, host) = (Lsn(node.get_start_position()).to_string(), node.get_socket_directory());
+        if !std::mem::replace(&mut is_restart, true) {
+            output.print(
+                &json!({"role": role_name, "lsn": lsn, "host": host, "port": port}),
+                |_| {
+                    format!(
+                        "The {role_name} is ready at LSN {lsn}: host {}, port {port}",
+                        host.display()
+                    )
+                },
+            )?;
+        }
+        if is_stopping {
+            break node;
+        }
+        let result = tokio::select! {
+            result = node.wait_for_exit() => result,
+            () = wait_for_signal() => break node,
+        };
+        match result {
+            Err(error) if role == Role::ReadNode => {
+                if !node.stop_and_check_expiry().await {
+                    return Err(error.into());
+                }
+                tracing::warn!(%error, "the read node is behind the history, and starts again");
+            }
+            result => return Ok(result?),
         }
     };
-    let Some(mut node) = node else { return Ok(()) };
-    let (lsn, host) = (Lsn(node.get_start_position()).to_string(), node.get_socket_directory());
-    output.print(&json!({"role": role_name, "lsn": lsn, "host": host, "port": port}), |_| {
-        format!("The {role_name} is ready at LSN {lsn}: host {}, port {port}", host.display())
-    })?;
-    if !is_stopping {
-        tokio::select! {
-            result = node.wait_for_exit() => return Ok(result?),
-            () = wait_for_signal() => {}
-        }
-    }
     node.request_shutdown();
     tokio::select! {
         result = node.wait_for_exit() => Ok(result?),
