@@ -33,6 +33,7 @@ were taken from their call sites and comments.
 | Replaces the log with a snapshot | `local_log.rs` | The leader has trimmed past its end. |
 | Erases a log whose start is missing | `log-server`: `startup.rs` | A leader of the same epoch answers. Otherwise it needs `--accept-loss-before`. |
 | Overwrites an entry or a header | `storage/maintenance.rs` | It is damaged, and the replacement is the same entry or header. |
+| Deletes the mirror of an import's metadata | `log-server`: `archive/mirror.rs` | The log is trimmed, so that snapshot cannot be replayed from it. Or the mirror is incomplete and does not fit. |
 | Ends an epoch | `log force-recover` | `--accept-loss-after`. |
 
 ## The archive
@@ -51,7 +52,7 @@ were taken from their call sites and comments.
 | What | Where | Proof |
 |---|---|---|
 | Replaces the data directory | `postgres-compute`: `node/directory.rs` | See [a lost archive](bug-pgfail-lost-archive-loses-database.md). |
-| Deletes snapshots and chunks | `snapshot` | No retained snapshot needs them, or they belong to a restore's source. |
+| Deletes snapshots and chunks | `snapshot` | No retained snapshot needs them, and a stock server's snapshot stays until it expires. Or they belong to a restore's source. |
 | Replaces a user's file | `node/user_files` | It is unedited, or it is moved to `replaced`. |
 | Discards local pages and caches | `postgres-preload`: `overlay.rs` | The page servers have them, and no retention rule applies. |
 | Removes unlogged relations' files; a read node's slots | `unlogged.rs`, `slots.rs` | PostgreSQL resets the former after a crash. The latter belong to the primary. |
