@@ -18,6 +18,7 @@ mod harness;
 mod help;
 mod identity;
 mod invalid_input;
+mod lagging_follower;
 mod log_service;
 mod monitoring;
 mod page_history;
