@@ -20,6 +20,7 @@ use futures_util::stream::FuturesUnordered;
 use slab::Slab;
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::change_version::ChangeVersion;
 use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::leader_health::ForwardToLeader;
 use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
@@ -175,7 +176,17 @@ impl Channel {
         self: &Arc<Self>,
         request: &Request,
     ) -> Result<Request::Response, ClientError> {
-        let pending = self.send(|output, request_id| request.encode(output, request_id));
+        self.call_with_version(request, None).await
+    }
+
+    /// Like [`Self::call`], with a [`ChangeVersion`].
+    pub async fn call_with_version<Request: ControlRequest>(
+        self: &Arc<Self>,
+        request: &Request,
+        version: Option<ChangeVersion>,
+    ) -> Result<Request::Response, ClientError> {
+        let pending = self
+            .send(|output, request_id| request.encode_with_version(output, request_id, version));
         let frame = pending.receive_reply().await?;
         let reply = if frame.body.len() <= MAX_INLINE_PARSE_BYTES {
             parse_reply(&frame)

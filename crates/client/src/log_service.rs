@@ -9,6 +9,7 @@ use futures_util::future::select_ok;
 use surgepage_config::ClusterConfig;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::change_version::{ChangeVersion, VERSIONED_METHODS};
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::role::{Role, list_methods};
 use surgepage_transport::{Connector, Endpoint};
@@ -83,17 +84,18 @@ impl LogService {
         &self,
         index: usize,
         request: &Request,
+        version: Option<ChangeVersion>,
     ) -> Option<Result<Request::Response, ClientError>> {
         // A forwarded connection has only a writer's rights.
         let access = list_methods().find(|access| access.0 == Request::METHOD);
         if access.is_some_and(|access| matches!(access.1, Role::Node | Role::Admin)) {
-            return Some(self.replicas[index].call(request).await);
+            return Some(self.replicas[index].call_with_version(request, version).await);
         }
         let routes = self.get_routes(index);
         let channel = routes.get_channel();
         tokio::select! {
             biased;
-            result = channel.call(request) => Some(result),
+            result = channel.call_with_version(request, version) => Some(result),
             () = routes.wait_for_change(channel) => None,
         }
     }
@@ -160,16 +162,23 @@ impl LogService {
         let mut last_error = ClientError::Timeout { timeout: call_timeout };
         let mut refusing_indexes = BTreeSet::new();
         let caller = Caller::from_method(Request::METHOD);
+        let mut version = VERSIONED_METHODS.contains(&Request::METHOD).then(ChangeVersion::default);
         let attempts = async {
             loop {
                 let index = self.get_leader_index();
                 let result = tokio::select! {
                     biased;
-                    result = self.call_on_route(index, request) => result,
+                    result = self.call_on_route(index, request, version) => result,
                     () = self.wait_for_other_leader(index, caller) => None,
                 };
                 let Some(result) = result else { continue };
                 match result {
+                    Err(ClientError::Service(ServiceError::OutdatedVersion {
+                        current_version,
+                    })) => {
+                        version = Some(current_version);
+                        continue;
+                    }
                     Err(error) if error.is_retryable() => last_error = error,
                     // A minority of misconfigured replicas does not end the call.
                     Err(error @ ClientError::Handshake { .. }) => {

@@ -207,6 +207,7 @@ impl Session {
                             self.authorizer
                                 .authorize_node(NodeId::PageServer(report.worker.server))?;
                         }
+                        let request = request.with_change_version(call.change_version);
                         let permit = self.reader_limits.admit_request(&request).await;
                         self.submit_request(frame.request_id, request, permit)
                     }
@@ -305,7 +306,8 @@ impl Session {
                 self.answer_call(request_id, call, |AcceptForwarding {}| Ok(()))
             }
             ChangeServers::METHOD => {
-                placement::change_servers(handle, call.parse_params()?).await?;
+                placement::change_servers(handle, call.parse_params()?, call.change_version)
+                    .await?;
                 self.sender.send(|output| ChangeServers::encode_reply(output, request_id, &Ok(())));
             }
             AnnounceArchiveClaim::METHOD => {

@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
-use surgepage_log::{EncodedShardMap, Replica, Request};
+use surgepage_log::{ChangeSubject, EncodedShardMap, Replica, Request};
 use surgepage_placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::control::archive::{ChangeServers, PlacementStatus};
+use surgepage_protocol::control::change_version::ChangeVersion;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::overrides::Override;
 use surgepage_protocol::control::problem::{Impact, Problem};
@@ -40,25 +41,41 @@ const EMPTY_SERVER_PROBLEM: &str = "empty_server";
 pub(crate) async fn change_servers(
     handle: &LogHandle,
     change: ChangeServers,
+    version: Option<ChangeVersion>,
 ) -> Result<(), ServiceError> {
     // This confirms the leadership, so the map below is current.
     handle.submit_request(Request::GetSavedPosition).await?;
     let (map, copies) = (handle.load_shard_map().await?, handle.get_config().copies);
     let (result, change) =
         handle.run_blocking(move |_| (map.change_servers(&change, copies), change)).await;
-    if let Some(map) = result? {
+    let (is_new, request) = match result? {
+        Some(map) => (true, encode_map_request(handle, map).await),
+        // A change that is already in effect also outdates the earlier requests.
+        None => (false, Request::GetSavedPosition),
+    };
+    let request =
+        Request::Change { subject: ChangeSubject::Servers, version, request: request.into() };
+    handle.submit_request(request).await.map_err(|error| match error {
+        ServiceError::OutdatedVersion { .. } => error,
         // A conflict with the planner's next version is retryable.
-        propose_map(handle, map).await.map_err(ServiceError::unavailable)?;
+        error => ServiceError::unavailable(error),
+    })?;
+    if is_new {
         tracing::info!(?change, "changed the page servers");
     }
     Ok(())
 }
 
-/// Encodes `map` outside the replica's lock, and waits for its commit.
-async fn propose_map(handle: &LogHandle, map: ShardMap) -> Result<(), ServiceError> {
+/// Encodes `map` outside the replica's lock.
+async fn encode_map_request(handle: &LogHandle, map: ShardMap) -> Request {
     let allows_compact = handle.inspect_replica(Replica::allows_compact_map);
     let map = handle.run_blocking(move |_| EncodedShardMap::new(&map, allows_compact)).await;
-    handle.submit_request(Request::ReplaceShardMap(map)).await.map(drop)
+    Request::ReplaceShardMap(map)
+}
+
+/// Waits for the commit of `map`.
+async fn propose_map(handle: &LogHandle, map: ShardMap) -> Result<(), ServiceError> {
+    handle.submit_request(encode_map_request(handle, map).await).await.map(drop)
 }
 
 /// Drives placement whenever this replica leads. It never returns.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surgepage_log::Request;
+use surgepage_protocol::control::change_version::ChangeVersion;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
@@ -32,6 +33,12 @@ impl ReaderLimits {
 
     /// Waits until `request` may be submitted. Keep the permit until its reply.
     pub async fn admit_request(&self, request: &Request) -> Option<OwnedSemaphorePermit> {
+        let request = match request {
+            // It only learns the version, and needs no commit.
+            Request::Change { version: Some(ChangeVersion { term: 0, .. }), .. } => return None,
+            Request::Change { request, .. } => request,
+            request => request,
+        };
         match request {
             Request::AcquireLease(_) | Request::ReleaseLease(_) => {
                 let mut end_time = self.lease_end_time.lock().await;

@@ -28,7 +28,7 @@ pub use local_log::LocalLog;
 pub use output::Output;
 pub use peer_processes::PeerProcesses;
 pub use replica::{Replica, TICK_INTERVAL};
-pub use request::{Reply, Request, RequestToken, Response};
+pub use request::{ChangeSubject, Reply, Request, RequestToken, Response};
 pub use shard_map::EncodedShardMap;
 pub use state::{LogState, MAX_SESSIONS};
 

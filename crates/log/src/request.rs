@@ -1,6 +1,7 @@
 //! The requests that only the leader answers, and their replies.
 
 use serde::Serialize;
+use surgepage_protocol::control::change_version::ChangeVersion;
 use surgepage_protocol::control::clients::{ClientEntry, LimitClient, ReadAllowance, ReportClient};
 use surgepage_protocol::control::holders::{
     CancelOpenWriter, LeaseEntry, RenewWriter, RevokeLease, RevokeWriter, WithHolder, WriterEntry,
@@ -44,6 +45,39 @@ pub enum Request {
     ReportProgress(ReportProgress),
     /// Replaces the shard map, if the new version is exactly one more than the current one.
     ReplaceShardMap(EncodedShardMap),
+    /// Runs `request`, unless `subject` has changed after `version`.
+    Change {
+        subject: ChangeSubject,
+        version: Option<ChangeVersion>,
+        request: Box<Request>,
+    },
+}
+
+/// State for which a later request replaces the effect of an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "the names are those of the operator's commands")]
+pub enum ChangeSubject {
+    Lease(LeaseId),
+    Overrides,
+    ClientLimits,
+    Servers,
+}
+
+impl Request {
+    /// Makes the request a [`Self::Change`], if it has a subject.
+    pub fn with_change_version(self, version: Option<ChangeVersion>) -> Self {
+        let subject = match self {
+            Self::AcquireLease(WithHolder {
+                request: AcquireLease { lease: Some(lease), .. },
+                ..
+            })
+            | Self::ReleaseLease(ReleaseLease { lease }) => ChangeSubject::Lease(lease),
+            Self::ChangeOverrides(_) => ChangeSubject::Overrides,
+            Self::LimitClient(_) => ChangeSubject::ClientLimits,
+            _ => return self,
+        };
+        Self::Change { subject, version, request: self.into() }
+    }
 }
 
 /// The result of a successful [`Request`]. It serializes as the protocol's response.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use surgepage_format::{PageId, Position};
 
+use crate::control::change_version::ChangeVersion;
 use crate::{LeaseId, ReplicaId};
 
 /// Starts the reason of a worker that refuses a read for overload. Version 1 has no code for that.
@@ -28,6 +29,9 @@ pub enum ServiceError {
     /// The lease has ended, so it cannot be renewed.
     #[error("lease {lease} has ended: {reason}")]
     LeaseEnded { lease: LeaseId, reason: String },
+    /// The request had no effect. Its caller repeats it with `current_version`.
+    #[error("change_version is outdated: the leader is at {current_version:?}")]
+    OutdatedVersion { current_version: ChangeVersion },
     /// The worker does not hold the page's shard. Retryable with a newer shard map.
     #[error("the worker does not hold the shard in shard map version {shard_map_version}")]
     WrongServer { shard_map_version: u64 },

@@ -2,6 +2,7 @@
 
 mod appends;
 mod epochs;
+mod leases;
 mod reads;
 mod subscriptions;
 

@@ -1,6 +1,7 @@
 //! What a leader does for clients and page servers during one term.
 
 mod admission;
+mod change_versions;
 mod clients;
 mod commit_latency;
 mod full_log;
@@ -37,6 +38,7 @@ use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
 use surgepage_protocol::shard::ShardMap;
 
 use self::admission::AppendAdmission;
+use self::change_versions::ChangeVersions;
 use self::clients::ClientReports;
 use self::lost_log::{FIRST_REPORT_TIMEOUT, LostAppend};
 use self::overrides::OverrideTimer;
@@ -73,6 +75,7 @@ pub(crate) struct LeaderService {
     proposer: Proposer,
     admission: AppendAdmission,
     sessions: SessionTracker,
+    change_versions: ChangeVersions,
     clients: ClientReports,
     sampled: SampledWarnings,
     lease_deadlines: LeaseDeadlines,
@@ -168,6 +171,7 @@ impl LeaderService {
                 limiter,
                 shares,
             ),
+            change_versions: ChangeVersions::new(epoch, consensus.get_vote().term),
             clients: ClientReports::default(),
             sampled: SampledWarnings::default(),
             sessions: SessionTracker::default(),
@@ -246,6 +250,16 @@ impl LeaderService {
                 }
                 self.admission.enqueue_append(token, append, &mut self.proposer);
                 return None;
+            }
+            Request::Change { subject, version, request } => {
+                return match self.change_versions.admit_change(
+                    subject,
+                    version,
+                    &self.proposer.state,
+                ) {
+                    Ok(()) => self.handle_request(token, *request, consensus),
+                    Err(error) => Some(Err(error)),
+                };
             }
             Request::ReportProgress(report) => return Some(self.handle_report(report, consensus)),
             Request::ConfirmAppend(request) => {

@@ -17,7 +17,7 @@ use super::reports::WorkerReports;
 use crate::annotations::Annotation;
 use crate::entry::{ControlCommand, Lease};
 
-const MAX_LEASES: usize = 4096;
+pub(super) const MAX_LEASES: usize = 4096;
 
 const UNKNOWN_END_REASON: &str = "it was released, or it ended under an earlier log leader";
 

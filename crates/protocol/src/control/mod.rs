@@ -3,6 +3,7 @@
 //! Receivers ignore unknown fields, so a release can add fields without a new protocol version.
 
 pub mod archive;
+pub mod change_version;
 pub mod clients;
 pub mod discovery;
 pub mod holders;
@@ -21,6 +22,7 @@ use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::change_version::ChangeVersion;
 pub use self::role::Role;
 use crate::frame::{FrameKind, WHOLE_REQUEST, encode_error, encode_frame, write_json};
 use crate::{DecodeError, ServiceError};
@@ -34,7 +36,17 @@ pub trait ControlRequest: Serialize + DeserializeOwned {
 
     /// Appends the request's frame to `output`.
     fn encode(&self, output: &mut BytesMut, request_id: u64) {
-        let call = ControlCall { method: Self::METHOD.to_owned(), params: self };
+        self.encode_with_version(output, request_id, None)
+    }
+
+    /// Like [`Self::encode`], with a [`ControlCall::change_version`].
+    fn encode_with_version(
+        &self,
+        output: &mut BytesMut,
+        request_id: u64,
+        change_version: Option<ChangeVersion>,
+    ) {
+        let call = ControlCall { method: Self::METHOD.to_owned(), params: self, change_version };
         encode_frame(output, FrameKind::Control, request_id, WHOLE_REQUEST, |body| {
             write_json(body, &call)
         });
@@ -73,6 +85,9 @@ pub struct ControlCall<Params = serde_json::Value> {
     pub method: String,
     /// The request.
     pub params: Params,
+    /// The version after which the request's subject must not have changed. Earlier releases ignore it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub change_version: Option<ChangeVersion>,
 }
 
 impl ControlCall {

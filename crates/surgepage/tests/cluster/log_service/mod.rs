@@ -1,6 +1,7 @@
 //! The log service as real processes. No page server runs unless a test starts one.
 
 mod commands;
+mod delayed_requests;
 mod disk_space;
 mod disks;
 mod duplicate_ids;
