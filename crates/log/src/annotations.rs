@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,7 @@ pub(crate) enum Annotation {
     ClientLimit(String, ClientLimit),
     DiskProof(ReplicaId, DiskProof),
     EndedKey(u64),
+    Silence(WriterSilence),
     UnprovenTerm(u64),
     TruncationEnd(Position),
     TrimPosition(Position),
@@ -57,6 +59,7 @@ pub(crate) struct Annotations {
     pub disk_proofs: BTreeMap<ReplicaId, DiskProof>,
     /// The keys of recently cancelled or ended sessions, whose late requests open nothing.
     pub ended_keys: VecDeque<u64>,
+    pub silence: WriterSilence,
     /// The last id that version 1 gave a lease. It counted from 1.
     pub last_version_1_lease: u64,
     /// The last term whose leader no proven majority has elected, so that it may have lacked records.
@@ -73,6 +76,15 @@ pub(crate) struct Annotations {
     /// release appends without updating it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tail: Option<(Position, TailState)>,
+}
+
+/// How long the exclusive session `writer` has been idle under the leader of `term`. A later term
+/// invalidates it, since a leader of an earlier release does not reset it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WriterSilence {
+    pub term: u64,
+    pub writer: WriterId,
+    pub idle_time: Duration,
 }
 
 /// The CRC-32C of each of a session's last batches. Earlier releases keep none.
@@ -108,6 +120,7 @@ impl Annotations {
             }
             Annotation::ClientLimit(name, limit) => _ = self.client_limits.insert(name, limit),
             Annotation::DiskProof(id, proof) => _ = self.disk_proofs.insert(id, proof),
+            Annotation::Silence(silence) => self.silence = silence,
             Annotation::UnprovenTerm(term) => self.unproven_term = term,
             Annotation::TruncationEnd(position) => self.truncation_end = position,
             Annotation::MemoryHeadroom(byte_count) => self.memory_headroom = Some(byte_count),

@@ -151,6 +151,7 @@ impl LeaderService {
         if let Some(headroom_bytes) = proposer.state.get_annotations().memory_headroom {
             limiter.set_earlier_headroom(headroom_bytes);
         }
+        let sessions = SessionTracker::new(consensus, &mut proposer);
         let shares = WriterShares::new(now, &proposer.state);
         let empty_log_end = (config.is_imported != Some(true)).then_some(config.start_position);
         let may_lack_records = !consensus.has_proven_voters && proposer.state.last_writer.0 > 0;
@@ -174,7 +175,7 @@ impl LeaderService {
             change_versions: ChangeVersions::new(epoch, consensus.get_vote().term),
             clients: ClientReports::default(),
             sampled: SampledWarnings::default(),
-            sessions: SessionTracker::default(),
+            sessions,
             lease_deadlines: LeaseDeadlines::default(),
             commit_progress: (0, now),
             override_timer: OverrideTimer::new(now),
@@ -246,7 +247,7 @@ impl LeaderService {
         let reply = match request {
             Request::Append(append) => {
                 if self.proposer.state.find_open_exclusive_writer() == Some(append.writer) {
-                    self.sessions.record_activity(append.writer);
+                    self.sessions.record_activity(append.writer, &mut self.proposer);
                 }
                 self.admission.enqueue_append(token, append, &mut self.proposer);
                 return None;
@@ -276,8 +277,10 @@ impl LeaderService {
                 Ok(Response::Done)
             }
             Request::RenewWriter(request) => {
-                self.sessions.record_activity(request.writer);
-                return Some(Ok(Response::Done));
+                if !self.sessions.record_activity(request.writer, &mut self.proposer) {
+                    return Some(Ok(Response::Done));
+                }
+                Ok(Response::Done)
             }
             Request::CloseWriter(request) => {
                 self.sessions.close_writer(request.writer, &mut self.proposer);
@@ -347,7 +350,7 @@ impl LeaderService {
         if now >= self.next_retention_time && self.is_active(consensus) {
             self.next_retention_time = now + RETENTION_INTERVAL;
             self.replicate_applied_position();
-            self.sessions.handle_tick(now, &self.proposer.state);
+            self.sessions.handle_tick(now, &mut self.proposer);
             for workers in [&mut self.diverged_workers, &mut self.ignored_workers] {
                 workers
                     .remove_absent_workers(now, self.proposer.state.get_shard_map().get_summary());
@@ -453,7 +456,7 @@ impl LeaderService {
     }
 
     fn open_writer(&mut self, now: Duration, request: WithHolder<OpenWriter>) -> Reply {
-        let writer = self.sessions.open_writer(request, self.term, &mut self.proposer)?;
+        let writer = self.sessions.open_writer(request, &mut self.proposer)?;
         self.admission.shares.add_session(now, writer, &self.proposer.state);
         let log_end = self.proposer.get_log_end();
         Ok(Response::OpenedWriter(OpenedWriter { writer, log_end, epoch: self.epoch }))

@@ -13,7 +13,8 @@ use surgepage_protocol::{ServiceError, WriterId};
 
 use super::proposer::Proposer;
 use crate::LogState;
-use crate::annotations::Annotation;
+use crate::annotations::{Annotation, WriterSilence};
+use crate::consensus::Consensus;
 use crate::entry::ControlCommand;
 
 /// A holder without an append or a renewal for this long is presumed dead.
@@ -24,8 +25,12 @@ const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A shorter idle time is not replicated, so a holder that renews causes no log entries.
+const MIN_REPLICATED_IDLE_TIME: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct SessionTracker {
+    term: u64,
     /// Advances by one [`SAMPLE_INTERVAL`] at most, so a pause of the leader is nobody's silence.
     clock: Duration,
     next_sample_time: Duration,
@@ -36,27 +41,65 @@ pub(super) struct SessionTracker {
 }
 
 impl SessionTracker {
-    pub fn handle_tick(&mut self, now: Duration, state: &LogState) {
+    /// Creates the tracker of a new leader. It continues the idle time that the last term has replicated.
+    pub fn new(consensus: &Consensus, proposer: &mut Proposer) -> Self {
+        let (term, previous_term) = (consensus.get_vote().term, consensus.log.get_end().term);
+        let mut tracker = Self { term, ..Self::default() };
+        let silence = proposer.state.get_annotations().silence;
+        let mut sequences = proposer.state.iterate_sequences();
+        let session = sequences.find(|(writer, _)| *writer == silence.writer);
+        drop(sequences);
+        if let Some((writer, sequence)) = session.filter(|_| silence.term == previous_term) {
+            tracker.clock = silence.idle_time;
+            tracker.next_sample_time = consensus.get_time() + SAMPLE_INTERVAL;
+            tracker.activity.insert(writer, (sequence, Duration::ZERO));
+            tracker.replicate_silence(proposer);
+        }
+        tracker
+    }
+
+    pub fn handle_tick(&mut self, now: Duration, proposer: &mut Proposer) {
         if now < self.next_sample_time {
             return;
         }
+        let state = &proposer.state;
         (self.clock, self.next_sample_time) = (self.clock + SAMPLE_INTERVAL, now + SAMPLE_INTERVAL);
         let samples = state.iterate_sequences().map(|(writer, sequence)| {
             let unchanged_sample = self.activity.get(&writer).filter(|sample| sample.0 == sequence);
             (writer, unchanged_sample.copied().unwrap_or((sequence, self.clock)))
         });
         self.activity = samples.collect();
+        self.replicate_silence(proposer);
     }
 
-    /// Takes a sign of life that may not advance the session's sequence number.
-    pub fn record_activity(&mut self, writer: WriterId) {
+    /// Proposes the idle time of an exclusive session that can expire. Returns whether it changed.
+    fn replicate_silence(&self, proposer: &mut Proposer) -> bool {
+        let state = &proposer.state;
+        let Some(writer) = state.find_open_exclusive_writer() else { return false };
+        let Some(timeout) = find_idle_timeout(state, writer) else { return false };
+        let idle_time = self.get_idle_time(writer).min(timeout);
+        let silence = match idle_time >= MIN_REPLICATED_IDLE_TIME {
+            true => WriterSilence { term: self.term, writer, idle_time },
+            false => WriterSilence::default(),
+        };
+        let has_changed = silence != state.get_annotations().silence;
+        if has_changed {
+            proposer.propose_control(ControlCommand::Annotate(Annotation::Silence(silence)));
+        }
+        has_changed
+    }
+
+    /// Takes a sign of life that may not advance the session's sequence number. Returns whether it
+    /// has proposed a reset of the replicated idle time.
+    pub fn record_activity(&mut self, writer: WriterId, proposer: &mut Proposer) -> bool {
         self.activity.entry(writer).and_modify(|(_, time)| *time = self.clock);
+        proposer.state.get_annotations().silence.writer == writer
+            && self.replicate_silence(proposer)
     }
 
     pub fn open_writer(
         &mut self,
         WithHolder { request: OpenWriter { is_exclusive }, holder }: WithHolder<OpenWriter>,
-        term: u64,
         proposer: &mut Proposer,
     ) -> Result<WriterId, ServiceError> {
         holder.validate()?;
@@ -73,7 +116,7 @@ impl SessionTracker {
             self.close_expired_exclusive_writer(proposer)?;
         }
         let state = &proposer.state;
-        let writer = WriterId((state.last_writer.0 + 1).max(state.compute_first_id(term)));
+        let writer = WriterId((state.last_writer.0 + 1).max(state.compute_first_id(self.term)));
         proposer.propose_control(ControlCommand::OpenWriter { writer, is_exclusive });
         if holder != Holder::default() {
             proposer.propose_control(ControlCommand::Annotate(Annotation::Writer(writer, holder)));

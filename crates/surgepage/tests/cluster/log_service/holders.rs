@@ -58,6 +58,22 @@ async fn dead_exclusive_writer_expires_but_an_idle_one_does_not() {
 }
 
 #[tokio::test]
+async fn dead_exclusive_writer_stays_expired_after_a_restart() {
+    let cluster = LogCluster::start_with(1, |_| {}).await;
+    abandon_exclusive_writer(&cluster, false);
+    let get_idle_seconds =
+        async || cluster.client.call_leader(&ListWriters {}).await.unwrap()[0].idle_seconds;
+    wait_until("the writer has expired", async || (get_idle_seconds().await >= 8.0).then_some(()))
+        .await;
+    // Its reply follows the commit of the idle time.
+    cluster.client.get_saved_position().await.unwrap();
+    cluster.kill(REPLICA);
+    cluster.start_all_replicas().await;
+    assert!(get_idle_seconds().await >= 8.0);
+    cluster.client.open_writer().await.unwrap();
+}
+
+#[tokio::test]
 async fn dead_persistent_writer_is_reported_until_an_operator_closes_it() {
     let cluster = LogCluster::start_with(1, |_| {}).await;
     let id = abandon_exclusive_writer(&cluster, true);

@@ -1,0 +1,33 @@
+//! The expiry of an exclusive session across leaders.
+
+use surgepage_protocol::control::holders::RenewWriter;
+
+use super::*;
+
+#[test]
+fn new_leader_continues_the_idle_time_of_an_exclusive_writer() {
+    let open_shared_writer =
+        |mut replica: Replica| send_request(&mut replica, Request::OpenWriter(Default::default()));
+    let (mut replica, _) = start_leader();
+    let holder = Holder { idle_timeout_micros: Some(8_000_000), ..Holder::default() };
+    let request = WithHolder { request: OpenWriter { is_exclusive: true }, holder };
+    let writer = create_append(send_request(&mut replica, Request::OpenWriter(request))).writer;
+    run_timers(&mut replica, Duration::ZERO..Duration::from_secs(5));
+    let reply = open_shared_writer(restart_leader(&replica, |_| {}));
+    assert!(matches!(reply, Err(ServiceError::Unavailable { .. })), "{reply:?}");
+
+    run_timers(&mut replica, Duration::from_secs(5)..Duration::from_secs(9));
+    let next_leader = restart_leader(&replica, |_| {});
+    open_shared_writer(restart_leader(&next_leader, |_| {})).unwrap();
+
+    // A leader of an earlier release leaves the value of the term before its own.
+    let silence = replica.get_log().get_state().get_annotations().silence;
+    let reply = open_shared_writer(restart_leader(&next_leader, |state| {
+        state.apply_control(ControlCommand::Annotate(Annotation::Silence(silence)))
+    }));
+    assert!(matches!(reply, Err(ServiceError::Fenced { .. })), "{reply:?}");
+
+    send_request(&mut replica, Request::RenewWriter(RenewWriter { writer })).unwrap();
+    let reply = open_shared_writer(restart_leader(&replica, |_| {}));
+    assert!(matches!(reply, Err(ServiceError::Fenced { .. })), "{reply:?}");
+}
