@@ -10,7 +10,7 @@ use surgepage_protocol::control::clients::{
     ClientCounters, ReadAllowance, is_client_name_character, validate_client_name,
 };
 use surgepage_protocol::control::statistics::{LATENCY_BOUNDS_MICROS, LatencyHistogram};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 use tokio::time::{Instant, sleep};
 
 const NAME_VARIABLE: &str = "SURGEPAGE_CLIENT_NAME";
@@ -99,6 +99,8 @@ pub(crate) struct ReadPacer {
     /// The pages that may be read, which may be negative, and when that was computed.
     balance: Mutex<Option<(f64, Instant)>>,
     pub has_delayed_read: AtomicBool,
+    /// It is set once a read has asked the leader for the cap.
+    pub first_allowance: OnceCell<()>,
 }
 
 impl ReadPacer {
@@ -113,22 +115,30 @@ impl ReadPacer {
     }
 
     /// Waits until `page_count` pages may be read. It is cancel-safe, and callers proceed in order.
-    pub async fn acquire_pages(&self, page_count: usize) {
+    ///
+    /// A read waits for its own pages' share of the cap, or short-lived clients would never wait. After
+    /// `debt_time` it waits only for the share of earlier reads, so that no read is too large for a cap.
+    pub async fn acquire_pages(&self, page_count: usize, debt_time: Instant) {
         let mut guard = self.balance.lock().await;
         let (balance, time) = guard.get_or_insert_with(|| (0.0, Instant::now()));
+        let mut waiting_page_count = 0.0;
         loop {
             let (rate, now) = (f64::from_bits(self.rate_bits.load(Relaxed)), Instant::now());
             if rate == 0.0 {
                 return;
             }
             let refill = rate * (now - std::mem::replace(time, now)).as_secs_f64();
-            *balance = (*balance + refill).min(rate * PACING_SECONDS);
-            if *balance >= 0.0 {
+            *balance = (*balance + refill).min(rate * PACING_SECONDS + waiting_page_count);
+            let required_balance = if now < debt_time { page_count as f64 } else { 0.0 };
+            if *balance >= required_balance {
                 *balance -= page_count as f64;
                 return;
             }
             self.has_delayed_read.store(true, Relaxed);
-            sleep(Duration::from_secs_f64((-*balance / rate).min(PACING_SECONDS))).await;
+            waiting_page_count = page_count as f64;
+            let delay =
+                Duration::from_secs_f64(((required_balance - *balance) / rate).min(PACING_SECONDS));
+            sleep(if now < debt_time { delay.min(debt_time - now) } else { delay }).await;
         }
     }
 }

@@ -55,6 +55,7 @@ pub struct Client {
 pub(crate) struct SharedState {
     pub config: ClusterConfig,
     pub name: String,
+    pub reporter_id: u64,
     pub counters: Arc<ActivityCounters>,
     pub read_pacer: ReadPacer,
     pub log_service: Arc<LogService>,
@@ -85,6 +86,8 @@ impl SharedState {
         Self {
             config: config.clone(),
             name,
+            // The generator of `fastrand` would repeat after a fork. 53 bits survive every JSON parser.
+            reporter_id: uuid::Uuid::new_v4().as_u64_pair().1 % (1 << 53),
             counters: Arc::default(),
             read_pacer: ReadPacer::default(),
             router: Arc::new(Router::new(config, log_service.clone(), connector)),

@@ -8,17 +8,17 @@ use std::time::Duration;
 use surgepage_protocol::ServerId;
 use surgepage_protocol::control::clients::{CLIENT_REPORT_INTERVAL, ClientCounters, ReportClient};
 use surgepage_protocol::control::log::GetSavedPosition;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::SharedState;
 
-/// A new process learns its read cap after this long.
+/// Without a leader, a client's first read waits this long for its cap, and then has none.
+const FIRST_ALLOWANCE_TIMEOUT: Duration = Duration::from_secs(1);
+
 const FIRST_REPORT_DELAY: Duration = Duration::from_millis(100);
 
 /// Reports for as long as the client exists. An idle client sends nothing.
 pub(crate) async fn send_reports(state: Weak<SharedState>) {
-    // The generator of `fastrand` would repeat after a fork. 53 bits survive every JSON parser.
-    let reporter_id = uuid::Uuid::new_v4().as_u64_pair().1 % (1 << 53);
     let (mut counters, mut start_time) = (ClientCounters::default(), Instant::now());
     let mut delay = FIRST_REPORT_DELAY;
     loop {
@@ -30,7 +30,7 @@ pub(crate) async fn send_reports(state: Weak<SharedState>) {
         if counters != ClientCounters::default() || is_read_limited {
             let report = ReportClient {
                 name: shared.name.clone(),
-                reporter_id,
+                reporter_id: shared.reporter_id,
                 interval_micros: (now - start_time).as_micros() as u64,
                 counters,
                 is_read_limited,
@@ -55,6 +55,27 @@ pub(crate) async fn send_reports(state: Weak<SharedState>) {
 }
 
 impl SharedState {
+    /// Fetches the client's read cap before its first read.
+    pub(crate) async fn fetch_first_allowance(&self, max_wait: Duration) {
+        let call = self.read_pacer.first_allowance.get_or_init(|| async {
+            let (name, reporter_id) = (self.name.clone(), self.reporter_id);
+            let report = ReportClient {
+                name,
+                reporter_id,
+                is_read_limited: true,
+                ..ReportClient::default()
+            };
+            if let Ok(allowance) = self
+                .log_service
+                .call_leader(&report, FIRST_ALLOWANCE_TIMEOUT.min(max_wait / 2))
+                .await
+            {
+                self.read_pacer.set_allowance(allowance);
+            }
+        });
+        let _ = timeout(max_wait, call).await;
+    }
+
     /// Returns the server that was asked first for most of the slow reads since the last call.
     fn take_slow_server(&self) -> Option<ServerId> {
         let mut counts = BTreeMap::new();

@@ -89,6 +89,14 @@ impl LogState {
         &self.json.shard_map
     }
 
+    /// Returns whether any name has a read cap.
+    pub fn has_read_caps(&self) -> bool {
+        self.get_annotations()
+            .client_limits
+            .values()
+            .any(|limit| limit.read_pages_per_second.is_some())
+    }
+
     pub(crate) fn get_annotations(&self) -> &Annotations {
         &self.json.annotations
     }

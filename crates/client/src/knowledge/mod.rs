@@ -24,6 +24,8 @@ pub(crate) struct LogKnowledge {
     pub epoch: EpochLease,
     pub addresses: Arc<AddressTable>,
     pub has_reader: AtomicBool,
+    /// Whether a replica has reported a read cap on any name.
+    pub has_read_caps: AtomicBool,
     /// The start of the last completed poll.
     pub poll_time: Mutex<Option<Instant>>,
 }
@@ -34,6 +36,7 @@ impl LogKnowledge {
             epoch: EpochLease::new(Instant::now()),
             addresses: AddressTable::new(config, address_path).into(),
             has_reader: false.into(),
+            has_read_caps: false.into(),
             poll_time: None.into(),
         }
     }

@@ -210,16 +210,24 @@ impl<'a> Read<'a> {
     async fn fill_slots(&self, slots: &mut [PageSlot]) -> Result<(), ClientError> {
         let (SharedState { counters, read_pacer, .. }, mut start_time) =
             (&*self.client.shared, self.start_time);
-        if read_pacer.is_capped() {
-            let deadline = self.get_deadline() - PACED_READ_TIMEOUT.min(self.timeout / 2);
-            let pacing = timeout_at(deadline, read_pacer.acquire_pages(slots.len()));
+        let pacing_time = self.timeout - PACED_READ_TIMEOUT.min(self.timeout / 2);
+        let mut result = Ok(());
+        if !read_pacer.first_allowance.initialized() {
+            result = self.wait_for_allowance(pacing_time / 2).await;
+        }
+        if result.is_ok() && read_pacer.is_capped() {
+            let deadline = self.start_time + pacing_time;
+            let debt_time = self.start_time + pacing_time / 2;
+            let pacing = timeout_at(deadline, read_pacer.acquire_pages(slots.len(), debt_time));
             Box::pin(pacing).await.map_err(|_| {
                 let name = self.client.get_name();
                 ServiceError::unavailable(format!("client {name} is at its read cap"))
             })?;
             start_time = Instant::now();
         }
-        let result = self.run_rounds(slots, start_time).await;
+        if result.is_ok() {
+            result = self.run_rounds(slots, start_time).await;
+        }
         match &result {
             Ok(()) => counters.pages_read.fetch_add(slots.len() as u64, Relaxed),
             // The caller may ask for a position that is not saved.
@@ -235,6 +243,19 @@ impl<'a> Read<'a> {
             counters.read_latency.record_latency(start_time.elapsed());
         }
         result
+    }
+
+    /// Learns the client's cap. The poll that confirms the epoch tells whether there may be one.
+    async fn wait_for_allowance(&self, max_wait: Duration) -> Result<(), ClientError> {
+        if !self.client.shared.poller.is_reader.load(Relaxed) {
+            self.client.wait_for_routes(self.timeout).await?;
+        }
+        self.client.wait_for_epoch(self.start_time, self.timeout).await?;
+        let shared = &self.client.shared;
+        if shared.log_service.knowledge.has_read_caps.load(Relaxed) {
+            Box::pin(shared.fetch_first_allowance(max_wait)).await;
+        }
+        Ok(())
     }
 
     /// Runs rounds until each slot has a body.

@@ -102,15 +102,20 @@ impl ClientReports {
     ) -> Result<ReadAllowance, ServiceError> {
         validate_client_name(&report.name)?;
         self.totals.add_counters(&report.counters);
-        let pages_per_second = find_read_cap(annotations, &report.name)
-            .map(|(name, rate)| rate * self.read_shares.get(name).unwrap_or(&1.0));
+        let cap = find_read_cap(annotations, &report.name);
         if self.reporters.len() < MAX_REPORTERS || self.reporters.contains_key(&report.reporter_id)
         {
+            let is_new = !self.reporters.contains_key(&report.reporter_id);
             let reporter = self.reporters.entry(report.reporter_id).or_default();
             reporter.slow_reads.add_second(&report.counters.read_latency, READ_LATENCY_TARGET);
             reporter.slow_server = report.slow_server.or(reporter.slow_server);
             (reporter.report, reporter.report_time) = (report, now);
+            if is_new && cap.is_some() {
+                self.update_shares(now, annotations);
+            }
         }
+        let pages_per_second =
+            cap.map(|(name, rate)| rate * self.read_shares.get(name).unwrap_or(&1.0));
         Ok(ReadAllowance { pages_per_second })
     }
 

@@ -29,6 +29,8 @@ pub struct LogView {
     pub is_proven: bool,
     /// The version of the replica's newest shard map.
     pub shard_map_version: u64,
+    /// Whether an operator has set a read cap on any name.
+    pub has_read_caps: bool,
     /// The addresses that replace those of `cluster.toml`.
     pub moved_replicas: Vec<MovedReplica>,
 }

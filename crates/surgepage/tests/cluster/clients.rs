@@ -1,9 +1,10 @@
 //! The command `clients`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use surgepage_client::{Client, PageId};
 use surgepage_protocol::control::clients::ListClients;
+use surgepage_protocol::control::discovery::GetLogView;
 
 use crate::harness::{TestCluster, encode_write, wait_until};
 
@@ -62,4 +63,29 @@ async fn client_is_listed_and_its_caps_survive_a_leader_change() {
     run_clients(&["limit", name]).expect_success();
     futures_util::future::try_join_all(appends).await.unwrap();
     wait_until("the read cap has ended", async || scan_pages(&client).await.ok()).await;
+}
+
+#[tokio::test]
+async fn read_cap_limits_new_clients() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect();
+    cluster
+        .run_command(&["clients", "limit", client.get_name(), "--read-rate=64"])
+        .expect_success();
+    let position = client.get_saved_position().await.unwrap();
+    for replica in &cluster.get_config().log_replicas {
+        wait_until("the replica knows of the cap", async || {
+            client
+                .call_replica(replica.id, &GetLogView {})
+                .await
+                .ok()
+                .filter(|view| view.has_read_caps)
+        })
+        .await;
+    }
+    let start_time = Instant::now();
+    for _ in 0..3 {
+        cluster.connect().get_pages(&[PAGE; 64], position).await.unwrap();
+    }
+    assert!(start_time.elapsed() >= Duration::from_secs(3), "{:?}", start_time.elapsed());
 }
