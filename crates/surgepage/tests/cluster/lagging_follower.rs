@@ -69,8 +69,8 @@ async fn ok_to_stop_does_not_count_a_lagging_follower() {
 
     // The link needs 100 s for these, and each message carries the commit index of its own time.
     slow_id.send_replace(Some(follower));
-    for _ in 0..1000 {
-        writer.append(encode_write(PageId::new(1, 0), 0, &[1; 1000])).await.unwrap();
+    for _ in 0..250 {
+        writer.append(encode_write(PageId::new(1, 0), 0, &[1; 4000])).await.unwrap();
     }
     cluster.run_command(&["ok-to-stop", &node]).expect_error(1, "not safe");
     wait_until("the follower is not current", async || {
