@@ -15,7 +15,7 @@ and no snapshot is published before that, so a crash repeats the repair.
 Rebuilding the map from the summaries was rejected: nothing shows that an earlier primary has not left them outdated. A list from the replayed WAL was too,
 because a node can start from the snapshot of a stream's end.
 
-**Test.** `move_by_promotion_keeps_what_the_wal_lacks`, `repair_after_the_end_of_a_stream_survives_a_crash` and `restore_inside_a_stream_repairs_what_the_wal_lacks`.
+**Test.** `move_by_promotion_keeps_what_the_wal_lacks`, `repair_after_the_end_of_a_stream_survives_a_crash` and the two tests `restore_inside_a_*`.
 The first used to count the map's entries, and now checks a query's rows after the map has grown.
 
 **Cost.** That takeover reads every `pg_class` and sequence from the page servers. A repaired sequence has a gap, and a repaired index filters nothing until a `VACUUM`.

@@ -25,6 +25,7 @@ use super::slot_limits::check_slots;
 use super::tls_fallback;
 use super::user_files::{UserFiles, upload_user_files};
 use super::{NodeContext, archive_watcher};
+use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{
     Contents, DurableState, FileKind, FileSet, FileVersion, MetadataStore, PIECE_BYTES, PrimaryId,
@@ -95,8 +96,9 @@ pub async fn restore_files(
 /// Makes the library repair what a stock server's WAL omits, if the node becomes the primary without
 /// the files of that server's shutdown.
 fn write_repair_start(data_directory: &Path, snapshot: &Snapshot) -> Result<()> {
-    // The snapshot from the end of a stream follows the streamed WAL.
-    let start = if snapshot.shutdown.is_some() { Position(0) } else { snapshot.redo_start };
+    // A shutdown checkpoint can be the end of a stream, and then it follows streamed WAL.
+    let is_shutdown = ControlFile::read(data_directory)?.get_checkpoint() == snapshot.redo_start;
+    let start = if is_shutdown { Position(0) } else { snapshot.redo_start };
     let path = data_directory.join(REPAIR_START_PATH);
     path.parent().map_or(Ok(()), fs::create_dir_all).with_path(&path)?;
     fs::write(&path, start.0.to_string()).with_path(&path)

@@ -182,12 +182,27 @@ fn repair_after_the_end_of_a_stream_survives_a_crash() -> Result<()> {
 fn restore_inside_a_stream_repairs_what_the_wal_lacks() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let (server, database, _stream) = stream_copies(&installation)?;
+    check_restore_at_log_end(&database, &server)
+}
+
+#[test]
+fn restore_inside_a_resumed_stream_repairs_what_the_wal_lacks() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database, stream) = stream_copies(&installation)?;
+    server.stop()?;
+    stop_stream(stream)?;
+    let _stream = start_stream(&database, &mut server)?;
+    server.endpoint.run_sql("create table t ()")?;
+    check_restore_at_log_end(&database, &server)
+}
+
+fn check_restore_at_log_end(database: &TestDatabase, server: &TemporaryServer) -> Result<()> {
     let end = server.endpoint.run_sql("select pg_current_wal_flush_lsn()")?;
     let query = format!("select write_lsn >= '{end}' from pg_stat_replication");
     wait_until_true(&server.endpoint, &query)?;
     let client = database.cluster.create_client()?;
     let position = database.runtime.block_on(client.get_saved_position())?;
-    check_restored_primary(&database, position, |primary| check_repaired_pages(&primary.endpoint))
+    check_restored_primary(database, position, |primary| check_repaired_pages(&primary.endpoint))
 }
 
 #[test]
