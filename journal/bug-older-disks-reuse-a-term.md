@@ -2,7 +2,7 @@
 
 - **Found by:** a model following the leads about a subscriber's origin, a late page server and a repair with another entry.
 - **Symptom:** the replicas were stopped, copied, started, and later given the copies. A page server that returned after the new log had passed its
-  position served the lost batch. A replica that still had the lost log overwrote it, from a damaged entry on, with the others' entries.
+  position served the lost batch. A replica that still had the lost log failed an assertion, or overwrote that log, from a damaged entry on, with the others' entries.
 - **Cause:** both starts from the same disks elected a leader of the same term, so both histories had one origin. A repair compared only the epoch.
 - **Fix:** an election without a proven majority skips a random number of terms, from 16 to 1,039. The page server is then fenced, and reported as
   `store_diverged`. A repair takes only entries whose terms the replica's own lineage allows.

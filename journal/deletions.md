@@ -32,6 +32,7 @@ were taken from their call sites and comments.
 | Truncates the log's end | `local_log.rs`, `storage/recovery.rs` | The entries conflict with an elected leader's, or are a torn write. |
 | Replaces the log with a snapshot | `local_log.rs` | The leader has trimmed past its end. |
 | Erases a log whose start is missing | `log-server`: `startup.rs` | A leader of the same epoch answers. Otherwise it needs `--accept-loss-before`. |
+| Removes a log with an unreadable block | `log`: `storage/unreadable.rs` | A leader of the same epoch commits without this replica. |
 | Overwrites an entry or a header | `storage/maintenance.rs` | It is damaged, and the replacement is the same entry or header. |
 | Deletes the mirror of an import's metadata | `log-server`: `archive/mirror.rs` | The log is trimmed, so that snapshot cannot be replayed from it. Or the mirror is incomplete and does not fit. |
 | Ends an epoch | `log force-recover` | `--accept-loss-after`. |

@@ -18,7 +18,7 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{LeaseId, ServiceError, WriterId};
 
-use crate::annotations::{Annotation, Annotations, JsonState};
+use crate::annotations::{Annotation, Annotations, BatchChecksums, JsonState};
 use crate::entry::{Batch, Command, ControlCommand, Entry, Lease};
 use crate::shard_map::EncodedShardMap;
 
@@ -187,8 +187,7 @@ impl LogState {
     pub(crate) fn check_append(&self, append: &Append) -> Result<Option<Appended>, ServiceError> {
         let &Append { writer, sequence, ref batch, .. } = append;
         let Some(original) = self.check_sequence(writer, sequence)? else { return Ok(None) };
-        let checksums = self.get_annotations().batch_checksums.get(&writer);
-        let checksum = checksums.and_then(|checksums| checksums.find_checksum(sequence));
+        let checksum = self.find_batch_checksum(writer, sequence);
         if original.end.bytes_since(original.start) != batch.len() as u64
             || checksum.is_some_and(|checksum| checksum != compute_checksum(batch))
         {
@@ -196,7 +195,37 @@ impl LogState {
                 "writer {writer} has saved another batch with sequence {sequence}"
             )));
         }
-        Ok(Some(original))
+        let expected_sequence = self.sessions[&writer].last_sequence + 1;
+        checksum.map(|_| Some(original)).ok_or(ServiceError::SequenceTooOld { expected_sequence })
+    }
+
+    fn find_batch_checksum(&self, writer: WriterId, sequence: u64) -> Option<u32> {
+        self.get_annotations().batch_checksums.get(&writer)?.find_checksum(sequence)
+    }
+
+    /// Returns whether a recent batch of some session ends after `position`, and has no checksum.
+    pub(crate) fn lacks_batch_checksum_after(&self, position: Position) -> bool {
+        self.sessions.iter().any(|(&writer, session)| {
+            let sequences = (1..=session.last_sequence).rev();
+            sequences.zip(session.recent_results.iter().rev()).any(|(sequence, appended)| {
+                appended.end > position && self.find_batch_checksum(writer, sequence).is_none()
+            })
+        })
+    }
+
+    /// Adopts each of `checksums` that covers its session's last batch, and more than the stored one.
+    pub(crate) fn add_batch_checksums(&mut self, checksums: BTreeMap<WriterId, BatchChecksums>) {
+        for (writer, new) in checksums {
+            let Some(&Session { last_sequence, .. }) = self.sessions.get(&writer) else { continue };
+            let count_checksums = |checksums: &BatchChecksums| {
+                let sequences = (1..=last_sequence).rev();
+                sequences.map_while(|sequence| checksums.find_checksum(sequence)).count()
+            };
+            let stored = self.json.annotations.batch_checksums.entry(writer).or_default();
+            if count_checksums(&new) > count_checksums(stored) {
+                *stored = new;
+            }
+        }
     }
 
     /// Applies `entry`, unless the state came from a snapshot that already includes it. After a

@@ -8,6 +8,7 @@
 //! The [`SegmentWriter`], any readers and one caller of the maintenance methods may run on
 //! different threads. The catalog is not locked during I/O.
 
+mod batch_checksums;
 mod catalog;
 mod damage;
 mod disk;

@@ -101,6 +101,7 @@ impl LogStorage {
                 _ => break,
             }
         }
+        storage.restore_batch_checksums(&mut recovered);
         let mark = HighWaterMark::decode_record(&storage.disk.read_mark()?)?;
         // A log that began on the empty mount point has left a mark that says nothing about this disk.
         let first_epoch = recovered.compute_lineage().get_first_epoch();

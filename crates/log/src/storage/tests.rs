@@ -1,7 +1,13 @@
 //! Directories that other releases have written.
 
+use surgepage_format::Position;
+use surgepage_protocol::message::{Append, Appended};
+use surgepage_protocol::{ServiceError, WriterId};
+
 use super::format::{MetadataRecord, SegmentRecord};
 use super::*;
+use crate::LogState;
+use crate::entry::{Batch, ControlCommand, EntryBuilder};
 use crate::tests::{MemoryDisk, open_storage, run_term};
 
 #[test]
@@ -34,4 +40,41 @@ fn intact_snapshot_of_another_format_is_refused() {
     let mut writer = storage.start_writer(&recovered, 1).unwrap();
     writer.perform_writes(&[StorageWrite::StartSegment(start)]).unwrap();
     assert!(matches!(open_storage(&disk), Err(StorageError::UnknownSnapshot(_))));
+}
+
+#[test]
+fn resent_batch_is_compared_although_the_snapshot_has_no_checksums() {
+    let (disk, writer) = (Arc::<MemoryDisk>::default(), WriterId(1));
+    let mut builder = EntryBuilder::new(1, LogPoint::default());
+    builder.push_control(&ControlCommand::OpenWriter { writer, is_exclusive: false });
+    builder.push_batch(&Batch { writer, sequence: 1, start: Position(0), records: b"one" });
+    let (entry, mut state) = (builder.seal_entry(), LogState::new(Position(0)));
+    let build_start = |state: &LogState, point| {
+        // An earlier release has no such member.
+        let mut snapshot = crate::encode_postcard(state);
+        let offset = snapshot.windows(15).position(|name| name == b"batch_checksums").unwrap();
+        snapshot[offset] = b'_';
+        let (previous, commit, snapshot) = (point, point, snapshot.into());
+        SegmentStart { previous, commit, is_base: false, snapshot, retained_entries: None }
+    };
+    let first_start = build_start(&state, LogPoint::default());
+    state.apply_entry(&entry);
+    let second_start = build_start(&state, entry.end);
+    let (storage, recovered) = open_storage(&disk).unwrap();
+    let mut segment_writer = storage.start_writer(&recovered, 1).unwrap();
+    for write in [
+        StorageWrite::StartSegment(first_start),
+        StorageWrite::Entry(entry),
+        StorageWrite::StartSegment(second_start),
+    ] {
+        segment_writer.perform_writes(&[write]).unwrap();
+    }
+    let resend_batch = |batch: &'static [u8]| {
+        let append = Append { writer, sequence: 1, expected_start: None, batch: batch.into() };
+        open_storage(&disk).unwrap().1.state.check_append(&append)
+    };
+    assert_eq!(resend_batch(b"one"), Ok(Some(Appended { start: Position(0), end: Position(3) })));
+    assert!(matches!(resend_batch(b"two"), Err(ServiceError::Invalid { .. })));
+    storage.trim_segments(Position(3)).unwrap();
+    assert_eq!(resend_batch(b"two"), Err(ServiceError::SequenceTooOld { expected_sequence: 2 }));
 }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use surgepage_client::SavedBatch;
 use surgepage_local_cluster::{LocalClusterError, NodeId};
@@ -225,6 +226,26 @@ async fn segment_that_only_the_archive_has_counts_as_trimmed() {
     let writer = client.open_writer().await.unwrap();
     assert_eq!(append_megabytes(&writer, 1).await[0].start, end);
     cluster.assert_replica_holds(DAMAGED_REPLICA, &scenario.batches).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the log does not continue from the archive")]
+async fn log_continues_from_the_archive_after_every_replica_lost_its_newest_segment() {
+    let cluster = LogCluster::create(3, |config| config.no_archive = false);
+    let mut scenario = LogReplicaScenario { cluster, batches: Vec::new() };
+    scenario.append_log(1).await;
+    scenario.wait_for_every_disk().await;
+    let (cluster, client) = (&scenario.cluster, scenario.cluster.connect());
+    crate::archive::wait_until_archived(&client, scenario.batches[0].end).await;
+    cluster.kill_all();
+    scenario.delete_everywhere(&ALL_SEGMENTS);
+    for id in cluster.list_replicas() {
+        cluster.start_replica(id);
+        cluster.wait_for_status(id, "answers", |_| true).await;
+    }
+    let result = client.with_timeout(Duration::from_secs(5)).get_saved_position().await;
+    let saved = result.expect("known issue: the log does not continue from the archive");
+    assert_eq!(saved, scenario.batches[0].end);
 }
 
 async fn start_accepting_loss(scenario: &LogReplicaScenario) -> tokio::process::Child {
