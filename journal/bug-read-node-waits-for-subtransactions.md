@@ -12,3 +12,6 @@ just before its commit. Listing the ids as running was rejected, because that ar
 **Test.** `read_node_opens_after_a_crash_inside_many_subtransactions` and `read_node_that_opens_inside_many_subtransactions_sees_whole_transactions`.
 
 **Cost.** Such a start reads the status of every id since the oldest running one. A PostgreSQL that is built with assertions stops when a parent changes.
+
+**Regression.** A model testing the fix found that a promotion kept the substitute parent, so a crashed subtransaction's rows stayed locked until an unrelated prepared
+transaction ended. Prepared subtransactions now get their true parents, and a crash clears the others (`promotion_ends_a_crashed_subtransaction_beside_prepared_ones`).

@@ -20,3 +20,6 @@ in padding, so its zeros are accepted, and the next record is refused if it link
 **Cost.** About 80 bytes of log entry for each batch of WAL.
 A cluster that 0.1.0 restored into such padding, and that has saved nothing since,
 needs `is_imported = true` for its first batch.
+
+**Regression.** A model testing the fix found that the log refused valid WAL if a crash had cut the first record after a segment switch. The check now takes
+the position of the abandoned record (`first_record_after_a_segment_switch_can_be_abandoned`).

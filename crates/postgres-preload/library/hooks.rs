@@ -14,8 +14,7 @@ use crate::page_images::record_file_creation;
 use crate::retention::PAGE_BYTES;
 use crate::server_state::pause_for_test;
 use crate::{
-    agent, cache, file_journal, overlay, postgres, redo, slots, slru_history, takeover_repair,
-    unlogged, wal_history,
+    agent, cache, file_journal, overlay, postgres, redo, slots, slru_history, unlogged, wal_history,
 };
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
@@ -72,7 +71,7 @@ unsafe extern "C" fn opendir(path: *const c_char) -> *mut c_void {
         }
         file_journal::record_checkpoint_end(directory);
         slots::track_restartpoint(directory);
-        takeover_repair::repair_pages_after_redo(directory);
+        redo::handle_end_of_redo(directory);
         libc::opendir(path)
     }
 }

@@ -12,6 +12,7 @@
 use std::ffi::c_int;
 use std::slice;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::cache::invalidate_replayed_pages;
@@ -25,8 +26,8 @@ use crate::postgres::{
 };
 use crate::replay_delay::register_startup_process;
 use crate::shared::{get_catch_up_end, get_shared_state};
-use crate::subtransactions;
 use crate::visibility_map::{clears_map_bits, get_map_tag};
+use crate::{subtransactions, takeover_repair};
 
 // Record types, as the resource manager's id and the high bits of `xl_info`.
 const SHUTDOWN_CHECKPOINT: (u8, u8) = (0, 0x00);
@@ -55,6 +56,20 @@ pub fn install_redo_hook() {
 pub fn keep_timeline() {
     // SAFETY: the variable is private to this single-threaded process.
     unsafe { postgres::ArchiveRecoveryRequested = false };
+}
+
+/// Runs before `directory` is listed. The startup process lists `base` once before redo, and once
+/// after it, to reset unlogged relations.
+pub fn handle_end_of_redo(directory: &str) {
+    static HAS_ENDED: AtomicBool = AtomicBool::new(false);
+    if directory == "base"
+        && postgres::is_startup_process()
+        && postgres::GetXLogReplayRecPtr(None) != 0
+        && !HAS_ENDED.swap(true, SeqCst)
+    {
+        subtransactions::end_all_transactions();
+        takeover_repair::repair_pages();
+    }
 }
 
 unsafe extern "C" fn redo_record(reader: *mut WalReader) {

@@ -3,8 +3,8 @@
 //! A record of running transactions then lists only the top-level ones. A stock standby waits for
 //! those to end, which takes a new primary after a crash. Instead, each other unfinished transaction
 //! id gets the oldest listed transaction as its parent in `pg_subtrans`. That one runs in every
-//! snapshot, and is replaced before it ends. A commit record names its subtransactions, which get
-//! their true parent before the commit is visible.
+//! snapshot, and is replaced before it ends. The record that commits or prepares a transaction names
+//! its subtransactions, which then get their true parent. After a crash, the others get none.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ffi::c_int;
@@ -57,6 +57,8 @@ unsafe extern "C" {
 
     fn ParseAbortRecord(info: u8, data: *const u8, parsed: &mut ParsedEnd);
     fn ParseCommitRecord(info: u8, data: *const u8, parsed: &mut ParsedEnd);
+    fn ParsePrepareRecord(info: u8, data: *const u8, parsed: &mut ParsedEnd);
+    fn StandbyRecoverPreparedTransactions();
     fn ProcArrayApplyRecoveryInfo(running: &RunningTransactions);
     safe fn SubTransGetParent(xid: u32) -> u32;
     safe fn SubTransSetParent(xid: u32, parent: u32);
@@ -88,7 +90,8 @@ impl UnknownParents {
         let oldest = self.transactions.front().copied();
         self.subtransactions.retain(|&xid| {
             let parent = oldest.filter(|&oldest| precedes(oldest, xid));
-            parent.inspect(|&parent| SubTransSetParent(xid, parent)).is_some()
+            SubTransSetParent(xid, parent.unwrap_or(0));
+            parent.is_some()
         });
     }
 }
@@ -123,6 +126,8 @@ pub unsafe fn apply_running_transactions(main_data: *const u8) -> bool {
             latest_completed_xid: record.latest_completed_xid,
             xids,
         });
+        // It sets the parents of the subtransactions that are already prepared.
+        StandbyRecoverPreparedTransactions();
         (record, slice::from_raw_parts(xids, record.transaction_count as usize))
     };
     let transactions: BTreeSet<u32> = xids.iter().copied().filter(|&xid| is_open(xid)).collect();
@@ -138,8 +143,8 @@ pub unsafe fn apply_running_transactions(main_data: *const u8) -> bool {
     true
 }
 
-/// Runs before the redo of a shutdown checkpoint. Only prepared transactions outlast it, and it sets
-/// the parents of their subtransactions.
+/// Runs before the redo of a shutdown checkpoint, and at the end of redo. Only prepared transactions
+/// outlast those, and their subtransactions have their true parents.
 pub fn end_all_transactions() {
     lock_state().end_transactions(|_| true);
 }
@@ -150,6 +155,7 @@ pub fn end_all_transactions() {
 /// `main_data` must be the record's.
 pub unsafe fn record_transaction_end((manager, info): (u8, u8), xid: u32, main_data: *const u8) {
     const COMMIT: u8 = 0x00;
+    const PREPARE: u8 = 0x10;
     const ABORT: u8 = 0x20;
     const COMMIT_PREPARED: u8 = 0x30;
     const ABORT_PREPARED: u8 = 0x40;
@@ -173,6 +179,10 @@ pub unsafe fn record_transaction_end((manager, info): (u8, u8), xid: u32, main_d
                 ParseAbortRecord(info, main_data, &mut parsed);
                 if opcode == ABORT { xid } else { parsed.aborted_prepared_xid }
             }
+            PREPARE => {
+                ParsePrepareRecord(info, main_data, &mut parsed);
+                parsed.committed_prepared_xid
+            }
             _ => return,
         };
         for index in 0..parsed.subtransaction_count as usize {
@@ -181,7 +191,9 @@ pub unsafe fn record_transaction_end((manager, info): (u8, u8), xid: u32, main_d
                 SubTransSetParent(child, xid);
             }
         }
-        state.end_transactions(|running_xid| running_xid == xid);
+        if info & 0x70 != PREPARE {
+            state.end_transactions(|running_xid| running_xid == xid);
+        }
     }
 }
 

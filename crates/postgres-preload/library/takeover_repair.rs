@@ -13,7 +13,6 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -38,19 +37,11 @@ unsafe extern "C" {
     fn smgrreleaseall();
 }
 
-/// Runs before `directory` is listed. The startup process lists `base` once before redo, and once
-/// after it, to reset unlogged relations.
-pub fn repair_pages_after_redo(directory: &str) {
-    static HAS_STARTED: AtomicBool = AtomicBool::new(false);
-    if directory == "base"
-        && postgres::is_startup_process()
-        && postgres::GetXLogReplayRecPtr(None) != 0
-        && !HAS_STARTED.swap(true, SeqCst)
-    {
-        repair_databases()
-            .map_err(|error| format!("cannot repair what the stock server's WAL omits: {error}"))
-            .unwrap_or_else(raise_error);
-    }
+/// Runs in the startup process, at the end of redo.
+pub fn repair_pages() {
+    repair_databases()
+        .map_err(|error| format!("cannot repair what the stock server's WAL omits: {error}"))
+        .unwrap_or_else(raise_error);
 }
 
 /// Returns whether `page` may have a repair that is not logged yet.

@@ -74,9 +74,15 @@ impl Continuity {
         Ok(())
     }
 
-    /// Checks that the record `bytes`, which occupies `range`, follows the previous one.
-    pub fn check_record(&mut self, range: Range<Position>, bytes: &[u8]) -> Result<(), WalError> {
-        self.check_link(range.start, bytes, PREVIOUS_RECORD_OFFSET)?;
+    /// Checks that the record `bytes`, which occupies `range`, follows the previous one. An abandoned
+    /// record can lie between `frame_start` and it.
+    pub fn check_record(
+        &mut self,
+        frame_start: Position,
+        range: Range<Position>,
+        bytes: &[u8],
+    ) -> Result<(), WalError> {
+        self.check_link(frame_start, bytes, PREVIOUS_RECORD_OFFSET)?;
         self.previous_record = range.start.0..=range.start.0;
         let is_switch = RecordType::from_record(bytes) == RecordType::SEGMENT_SWITCH;
         self.phase = if is_switch { Phase::InPadding(range.end) } else { Phase::AfterRecord };
@@ -135,7 +141,7 @@ impl Continuity {
         Ok(())
     }
 
-    /// Checks the record at `start`, whose `xl_prev` is at `offset` of `bytes`.
+    /// Checks the frame at `start`, whose `xl_prev` is at `offset` of `bytes`.
     fn check_link(&self, start: Position, bytes: &[u8], offset: usize) -> Result<(), WalError> {
         let link = bytes.read_array(offset).map(u64::from_le_bytes);
         if !link.is_ok_and(|link| self.previous_record.contains(&link)) {

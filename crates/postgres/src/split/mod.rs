@@ -90,7 +90,7 @@ fn split_frame(
     continuity: Option<&mut Continuity>,
     sink: &mut dyn RecordSink,
 ) -> Result<(), WalError> {
-    let remainder = reader.get_remainder();
+    let (frame_start, remainder) = (reader.get_position(), reader.get_remainder());
     if remainder.starts_with(&IMPORT_MARKER) {
         let (page_id, image, length) = decode_import_record(remainder)
             .map_err(|error| WalError::corrupt(reader.get_position(), error))?;
@@ -102,7 +102,8 @@ fn split_frame(
     match reader.read_frame(scratch)? {
         Frame::Record { start, bytes } => {
             let range = start..reader.get_position();
-            continuity.map_or(Ok(()), |continuity| continuity.check_record(range, bytes))?;
+            continuity
+                .map_or(Ok(()), |continuity| continuity.check_record(frame_start, range, bytes))?;
             split_record(bytes, &mut Output { sink, position: reader.get_position() })
                 .map_err(|error| error.into_wal_error(start))
         }

@@ -247,6 +247,23 @@ fn skips_a_record_that_a_crash_cut_short() {
 }
 
 #[test]
+fn first_record_after_a_segment_switch_can_be_abandoned() {
+    let mut builder = build_messages([100]);
+    builder.push_record(0, 0x40, &[]);
+    builder.bytes.resize(1 << 20, 0);
+    let last_record_start = builder.last_record_start;
+    builder.push_main_data(LOGICAL_MESSAGE, 0, &[1; 30_000]);
+    builder.bytes.truncate((1 << 20) + 2 * 8192);
+    builder.last_record_start = last_record_start;
+    builder.push_page_header(8, 0);
+    builder.push_main_data(LOGICAL_MESSAGE, 0, b"after a crash");
+    builder.split_batch().unwrap();
+    let (first_segment, second_segment) = builder.bytes.split_at(1 << 20);
+    let tail = append_batch(LogTail::Empty, START, first_segment).unwrap();
+    append_batch(tail, START + (1 << 20), second_segment).unwrap();
+}
+
+#[test]
 fn refuses_every_changed_record_byte_and_partial_record() {
     let wal = build_messages([99]).bytes;
     for index in 40..wal.len() {

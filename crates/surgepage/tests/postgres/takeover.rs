@@ -83,6 +83,28 @@ fn read_node_opens_after_a_crash_inside_many_subtransactions() -> Result<()> {
 }
 
 #[test]
+fn promotion_ends_a_crashed_subtransaction_beside_prepared_ones() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let settings = ["-cmax_prepared_transactions=2", "-ccheckpoint_timeout=1h"];
+    let primary = database.start_node(&settings)?;
+    primary.endpoint.run_sql(&format!(
+        "create table t (n int); create table jobs as select 1 n;
+         begin; {INSERT_IN_SUBTRANSACTIONS}; prepare transaction 'a'"
+    ))?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    session.run_sql("begin; savepoint s; update jobs set n = 2")?;
+    publish_checkpoint(&primary)?;
+    let read_node = database.start_node(&[settings[0], "--read-node"])?;
+    assert_eq!(read_node.endpoint.run_sql("select count(*) from t")?, "0");
+    drop(primary);
+    promote_node(&database, &read_node)?;
+    let script = "select n from jobs for update skip locked; select count(*) from t;
+                  commit prepared 'a'; select count(*) from t";
+    assert_eq!(read_node.endpoint.run_sql(script)?, "1\n0\n100");
+    Ok(())
+}
+
+#[test]
 fn read_node_that_opens_inside_many_subtransactions_sees_whole_transactions() -> Result<()> {
     const COUNT: &str = "select count(*) from t";
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
