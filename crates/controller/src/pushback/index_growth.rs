@@ -17,7 +17,7 @@ const ACTIVE_PAGE_BYTES: u64 = 160;
 /// A bound on the index memory for each byte of a batch, whose records have at least 13 bytes.
 pub(super) const MAX_INDEX_BYTES_PER_LOG_BYTE: u64 = 32;
 
-const RECENT_STRIPE_COUNT: usize = 1 << 15;
+const RECENT_STRIPE_COUNT: usize = 1 << 18;
 
 /// Two samples of the total, other than the last, differ by at least this.
 const MIN_SAMPLE_DISTANCE_BYTES: u64 = 64 << 10;
@@ -28,23 +28,32 @@ fn estimate_stripe_bytes(page_mask: u32) -> u64 {
 }
 
 /// Measures the largest index that one batch needs once the history of its truncations has expired.
-#[derive(Default)]
-pub struct PeakIndexEstimator {
+pub struct PeakIndexEstimator<'a> {
+    /// The pages that it has seen exist, and add nothing.
+    growth: &'a IndexGrowth,
     /// The pages that no truncation has removed, by their stripe's file and first block.
     page_masks: BTreeMap<(FileId, u32), u32>,
     index_bytes: u64,
     peak_bytes: u64,
 }
 
-impl PeakIndexEstimator {
+impl<'a> PeakIndexEstimator<'a> {
+    /// Creates an estimator for a batch that follows those of `growth`.
+    pub fn new(growth: &'a IndexGrowth) -> Self {
+        Self { growth, page_masks: BTreeMap::new(), index_bytes: 0, peak_bytes: 0 }
+    }
+
     /// Returns the peak over the records so far.
     pub fn get_peak_bytes(&self) -> u64 {
         self.peak_bytes
     }
 }
 
-impl RecordSink for PeakIndexEstimator {
+impl RecordSink for PeakIndexEstimator<'_> {
     fn push_record(&mut self, PageId { file, block }: PageId, _: Position, _: &[&[u8]]) {
+        if self.growth.find_stripe(PageId { file, block }).2 & 1 << (block % STRIPE_PAGES) != 0 {
+            return;
+        }
         let page_mask = self.page_masks.entry((file, block - block % STRIPE_PAGES)).or_default();
         self.index_bytes -= estimate_stripe_bytes(*page_mask);
         *page_mask |= 1 << (block % STRIPE_PAGES);
@@ -106,6 +115,17 @@ impl IndexGrowth {
         }
     }
 
+    /// Returns the index and the tag of the page's stripe in `recent_stripes`, and its known pages.
+    #[inline]
+    fn find_stripe(&self, PageId { file, block }: PageId) -> (usize, u32, u32) {
+        let stripe_key = self.truncation_count << 32 | u64::from(block / STRIPE_PAGES);
+        let words = [stripe_key, file.0 as u64, (file.0 >> 64) as u64];
+        let hash = words.into_iter().fold(0, |hash, word| mix_bits(hash ^ word));
+        let (index, tag) = (hash as usize % RECENT_STRIPE_COUNT, (hash >> 32) as u32);
+        let (stored_tag, page_mask) = self.recent_stripes[index];
+        (index, tag, if stored_tag == tag { page_mask } else { 0 })
+    }
+
     pub(super) fn get_total_bytes(&self) -> u64 {
         self.total_bytes
     }
@@ -126,12 +146,9 @@ impl IndexGrowth {
 impl RecordSink for IndexGrowth {
     #[inline]
     fn push_record(&mut self, PageId { file, block }: PageId, _: Position, _: &[&[u8]]) {
-        let stripe_key = self.truncation_count << 32 | u64::from(block / STRIPE_PAGES);
-        let words = [stripe_key, file.0 as u64, (file.0 >> 64) as u64];
-        let hash = words.into_iter().fold(0, |hash, word| mix_bits(hash ^ word));
-        let entry = &mut self.recent_stripes[hash as usize % RECENT_STRIPE_COUNT];
-        let old_mask = if entry.0 == (hash >> 32) as u32 { entry.1 } else { 0 };
-        *entry = ((hash >> 32) as u32, old_mask | 1 << (block % STRIPE_PAGES));
+        let (index, tag, old_mask) = self.find_stripe(PageId { file, block });
+        let entry = &mut self.recent_stripes[index];
+        *entry = (tag, old_mask | 1 << (block % STRIPE_PAGES));
         if entry.1 != old_mask {
             self.total_bytes += ACTIVE_PAGE_BYTES + estimate_stripe_bytes(entry.1)
                 - estimate_stripe_bytes(old_mask);

@@ -13,7 +13,7 @@ use surgepage_protocol::control::progress::{
 };
 
 use super::WriteLimiter;
-use super::index_growth::{IndexGrowth, MAX_INDEX_BYTES_PER_LOG_BYTE};
+use super::index_growth::{IndexGrowth, MAX_INDEX_BYTES_PER_LOG_BYTE, PeakIndexEstimator};
 
 /// A batch that adds this much to the index fits in the memory that a worker keeps free.
 const SMALL_BATCH_INDEX_BYTES: u64 = 1 << 20;
@@ -26,7 +26,7 @@ const MIN_REPLICATED_FRACTION: u64 = 8;
 pub struct BatchSize {
     /// The log that it takes.
     pub byte_count: u64,
-    /// See [`super::PeakIndexEstimator`]. It may be 0 unless [`WriteLimiter::may_fill_index`].
+    /// See [`PeakIndexEstimator`]. It may be 0 unless [`WriteLimiter::may_fill_index`].
     pub index_bytes: u64,
 }
 
@@ -141,6 +141,11 @@ impl MemoryHeadrooms {
 }
 
 impl<T> WriteLimiter<T> {
+    /// Returns the sink that measures a [`BatchSize::index_bytes`].
+    pub fn create_index_estimator(&self) -> PeakIndexEstimator<'_> {
+        PeakIndexEstimator::new(&self.workers.memory.growth)
+    }
+
     /// Returns the sink that must get the records of every batch that enters the log.
     pub fn get_index_growth_mut(&mut self) -> &mut IndexGrowth {
         &mut self.workers.memory.growth

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 pub(super) use surgepage_config::MAX_LOG_END;
 use surgepage_controller::pushback::{
-    Admission, BatchSize, PeakIndexEstimator, TRUNCATION_RESERVE_BYTES, WriteLimiter,
-    compute_index_charge,
+    Admission, BatchSize, TRUNCATION_RESERVE_BYTES, WriteLimiter, compute_index_charge,
 };
 use surgepage_format::{
     LogTail, PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
@@ -207,7 +206,7 @@ impl AppendAdmission {
     /// Parses the batch only if its length does not show that it fits in every index.
     fn measure_batch(&self, append: &Append, log_end: Position) -> BatchSize {
         let (byte_count, mut estimator) =
-            (append.batch.len() as u64, PeakIndexEstimator::default());
+            (append.batch.len() as u64, self.limiter.create_index_estimator());
         let start = append.expected_start.unwrap_or(log_end).min(MAX_LOG_END);
         // An invalid batch never enters the log.
         let is_measured = self.limiter.may_fill_index(byte_count)

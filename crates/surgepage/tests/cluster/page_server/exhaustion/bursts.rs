@@ -124,3 +124,13 @@ async fn new_leader_limits_a_burst_before_the_first_report() {
     scenario.cluster.start_all().unwrap();
     scenario.assert_burst_stops_in_time().await;
 }
+
+#[tokio::test]
+async fn batch_of_existing_pages_is_admitted_although_as_many_new_ones_would_not_fit() {
+    let mut scenario = start_with_memory(MEMORY_LIMIT, MIN_HISTORY).await;
+    for first_file in (10..20_010).step_by(1000) {
+        scenario.append_batch(&encode_new_files(first_file..first_file + 1000)).await;
+    }
+    scenario.append_batch(&encode_new_files(10..20_010)).await;
+    scenario.assert_file_is_indexed(20_009).await;
+}
