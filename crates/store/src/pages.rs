@@ -51,6 +51,8 @@ pub(crate) struct Pages {
     /// The next stripe of each shard whose pages have yet to follow a change of its state.
     pub shard_sweeps: BTreeMap<ShardId, ShardStripe>,
     pub damaged_pages: BTreeSet<PageId>,
+    /// See [`crate::Store::set_repairing_pages`].
+    pub repairing_pages: BTreeSet<PageId>,
     pub last_polled_damage: PageId,
     pub counters: StoreCounters,
 }

@@ -85,6 +85,7 @@ pub(crate) fn recover_pages(
         retained_truncation_bytes: 0,
         shard_sweeps: Default::default(),
         damaged_pages: BTreeSet::new(),
+        repairing_pages: BTreeSet::new(),
         last_polled_damage: Default::default(),
         counters: StoreCounters::default(),
     };

@@ -1,5 +1,6 @@
 //! The public interface of a store, which passes each call to the part that has the job.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -280,6 +281,12 @@ impl Store {
         let page_id = *pages.iter().find(|page_id| **page_id > last_page).or(pages.first())?;
         self.pages.last_polled_damage = page_id;
         pages.take(&page_id)
+    }
+
+    /// Keeps replay from replacing records of `page_ids` with a damage marker, which would outdate
+    /// their repair. That stops the applied position, so the next call must follow soon.
+    pub fn set_repairing_pages(&mut self, page_ids: BTreeSet<PageId>) {
+        self.pages.repairing_pages = page_ids;
     }
 }
 

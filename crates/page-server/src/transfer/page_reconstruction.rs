@@ -23,7 +23,8 @@ use crate::server::Server;
 use crate::worker::WorkerHandle;
 
 /// A worker refuses a history that ends before its newest version of the page. Each round reads
-/// the log that it has received during the previous one.
+/// the log that it has received during the previous one. It adds no such version from the last round
+/// on, which is the shortest.
 const CATCH_UP_ROUND_COUNT: usize = 3;
 
 /// Returns the histories of `page_ids` in log `epoch`. They cover `range` as far as the archive
@@ -52,7 +53,7 @@ pub(super) async fn reconstruct_pages(
     let end = *range.end();
     let options = reserve_download_memory(&server).await?;
     let mut shard_pages = BTreeMap::<_, BTreeSet<_>>::new();
-    for page_id in page_ids {
+    for &page_id in &page_ids {
         let shard = ShardId::for_page(page_id, server.config.shard_count);
         shard_pages.entry(shard).or_default().insert(page_id);
     }
@@ -61,8 +62,8 @@ pub(super) async fn reconstruct_pages(
         let client = server.client.create_sibling();
         let reconstruction = reconstruct_shards(archive, &client, &shards, range, options).await?;
         let mut pages = reconstruction.read_selected_pages(shard_pages).await?;
-        let end = follow_log(client.subscribe_to_shards(end, shards), end, &worker, &mut pages);
-        let end = end.await?;
+        let subscription = client.subscribe_to_shards(end, shards);
+        let end = follow_log(subscription, end, &worker, &page_ids, &mut pages).await?;
         if client.call_leader(&GetSavedPosition {}).await?.epoch != epoch {
             return Err(ServiceError::unavailable(format!("log epoch {epoch} has ended")).into());
         }
@@ -77,11 +78,17 @@ async fn follow_log(
     mut subscription: Subscription,
     mut end: Position,
     worker: &WorkerHandle,
+    page_ids: &[PageId],
     pages: &mut SelectedPages<'_>,
 ) -> Result<Position, TransferError> {
     let (mut frame_end, mut entries) = (end, bytes::Bytes::new());
-    for _ in 0..CATCH_UP_ROUND_COUNT {
-        end = end.max(worker.get_received_position().await);
+    for round in 1..=CATCH_UP_ROUND_COUNT {
+        end = end.max(match round {
+            CATCH_UP_ROUND_COUNT => {
+                worker.reserve_repair_end(page_ids.iter().copied().collect()).await
+            }
+            _ => worker.get_received_position().await,
+        });
         while !entries.is_empty() || frame_end < end {
             if entries.is_empty() {
                 let range = subscription.read_range().await?;

@@ -1,5 +1,6 @@
 //! The messages with which other threads reach a worker.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use surgepage_format::{PageId, Position};
@@ -19,6 +20,7 @@ pub(super) enum Message {
     SetShards(AssignedShards, oneshot::Sender<()>),
     GetStatus(oneshot::Sender<WorkerStatus>),
     GetReceivedPosition(oneshot::Sender<Position>),
+    ReserveRepairEnd(BTreeSet<PageId>, oneshot::Sender<Position>),
     CanRunSnapshot(oneshot::Sender<bool>),
     ComputeSnapshotPause(u32, oneshot::Sender<Duration>),
     ListPages(ShardId, u32, oneshot::Sender<Result<(Position, PageList), ServiceError>>),
@@ -69,6 +71,10 @@ impl WorkerHandle {
 
     pub async fn get_received_position(&self) -> Position {
         self.send_query(Message::GetReceivedPosition).await
+    }
+
+    pub async fn reserve_repair_end(&self, page_ids: BTreeSet<PageId>) -> Position {
+        self.send_query(|reply| Message::ReserveRepairEnd(page_ids, reply)).await
     }
 
     pub async fn can_run_snapshot(&self) -> bool {

@@ -39,6 +39,9 @@ fn handle_message(cell: &Rc<WorkerCell>, message: Message, now: Instant) {
         Message::GetReceivedPosition(reply) => {
             send_reply(reply, cell.borrow_worker().get_store().get_positions().received)
         }
+        Message::ReserveRepairEnd(page_ids, reply) => {
+            send_reply(reply, cell.borrow_for_input().reserve_repair_end(page_ids))
+        }
         Message::CanRunSnapshot(reply) => {
             send_reply(reply, cell.borrow_worker().can_run_snapshot())
         }

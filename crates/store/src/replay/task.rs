@@ -40,7 +40,8 @@ pub(super) struct ReplayTask {
     /// Identifies the loads of `state`.
     pub attempt: u32,
     failure_count: u8,
-    /// Whether a disk read keeps failing. Only [`Self::start_version`] continues the task.
+    /// Whether a disk read keeps failing, or a repair is about to replace the page. Only
+    /// [`Self::start_version`] continues the task.
     pub is_suspended: bool,
     /// That of the next version.
     lifetime: ImageLifetime,
@@ -116,8 +117,14 @@ impl ReplayTask {
             pages.counters.checksum_failures += 1;
             self.state = Reconstruction::from_marker(Content::DAMAGED, self.state.target);
         }
-        let (record_count, cost_nanos) =
-            self.state.apply_records(pages, pages.catalog.table.get_page_id(ordinal));
+        let page_id = pages.catalog.table.get_page_id(ordinal);
+        if matches!(self.state.data, PageData::Unloaded(Content::DAMAGED))
+            && pages.repairing_pages.contains(&page_id)
+        {
+            self.is_suspended = true;
+            return false;
+        }
+        let (record_count, cost_nanos) = self.state.apply_records(pages, page_id);
         pages.counters.records_replayed += record_count;
         pages.counters.replayed_cost_nanos += cost_nanos;
         let is_complete = self.state.get_unapplied_records().is_empty();

@@ -308,6 +308,26 @@ fn a_repair_replaces_a_damage_marker_that_is_later_than_the_last_change() {
 }
 
 #[test]
+fn replay_keeps_the_records_that_arrive_during_a_repair() {
+    let mut harness = Harness::new(1, 64 << 20);
+    harness.append_insert(PAGE);
+    harness.apply_everything();
+    let end = harness.log.end;
+    let marker = PageInterval::new(end, false, PageContent::Damaged);
+    harness.store.install_page(PAGE, end, &marker).unwrap();
+    harness.store.set_repairing_pages([PAGE].into());
+    harness.append_insert(PAGE);
+    harness.ingest_frame(usize::MAX);
+    harness.run_until_idle(Position::MAX);
+
+    harness.store.install_page(PAGE, end, &harness.log.get_interval(PAGE, end, 0)).unwrap();
+    harness.store.set_repairing_pages(Default::default());
+    harness.store.resume_suspended_replay();
+    harness.apply_everything();
+    assert_eq!(harness.read_page(PAGE, harness.log.end), Ok(()));
+}
+
+#[test]
 fn a_deferred_read_keeps_its_records_when_the_horizon_passes_a_truncation() {
     let mut harness = Harness::new(1, 64 << 20);
     let other_page = PageId::new(2, 0);

@@ -49,6 +49,9 @@ impl ArchiveRepairer {
     /// Returns whether there was work.
     pub fn run_step(&mut self, context: &mut StepContext, repaired_count: &mut u64) -> bool {
         let (state, now) = (&mut *context.state, context.now);
+        if self.call.is_none() && self.reply.pages.is_empty() {
+            state.store.set_repairing_pages(BTreeSet::new());
+        }
         if let Some(call) = &self.call {
             let Some(result) = call.take_result() else { return false };
             self.call = None;

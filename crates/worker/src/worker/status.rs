@@ -1,8 +1,9 @@
 //! What a worker says about itself: progress reports, its status and its problems.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
-use surgepage_format::Position;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::page_server::WorkerStatus;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::{MemoryHeadroom, ReportProgress};
@@ -17,6 +18,13 @@ impl<H: Host> Worker<H> {
     /// Returns the store, for its positions and measurements.
     pub fn get_store(&self) -> &Store {
         &self.state.store
+    }
+
+    /// Returns the position up to which a running reconstruction of `page_ids` must read the log.
+    /// Their later records are kept until it has been installed, or has failed.
+    pub fn reserve_repair_end(&mut self, page_ids: BTreeSet<PageId>) -> Position {
+        self.state.store.set_repairing_pages(page_ids);
+        self.state.store.get_positions().received
     }
 
     /// Returns when the last step of indexing started.
