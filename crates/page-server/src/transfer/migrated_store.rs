@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use surgepage_disk::sync_directory;
 use surgepage_protocol::WorkerId;
+use surgepage_protocol::control::problem::{Impact, Problem};
 use tokio::time::sleep;
 
 use super::store_comparison::compare_store;
@@ -22,6 +23,8 @@ use crate::server::Server;
 
 const UNVERIFIED_EXTENSION: &str = "unverified";
 const MISMATCH_EXTENSION: &str = "mismatch";
+
+const UNVERIFIED_PROBLEM: &str = "store_unverified";
 
 const MARKER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -64,7 +67,9 @@ pub(crate) async fn verify_migrated_stores(
     let comparisons = server.workers.iter().map(|worker| verify_store(server, worker.id));
     let result = try_join_all(comparisons).await;
     accepts_clients.set(result.is_ok());
-    if result.is_err() {
+    if result.is_ok() {
+        server.problems.clear_problem(UNVERIFIED_PROBLEM);
+    } else {
         // The other copy may be unverified too, and needs this one to find the difference.
         sleep(EXIT_DELAY).await;
     }
@@ -76,12 +81,13 @@ async fn verify_store(server: &Arc<Server>, worker: WorkerId) -> Result<(), Serv
     if !fs::exists(&path)? {
         return Ok(());
     }
-    tracing::warn!(
-        %worker,
-        marker = %path.display(),
+    let cause = format!(
         "taking no clients until another copy, the archive or the log has confirmed the store of \
-         release 0.1.0; delete the marker to skip that"
+         {worker}, from release 0.1.0; delete {} to skip that",
+        path.display()
     );
+    tracing::warn!("{cause}");
+    server.problems.set_problem(Problem::new(UNVERIFIED_PROBLEM, Impact::NodeUnavailable, cause));
     let wait_for_removal = async {
         while fs::exists(&path)? {
             sleep(MARKER_POLL_INTERVAL).await;

@@ -10,6 +10,7 @@ use surgepage_protocol::ReplicaId;
 
 use super::{REFUSED_CALL_TIMEOUT, REPLICAS, SERVERS, append_text, assert_text};
 use crate::harness::{TestCluster, encode_write, wait_until};
+use crate::monitoring::fetch_path;
 
 /// A cluster of release 0.1.0 whose page (1, 0) starts with "own". Its page-server-0/worker-0 is
 /// from another cluster, whose log has the same length.
@@ -104,6 +105,28 @@ async fn migrated_store_is_refused_if_it_differs_from_the_other_copy() {
 #[tokio::test]
 async fn migrated_store_is_refused_if_it_differs_from_the_log() {
     check_own_and_foreign_store(false).await;
+}
+
+#[tokio::test]
+async fn server_is_not_ready_until_its_migrated_store_is_confirmed() {
+    let mut cluster =
+        TestCluster::start_with(ClusterLayout::default(), |config| config.no_archive = true).await;
+    append_text(&cluster.connect(), b"own").await;
+    for node in SERVERS {
+        cluster.stop(node).await.unwrap();
+    }
+    // Imported pages are in no log, so only the peer can confirm the store.
+    cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+    fs::write(get_store_path(&cluster).with_extension("unverified"), "").unwrap();
+    let address = &cluster.get_config().page_servers[0].metrics_address;
+    for (node, expected_text) in SERVERS.into_iter().zip(["(store_unverified)", "HTTP/1.1 200"]) {
+        cluster.start(node).unwrap();
+        wait_until(expected_text, async || {
+            tokio::net::TcpStream::connect(address.as_ref().unwrap()).await.ok()?;
+            fetch_path(address, "/readyz/node").await.contains(expected_text).then_some(())
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
