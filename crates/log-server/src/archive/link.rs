@@ -8,7 +8,7 @@ use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, Semaphore, mpsc, watch};
+use tokio::sync::{Mutex, Notify, Semaphore, mpsc, watch};
 
 use super::health::ArchiveHealth;
 use super::ownership::Announcement;
@@ -33,6 +33,8 @@ pub(crate) struct ArchiveLink {
     pub(super) start_time: Instant,
     /// The end of the log that this process knows to be overdue, unless it is archived.
     pub(super) known_overdue: watch::Sender<Position>,
+    /// Asks for an immediate update of `known_overdue` and of the status field `overdue`.
+    pub(super) overdue_update_request: Notify,
     pub(super) checksums: Mutex<LogChecksums>,
     pub(super) download_permits: Arc<Semaphore>,
     download_timeout: Mutex<Duration>,
@@ -51,6 +53,7 @@ impl ArchiveLink {
             announcements: announcements.into(),
             start_time: Instant::now(),
             known_overdue: watch::Sender::default(),
+            overdue_update_request: Notify::new(),
             checksums: LogChecksums::new(Position(0)).into(),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS).into(),
             download_timeout: MIN_DOWNLOAD_TIMEOUT.into(),

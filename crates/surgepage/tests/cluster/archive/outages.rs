@@ -240,6 +240,45 @@ async fn follower_that_restarts_to_end_an_outage_records_the_delay() {
 }
 
 #[tokio::test]
+async fn follower_that_was_paused_during_an_outage_records_the_delay() {
+    let (mut cluster, mut history) = start_with_history(1000).await;
+    let (client, archived) = (cluster.connect(), history.end);
+    let leader = cluster.find_leader().await;
+    let follower = cluster.list_nodes().into_iter().find(|node| *node != leader).unwrap();
+    // Only the follower has the new url. The other replicas reach the archive through a link.
+    let [path, moved_path] = ["archive", "moved"].map(|name| cluster.directory.path().join(name));
+    fs::rename(&path, &moved_path).unwrap();
+    std::os::unix::fs::symlink(&moved_path, &path).unwrap();
+    let url = ArchiveConfig::for_directory(&moved_path).url;
+    cluster.update_config(|config| config.archive.as_mut().unwrap().url = url).unwrap();
+    cluster.stop(follower).await.unwrap();
+    cluster.start_and_wait().await;
+    wait_until("every replica has caught up and opened the archive", async || {
+        let replicas = list_replicas(&client).await;
+        let statuses = replicas.iter().filter_map(|replica| replica.archive.as_ref());
+        let ready =
+            statuses.filter(|status| status.overdue.is_some() && status.archived == archived);
+        (ready.count() == 3).then_some(())
+    })
+    .await;
+
+    cluster.pause(follower);
+    fs::remove_file(&path).unwrap();
+    history.append_records(&client.open_writer().await.unwrap(), 1000).await;
+    let outage_duration = Duration::from_secs(5);
+    tokio::time::sleep(outage_duration).await;
+    let time = SystemTime::now();
+    cluster.resume(follower);
+    let archive = Archive::open(cluster.get_config()).await.unwrap();
+    wait_until("the follower has uploaded the log", async || {
+        (archive.find_log_end().await.unwrap() == history.end).then_some(())
+    })
+    .await;
+    let message = archive.find_position_at(time).await.unwrap_err().to_string();
+    assert!(message.contains(&format!("delayed at position {archived}")), "{message}");
+}
+
+#[tokio::test]
 async fn failed_snapshot_deletes_its_packs() {
     let layout = ClusterLayout { log_replica_count: 1, page_server_count: 1, ..Default::default() };
     let cluster = TestCluster::start_with(layout, |config| {
