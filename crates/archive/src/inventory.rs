@@ -41,20 +41,42 @@ impl Archive {
     }
 
     /// Like [`Self::find_restorable_range`], but `oldest` is not inside a batch, as a snapshot's end
-    /// can be. It may download one segment.
+    /// can be. It may download a segment, and skips the positions that need it if it is damaged.
     pub async fn find_restorable_batches(&self) -> Result<RestorableRange, ArchiveError> {
-        loop {
-            let range = self.find_restorable_range().await?;
-            let Some(oldest) = range.oldest else { return Ok(range) };
-            match self.find_enclosing_batch(oldest).await {
-                // Retention has deleted the segment since the listing.
-                Err(_) if self.find_restorable_range().await?.oldest > range.oldest => {}
-                result => {
-                    let oldest = Some(result?.map_or(oldest, |batch| batch.end));
-                    return Ok(RestorableRange { oldest, ..range });
+        let mut range = self.find_restorable_range().await?;
+        while let Some(oldest) = range.oldest {
+            let error = match self.find_enclosing_batch(oldest).await {
+                Ok(batch) => {
+                    range.oldest = Some(batch.map_or(oldest, |batch| batch.end));
+                    break;
                 }
+                Err(error) => error,
+            };
+            let current_range = self.find_restorable_range().await?;
+            if current_range.oldest > range.oldest {
+                // Retention has deleted the segment since the listing.
+                range = current_range;
+            } else if error.is_damage()
+                && let Some(later) = self.find_oldest_after_segment(oldest, range.newest).await?
+            {
+                range.oldest = Some(later);
+            } else {
+                return Err(error);
             }
         }
+        Ok(range)
+    }
+
+    /// Returns the oldest position after `position` that needs no log of the segment that holds it.
+    async fn find_oldest_after_segment(
+        &self,
+        position: Position,
+        newest: Position,
+    ) -> Result<Option<Position>, ArchiveError> {
+        let segments = self.list_next_segments(Position(position.0.saturating_sub(1))).await?;
+        let Some(segment) = segments.first() else { return Ok(None) };
+        let oldest = self.find_oldest_restorable(segment.range.end, newest).await?;
+        Ok(oldest.filter(|oldest| *oldest > position))
     }
 
     /// Returns the oldest position that snapshots and the log from `log_start` to `newest` restore.

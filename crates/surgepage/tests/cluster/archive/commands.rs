@@ -207,3 +207,34 @@ async fn subscription_before_the_archived_log_is_told_its_start() {
         result => panic!("expected too_old, got {result:?}"),
     }
 }
+
+#[tokio::test]
+async fn range_starts_after_a_damaged_segment_that_holds_the_oldest_position() {
+    let cluster = TestCluster::create(ClusterLayout::default(), |config| config.shard_count = 1);
+    Archive::create_at(cluster.get_config(), Position(0)).await.unwrap();
+    let archive = Archive::open(cluster.get_config()).await.unwrap();
+    let mut uploader = LogUploader::new(archive.clone(), Position(0));
+    for _ in 0..2 {
+        let mut segment = uploader.start_segment();
+        (0..3).for_each(|_| segment.push_batch(&[0; 100]));
+        uploader.submit_segment(segment).await.unwrap();
+    }
+    uploader.finish().await.unwrap();
+    let publish_snapshot = async |start, end| {
+        let mut writer = SnapshotWriter::new(archive.clone(), Position(start));
+        writer.write_pages(ShardId(0), Position(start), &[]).await.unwrap();
+        writer.publish(Position(end)).await.unwrap();
+    };
+    publish_snapshot(100, 150).await;
+    let name = format!("log/000000000/{:016x}-{:016x}", 300, 0);
+    let path = cluster.directory.path().join("archive").join(&name);
+    let mut contents = fs::read(&path).unwrap();
+    *contents.last_mut().unwrap() ^= 1;
+    fs::write(path, contents).unwrap();
+    // Every position needs the damaged segment until a snapshot starts after it.
+    cluster.run_command(&["archive", "range"]).expect_error(1, &name);
+
+    publish_snapshot(400, 450).await;
+    let range = cluster.run_command(&["archive", "range", "--json"]).expect_json();
+    assert_eq!([&range["oldest"], &range["newest"]], [500, 600]);
+}
