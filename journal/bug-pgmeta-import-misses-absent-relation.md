@@ -13,4 +13,4 @@ In a base backup, pages that its WAL changes are skipped, since their relations 
 
 **Cost.** One more read of those catalogs.
 
-**Limit.** A file that was emptied is a valid empty table. A base backup without a manifest is not checked if its WAL changes a relation map.
+**Limit.** A file that was emptied is a valid empty table (`import_refuses_an_emptied_relation_file`). A base backup without a manifest is not checked if its WAL changes a relation map.

@@ -12,4 +12,4 @@ Found by a model reading the fix of [restored configuration](bug-pgfail-restore-
 
 **Cost.** Up to 20 times as many history objects for a file that changes all the time.
 
-**Limit.** Such a file can still be up to 10 minutes older. Without a limit, a log in the data directory would add 43,000 objects a day.
+**Limit.** Such a file can still be up to 10 minutes older (`history_has_every_version_of_a_file_that_changes_every_20_seconds`). Without a limit, a log in the data directory would add 43,000 objects a day.

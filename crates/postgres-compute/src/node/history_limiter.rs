@@ -71,4 +71,17 @@ mod tests {
         assert!(save_files(&[], false, start + INTERVAL));
         assert!(!save_files(&[], true, start + INTERVAL));
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: the history omits a version of a busy file")]
+    fn history_has_every_version_of_a_file_that_changes_every_20_seconds() {
+        let (mut limiter, start) = (HistoryLimiter::default(), Instant::now());
+        for index in 0..30 {
+            let time = start + index * Duration::from_secs(20);
+            let is_needed = limiter.needs_entry(["busy".to_owned()].into(), false, time);
+            assert!(is_needed || index >= 20, "version {index} has no entry");
+            assert!(is_needed, "known issue: the history omits a version of a busy file");
+            limiter.record_entry();
+        }
+    }
 }

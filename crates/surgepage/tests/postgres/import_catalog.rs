@@ -56,3 +56,23 @@ fn import_refuses_a_source_without_a_relation_a_tablespace_or_a_database() -> Re
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: an import accepts an emptied relation file")]
+fn import_refuses_an_emptied_relation_file() {
+    let run_scenario = || {
+        let Some(installation) = Installation::find_for_test() else { return Ok(false) };
+        let mut server = TemporaryServer::start_new(&installation, &["fsync = off"])?;
+        let path = server.endpoint.run_sql(
+            "create table t as select generate_series(1, 1000); analyze t;
+             select pg_relation_filepath('t')",
+        )?;
+        server.stop()?;
+        Backup::open(&server.data_directory)?;
+        let path = server.data_directory.join(path);
+        assert!(fs::metadata(&path)?.len() > 0);
+        fs::write(path, [])?;
+        anyhow::Ok(Backup::open(&server.data_directory).is_err())
+    };
+    assert!(run_scenario().unwrap(), "known issue: an import accepts an emptied relation file");
+}

@@ -68,3 +68,30 @@ async fn unverified_snapshot_is_taken_again_by_a_server_that_starts_empty() {
     fs::remove_file(list_objects(&cluster, "log/000000000").into_iter().min().unwrap()).unwrap();
     assert_restore_matches(&cluster, &history).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an unverified snapshot is a shard's only source")]
+async fn export_refuses_an_incomplete_snapshot_without_the_log_before_it() {
+    let (cluster, history) = start_with_incomplete_snapshot().await;
+    cluster.kill_all();
+    let export_pages = |name| {
+        let (output, position) = (cluster.directory.path().join(name), history.end.to_string());
+        let arguments = ["export", "--position", &position, "--output", output.to_str().unwrap()];
+        let result = cluster.run_command(&arguments);
+        let paths = fs::read_dir(output).into_iter().flatten().map(|entry| entry.unwrap().path());
+        let is_page_file = |path: &PathBuf| {
+            path.file_name().unwrap().to_str().unwrap().bytes().all(|byte| byte.is_ascii_digit())
+        };
+        (result, paths.filter(is_page_file).count())
+    };
+    let (result, expected_file_count) = export_pages("complete");
+    result.expect_success();
+    assert!(expected_file_count > 0);
+
+    fs::remove_file(list_objects(&cluster, "log/000000000").into_iter().min().unwrap()).unwrap();
+    let (result, file_count) = export_pages("incomplete");
+    assert!(
+        result.exit_code != Some(0) || file_count == expected_file_count,
+        "known issue: an unverified snapshot is a shard's only source"
+    );
+}
