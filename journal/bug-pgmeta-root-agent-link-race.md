@@ -13,5 +13,5 @@ directory through descriptors, and skip files with a second hard link. The path 
 
 **Test.** `metadata::root_agent`. It checks the rights, not the race.
 
-**Cost.** A file that root adds while a primary runs is saved only if the account can read it. The kernel writes no core dump of a root agent
+**Cost.** A user's file that root adds while a primary runs is saved only if the account can read it. The kernel writes no core dump of a root agent
 unless `fs.suid_dumpable` allows it.

@@ -11,8 +11,8 @@ use surgepage_postgres_preload::slru::SLRU_DIRECTORIES;
 use surgepage_postgres_process::{Account, list_directory};
 use tokio::net::UnixListener;
 
-use crate::error::{Result, WithPath, refuse};
-use crate::snapshot::{FileKind, classify_path, get_segment_cache_directory};
+use crate::error::{ComputeError, Result, WithPath, refuse};
+use crate::snapshot::{FileKind, classify_path, get_segment_cache_directory, run_blocking};
 use crate::symbolic_links::{open_without_links, refuse_links};
 
 pub const DATA_DIRECTORY_NAME: &str = "data";
@@ -46,6 +46,20 @@ pub struct DirectoryOwner {
 impl DirectoryOwner {
     pub fn transfer_ownership(&self) -> io::Result<()> {
         run_unrestricted(|| self.account.take_ownership_at(&self.directory, ".".as_ref()))
+    }
+
+    /// Returns whether `error` is a denied access to a file. If so, it first transfers the
+    /// ownership, since root may have added that file after the start.
+    pub async fn handle_denied_access(&self, error: &ComputeError) -> bool {
+        let is_denied = matches!(error, ComputeError::File { error, .. }
+            if error.kind() == io::ErrorKind::PermissionDenied);
+        if is_denied {
+            let owner = self.clone();
+            if let Err(error) = run_blocking(move || Ok(owner.transfer_ownership()?)).await {
+                tracing::warn!(%error, "cannot give root's files to PostgreSQL's account");
+            }
+        }
+        is_denied
     }
 }
 

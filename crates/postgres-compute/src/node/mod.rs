@@ -58,7 +58,7 @@ use tokio::task::JoinSet;
 
 use self::archive_watcher::ArchiveWatcher;
 use self::catch_up::WalDownload;
-use self::directory::NodeDirectory;
+use self::directory::{DirectoryOwner, NodeDirectory};
 use self::durable_files::DurableFiles;
 use self::file_inventory::FileInventory;
 use self::flusher::WalFlusher;
@@ -120,6 +120,7 @@ struct NodeContext {
     store: MetadataStore,
     identity: WalIdentity,
     data_directory: PathBuf,
+    directory_owner: DirectoryOwner,
     page_cache: Option<Arc<PageCache>>,
     flusher: WalFlusher,
     durable_files: DurableFiles,
@@ -258,6 +259,7 @@ impl ComputeNode {
             store,
             identity,
             data_directory,
+            directory_owner: directory.owner.clone(),
             page_cache: page_cache.clone(),
             flusher,
             durable_files: DurableFiles::new(user_files, launcher.clone())?,
@@ -348,7 +350,6 @@ impl ComputeNode {
             feedback: feedback.subscribe(),
             postmaster_id: postmaster.id,
             capacity_settings,
-            directory_owner: directory.owner.clone(),
         };
         tasks.spawn(promoter.serve_requests(promotion_listener));
         tasks.spawn(durable_files::save_edits(context.clone()));

@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 
-use super::directory::{DATA_DIRECTORY_NAME, DirectoryOwner};
+use super::directory::DATA_DIRECTORY_NAME;
 use super::promotion_check::prepare_promotion;
 use super::{NodeContext, Role, durable_files, wal_history};
 use crate::control_file::ControlFile;
@@ -53,7 +53,6 @@ pub struct Promoter {
     pub postmaster_id: Pid,
     /// A read node's values, in the control file's order.
     pub capacity_settings: [u32; 5],
-    pub directory_owner: DirectoryOwner,
 }
 
 impl Promoter {
@@ -76,7 +75,7 @@ impl Promoter {
             Role::FixedPosition(_) => refuse!("a node at a fixed LSN cannot be promoted"),
         }
         // The takeover may replace files that root has added.
-        let owner = self.directory_owner.clone();
+        let owner = self.context.directory_owner.clone();
         run_blocking(move || Ok(owner.transfer_ownership()?)).await?;
         let _promotion = match prepare_promotion(&self.context, self.capacity_settings).await {
             Ok(promotion) => promotion,

@@ -59,6 +59,7 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
         }
         if let Err(error) = publisher.publish_running_snapshot(&context, control_file).await {
             tracing::warn!(%error, "cannot publish a metadata snapshot; new nodes replay more WAL");
+            context.directory_owner.handle_denied_access(&error).await;
             tokio::time::sleep(RETRY_DELAY).await;
             continue;
         }
@@ -77,7 +78,7 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
 }
 
 /// Publishes the last snapshot of a primary that has shut down cleanly. It holds the only copy of
-/// unlogged tables, so an archive outage is waited out.
+/// unlogged tables, so an archive outage or an unreadable file is waited out.
 pub async fn publish_shutdown_checkpoint(context: &Arc<NodeContext>) -> Result<()> {
     // The node's tasks have ended, but the outage may end with a new archive.
     tokio::select! {
@@ -99,6 +100,13 @@ async fn retry_shutdown_snapshot(context: &NodeContext) -> Result<()> {
                 %error,
                 "cannot archive the shutdown; retrying. Another signal ends the node as a crash would"
             ),
+            Err(error) if context.directory_owner.handle_denied_access(&error).await => {
+                tracing::warn!(
+                    %error,
+                    "cannot archive the shutdown until PostgreSQL's account can access the file; \
+                     retrying. Another signal ends the node as a crash would"
+                )
+            }
             result => break result?,
         }
         tokio::time::sleep(RETRY_DELAY).await;

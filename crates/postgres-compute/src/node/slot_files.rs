@@ -41,8 +41,20 @@ pub fn is_slot_state(path: &str) -> bool {
     matches!(path.split('/').collect::<Vec<_>>()[..], [SLOT_DIRECTORY, _, "state"])
 }
 
-/// Slots are read first, because a slot needs decoding snapshots that were written before it.
 pub async fn upload_replication_files(
+    context: &NodeContext,
+    previous: &FileSet,
+) -> Result<FileSet> {
+    match try_upload_replication_files(context, previous).await {
+        Err(error) if context.directory_owner.handle_denied_access(&error).await => {
+            try_upload_replication_files(context, previous).await
+        }
+        result => result,
+    }
+}
+
+/// Slots are read first, because a slot needs decoding snapshots that were written before it.
+async fn try_upload_replication_files(
     context: &NodeContext,
     previous: &FileSet,
 ) -> Result<FileSet> {

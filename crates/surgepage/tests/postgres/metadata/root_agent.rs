@@ -1,13 +1,14 @@
 //! An agent under root uses its directory with the rights of PostgreSQL's account.
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink};
 
 use anyhow::Result;
+use nix::sys::signal::Signal;
 use surgepage_postgres_process::run_command;
 
 use super::{append_line, publish_snapshot, shut_down_node};
-use crate::harness::{TestDatabase, assert_error_contains};
+use crate::harness::{TestDatabase, assert_error_contains, wait_until};
 
 #[test]
 fn agent_uses_only_the_files_that_the_account_can() -> Result<()> {
@@ -39,6 +40,41 @@ fn agent_uses_only_the_files_that_the_account_can() -> Result<()> {
     append_line(&primary, "postgresql.conf", "include 'added.conf'")?;
     primary.restart(database.create_command("start"))?;
     assert_eq!(primary.endpoint.run_sql("show jit")?, "off");
+    Ok(())
+}
+
+#[test]
+fn file_of_root_among_the_database_files_stops_no_snapshot() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create unlogged table t as select 7")?;
+    publish_snapshot(&primary)?;
+    let directory = primary.get_data_directory();
+    fs::DirBuilder::new().mode(0o700).create(directory.join("pg_replslot/backup"))?;
+    primary.endpoint.run_sql("select pg_create_physical_replication_slot('s', true)")?;
+    // A copy has the caller as its owner, and mode 0600.
+    fs::copy(directory.join("global/pg_control"), directory.join("global/first.bak"))?;
+    publish_snapshot(&primary)?;
+    fs::copy(directory.join("global/pg_control"), directory.join("global/second.bak"))?;
+    shut_down_node(&mut primary)?;
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
+    Ok(())
+}
+
+#[test]
+fn shutdown_waits_until_an_unreadable_file_is_removed() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create unlogged table t as select 7")?;
+    let path = primary.get_data_directory().join("global/unreadable");
+    fs::File::options().write(true).create_new(true).mode(0o000).open(&path)?;
+    primary.send_signal(Signal::SIGTERM);
+    wait_until("the shutdown waits for the file", || {
+        Ok(primary.read_log().contains("until PostgreSQL's account can access the file"))
+    })?;
+    fs::remove_file(path)?;
+    assert!(primary.wait_for_exit()?.success());
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
     Ok(())
 }
 
