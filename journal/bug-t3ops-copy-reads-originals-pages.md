@@ -10,5 +10,4 @@
 - **Rejected:** a new epoch for the copy. A move of one replica at a time can look the same, and would then end every session.
 - **Test:** `copy_reads_its_own_pages`, `copy_gives_out_no_shard_map_with_a_server_that_its_configuration_lacks`.
 - **Cost:** after most replicas have moved, their `cluster.toml` must list every page server of the map at its current address.
-- **Remaining:** directories that no process of this release has opened list no addresses if they are from 0.1.0 or `no_archive`, so their copy
-  is not detected. A copy whose `cluster.toml` names the original's page servers cannot be told from a move.
+- **Remaining:** a copy whose `cluster.toml` names the original's page servers cannot be told from a move.

@@ -128,7 +128,8 @@ impl SharedState {
     /// Asks some page servers, and whichever replica listens at each of `reused_addresses`.
     async fn search_replicas(&self, reused_addresses: Vec<String>) {
         let (replicas, knowledge) = (&self.log_service.replicas, &self.log_service.knowledge);
-        let merge_view = |view: LogView| knowledge.addresses.merge_replicas(&view.moved_replicas);
+        let merge_view =
+            |view: LogView| knowledge.addresses.merge_search_result(&view.moved_replicas);
         let servers = self.router.sample_servers(SEARCHED_SERVER_COUNT);
         let ask_any_node = async |address: String| {
             let address = &address;

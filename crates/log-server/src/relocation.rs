@@ -47,6 +47,7 @@ pub(crate) fn check_location(handle: &LogHandle) {
     let (config, directory) = (handle.get_config(), &handle.0.disk.directory);
     let addresses = config.log_replicas.iter().map(|replica| replica.address.clone()).collect();
     let location = Location { addresses };
+    handle.0.client.set_own_replica(handle.get_id());
     let is_relocated = match directory.read_metadata::<Location>(LOCATION_FILE) {
         Ok(Some(previous)) if previous == location => return,
         Ok(Some(previous)) => has_majority_moved(config, handle.get_id(), &previous.addresses),
@@ -55,7 +56,11 @@ pub(crate) fn check_location(handle: &LogHandle) {
             let previous = record.ok().flatten().unwrap_or_default();
             // A change of the archive's URL is about to remove them from that record.
             store_location(handle, &previous);
-            has_majority_moved(config, handle.get_id(), &previous.addresses)
+            if previous.addresses.is_empty() {
+                handle.inspect_replica(Replica::have_all_page_servers_moved)
+            } else {
+                has_majority_moved(config, handle.get_id(), &previous.addresses)
+            }
         }
         Err(error) => {
             tracing::warn!(%error, "the shard map must match cluster.toml before it is used");
@@ -66,7 +71,7 @@ pub(crate) fn check_location(handle: &LogHandle) {
         return store_location(handle, &location);
     }
     // No command announces such a move.
-    handle.0.client.publish_edited_addresses();
+    handle.0.client.publish_configured_addresses();
     handle.step_replica(|driver| driver.replica.is_relocated = true);
     let handle = handle.clone();
     tokio::spawn(async move {

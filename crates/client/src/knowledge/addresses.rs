@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
@@ -19,8 +19,10 @@ use crate::Client;
 pub(crate) struct AddressTable {
     entries: Mutex<Vec<Entry>>,
     current_addresses: BTreeMap<ReplicaId, watch::Sender<String>>,
-    /// Each configured address that has replaced a stored move, with a version that supersedes it.
-    edited_replicas: Vec<MovedReplica>,
+    /// The highest version that was stored at the start, even if an edit has discarded its entry.
+    stored_version: u64,
+    /// The log replica that this process runs, if any.
+    own_replica: OnceLock<ReplicaId>,
     /// Where the table is stored. The lock orders the writes.
     path: Option<Mutex<PathBuf>>,
 }
@@ -52,14 +54,40 @@ impl AddressTable {
         let current_addresses = (entries.iter())
             .map(|entry| (entry.replica.id, watch::Sender::new(entry.replica.address.clone())))
             .collect();
-        let edited_replicas = entries.iter().filter_map(|Entry { replica, .. }| {
-            let stored =
-                &stored_entries.iter().find(|entry| entry.replica.id == replica.id)?.replica;
-            let version = stored.version.saturating_add(1);
-            (stored.version > replica.version).then(|| MovedReplica { version, ..replica.clone() })
+        let is_file_outdated = entries.iter().any(|Entry { replica, configured_address }| {
+            stored_entries.iter().any(|stored| {
+                stored.replica == *replica && stored.configured_address != *configured_address
+            })
         });
-        let (edited_replicas, path) = (edited_replicas.collect(), path.map(Mutex::new));
-        Self { entries: entries.into(), current_addresses, edited_replicas, path }
+        let stored_version = stored_entries.iter().map(|entry| entry.replica.version).max();
+        let table = Self {
+            entries: entries.into(),
+            current_addresses,
+            stored_version: stored_version.unwrap_or(0),
+            own_replica: OnceLock::new(),
+            path: path.map(Mutex::new),
+        };
+        // Otherwise a return to the previous address would not count as an edit.
+        if is_file_outdated && let Err(error) = table.store_entries() {
+            tracing::warn!(%error, "cannot store the addresses of the log replicas");
+        }
+        table
+    }
+
+    /// Like [`Self::merge_replicas`], for the list of a node that may follow another cluster with
+    /// this id. A log replica ignores a list that gives it another address than its own.
+    pub fn merge_search_result(self: &Arc<Self>, replicas: &[MovedReplica]) {
+        let is_foreign = self.lock_entries().iter().any(|entry| {
+            self.own_replica.get() == Some(&entry.replica.id)
+                && replicas.iter().any(|other| {
+                    other.id == entry.replica.id
+                        && other.version > entry.replica.version
+                        && other.address != entry.configured_address
+                })
+        });
+        if !is_foreign {
+            self.merge_replicas(replicas)
+        }
     }
 
     pub fn watch_address(&self, id: ReplicaId) -> Option<watch::Receiver<String>> {
@@ -126,11 +154,24 @@ impl AddressTable {
 }
 
 impl Client {
-    /// Makes each edited address of the configuration supersede the stored move of its replica,
-    /// which other nodes still list. Call it only if the edit is known to be the newer of the two.
-    pub fn publish_edited_addresses(&self) {
+    /// Makes the configured addresses supersede the stored moves, which other nodes still list. Call
+    /// it only if the configuration is known to be newer than those.
+    pub fn publish_configured_addresses(&self) {
         let table = &self.shared.log_service.knowledge.addresses;
-        table.merge_replicas(&table.edited_replicas)
+        if table.stored_version > 0 {
+            let version = table.stored_version.saturating_add(1);
+            let replicas = self.get_config().log_replicas.iter().map(|replica| MovedReplica {
+                id: replica.id,
+                address: replica.address.clone(),
+                version,
+            });
+            table.merge_replicas(&Vec::from_iter(replicas))
+        }
+    }
+
+    /// Declares that this process is the log replica `id`, at its configured address.
+    pub fn set_own_replica(&self, id: ReplicaId) {
+        self.shared.log_service.knowledge.addresses.own_replica.get_or_init(|| id);
     }
 }
 

@@ -27,6 +27,17 @@ impl Replica {
         Some(Problem::new("shard_map_unconfirmed", Impact::NodeUnavailable, cause))
     }
 
+    /// Returns whether the configuration has some servers of the log's last shard map, and each at
+    /// another address.
+    pub fn have_all_page_servers_moved(&self) -> bool {
+        let state = self.get_log().compute_end_state();
+        let servers = state.get_shard_map().get_summary().servers.iter();
+        let moves = servers.filter_map(|server| {
+            Some(find_configured_address(&self.config, server.id)? != server.address)
+        });
+        moves.min().unwrap_or(false)
+    }
+
     /// Returns whether the cluster's current shard map has only the configured addresses.
     pub fn is_relocation_complete(&self) -> bool {
         self.is_settled() && self.find_relocation_problem().is_none()

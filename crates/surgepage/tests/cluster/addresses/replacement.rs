@@ -2,10 +2,12 @@
 
 use surgepage_client::{Client, PageId};
 use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
-use surgepage_protocol::control::discovery::GetLogView;
+use surgepage_protocol::control::discovery::{GetLogView, MAX_POLL_INTERVAL};
 use surgepage_protocol::{ReplicaId, ServerId};
+use surgepage_transport::{Connector, Endpoint};
 
 use crate::checked_load::CheckedLoad;
+use crate::damage::backup::copy_path;
 use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
 
 /// Pauses the leader until another replica leads.
@@ -140,24 +142,85 @@ async fn every_silent_connection_is_replaced() {
     .await;
 }
 
-#[tokio::test]
-async fn replicas_move_at_once_after_one_was_replaced() {
-    let mut cluster = TestCluster::start().await;
-    let replicas = cluster.list_nodes()[..3].to_vec();
-    let ports = [(); 4].map(|()| PortReservation::acquire().unwrap());
-    cluster.kill(replicas[2]);
-    cluster.set_address(replicas[2], &ports[3].get_address(), None);
-    publish_address(&cluster, replicas[2]);
+/// Returns a cluster whose replica 2 has moved to `port`, with that replica's previous address.
+async fn start_with_replacement(port: &PortReservation) -> (TestCluster, String) {
+    let (mut cluster, node) = (TestCluster::start().await, NodeId::LogReplica(ReplicaId(2)));
+    let retired_address = cluster.get_address(node);
+    cluster.kill(node);
+    cluster.set_address(node, &port.get_address(), None);
+    publish_address(&cluster, node);
     cluster.start_and_wait().await;
+    wait_for_stored_address(&cluster, port).await;
+    (cluster, retired_address)
+}
+
+async fn wait_for_stored_address(cluster: &TestCluster, port: &PortReservation) {
     wait_until("every node has stored the address", async || {
         let is_stored = cluster.get_config().list_nodes().all(|node| {
             let text = std::fs::read_to_string(node.data_directory.join("replica-addresses.json"));
-            text.is_ok_and(|text| text.contains(&ports[3].get_address()))
+            text.is_ok_and(|text| text.contains(&port.get_address()))
         });
         is_stored.then_some(())
     })
     .await;
+}
 
+async fn claim_archive(cluster: &TestCluster) {
+    cluster.start_all().unwrap();
+    wait_until("the claim succeeds", async || {
+        (cluster.run_command(&["archive", "claim"]).exit_code == Some(0)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn replicas_move_at_once_to_a_retired_address() {
+    let ports = [(); 3].map(|()| PortReservation::acquire().unwrap());
+    let (mut cluster, retired_address) = start_with_replacement(&ports[2]).await;
+    cluster.kill_all();
+    let addresses = [ports[0].get_address(), ports[1].get_address(), retired_address];
+    for (node, address) in cluster.list_nodes().into_iter().zip(addresses) {
+        cluster.set_address(node, &address, None);
+    }
+    claim_archive(&cluster).await;
+    cluster.start_and_wait().await;
+}
+
+#[tokio::test]
+async fn old_replica_does_not_adopt_the_addresses_of_an_abandoned_move() {
+    let ports = [(); 4].map(|()| PortReservation::acquire().unwrap());
+    let (mut cluster, _) = start_with_replacement(&ports[3]).await;
+    cluster.kill_all();
+    let (old_config, replicas) = (cluster.get_config().clone(), cluster.list_nodes()[..3].to_vec());
+    let directory = &old_config.log_replicas[0].data_directory;
+    copy_path(directory, &directory.with_extension("copy"));
+    for (node, port) in replicas.iter().zip(&ports) {
+        cluster.set_address(*node, &port.get_address(), None);
+    }
+    cluster.start_all().unwrap();
+    wait_for_stored_address(&cluster, &ports[2]).await;
+
+    replicas.iter().for_each(|node| cluster.wipe(*node).unwrap());
+    std::fs::rename(directory.with_extension("copy"), directory).unwrap();
+    cluster.update_config(|config| *config = old_config.clone()).unwrap();
+    // The replica finds no majority, and asks the page servers.
+    cluster.start(replicas[0]).unwrap();
+    let connector = Connector::new(&old_config).unwrap();
+    let address = cluster.get_address(replicas[0]);
+    let endpoint = Endpoint::LogReplica(ReplicaId(0));
+    let connect = async || connector.connect(&address, endpoint).await.ok();
+    let mut connection = wait_until("the replica answers", connect).await;
+    tokio::time::sleep(3 * MAX_POLL_INTERVAL).await;
+    let moved_replicas = connection.call(&GetLogView {}).await.unwrap().moved_replicas;
+    let addresses = Vec::from_iter(moved_replicas.into_iter().map(|replica| replica.address));
+    assert_eq!(addresses, [ports[3].get_address()]);
+}
+
+#[tokio::test]
+async fn replicas_move_at_once_after_one_was_replaced() {
+    let ports = [(); 4].map(|()| PortReservation::acquire().unwrap());
+    let (mut cluster, _) = start_with_replacement(&ports[3]).await;
+    let replicas = cluster.list_nodes()[..3].to_vec();
     for (node, port) in replicas.iter().zip(&ports) {
         cluster.kill(*node);
         cluster.set_address(*node, &port.get_address(), None);
@@ -170,11 +233,7 @@ async fn replicas_move_at_once_after_one_was_replaced() {
         client.call_replica(ReplicaId(0), &GetLogView {}).await.ok()?.moved_replicas.pop()
     })
     .await;
-    cluster.start_all().unwrap();
-    wait_until("the claim succeeds", async || {
-        (cluster.run_command(&["archive", "claim"]).exit_code == Some(0)).then_some(())
-    })
-    .await;
+    claim_archive(&cluster).await;
     cluster.list_nodes()[3..].iter().for_each(|node| cluster.kill(*node));
     cluster.start_and_wait().await;
     let writer = client.open_writer().await.unwrap();

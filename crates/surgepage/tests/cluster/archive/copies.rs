@@ -32,8 +32,11 @@ async fn create_copy(no_archive: bool) -> (TestCluster, TestCluster) {
 
 #[tokio::test]
 async fn copy_reads_its_own_pages() {
-    for no_archive in [false, true] {
+    for (no_archive, is_from_earlier_release) in [(false, false), (true, false), (true, true)] {
         let (original, copy) = create_copy(no_archive).await;
+        for replica in copy.get_config().log_replicas.iter().filter(|_| is_from_earlier_release) {
+            std::fs::remove_file(replica.data_directory.join("location.toml")).unwrap();
+        }
         copy.start_all().unwrap();
         if !no_archive {
             wait_until("the copy has an archive", async || {
