@@ -1,7 +1,5 @@
 //! Starts the workers and listeners of a page server, and stops them on a signal.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,6 +65,7 @@ pub fn run(
         cluster: ClusterView::default(),
         problems: ProblemSet::default(),
         warnings: Default::default(),
+        are_stores_confirmed: false.into(),
         config: Arc::new(config),
         own_config,
         format,
@@ -110,13 +109,12 @@ async fn serve_until_signal(
     tracing::info!(id = %server.own_config.id, address, engine = ?server.engine, "page server is listening");
 
     let client = server.client.clone();
-    let accepts_clients = Rc::new(Cell::new(false));
-    spawn_local(accept_connections(server.clone(), listener, accepts_clients.clone()));
+    spawn_local(accept_connections(server.clone(), listener));
     spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));
     spawn_local(crate::warnings::sample_warnings(server.clone()));
     spawn_local(transfer::write_due_chunks(server.clone()));
     let verify_stores = async {
-        transfer::verify_migrated_stores(&server, &accepts_clients).await?;
+        transfer::verify_migrated_stores(&server).await?;
         // A snapshot of a foreign store would put its pages in the archive.
         for worker in &server.workers {
             spawn_local(transfer::write_due_snapshots(server.clone(), worker.clone()));
@@ -140,15 +138,10 @@ async fn serve_until_signal(
     Ok(())
 }
 
-async fn accept_connections(
-    server: Arc<Server>,
-    mut listener: Listener,
-    accepts_clients: Rc<Cell<bool>>,
-) {
+async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
     loop {
         let incoming = listener.accept().await;
         match incoming.endpoint {
-            _ if !accepts_clients.get() && !incoming.is_from_node() => {}
             Endpoint::Worker(id) => {
                 server.workers[usize::from(id.index)].send_connection(incoming).await
             }

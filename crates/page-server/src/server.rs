@@ -1,6 +1,7 @@
 //! What a page server's threads share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use surgepage_client::{Client, Multiplexer};
 use surgepage_config::{ClusterConfig, PageServerConfig};
@@ -32,5 +33,7 @@ pub(crate) struct Server {
     /// The problems that background tasks have found.
     pub problems: ProblemSet,
     pub warnings: tokio::sync::watch::Sender<Vec<Warning>>,
+    /// Whether no store of release 0.1.0 waits for its comparison, or has failed it.
+    pub are_stores_confirmed: AtomicBool,
     pub workers: Vec<WorkerHandle>,
 }

@@ -13,7 +13,7 @@ const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Identifies a requested commit.
 #[derive(Clone, Copy)]
-pub(crate) struct CommitTicket(u64);
+pub struct CommitTicket(u64);
 
 pub(crate) struct CommitPacer {
     step_bytes: u64,

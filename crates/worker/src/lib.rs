@@ -29,6 +29,7 @@ mod transfer;
 mod worker;
 
 pub use assignment::AssignedShards;
+pub use commits::CommitTicket;
 pub use follower::{INDEX_STEP_BYTES, LogEvent, SourceClass, SubscriptionMessage};
 pub use host::{DiskSpace, Host, ReplySink};
 pub use log_state::recover_lineage;

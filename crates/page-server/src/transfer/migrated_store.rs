@@ -1,13 +1,13 @@
-//! Keeps clients from a store of release 0.1.0 until its pages are confirmed.
+//! Keeps clients and shard copies from a store of release 0.1.0 until its pages are confirmed.
 //!
 //! Such a store names neither its cluster nor its log, so only its pages can show that it is
 //! foreign. Marker files beside the store keep the state of the comparison across restarts.
 
-use std::cell::Cell;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -28,7 +28,7 @@ const UNVERIFIED_PROBLEM: &str = "store_unverified";
 
 const MARKER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How long a server that has found a difference still answers its peers.
+/// How long a server that has found a difference still answers its peers' comparisons.
 const EXIT_DELAY: Duration = Duration::from_secs(10);
 
 /// Requires a comparison for the store at `store_path`. It blocks.
@@ -59,14 +59,11 @@ pub(crate) fn check_mismatch_markers(server: &Server) -> Result<(), ServerError>
     Ok(())
 }
 
-/// Compares each unverified store, and then sets `accepts_clients`.
-pub(crate) async fn verify_migrated_stores(
-    server: &Arc<Server>,
-    accepts_clients: &Cell<bool>,
-) -> Result<(), ServerError> {
+/// Compares each unverified store, and then sets `are_stores_confirmed`.
+pub(crate) async fn verify_migrated_stores(server: &Arc<Server>) -> Result<(), ServerError> {
     let comparisons = server.workers.iter().map(|worker| verify_store(server, worker.id));
     let result = try_join_all(comparisons).await;
-    accepts_clients.set(result.is_ok());
+    server.are_stores_confirmed.store(result.is_ok(), Relaxed);
     if result.is_ok() {
         server.problems.clear_problem(UNVERIFIED_PROBLEM);
     } else {

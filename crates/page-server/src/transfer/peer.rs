@@ -5,7 +5,7 @@ use std::time::Duration;
 use surgepage_client::Client;
 use surgepage_format::PageId;
 use surgepage_protocol::control::log::{GetSavedPosition, SavedPosition};
-use surgepage_protocol::control::page_server::{ListPages, PageList};
+use surgepage_protocol::control::page_server::{ListPages, PageList, StartStoreComparison};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::page_interval::PageInterval;
@@ -46,6 +46,17 @@ impl Peer {
             connector.connect(&server.address, Endpoint::Worker(id)).await.map(Self)
         })
         .await
+    }
+
+    /// Makes an unconfirmed store readable on this connection. Its pages must not be stored.
+    pub async fn start_comparison(&mut self) -> Result<(), TransferError> {
+        match run_with_timeout(REQUEST_TIMEOUT, self.0.call(&StartStoreComparison {})).await {
+            // Earlier releases lack the method, and answer reads without it.
+            Err(TransferError::Peer(TransportError::Service(ServiceError::Invalid { .. }))) => {
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     pub async fn list_pages(&mut self, request: &ListPages) -> Result<PageList, TransferError> {

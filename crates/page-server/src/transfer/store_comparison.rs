@@ -21,10 +21,6 @@ use super::page_source::reconstruct_shards;
 use super::peer::{PAGES_PER_READ, Peer};
 use crate::server::Server;
 
-/// Only native records have the same result in every release. Other formats compare a sample of
-/// this size, half of which may differ.
-const SAMPLE_PAGES: usize = 1024;
-
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// How long the peers must have confirmed no shard before a reconstruction starts.
@@ -42,31 +38,37 @@ struct Totals {
 struct Comparison {
     server: Arc<Server>,
     worker: WorkerId,
+    /// The shards that the store had at the start. Later ones come from confirmed sources.
+    initial_shards: ShardSet,
     totals: Mutex<Totals>,
 }
 
 /// Returns whether the pages of `worker` are this cluster's. It waits for as long as nothing can tell.
 pub(super) async fn compare_store(server: &Arc<Server>, worker: WorkerId) -> bool {
+    let handle = &server.workers[usize::from(worker.index)];
+    let (initial_shards, totals) = (handle.list_ready_shards().await, Mutex::default());
     let comparison =
-        Arc::new(Comparison { server: server.clone(), worker, totals: Mutex::default() });
+        Arc::new(Comparison { server: server.clone(), worker, initial_shards, totals });
     // The sender is a part of `server`.
     let _ = server.cluster.shard_map.subscribe().wait_for(|map| map.version > 0).await;
     tokio::select! {
         () = comparison.compare_with_peers() => {}
         () = comparison.compare_with_reconstructions() => {}
     }
-    let Totals { page_count, different_count, .. } = *comparison.lock_totals();
+    let Totals { shards, page_count, different_count } =
+        std::mem::take(&mut *comparison.lock_totals());
     tracing::info!(%worker, page_count, different_count, "compared a store of release 0.1.0");
-    different_count <= if comparison.is_exact() { 0 } else { page_count / 2 }
+    let is_confirmed = different_count == 0;
+    if is_confirmed && shards != comparison.initial_shards.0 {
+        // A crash must not restore a shard that was dropped instead of compared.
+        handle.commit_store().await;
+    }
+    is_confirmed
 }
 
 impl Comparison {
     fn lock_totals(&self) -> MutexGuard<'_, Totals> {
         self.totals.lock().expect("no holder of the lock panics")
-    }
-
-    fn is_exact(&self) -> bool {
-        self.server.config.record_format == "native"
     }
 
     fn count_compared_items(&self) -> usize {
@@ -75,17 +77,19 @@ impl Comparison {
     }
 
     fn has_verdict(&self) -> bool {
-        let totals = self.lock_totals();
-        if self.is_exact() { totals.different_count > 0 } else { totals.page_count >= SAMPLE_PAGES }
+        self.lock_totals().different_count > 0
     }
 
-    /// Returns the shards that are left to compare, each with its other copies.
-    fn list_remaining_shards(&self) -> BTreeMap<ShardId, Vec<WorkerId>> {
+    /// Returns the shards that are left to compare, each with its other copies. The store decides
+    /// which they are, since a later map may make it serve any shard that it has not dropped.
+    async fn list_remaining_shards(&self) -> BTreeMap<ShardId, Vec<WorkerId>> {
+        let handle = &self.server.workers[usize::from(self.worker.index)];
+        let stored_shards = &handle.list_ready_shards().await.0 & &self.initial_shards.0;
         let (map, has_verdict) =
             (self.server.cluster.shard_map.borrow().clone(), self.has_verdict());
         let totals = self.lock_totals();
-        let shards = (0..).map(ShardId).zip(&map.shards).filter(|(shard, copies)| {
-            !has_verdict && copies.serving.contains(&self.worker) && !totals.shards.contains(shard)
+        let shards = (0..).map(ShardId).zip(&map.shards).filter(|(shard, _)| {
+            !has_verdict && stored_shards.contains(shard) && !totals.shards.contains(shard)
         });
         let list_peers = |workers: &[WorkerId]| {
             workers.iter().copied().filter(|id| *id != self.worker).collect()
@@ -95,11 +99,13 @@ impl Comparison {
 
     async fn connect(&self, worker: WorkerId) -> Result<Peer, TransferError> {
         let map = self.server.cluster.shard_map.borrow().clone();
-        Peer::connect(&self.server.connector, &map, worker).await
+        let mut peer = Peer::connect(&self.server.connector, &map, worker).await?;
+        peer.start_comparison().await?;
+        Ok(peer)
     }
 
     async fn compare_with_peers(&self) {
-        while let shards = self.list_remaining_shards()
+        while let shards = self.list_remaining_shards().await
             && !shards.is_empty()
         {
             for peer in BTreeSet::from_iter(shards.values().flatten().copied()) {
@@ -107,14 +113,14 @@ impl Comparison {
                     tracing::debug!(%peer, %error, "cannot compare a store with a peer yet");
                 }
             }
-            if !self.list_remaining_shards().is_empty() {
+            if !self.list_remaining_shards().await.is_empty() {
                 sleep(PEER_RETRY_DELAY).await;
             }
         }
     }
 
     async fn compare_with_peer(&self, peer: WorkerId) -> Result<(), TransferError> {
-        let (client, mut shards) = (&self.server.client, self.list_remaining_shards());
+        let (client, mut shards) = (&self.server.client, self.list_remaining_shards().await);
         shards.retain(|_, peers| peers.contains(&peer));
         let (mut own, mut peer) = tokio::try_join!(self.connect(self.worker), self.connect(peer))?;
         for shard in shards.into_keys().take_while(|_| !self.has_verdict()) {
@@ -136,7 +142,7 @@ impl Comparison {
 
     async fn compare_with_reconstructions(self: &Arc<Self>) {
         let mut previous_count = 0;
-        while let shards = self.list_remaining_shards()
+        while let shards = self.list_remaining_shards().await
             && !shards.is_empty()
         {
             let has_peers = shards.values().any(|peers| !peers.is_empty());
@@ -156,7 +162,7 @@ impl Comparison {
 
     async fn compare_with_reconstruction(self: &Arc<Self>) -> Result<(), TransferError> {
         let (server, client, config) = (&self.server, &self.server.client, &self.server.config);
-        let shards = self.list_remaining_shards();
+        let shards = self.list_remaining_shards().await;
         if config.archive.is_none()
             && (config.is_imported == Some(true)
                 || client.call_leader(&GetReplicaStatus {}).await?.trimmed > config.start_position)

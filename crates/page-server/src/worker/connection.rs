@@ -8,11 +8,14 @@ use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use surgepage_protocol::frame::{Frame, WHOLE_REQUEST, encode_error};
+use surgepage_protocol::control::page_server::{GetFileSize, ListPages, StartStoreComparison};
+use surgepage_protocol::control::{ControlCall, ControlRequest};
+use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error};
 use surgepage_protocol::{DecodeError, ServiceError};
 use surgepage_transport::{Connection, FrameSender, IncomingConnection, TransportError};
 use surgepage_worker::{ClientId, ReplySink};
@@ -71,6 +74,8 @@ struct RequestReader {
     /// The server's control requests may wait, so each has a task of its own.
     control_tasks: JoinSet<()>,
     reported_request_bytes: usize,
+    /// Whether the peer has sent [`StartStoreComparison`].
+    is_comparing: bool,
 }
 
 pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: Box<IncomingConnection>) {
@@ -93,6 +98,7 @@ pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: Box<Incomin
         connection,
         control_tasks: JoinSet::new(),
         reported_request_bytes: 0,
+        is_comparing: false,
     };
     let Err(error) = reader.read_requests(&is_established).await;
     drain_task.abort();
@@ -116,6 +122,14 @@ async fn open_connection(
     connection.reader.set_max_body_bytes(MAX_REQUEST_BYTES);
     connection.limit_backlog(cell.backlog_limit.clone())?;
     Ok(connection)
+}
+
+/// Returns whether `frame` asks for pages, a page list or a file size.
+fn is_store_read(frame: &Frame) -> bool {
+    frame.kind != FrameKind::Control
+        || frame.parse_json().is_ok_and(|call: ControlCall| {
+            [ListPages::METHOD, GetFileSize::METHOD].contains(&call.method.as_str())
+        })
 }
 
 /// Waits until `condition` holds, which only a turn of `client` may bring about.
@@ -205,7 +219,15 @@ impl RequestReader {
         let (mut worker, mut next_frame) = (self.cell.borrow_for_input(), Some(first_frame));
         let mut can_accept_more = true;
         while let Some(frame) = next_frame {
-            if let Some(call) = worker.handle_request(now, self.client, &frame) {
+            let may_read = self.cell.server.are_stores_confirmed.load(Relaxed) || self.is_comparing;
+            if !may_read && is_store_read(&frame) {
+                let error = ServiceError::unavailable(format!(
+                    "the server of {} has an unconfirmed store of release 0.1.0",
+                    self.cell.id
+                ));
+                worker.refuse_request(self.client, frame.request_id, &error);
+            } else if let Some(call) = worker.handle_request(now, self.client, &frame) {
+                self.is_comparing |= call.method == StartStoreComparison::METHOD;
                 while self.control_tasks.try_join_next().is_some() {}
                 if self.control_tasks.len() < MAX_CONTROL_REQUESTS_IN_FLIGHT {
                     let (server, sender) =

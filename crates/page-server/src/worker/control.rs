@@ -8,7 +8,9 @@ use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::discovery::{GetLogView, LogView};
 use surgepage_protocol::control::log::{ProbeReplicaMove, SetReplicaAddress};
 use surgepage_protocol::control::node::InjectFault;
-use surgepage_protocol::control::page_server::{GetServerStatus, GetStoredShardMap, ServerStatus};
+use surgepage_protocol::control::page_server::{
+    GetServerStatus, GetStoredShardMap, ServerStatus, StartStoreComparison,
+};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
 use surgepage_transport::FrameSender;
@@ -53,6 +55,9 @@ pub(super) async fn answer_control_request(
             responder
                 .respond(async |GetStoredShardMap {}| map.map_err(ServiceError::unavailable))
                 .await
+        }
+        StartStoreComparison::METHOD => {
+            responder.respond(async |StartStoreComparison {}| Ok(())).await
         }
         GetLogView::METHOD => {
             let moved_replicas = server.client.list_moved_replicas();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::page_server::{PageList, WorkerStatus};
-use surgepage_protocol::shard::ShardId;
+use surgepage_protocol::shard::{ShardId, ShardSet};
 use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
 use surgepage_transport::IncomingConnection;
 use surgepage_worker::{AssignedShards, CallError, CallId, CallReply, SnapshotPages, SourceClass};
@@ -25,6 +25,8 @@ pub(super) enum Message {
     ComputeSnapshotPause(u32, oneshot::Sender<Duration>),
     ListPages(ShardId, u32, oneshot::Sender<Result<(Position, PageList), ServiceError>>),
     ReadSnapshotPages(Vec<PageId>, oneshot::Sender<Result<SnapshotPages, ServiceError>>),
+    ListReadyShards(oneshot::Sender<ShardSet>),
+    CommitStore(oneshot::Sender<()>),
     ShutDown(oneshot::Sender<()>),
 }
 
@@ -99,6 +101,16 @@ impl WorkerHandle {
         page_ids: &[PageId],
     ) -> Result<SnapshotPages, ServiceError> {
         self.send_query(|reply| Message::ReadSnapshotPages(page_ids.to_vec(), reply)).await
+    }
+
+    /// Returns the shards that the store has in full, whatever the shard map says.
+    pub async fn list_ready_shards(&self) -> ShardSet {
+        self.send_query(Message::ListReadyShards).await
+    }
+
+    /// Returns once every change so far is durable.
+    pub async fn commit_store(&self) {
+        self.send_query(Message::CommitStore).await
     }
 
     /// Returns once the worker refuses new reads, has answered the others, and has committed.

@@ -1,9 +1,11 @@
 //! The task that passes other threads' messages to the worker.
 
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use surgepage_protocol::control::page_server::WorkerStatus;
+use surgepage_store::ShardState;
 use tokio::sync::oneshot;
 use tokio::task::{spawn_local, yield_now};
 
@@ -55,6 +57,15 @@ fn handle_message(cell: &Rc<WorkerCell>, message: Message, now: Instant) {
             cell.snapshot_reply.set(Some(reply));
             cell.borrow_for_input().start_snapshot_read(now, &page_ids);
         }
+        Message::ListReadyShards(reply) => {
+            let worker = cell.borrow_worker();
+            let (store, mut shards) = (worker.get_store(), worker.get_store().list_shards());
+            shards
+                .0
+                .retain(|shard| matches!(store.get_shard_state(*shard), ShardState::Ready { .. }));
+            send_reply(reply, shards)
+        }
+        Message::CommitStore(reply) => drop(spawn_local(commit_store(cell.clone(), reply))),
         Message::ShutDown(reply) => drop(spawn_local(shut_down(cell.clone(), reply))),
     }
 }
@@ -66,10 +77,19 @@ fn send_reply<T>(reply: oneshot::Sender<T>, value: T) {
 
 fn get_status(cell: &WorkerCell) -> WorkerStatus {
     let mut status = cell.borrow_worker().get_status();
+    status.is_serving &= cell.server.are_stores_confirmed.load(Relaxed);
     status.incarnation = Some(*INCARNATION);
     status.polling_seconds = get_polling_time().as_secs_f64();
     status.problems.splice(..0, cell.server.find_identity_problem());
     status
+}
+
+async fn commit_store(cell: Rc<WorkerCell>, reply: oneshot::Sender<()>) {
+    let ticket = cell.borrow_for_input().request_commit();
+    while !cell.borrow_worker().has_committed(ticket) {
+        cell.turn_finished.notified().await;
+    }
+    send_reply(reply, ());
 }
 
 async fn shut_down(cell: Rc<WorkerCell>, reply: oneshot::Sender<()>) {

@@ -92,6 +92,12 @@ impl PageList {
     }
 }
 
+/// Declares that the connection's reads only compare pages, and store none. A server answers no
+/// other read while it has an unconfirmed store of release 0.1.0.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StartStoreComparison {}
+define_method!(StartStoreComparison, "start_store_comparison", Node, ());
+
 /// Asks any worker for the state of its whole server.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetServerStatus {}

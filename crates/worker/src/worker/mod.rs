@@ -161,6 +161,16 @@ impl<H: Host> Worker<H> {
         self.reporter.apply_result(&mut self.state, now);
     }
 
+    /// Requests a commit of every change so far.
+    pub fn request_commit(&mut self) -> CommitTicket {
+        self.state.commits.request_commit()
+    }
+
+    /// Returns whether the commit of `ticket` is durable.
+    pub fn has_committed(&self, ticket: CommitTicket) -> bool {
+        self.state.commits.has_finished(ticket)
+    }
+
     /// Refuses new reads, so that clients use the other copy, and starts a last commit.
     pub fn start_shutdown(&mut self) {
         self.state.readiness = Readiness::Stopping;

@@ -38,7 +38,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         }
         "release_lease" | "revoke_lease" => json!({"lease": 1}),
         "acknowledge_frames" => json!({"subscription_id": 1, "byte_count": 1}),
-        "enable_multiplexing" | "list_clients" => json!({}),
+        "enable_multiplexing" | "list_clients" | "start_store_comparison" => json!({}),
         "report_client" => {
             let counters = ClientCounters { pages_read: 1, ..ClientCounters::default() };
             json!({"name": "test", "reporter_id": 1, "interval_micros": 1, "counters": counters, "slow_server": 0})

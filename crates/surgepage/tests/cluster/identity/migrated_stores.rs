@@ -4,9 +4,16 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use surgepage_client::{PageId, Position};
-use surgepage_local_cluster::ClusterLayout;
-use surgepage_protocol::ReplicaId;
+use surgepage_client::{PAGE_SIZE, PageId, Position};
+use surgepage_local_cluster::{ClusterLayout, NodeId};
+use surgepage_postgres::encode_import_record;
+use surgepage_protocol::control::archive::ChangeServers;
+use surgepage_protocol::control::page_server::GetServerStatus;
+use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::message::GetPages;
+use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
+use surgepage_transport::{Connector, Endpoint};
 
 use super::{REFUSED_CALL_TIMEOUT, REPLICAS, SERVERS, append_text, assert_text};
 use crate::harness::{TestCluster, encode_write, wait_until};
@@ -20,25 +27,43 @@ const FIXTURE: &str =
 /// The last of many pages of one shard, which is the only one in which two logs differ.
 const DIFFERENT_PAGE_ID: PageId = PageId::new(1, 2000);
 
+const WORKER: WorkerId = WorkerId { server: ServerId(0), index: 0 };
+
+/// Returns a record of `record_format` after which the page starts with `text`.
+fn encode_text(record_format: &str, page_id: PageId, text: &[u8]) -> Vec<u8> {
+    if record_format == "native" {
+        return encode_write(page_id, 0, text);
+    }
+    let (mut record, mut page) = (Vec::new(), [0; PAGE_SIZE]);
+    page[..text.len()].copy_from_slice(text);
+    encode_import_record(&mut record, page_id, &page);
+    record
+}
+
 fn get_store_path(cluster: &TestCluster) -> PathBuf {
     cluster.directory.path().join("page-server-0/worker-0")
 }
 
 /// Returns a stopped cluster and the end of its log. Its directory `foreign` is the store of
 /// server 0 from another log.
-async fn create_with_foreign_store() -> (TestCluster, Position) {
+async fn create_with_foreign_store(record_format: &str) -> (TestCluster, Position) {
     let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
     let cluster = TestCluster::start_with(layout, |config| {
-        (config.no_archive, config.shard_count) = (true, 1)
+        (config.no_archive, config.shard_count) = (true, 1);
+        config.record_format = record_format.to_owned();
     })
     .await;
     let config = cluster.get_config();
     let write_and_stop = async |text| {
         cluster.start_and_wait().await;
-        let mut batch = encode_write(DIFFERENT_PAGE_ID, 0, text);
-        batch.extend((0..2000).flat_map(|block| encode_write(PageId::new(1, block), 0, b"-")));
-        cluster.connect().open_writer().await.unwrap().append(batch).await.unwrap();
-        let position = append_text(&cluster.connect(), b"end").await;
+        let mut batch = encode_text(record_format, DIFFERENT_PAGE_ID, text);
+        batch.extend(
+            (0..2000).flat_map(|block| encode_text(record_format, PageId::new(1, block), b"-")),
+        );
+        let writer = cluster.connect().open_writer().await.unwrap();
+        writer.append(batch).await.unwrap();
+        let batch = encode_text(record_format, PageId::new(1, 0), b"end");
+        let position = writer.append(batch).await.unwrap().end;
         cluster.stop(SERVERS[1]).await.unwrap();
         assert_text(&cluster.connect(), position, b"end").await;
         cluster.stop_all().await.unwrap();
@@ -63,9 +88,32 @@ async fn create_with_foreign_store() -> (TestCluster, Position) {
     (cluster, position)
 }
 
+/// Gives the stopped server 0 the directory `foreign` as an unconfirmed store.
+fn install_foreign_store(cluster: &TestCluster) {
+    let store_path = get_store_path(cluster);
+    fs::remove_dir_all(&store_path).unwrap();
+    fs::rename(cluster.directory.path().join("foreign"), &store_path).unwrap();
+    fs::write(store_path.with_extension("unverified"), "").unwrap();
+}
+
+/// Asks server 0 for a page as a client. Returns the kind of the reply, if there is one.
+async fn request_page(cluster: &TestCluster, position: Position) -> Option<FrameKind> {
+    let config = cluster.get_config();
+    let (connector, address) = (Connector::new(config).unwrap(), &config.page_servers[0].address);
+    let mut connection = connector.connect(address, Endpoint::Worker(WORKER)).await.ok()?;
+    let (page_ids, wait_timeout) = (&[PageId::new(1, 0).to_bytes()], REFUSED_CALL_TIMEOUT);
+    let request = GetPages { position, epoch: ANY_EPOCH, wait_timeout, page_ids };
+    connection.sender.send(|output| request.encode_as(FrameKind::GetPages, output, 0));
+    Some(connection.reader.read_frame().await.ok()?.kind)
+}
+
 async fn assert_server_is_refused(cluster: &TestCluster, position: Position) {
     cluster.start(SERVERS[0]).unwrap();
-    let error = wait_until("the server exits", async || cluster.check_processes().err()).await;
+    let error = wait_until("the server exits", async || {
+        assert_ne!(request_page(cluster, position).await, Some(FrameKind::Page));
+        cluster.check_processes().err()
+    })
+    .await;
     assert!(error.to_string().contains("differs from another copy"), "{error}");
     SERVERS.into_iter().for_each(|node| cluster.kill(node));
     // The second start remembers the result.
@@ -76,21 +124,18 @@ async fn assert_server_is_refused(cluster: &TestCluster, position: Position) {
     cluster.kill(SERVERS[0]);
 }
 
-async fn check_own_and_foreign_store(is_peer_running: bool) {
-    let (mut cluster, position) = create_with_foreign_store().await;
+async fn check_own_and_foreign_store(record_format: &str, is_peer_running: bool) {
+    let (mut cluster, position) = create_with_foreign_store(record_format).await;
     // Imported pages are in no log, so only the peer can confirm the store.
     cluster.update_config(|config| config.is_imported = Some(is_peer_running)).unwrap();
-    let store_path = get_store_path(&cluster);
-    let marker_path = store_path.with_extension("unverified");
+    let marker_path = get_store_path(&cluster).with_extension("unverified");
     fs::write(&marker_path, "").unwrap();
     cluster.start(REPLICAS[0]).unwrap();
     SERVERS[..1 + usize::from(is_peer_running)].iter().for_each(|id| cluster.start(*id).unwrap());
     wait_until("the own store is accepted", async || (!marker_path.exists()).then_some(())).await;
 
     cluster.kill(SERVERS[0]);
-    fs::remove_dir_all(&store_path).unwrap();
-    fs::rename(cluster.directory.path().join("foreign"), &store_path).unwrap();
-    fs::write(&marker_path, "").unwrap();
+    install_foreign_store(&cluster);
     assert_server_is_refused(&cluster, position).await;
     cluster.start(SERVERS[1]).unwrap();
     let page = cluster.connect().get_page(DIFFERENT_PAGE_ID, position).await.unwrap();
@@ -99,12 +144,75 @@ async fn check_own_and_foreign_store(is_peer_running: bool) {
 
 #[tokio::test]
 async fn migrated_store_is_refused_if_it_differs_from_the_other_copy() {
-    check_own_and_foreign_store(true).await;
+    check_own_and_foreign_store("native", true).await;
 }
 
 #[tokio::test]
 async fn migrated_store_is_refused_if_it_differs_from_the_log() {
-    check_own_and_foreign_store(false).await;
+    check_own_and_foreign_store("native", false).await;
+}
+
+#[tokio::test]
+async fn migrated_postgres_store_is_refused_if_one_page_differs() {
+    check_own_and_foreign_store("postgres", true).await;
+}
+
+/// Waits until `node` is refused the copy of a shard, and fails if it loads one instead.
+async fn wait_for_refused_copy(cluster: &TestCluster, node: NodeId) {
+    wait_until("the copy is refused", async || {
+        let log = cluster.read_log(node);
+        let last_run = log.rsplit("opened the store").next().unwrap();
+        assert!(!last_run.contains("loaded shards"), "{last_run}");
+        last_run.contains("has an unconfirmed store").then_some(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn empty_server_copies_a_migrated_store_only_after_its_confirmation() {
+    let (mut cluster, position) = create_with_foreign_store("native").await;
+    cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+    let marker_path = get_store_path(&cluster).with_extension("unverified");
+    fs::write(&marker_path, "").unwrap();
+    cluster.wipe(SERVERS[1]).unwrap();
+    [REPLICAS[0], SERVERS[0], SERVERS[1]].into_iter().for_each(|id| cluster.start(id).unwrap());
+    wait_for_refused_copy(&cluster, SERVERS[1]).await;
+    let status = cluster.connect().call_worker(WORKER, &GetServerStatus {}).await.unwrap();
+    assert!(!status.workers[0].is_serving);
+
+    fs::remove_file(&marker_path).expect("the marker stays");
+    cluster.start_and_wait().await;
+    cluster.kill(SERVERS[0]);
+    assert_text(&cluster.connect(), position, b"end").await;
+}
+
+#[tokio::test]
+async fn migrated_store_is_compared_although_the_map_does_not_let_it_serve_yet() {
+    let (mut cluster, position) = create_with_foreign_store("native").await;
+    cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+    let source = NodeId::PageServer(cluster.add_page_server(&ClusterLayout::default()).unwrap());
+    cluster.start_all().unwrap();
+    cluster.run_command(&["servers", "add", "2"]).expect_success();
+    cluster.run_command(&["servers", "drain", "0"]).expect_success();
+
+    // A move to server 0 stays unfinished, since one source is down and the other unconfirmed.
+    cluster.stop(SERVERS[1]).await.unwrap();
+    cluster.stop(source).await.unwrap();
+    let marker_path = cluster.directory.path().join("page-server-2/worker-0.unverified");
+    fs::write(&marker_path, "").unwrap();
+    cluster.start(source).unwrap();
+    cluster.run_command(&["servers", "add", "0"]).expect_success();
+    let client = cluster.connect();
+    client.call_leader(&ChangeServers::Drain(ServerId(1))).await.unwrap();
+    wait_until("server 0 is the target of a move", async || {
+        (client.get_shard_map().await.ok()?.shards[0].loading == [WORKER]).then_some(())
+    })
+    .await;
+    cluster.kill(SERVERS[0]);
+    fs::remove_file(&marker_path).unwrap();
+
+    install_foreign_store(&cluster);
+    assert_server_is_refused(&cluster, position).await;
 }
 
 #[tokio::test]

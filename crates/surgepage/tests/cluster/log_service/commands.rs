@@ -158,6 +158,24 @@ async fn forced_recovery_needs_only_the_page_servers_of_the_shard_map() {
     cluster.run_command(&arguments).expect_success();
 }
 
+#[tokio::test]
+async fn forced_recovery_does_not_wait_for_the_comparison_of_a_migrated_store() {
+    let cluster = LogCluster::start().await;
+    cluster.start_and_wait().await;
+    let (writer, page_id) = (cluster.client.open_writer().await.unwrap(), PageId::new(1, 1));
+    let batch = append_batch(&writer, encode_write(page_id, 0, b"first")).await;
+    let (end, [leader, follower, survivor]) = (batch.end, cluster.find_roles().await);
+    cluster.assert_replica_holds(survivor, &[batch]).await;
+    cluster.kill_all();
+    [leader, follower].into_iter().for_each(|id| cluster.wipe_replica(id));
+    for server in &cluster.get_config().page_servers {
+        fs::write(server.data_directory.join("worker-0.unverified"), "").unwrap();
+    }
+    force_recovery(&cluster, end).await.expect_success();
+    cluster.start_and_wait().await;
+    assert!(cluster.connect().get_page(page_id, end).await.unwrap().unwrap().starts_with(b"first"));
+}
+
 /// Starts every node, and runs `log force-recover` once all of them answer.
 pub async fn force_recovery(cluster: &LogCluster, log_end: Position) -> CommandOutput {
     cluster.start_all().unwrap();

@@ -32,19 +32,30 @@ async fn version_1_directory_needs_its_lineage_file_only_until_its_first_commit(
     fs::write(&lineage_path, lineage).unwrap();
     for is_migrated in [false, true] {
         cluster.start(SERVER).unwrap();
-        if !is_migrated {
-            // Nothing can confirm the store without the log, so the operator does.
-            wait_until("the marker exists", async || fs::remove_file(&marker_path).ok()).await;
-        }
         let client = cluster.connect();
         let get_status = async || client.call_worker(WORKER, &GetServerStatus {}).await.ok();
         wait_until("the server answers", get_status).await;
         let mut connection = open_connection(cluster.get_config(), Endpoint::Worker(WORKER)).await;
-        let page = wait_until("the server serves without the log", async || {
+        let mut read_page = async || {
             let (position, page_ids) = (Position(8249), &[PageId::new(1, 0).to_bytes()]);
             let request = GetPages { position, epoch: ANY_EPOCH, wait_timeout: TIMEOUT, page_ids };
             connection.sender.send(|output| request.encode_as(FrameKind::GetPages, output, 0));
-            connection.reader.read_frame().await.ok().filter(|frame| frame.kind == FrameKind::Page)
+            connection.reader.read_frame().await.unwrap()
+        };
+        if !is_migrated {
+            // The duration exceeds the delay of a reconstruction.
+            let start = std::time::Instant::now();
+            while start.elapsed() < std::time::Duration::from_secs(3) {
+                let reply = read_page().await;
+                assert_eq!(reply.kind, FrameKind::Error);
+                assert!(String::from_utf8_lossy(&reply.body).contains("unconfirmed store"));
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+            // Nothing can confirm the store without the log, so the operator does.
+            fs::remove_file(&marker_path).expect("the marker stays");
+        }
+        let page = wait_until("the server serves without the log", async || {
+            Some(read_page().await).filter(|frame| frame.kind == FrameKind::Page)
         })
         .await;
         assert_eq!(page.body, [&b"version 1"[..], &[b'a'; PAGE_SIZE - 9]].concat());
