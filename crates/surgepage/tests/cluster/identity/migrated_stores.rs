@@ -77,13 +77,16 @@ async fn create_with_foreign_store(record_format: &str) -> (TestCluster, Positio
             Command::new("cp").arg("-a").arg(path).arg(path.with_extension("backup")).status();
         assert!(copy.unwrap().success());
     }
+    // Without its mark, the replica would continue the backup in a random term.
+    let mark_path = surgepage_log_server::get_mark_path(config, ReplicaId(0));
+    let mark = fs::read(&mark_path).unwrap();
     write_and_stop(b"B").await;
     fs::rename(get_store_path(&cluster), cluster.directory.path().join("foreign")).unwrap();
     for path in paths {
         fs::remove_dir_all(path).unwrap();
         fs::rename(path.with_extension("backup"), path).unwrap();
     }
-    fs::remove_file(surgepage_log_server::get_mark_path(config, ReplicaId(0))).unwrap();
+    fs::write(mark_path, mark).unwrap();
     let position = write_and_stop(b"A").await;
     (cluster, position)
 }
