@@ -9,10 +9,12 @@
   compared with a reconstruction from the archive, or under `no_archive` from the untrimmed log. After a difference the server refuses to
   start until the operator decides, since either side may be the wrong one. A rebuild of every store was rejected: it would replace good
   pages with a foreign peer's, or with a snapshot that lacks pages.
-- **Limit:** formats other than `native` compare 1,000 pages, half of which must differ, because their redo changed between releases. So a
-  store of a restored clone can pass. A copy that was rebuilt from the unconfirmed store confirms it. Only the newest version of each page
-  is compared. In an archive of 0.1.0, a snapshot of another archive with the same `cluster_id` is not detected.
-- **Test:** `upgrade_refuses_the_store_of_another_cluster_while_the_other_copy_is_down`, `migrated_store_is_refused_if_it_differs_from_the_other_copy`
-  and `migrated_store_is_refused_if_it_differs_from_the_log`.
+- **Second fix:** formats other than `native` compared 1,000 pages, half of which had to differ, on the assumption that their redo had changed.
+  PostgreSQL's has not since 2a70dea, so every format is now compared in full. After an upgrade from 2a70dea with six index types, all 4,458
+  pages equalled the other copy's, and the archive's. A custom format whose redo changes at this upgrade may be refused.
+- **Limit:** a copy that an earlier release rebuilt from the foreign store confirms it, and so does a second foreign store. Only the newest version
+  of each page is compared. In an archive of 0.1.0, a snapshot of another archive with the same `cluster_id` is not detected.
+- **Test:** `upgrade_refuses_the_store_of_another_cluster_while_the_other_copy_is_down`, `migrated_store_is_refused_if_it_differs_from_the_other_copy`,
+  `migrated_store_is_refused_if_it_differs_from_the_log` and `migrated_postgres_store_is_refused_if_one_page_differs`.
 - **Cost:** the first start after 0.1.0 reads the whole store and its peers' copies before it takes clients. It waits while nothing can confirm
   it, until the operator deletes `worker-N.unverified`.
