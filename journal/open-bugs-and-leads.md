@@ -86,7 +86,6 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 - If the only replica that holds a new archive's start dies before its upload, the others need another new archive.
 - If all replicas move to empty disks during an outage of the archive, they probably stop until `archive claim`.
-- `import` takes a file `16384.1` as the blocks from 2^30 on, so it no longer refuses a directory of PostgreSQL's 1 GiB segments.
 - A kill between the writes of `authority.pem` and `authority.key` probably makes every later `certificates create` fail.
 
 ### PostgreSQL

@@ -157,7 +157,7 @@ impl PageDirectory {
     /// Returns the file's first and last page, which for an empty file is also the first.
     fn add_file(&mut self, name: &str) -> io::Result<(PageId, PageId)> {
         let start = parse_file_name(name).ok_or_else(|| {
-            io::Error::other("the name is not a decimal file id without leading zeros, alone or with .1, .2 or .3")
+            io::Error::other("the name is not a decimal file id without leading zeros, alone or with .part1 to .part3")
         })?;
         let metadata = fs::metadata(self.path.join(name))?;
         let length = metadata.len();

@@ -196,7 +196,9 @@ async fn highest_blocks_are_exported_and_imported() -> Result<()> {
     let file = File::options().write(true).open(directory.join("1"))?;
     file.write_all_at(&[7; PAGE_SIZE], (PAGE_SIZE as u64) << 30)?;
     assert_error(PageDirectory::open(&directory), "overlaps");
-    fs::remove_file(directory.join("1.1"))?;
+    fs::rename(directory.join("1.part1"), directory.join("2.1"))?;
+    assert_error(PageDirectory::open(&directory), "not a decimal file id");
+    fs::remove_file(directory.join("2.1"))?;
     let mut page = [[0; PAGE_SIZE]];
     PageDirectory::open(&directory)?.read_pages(PageId::new(1, 1 << 30), &mut page)?;
     assert_eq!(page, [[7; PAGE_SIZE]]);
