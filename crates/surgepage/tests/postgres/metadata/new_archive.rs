@@ -283,7 +283,7 @@ fn check_start_in_next_epoch(signal: Signal, expected: &str) -> Result<()> {
              create unlogged table u as select 8; create table t as select 7",
     )?;
     primary.send_signal(signal);
-    primary.wait_for_exit()?;
+    assert_eq!(primary.wait_for_exit()?.success(), signal == Signal::SIGTERM);
     lose_log_majority_and_archive(&database)?;
     primary.restart(database.create_command("start"))?;
     let query = "table t; table u; show jit; select slot_name from pg_replication_slots";
