@@ -5,6 +5,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use surgepage_postgres_process::{Installation, TemporaryServer};
+use surgepage_protocol::NodeId;
 
 use super::restored_stock_files::stream_until_shutdown;
 use super::{get_archive_directory, list_objects, promote_node, shut_down_node};
@@ -76,4 +77,13 @@ fn start_ignores_a_socket_lock_whose_process_id_is_reused() -> Result<()> {
     let lock_path = primary.endpoint.socket_directory.join(".s.PGSQL.5432.lock");
     fs::write(lock_path, format!("{}\n", process.0.id()))?;
     Ok(primary.restart(database.create_command("start"))?)
+}
+
+#[test]
+fn start_ends_at_its_timeout_while_the_log_does_not_answer() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let replicas = &database.cluster.get_config().log_replicas;
+    replicas.iter().for_each(|replica| database.cluster.pause(NodeId::LogReplica(replica.id)));
+    assert_error_contains(database.start_node(&["--timeout=1s"]), "did not start within 1s");
+    Ok(())
 }
