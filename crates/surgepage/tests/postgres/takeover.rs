@@ -150,7 +150,8 @@ fn read_node_that_opens_inside_many_subtransactions_sees_whole_transactions() ->
 
 #[test]
 fn fixed_node_opens_and_answers_inside_open_transactions() -> Result<()> {
-    let Some(database) = TestDatabase::create(|config| config.history = TIMEOUT)? else {
+    // The positions must stay readable through the starts of six nodes.
+    let Some(database) = TestDatabase::create(|config| config.history = 20 * TIMEOUT)? else {
         return Ok(());
     };
     let primary =
