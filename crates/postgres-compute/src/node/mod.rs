@@ -38,7 +38,7 @@ mod wal_history;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 pub(crate) use lease::watch_reader_xmin;
@@ -65,14 +65,14 @@ use self::flusher::WalFlusher;
 use self::lease::ReaderLease;
 use self::metadata_backup::MetadataBackup;
 use self::postmaster::{Launcher, Postmaster, is_postmaster_ready};
-use self::progress::{StartStep, monitor_start};
+use self::progress::{STALL_TIMEOUT, StartStep, monitor_start};
 use self::publisher::Publisher;
 use self::service::Heartbeat;
 use self::slot_limits::SlotLimits;
 use self::slru_history::SlruHistory;
 use self::user_files::UserFiles;
 use crate::control_file::ControlFile;
-use crate::error::{Result, refuse};
+use crate::error::{ComputeError, Result, refuse};
 use crate::replication::sender::Feedback;
 use crate::snapshot::{MetadataStore, create_relation_files, run_blocking};
 
@@ -459,7 +459,7 @@ impl ComputeNode {
 /// Returns how far the node replays before it opens. A primary fences the previous one here.
 async fn find_catch_up_target(context: &NodeContext, role: Role) -> Result<Position> {
     if role == Role::Primary {
-        return durable_files::take_over(context).await;
+        return retry_takeover(context).await;
     }
     let log_end = context.client.get_saved_position().await?;
     match role {
@@ -468,6 +468,22 @@ async fn find_catch_up_target(context: &NodeContext, role: Role) -> Result<Posit
         }
         Role::FixedPosition(position) => Ok(position),
         _ => Ok(log_end),
+    }
+}
+
+/// Repeats a takeover whose call to the log has timed out, for up to [`STALL_TIMEOUT`]. Such a call
+/// may have fenced the previous primary, so an exit would leave the cluster without one.
+async fn retry_takeover(context: &NodeContext) -> Result<Position> {
+    let start_time = Instant::now();
+    loop {
+        match durable_files::take_over(context).await {
+            Err(ComputeError::Client(error))
+                if error.is_retryable() && start_time.elapsed() < STALL_TIMEOUT =>
+            {
+                tracing::warn!(%error, "cannot fence the previous primary; retrying");
+            }
+            result => return result,
+        }
     }
 }
 

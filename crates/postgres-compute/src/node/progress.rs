@@ -13,7 +13,7 @@ use crate::error::ComputeError;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// Without a timeout from the user, how long a step with a position may fail to advance it.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a starting node is doing.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,13 +1,19 @@
 //! A TCP proxy between one compute node and the log replicas, with which a test partitions them.
 
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
 use anyhow::Result;
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::BIN_DIRECTORY_VARIABLE;
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::OpenWriter;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 use crate::harness::{BINARY, TestDatabase};
 
@@ -20,6 +26,25 @@ pub enum Partition {
     Both,
 }
 
+/// Holds all bytes back for `duration`, from the node's first request to open a writer on.
+#[derive(Clone)]
+struct FenceDelay {
+    duration: Duration,
+    end_time: Arc<OnceLock<Instant>>,
+}
+
+impl FenceDelay {
+    async fn delay_bytes(&self, bytes: &[u8]) {
+        let method = OpenWriter::METHOD.as_bytes();
+        if !self.duration.is_zero() && bytes.windows(method.len()).any(|window| window == method) {
+            self.end_time.get_or_init(|| Instant::now() + self.duration);
+        }
+        if let Some(&end_time) = self.end_time.get() {
+            sleep_until(end_time).await;
+        }
+    }
+}
+
 /// A compute node and its proxy.
 pub struct ProxiedNode {
     pub process: NodeProcess,
@@ -29,13 +54,22 @@ pub struct ProxiedNode {
 
 impl ProxiedNode {
     pub fn start(database: &TestDatabase, options: &[&str]) -> Result<Self> {
+        Self::start_with_fence_delay(database, options, Duration::ZERO)
+    }
+
+    pub fn start_with_fence_delay(
+        database: &TestDatabase,
+        options: &[&str],
+        duration: Duration,
+    ) -> Result<Self> {
+        let delay = FenceDelay { duration, end_time: Arc::default() };
         let mut config = database.cluster.get_config().clone();
         let (partition, mut listeners) = (watch::Sender::new(Partition::None), JoinSet::new());
         for replica in &mut config.log_replicas {
             let listener = database.runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
             let target =
                 std::mem::replace(&mut replica.address, listener.local_addr()?.to_string());
-            let task = accept_connections(listener, target, partition.subscribe());
+            let task = accept_connections(listener, target, partition.subscribe(), delay.clone());
             listeners.spawn_on(task, database.runtime.handle());
         }
         let directory = tempfile::tempdir()?;
@@ -65,18 +99,19 @@ async fn accept_connections(
     listener: TcpListener,
     target: String,
     partition: watch::Receiver<Partition>,
+    delay: FenceDelay,
 ) -> Result<()> {
     loop {
         let (mut node, _) = listener.accept().await?;
-        let (target, partition) = (target.clone(), partition.clone());
+        let (target, partition, delay) = (target.clone(), partition.clone(), delay.clone());
         tokio::spawn(async move {
             let mut replica = TcpStream::connect(target).await?;
             node.set_nodelay(true).and(replica.set_nodelay(true))?;
             let ((from_node, to_node), (from_replica, to_replica)) =
                 (node.split(), replica.split());
             tokio::select! {
-                result = forward_bytes(from_node, to_replica, partition.clone(), Partition::Both) => result,
-                result = forward_bytes(from_replica, to_node, partition, Partition::Replies) => result,
+                result = forward_bytes(from_node, to_replica, partition.clone(), Partition::Both, &delay) => result,
+                result = forward_bytes(from_replica, to_node, partition, Partition::Replies, &delay) => result,
             }
         });
     }
@@ -87,9 +122,11 @@ async fn forward_bytes(
     mut destination: WriteHalf<'_>,
     mut partition: watch::Receiver<Partition>,
     blocking_partition: Partition,
+    delay: &FenceDelay,
 ) -> Result<()> {
     let mut buffer = Vec::with_capacity(64 << 10);
     while source.read_buf(&mut buffer).await? > 0 {
+        delay.delay_bytes(&buffer).await;
         partition.wait_for(|&partition| partition < blocking_partition).await?;
         destination.write_all(&buffer).await?;
         buffer.clear();

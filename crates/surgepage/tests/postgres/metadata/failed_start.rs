@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Instant;
 
 use anyhow::Result;
+use surgepage_client::Client;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 use surgepage_protocol::NodeId;
 
@@ -11,6 +13,7 @@ use super::restored_stock_files::stream_until_shutdown;
 use super::{get_archive_directory, list_objects, promote_node, shut_down_node};
 use crate::epochs::force_recovery;
 use crate::harness::{ChildGuard, TIMEOUT, TestDatabase, assert_error_contains};
+use crate::log_proxy::ProxiedNode;
 
 /// Starts a primary that registers, and then cannot use the history of the user's files.
 fn fail_start_after_registration(database: &TestDatabase) -> Result<()> {
@@ -85,5 +88,17 @@ fn start_ends_at_its_timeout_while_the_log_does_not_answer() -> Result<()> {
     let replicas = &database.cluster.get_config().log_replicas;
     replicas.iter().for_each(|replica| database.cluster.pause(NodeId::LogReplica(replica.id)));
     assert_error_contains(database.start_node(&["--timeout=1s"]), "did not start within 1s");
+    Ok(())
+}
+
+#[test]
+fn start_repeats_a_fence_that_has_timed_out() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let old_primary = database.start_node(&[])?;
+    old_primary.endpoint.run_sql("create table t as select 1")?;
+    let (delay, start_time) = (Client::DEFAULT_TIMEOUT * 3 / 2, Instant::now());
+    let primary = ProxiedNode::start_with_fence_delay(&database, &[], delay)?;
+    assert!(start_time.elapsed() >= delay);
+    assert_eq!(primary.endpoint.run_sql("insert into t values (2); table t")?, "1\n2");
     Ok(())
 }
