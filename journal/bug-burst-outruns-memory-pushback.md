@@ -12,6 +12,7 @@
 - **Rejected:** `invalid` for a batch that does not fit. The answer depends on the leader's state, so a delayed copy could still be saved.
 - **Test:** `page_server::exhaustion::bursts`, and `truncations_with_page_records_pass_memory_pushback`, which fills memory in a burst again.
   `batch_that_no_index_has_room_for_waits_alone_until_the_limit_is_raised` replaces a test that expected that batch to be saved and indexed.
+  `large_batch_of_new_pages_that_fits_is_admitted_and_indexed` keeps that expectation for a batch near the limit.
 - **Cost:** An optional field in progress reports, an annotation, and a hash for each record in the leader. While a shard's last copy is down,
   writers of many different pages stop before `max_apply_lag`. Existing pages that the recent log lacks count as new.
 - **Not covered:** workers of earlier releases, a cluster in which no worker has ever reported, and new stripes that were chosen to fall in one

@@ -9,6 +9,6 @@
 - **Fix:** Under pushback, a large batch holds its writer until another has had as many bytes. A new session waits behind those that already wait
   for its cap. A new writer's batch advances the virtual time.
 - **Test:** `service::tests::clients::fairness`, in simulated time. It replaces a test on real processes, whose shares depend on the machine's
-  load: there the smaller writer now got 12 to 21 MiB for each 16, mostly 14 or 15.
+  load: there the smaller writer now got 12 to 21 MiB for each 16, mostly 14 or 15. The simulation keeps the old bound of 12 to 20 MiB for each batch.
 - **Cost:** Beside a light writer, a writer of such batches waits up to 2 s after each. Under a limit that buffers nothing, that cost it 30% of
   its rate in the simulation.

@@ -27,6 +27,7 @@ struct Disk {
 
 const HEALTHY: Disk = Disk { capacity: 3000, latency_micros: 300, usage: 0.5 };
 const SLOW: Disk = Disk { capacity: 20, latency_micros: 50_000, ..HEALTHY };
+const SLOW_CPU: Disk = Disk { capacity: SLOW.capacity, ..HEALTHY };
 const FULL: Disk = Disk { capacity: 0, usage: 1.0, ..HEALTHY };
 
 #[derive(Debug, Default)]
@@ -113,7 +114,7 @@ fn copy_with_a_slow_or_full_disk_delays_no_append_and_rejoins() {
 
 #[test]
 fn copy_with_a_slow_cpu_delays_no_append() {
-    let outcome = run_fault([Disk { capacity: SLOW.capacity, ..HEALTHY }, HEALTHY, HEALTHY]);
+    let outcome = run_fault([SLOW_CPU, HEALTHY, HEALTHY]);
     assert_eq!(outcome.named_fault, Some((create_worker_id(0), DiskFault::SlowCpu)));
     assert_eq!((outcome.refused_millis, &outcome.excluded_millis[1..]), (0, &[0, 0][..]));
 }
@@ -125,7 +126,8 @@ fn copy_stays_if_one_of_its_shards_has_no_better_copy() {
         [if FAULT_SECONDS.contains(&second) { FULL } else { nearly_full }, HEALTHY, nearly_full]
     });
     let [slow_outcome, mixed_outcome] = [SLOW, FULL].map(|disk| run_fault([SLOW, HEALTHY, disk]));
-    for outcome in [filling_outcome, slow_outcome, mixed_outcome] {
+    let cpu_outcome = run_fault([SLOW_CPU, HEALTHY, SLOW_CPU]);
+    for outcome in [filling_outcome, slow_outcome, mixed_outcome, cpu_outcome] {
         assert!(outcome.excluded_millis[0] == 0 && outcome.refused_millis > 0, "{outcome:?}");
     }
 }
@@ -150,9 +152,12 @@ fn general_overload_slows_writers_and_excludes_no_copy() {
 
 #[test]
 fn bursts_that_fit_the_bound_exclude_no_copy_however_slow() {
-    let outcome =
-        run_simulation(|second, _| [if second % 6 < 3 { SLOW } else { HEALTHY }, HEALTHY, HEALTHY]);
-    assert_eq!((outcome.refused_millis, outcome.excluded_millis), (0, [0; 3]));
+    for disk in [SLOW, SLOW_CPU] {
+        let outcome = run_simulation(|second, _| {
+            [if second % 6 < 3 { disk } else { HEALTHY }, HEALTHY, HEALTHY]
+        });
+        assert_eq!((outcome.refused_millis, outcome.excluded_millis), (0, [0; 3]));
+    }
 }
 
 #[test]

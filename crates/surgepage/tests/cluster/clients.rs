@@ -88,4 +88,14 @@ async fn read_cap_limits_new_clients() {
         cluster.connect().get_pages(&[PAGE; 64], position).await.unwrap();
     }
     assert!(start_time.elapsed() >= Duration::from_secs(3), "{:?}", start_time.elapsed());
+
+    // These pages need 64 s, so a first read waits for a quarter to half of its timeout.
+    cluster.run_command(&["clients", "limit", client.get_name(), "--read-rate=1"]).expect_success();
+    let timeout = Duration::from_secs(4);
+    wait_until("a new client's read is delayed and succeeds", async || {
+        let (client, start_time) = (cluster.connect().with_timeout(timeout), Instant::now());
+        client.get_pages(&[PAGE; 64], position).await.ok()?;
+        (start_time.elapsed() >= timeout / 4).then_some(())
+    })
+    .await;
 }

@@ -3,6 +3,7 @@
 use surgepage_client::{Client, PageId};
 use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
 use surgepage_protocol::control::discovery::{GetLogView, MAX_POLL_INTERVAL};
+use surgepage_protocol::control::log::SetReplicaAddress;
 use surgepage_protocol::{ReplicaId, ServerId};
 use surgepage_transport::{Connector, Endpoint};
 
@@ -239,4 +240,36 @@ async fn replicas_move_at_once_after_one_was_replaced() {
     let writer = client.open_writer().await.unwrap();
     let position = writer.append(encode_write(PageId::new(1, 0), 0, b"x")).await.unwrap().end;
     assert!(client.get_page(PageId::new(1, 0), position).await.unwrap().is_some());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a delayed `set_replica_address` undoes a later one")]
+async fn delayed_copy_of_a_replica_move_does_not_undo_a_later_move() {
+    let mut cluster = TestCluster::start().await;
+    let (client, peer, replica) = (cluster.connect(), ReplicaId(0), ReplicaId(2));
+    let (node, ports) =
+        (NodeId::LogReplica(replica), [(); 2].map(|()| PortReservation::acquire().unwrap()));
+    let get_address = async || {
+        let get_view = async || client.call_replica(peer, &GetLogView {}).await.ok();
+        wait_until("the peer answers", get_view).await.moved_replicas.pop().unwrap().address
+    };
+    let first_request = SetReplicaAddress { replica, address: ports[0].get_address() };
+    let send_first_request = async || match client.call_replica(peer, &first_request).await {
+        Err(error) if error.is_retryable() => None,
+        result => Some(result),
+    };
+    cluster.kill(node);
+    wait_until("the first move is answered", send_first_request).await.unwrap();
+    cluster.set_address(node, &ports[1].get_address(), None);
+    publish_address(&cluster, node);
+    let has_later_address = async || get_address().await == ports[1].get_address();
+    wait_until("the peer has the later address", async || has_later_address().await.then_some(()))
+        .await;
+
+    // The replica has not started yet. Once it answers, the peer refuses any other address.
+    let reply = wait_until("the delayed copy is answered", send_first_request).await;
+    assert!(
+        has_later_address().await,
+        "known issue: a delayed `set_replica_address` undoes a later one: {reply:?}"
+    );
 }

@@ -22,6 +22,7 @@ struct Client {
 struct Competition {
     replica: Replica,
     now: Duration,
+    step_count: u64,
     clients: Vec<Client>,
     applied: Position,
     replay_bytes_per_milli: u64,
@@ -35,6 +36,7 @@ impl Competition {
         Self {
             replica,
             now: START_TIME,
+            step_count: 0,
             clients: Vec::new(),
             applied,
             replay_bytes_per_milli,
@@ -98,20 +100,37 @@ impl Competition {
 
     /// Returns the bytes that each client saves in `seconds`.
     fn run_for_seconds(&mut self, seconds: u64) -> Vec<u64> {
-        for millis in 0..1000 * seconds {
-            self.now += MILLISECOND;
-            self.replica.advance_time(self.now);
-            if millis % 10 == 0 {
-                self.replica.handle_tick();
-            }
-            for index in 0..self.clients.len() {
-                if self.clients[index].send_time.take_if(|time| *time <= self.now).is_some() {
-                    self.send_append(index);
-                }
-            }
-            self.send_report();
+        (0..1000 * seconds).for_each(|_| self.run_millisecond());
+        self.take_saved_bytes()
+    }
+
+    /// Returns the bytes that each client saves up to the next batch of client `index`.
+    fn run_until_batch_is_saved(&mut self, index: usize) -> Vec<u64> {
+        let deadline = self.now + Duration::from_secs(30);
+        while self.clients[index].saved_bytes == 0 {
+            assert!(self.now < deadline, "client {index} saves nothing with {:?}", self.limit);
+            self.run_millisecond();
         }
+        self.take_saved_bytes()
+    }
+
+    fn take_saved_bytes(&mut self) -> Vec<u64> {
         self.clients.iter_mut().map(|client| std::mem::take(&mut client.saved_bytes)).collect()
+    }
+
+    fn run_millisecond(&mut self) {
+        self.now += MILLISECOND;
+        self.replica.advance_time(self.now);
+        if self.step_count.is_multiple_of(10) {
+            self.replica.handle_tick();
+        }
+        self.step_count += 1;
+        for index in 0..self.clients.len() {
+            if self.clients[index].send_time.take_if(|time| *time <= self.now).is_some() {
+                self.send_append(index);
+            }
+        }
+        self.send_report();
     }
 
     fn send_append(&mut self, index: usize) {
@@ -160,6 +179,21 @@ fn writers_get_equal_bytes_when_one_batch_takes_seconds_to_replay() {
         competition.add_client(512, false, MILLISECOND);
         competition.add_client(8, false, 3 * MILLISECOND);
         competition.assert_equal_shares();
+    }
+}
+
+#[test]
+fn writer_of_small_batches_gets_12_to_20_mib_for_each_batch_of_16_mib() {
+    for limit in LIMITS {
+        // Each large batch takes 1.6 s to replay.
+        let mut competition = Competition { limit, ..Competition::new(10_500) };
+        competition.add_client(2048, false, MILLISECOND);
+        competition.add_client(8, false, MILLISECOND);
+        let byte_counts = [(); 9].map(|()| competition.run_until_batch_is_saved(0)[1]);
+        // The first five batches use up the window of `limit`.
+        let shares = Vec::from_iter(byte_counts[5..].iter().map(|byte_count| byte_count >> 20));
+        let is_equal = shares.iter().all(|mebibytes| (12..=20).contains(mebibytes));
+        assert!(is_equal, "{shares:?} MiB with {limit:?}");
     }
 }
 

@@ -79,6 +79,14 @@ async fn batch_that_no_index_has_room_for_waits_alone_until_the_limit_is_raised(
 }
 
 #[tokio::test]
+async fn large_batch_of_new_pages_that_fits_is_admitted_and_indexed() {
+    let mut scenario = Scenario::start_small_server().await;
+    // At MEMORY_LIMIT, a batch of 30,000 new files waits.
+    scenario.append_batch(&encode_new_files(10..24_010)).await;
+    scenario.assert_file_is_indexed(24_009).await;
+}
+
+#[tokio::test]
 async fn changes_to_the_same_pages_continue_while_the_only_copy_is_paused() {
     let mut scenario = Scenario::start_small_server().await;
     scenario.cluster.pause(SERVER);
