@@ -8,9 +8,8 @@
   spends its reserve of disk space to reach it.
 - **Test:** `truncations_with_page_records_pass_memory_pushback`, `truncation_behind_page_records_frees_a_full_disk`,
   `truncation_frees_a_disk_that_another_process_filled_under_load`.
-- **Second fix:** Under memory pushback the bytes of the earlier appends do not matter, only their page records, so the limit of 1 MiB now
-  applies only to disk space. A stopped writer sends its whole window in every fourth attempt
-  (`truncation_passes_memory_pushback_behind_4_mib_of_images`).
-- **Cost:** One optional field in progress replies, and those larger resends.
+- **Failed attempt:** Under memory pushback, 0d0d1a8 limited only the earlier appends' page records, and not their bytes. A model testing it passed
+  11 MB of truncations that way, which stopped every copy with `page_memory_full`. It was reverted.
+- **Cost:** One optional field in progress replies. Behind more than 1 MiB a truncation still waits, and needs a new writer.
 - **Not fixable:** A truncation behind pages that no reserve holds, or behind a full window of 64 batches, needs a new writer. To save it, the log
   would have to break the writer's order, or a worker its `memory_limit`. A larger window only moves the bound.

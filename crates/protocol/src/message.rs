@@ -19,8 +19,7 @@ pub const MAX_APPENDS_IN_FLIGHT: usize = 64;
 /// The largest batch that a truncation exempts from the limits on memory and disk space.
 pub const MAX_EXEMPT_BATCH_BYTES: u64 = 256 << 10;
 
-/// How much of its writer's earlier appends such a batch takes along during a shortage of disk
-/// space. In one of memory, only the number of their page records is limited.
+/// How much of its writer's earlier appends such a batch takes along.
 pub const MAX_EXEMPT_PREFIX_BYTES: u64 = 1 << 20;
 
 /// The largest page count of one [`GetPages`].

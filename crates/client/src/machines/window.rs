@@ -23,9 +23,6 @@ use crate::ClientError;
 
 const MAX_PUSHBACK_DELAY: Duration = Duration::from_secs(1);
 
-/// A stopped writer sends more than [`MAX_EXEMPT_PREFIX_BYTES`] only once in this many attempts.
-const ATTEMPTS_PER_FULL_RESEND: u64 = 4;
-
 /// A batch that waits to be saved.
 pub struct Submission<Sink> {
     /// Its records.
@@ -72,8 +69,8 @@ pub struct Window<Sink> {
     send_limit: usize,
     /// `first_sequence` at the last rewind.
     rewind_sequence: u64,
-    /// How many consecutive rewinds pushback has caused, each with no batch saved since the one before.
-    pushback_rewind_count: u64,
+    /// Whether pushback caused the last rewind, and no batch was saved since the one before.
+    is_pushed_back: bool,
     has_error_reply: bool,
     /// How long the leader asked the writer to wait before it resends.
     resend_delay: Duration,
@@ -96,7 +93,7 @@ impl<Sink: OutcomeSink> Window<Sink> {
             unanswered_count: 0,
             send_limit: MAX_APPENDS_IN_FLIGHT,
             rewind_sequence: 1,
-            pushback_rewind_count: 0,
+            is_pushed_back: false,
             has_error_reply: false,
             resend_delay: Duration::ZERO,
             last_ambiguous_sequence: 0,
@@ -155,12 +152,11 @@ impl<Sink: OutcomeSink> Window<Sink> {
     /// leader knows the record format, so it must see every such batch.
     fn may_have_unsent_exempt_batch(&self) -> bool {
         let mut prefix_bytes = 0;
-        let is_full_resend = self.pushback_rewind_count.is_multiple_of(ATTEMPTS_PER_FULL_RESEND);
-        self.pushback_rewind_count > 0
+        self.is_pushed_back
             && self.entries.iter().take(MAX_APPENDS_IN_FLIGHT).enumerate().any(|(index, entry)| {
                 let byte_count = entry.submission.batch.len() as u64;
-                let may_be_exempt = byte_count <= MAX_EXEMPT_BATCH_BYTES
-                    && (is_full_resend || prefix_bytes <= MAX_EXEMPT_PREFIX_BYTES);
+                let may_be_exempt =
+                    byte_count <= MAX_EXEMPT_BATCH_BYTES && prefix_bytes <= MAX_EXEMPT_PREFIX_BYTES;
                 prefix_bytes += byte_count;
                 may_be_exempt && index >= self.sent_count
             })
@@ -227,13 +223,11 @@ impl<Sink: OutcomeSink> Window<Sink> {
             self.fail_entries(error.clone());
         }
         let previous_sequence = std::mem::replace(&mut self.rewind_sequence, self.first_sequence);
-        let is_pushed_back = previous_sequence == self.first_sequence
+        self.is_pushed_back = previous_sequence == self.first_sequence
             && matches!(
                 self.entries.front(),
                 Some(Entry { reply: Some(Err(ServiceError::Pushback { .. })), .. })
             );
-        self.pushback_rewind_count =
-            if is_pushed_back { self.pushback_rewind_count + 1 } else { 0 };
         self.entries.iter_mut().for_each(|entry| entry.reply = None);
         (self.sent_count, self.unanswered_count, self.send_limit) = (0, 0, 1);
         self.has_error_reply = false;

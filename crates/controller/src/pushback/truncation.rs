@@ -140,11 +140,7 @@ impl<T> WriteLimiter<T> {
         let is_space_exhausted = (self.list_limits())
             .any(|(_, limit)| is_freed_by_truncation(&limit) && !allows_append(&limit, log_end, 1));
         let is_allowed = self.list_limits().all(|(_, limit)| match limit.resource {
-            Resource::Memory => true,
-            Resource::DiskSpace => {
-                queued_bytes <= MAX_EXEMPT_PREFIX_BYTES
-                    || log_end + total_bytes <= limit.position_limit
-            }
+            Resource::Memory | Resource::DiskSpace => true,
             Resource::ApplyLag => log_end + total_bytes <= limit.position_limit,
             Resource::LogSpace => allows_append(&limit, log_end, total_bytes),
             // A worker without space stops indexing and replay, so these end only with the shortage.
@@ -154,6 +150,7 @@ impl<T> WriteLimiter<T> {
         });
         let TruncationReserve { bucket, .. } = &mut self.reserve;
         if !is_allowed
+            || queued_bytes > MAX_EXEMPT_PREFIX_BYTES
             || used_bytes > TRUNCATION_RESERVE_BYTES
             || !bucket.get_wait_time(now).is_zero()
         {

@@ -14,7 +14,7 @@ use surgepage_controller::pushback::{
 use surgepage_format::{
     LogTail, PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
 };
-use surgepage_protocol::message::{Append, Appended};
+use surgepage_protocol::message::{Append, Appended, MAX_EXEMPT_PREFIX_BYTES};
 use surgepage_protocol::{ServiceError, WriterId};
 
 use super::proposer::Proposer;
@@ -268,6 +268,10 @@ impl AppendAdmission {
         for Append { expected_start, batch, .. } in queued_appends.chain([append]) {
             let (start, byte_count) = (expected_start.unwrap_or(end), batch.len() as u64);
             end = end + byte_count;
+            // The limiter would refuse this much, so it is not worth parsing.
+            if end.bytes_since(log_end) > MAX_EXEMPT_PREFIX_BYTES + TRUNCATION_RESERVE_BYTES {
+                return None;
+            }
             let mut contents = BatchContents::default();
             // An invalid batch never enters the log.
             if self.format.split_batch(start.min(MAX_LOG_END), batch, &mut contents).is_ok() {

@@ -231,23 +231,3 @@ async fn exempt_batches_with_new_pages_leave_memory_to_reach_a_later_truncation(
     }
     scenario.assert_memory_within_limit().await;
 }
-
-#[tokio::test]
-async fn truncation_passes_memory_pushback_behind_4_mib_of_images() {
-    let mut scenario = start_with_memory(ByteSize::mib(52), LONG_HISTORY).await;
-    let mut files = 10..;
-    let encode_files = || {
-        files
-            .by_ref()
-            .take(500)
-            .flat_map(|file| encode_write(PageId::new(file, 0), 0, &[1]))
-            .collect()
-    };
-    scenario.append_until_refused(encode_files).await;
-    let _queued_append = scenario.writer.submit(encode_pages(0..512), None).await.unwrap();
-    scenario.append_batch(&encode_truncation(PageId::new(10, 0))).await;
-    for (file, expected_size) in [(2, 512), (10, 0)] {
-        let size = scenario.client.get_file_size(FileId(file), scenario.history.end).await;
-        assert_eq!(size.unwrap(), expected_size);
-    }
-}
