@@ -11,10 +11,14 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | Two older log disks | Every disk and process is exactly as after a reboot before the append. | No fix is possible. See bug-history-known-2-two-older-disks.md and bug-log-bit-flip-taken-for-torn-tail.md. |
 | An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
 | An unverified snapshot | Nothing records which pages it should have. | A refusal, which would make most archives of earlier releases unusable. |
+| A resend without a checksum | See bug-t3rec-resend-after-upgrade-acknowledged.md. | A refusal that every released client can parse. |
 | An emptied relation file | The catalogs give only an estimate of a relation's size. | A manifest. |
 | Unlisted named objects | Nothing indexes `objects/`. | An index in the archive's format. |
 | A file that changes often | `postgres-compute/src/node/history_limiter.rs` bounds the versions that are archived. | Unbounded space in the archive. |
 | An index that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
+| A position with very many entries | The store indexes a position in one step. | A step that can pause inside a position. |
+| A delayed move of a replica | `set_replica_address` goes to single nodes, which share no version. | A version in the request. |
+| A copy with little headroom | It catches up only with its spare capacity. | Slowing writers for a recovering copy, which another promise forbids. |
 | A large batch of existing pages | The leader counts a page as new unless the recent log has it. It forgets those at a truncation, and in a new term. | A question to the workers. |
 | A truncation behind its writer's batches | No reserve holds a writer's whole window (bug-history-known-8-truncation-behind-refused-appends.md). | A truncation that overtakes, which breaks the order of a writer's batches. |
 | A refused stream | The removed segment is the only proof against a diverged clone (bug-pgfail-known-28-stream-refuses-true-primary.md). | Another proof. |
@@ -27,7 +31,7 @@ These need a real device, a shaped link, dedicated cores or many machines, and w
 
 - The rated load does not hold (rated-load.md). One run on a starved host failed 3.5 million reads.
 - A worker can block in `io_uring_enter` if other workers or processes take the device's tags first (`disk/src/ring.rs`). Injected disk faults do not block there.
-- With one copy down and the other's link congested, 3 and 91 reads failed in two of five runs. A copy that restarts with under 3% of headroom stays out of sync for the rest of an overload (receive-lag.md).
+- With one copy down and the other's link congested, 3 and 91 reads failed in two of five runs. See receive-lag.md.
 - A core that can answer 136,000 reads a second answered 87,000 of 100,000 (read-overload.md).
 - Three clusters of over 100 servers that lost 6 to 10 disks needed up to 103 s to recover (fault-runs.md).
 
@@ -44,7 +48,8 @@ Most come from reading the fixes, and none has an expected-failure test.
 - Under `no_archive`, a replica whose disk is smaller than the others' untrimmed log needs more space after a reboot. A forced recovery behind the page servers is refused until a lost log disk returns.
 - `log force-recover` needs an upgraded survivor, and only warns if a directory archive is unmounted.
 - A new leader forgets an exclusive writer's idle time below 2 s. Without a leader, a new client's reads are uncapped after 1 s.
-- The leader counts a server whose migrated store is unconfirmed as serving, so a move to it can drop the old copy.
+- The leader and `log force-recover` count a server whose migrated store is unconfirmed as a complete copy, so a move to it can drop the old copy. The comparison skips damaged pages.
+- A foreign store of 0.1.0 passes if every copy is foreign, and a foreign snapshot if it has the same `cluster_id`.
 - A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
 - Nodes of earlier releases state no fixed settings, so theirs are not compared. A log directory of 0.1.0 with 32 spare files hides the loss of its oldest segment.
 - A page server or writer that knows of lost records stops the log only if it reports before the log has passed its position.
@@ -53,7 +58,7 @@ Most come from reading the fixes, and none has an expected-failure test.
 - A witness file on the same mount as the data protects nothing if that mount is missing.
 - Nothing stops the old process of a replaced log replica if it is the only replica, or if any replica runs an earlier release. A replaced page server process of 0.1.0 states no incarnation. Clients of earlier releases keep their bugs.
 - A process that keeps growing takes the disk space that a page server frees, so writes stay stopped. With `copies = 1` and `no_archive`, a full log stops writes by design.
-- `memory_limit` can still be passed by one position with very many entries, and by one page's whole history or a whole segment during a load from the archive. A replica queues up to 250 MB of one position for each subscriber.
+- `memory_limit` can still be passed by one page's whole history or a whole segment during a load from the archive. A replica queues up to 250 MB of one position for each subscriber.
 
 ## The review of the TLS code
 
@@ -66,7 +71,10 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ### Log and clients
 
-- A delayed first `acquire_lease` leaves a lease until it expires. `set_replica_address` and `force_trust` carry no version against delayed copies.
+- A delayed first `acquire_lease` leaves a lease until it expires. `force_trust` carries no version against delayed copies.
+- A copy whose `cluster.toml` names the original's page servers cannot be told from a move.
+- After an abandoned move that followed a replacement, a page server that restarts can learn the abandoned addresses from one that still runs.
+- Seen: on a host with eight runnable threads for each core, the log did not answer three PostgreSQL tests for 10 s. All three use a proxy inside the test process.
 - On a link below about 2.6 MB/s, the batches before a truncation may be refused before it arrives, on every attempt.
 - The 256 KiB that pass once a disk's reserve is gone are renewed by each new leader.
 - A fenced leader may still save an append that it held, so page servers could be ahead of the claiming log.
@@ -84,6 +92,7 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ### Archive
 
+- An uploader that is paused between its check for a delay and its write may not record the delay.
 - If the only replica that holds a new archive's start dies before its upload, the others need another new archive.
 - If all replicas move to empty disks during an outage of the archive, they probably stop until `archive claim`.
 - A kill between the writes of `authority.pem` and `authority.key` probably makes every later `certificates create` fail.

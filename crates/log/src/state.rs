@@ -195,8 +195,7 @@ impl LogState {
                 "writer {writer} has saved another batch with sequence {sequence}"
             )));
         }
-        let expected_sequence = self.sessions[&writer].last_sequence + 1;
-        checksum.map(|_| Some(original)).ok_or(ServiceError::SequenceTooOld { expected_sequence })
+        Ok(Some(original))
     }
 
     fn find_batch_checksum(&self, writer: WriterId, sequence: u64) -> Option<u32> {

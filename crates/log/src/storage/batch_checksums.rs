@@ -11,7 +11,7 @@ use crate::annotations::BatchChecksums;
 const SCANNED_SEGMENT_COUNT: u64 = 2;
 
 impl LogStorage {
-    /// A batch that cannot be read keeps no checksum, so a resend of it is refused.
+    /// A batch that cannot be read keeps no checksum, so only the length of its resend is compared.
     pub(super) fn restore_batch_checksums(&self, recovered: &mut RecoveredLog) {
         let (commit, scanned_bytes) =
             (recovered.commit, SCANNED_SEGMENT_COUNT * self.segment_bytes as u64);
