@@ -170,7 +170,12 @@ async fn start_blocked_archive_load(upload_interval: Duration) -> Scenario {
     .await;
     scenario.append_records(100_000).await;
     scenario.wait_until_history_expires().await;
-    let map = scenario.client.get_shard_map().await.unwrap();
+    // A server that started late has caused moves, and a leaving copy would serve again.
+    let map = wait_until("no shard moves", async || {
+        let map = scenario.client.get_shard_map().await.unwrap();
+        map.shards.iter().all(|copies| !copies.is_moving()).then_some(map)
+    })
+    .await;
     let copies = map.shards.iter().find(|copies| !copies.serving.contains(&WORKER)).unwrap();
     let log_bytes = scenario.cluster.read_log(SERVER).len();
     copies

@@ -45,9 +45,13 @@ impl Scenario {
             .filter(|count| *count <= max_bytes);
         let mut file =
             fs::File::options().create(true).append(true).open(disk.join("filler")).unwrap();
-        file.write_all(&vec![1; byte_count.unwrap_or(0) as usize]).unwrap();
+        let old_length = file.metadata().unwrap().len();
+        // A write that the server started before its pause can still take some of the space.
+        if let Err(error) = file.write_all(&vec![1; byte_count.unwrap_or(0) as usize]) {
+            assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+        }
         self.cluster.resume(SERVER);
-        byte_count
+        byte_count.map(|_| file.metadata().unwrap().len() - old_length)
     }
 
     /// Fills `disk`, including the space that the idle server returns in a shortage.
