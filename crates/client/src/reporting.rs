@@ -34,6 +34,7 @@ pub(crate) async fn send_reports(state: Weak<SharedState>) {
                 interval_micros: (now - start_time).as_micros() as u64,
                 counters,
                 is_read_limited,
+                waiting_page_count: 0,
                 slow_server: shared.take_slow_server(),
             };
             drop(shared);
@@ -55,14 +56,14 @@ pub(crate) async fn send_reports(state: Weak<SharedState>) {
 }
 
 impl SharedState {
-    /// Fetches the client's read cap before its first read.
-    pub(crate) async fn fetch_first_allowance(&self, max_wait: Duration) {
+    /// Fetches the client's read cap before its first read, which has `page_count` pages.
+    pub(crate) async fn fetch_first_allowance(&self, page_count: usize, max_wait: Duration) {
         let call = self.read_pacer.first_allowance.get_or_init(|| async {
             let (name, reporter_id) = (self.name.clone(), self.reporter_id);
             let report = ReportClient {
                 name,
                 reporter_id,
-                is_read_limited: true,
+                waiting_page_count: page_count as u64,
                 ..ReportClient::default()
             };
             if let Ok(allowance) = self

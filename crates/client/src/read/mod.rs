@@ -213,7 +213,7 @@ impl<'a> Read<'a> {
         let pacing_time = self.timeout - PACED_READ_TIMEOUT.min(self.timeout / 2);
         let mut result = Ok(());
         if !read_pacer.first_allowance.initialized() {
-            result = self.wait_for_allowance(pacing_time / 2).await;
+            result = self.wait_for_allowance(slots.len(), pacing_time / 2).await;
         }
         if result.is_ok() && read_pacer.is_capped() {
             let deadline = self.start_time + pacing_time;
@@ -246,14 +246,18 @@ impl<'a> Read<'a> {
     }
 
     /// Learns the client's cap. The poll that confirms the epoch tells whether there may be one.
-    async fn wait_for_allowance(&self, max_wait: Duration) -> Result<(), ClientError> {
+    async fn wait_for_allowance(
+        &self,
+        page_count: usize,
+        max_wait: Duration,
+    ) -> Result<(), ClientError> {
         if !self.client.shared.poller.is_reader.load(Relaxed) {
             self.client.wait_for_routes(self.timeout).await?;
         }
         self.client.wait_for_epoch(self.start_time, self.timeout).await?;
         let shared = &self.client.shared;
         if shared.log_service.knowledge.has_read_caps.load(Relaxed) {
-            Box::pin(shared.fetch_first_allowance(max_wait)).await;
+            Box::pin(shared.fetch_first_allowance(page_count, max_wait)).await;
         }
         Ok(())
     }

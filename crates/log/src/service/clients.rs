@@ -124,9 +124,13 @@ impl ClientReports {
         self.reporters.retain(|_, reporter| now < reporter.report_time + REPORTER_TIMEOUT);
         let mut demands: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
         for reporter in self.reporters.values() {
-            let ReportClient { name, counters, is_read_limited, .. } = &reporter.report;
+            let ReportClient { name, counters, is_read_limited, waiting_page_count, .. } =
+                &reporter.report;
             if let Some((cap_name, rate)) = find_read_cap(annotations, name) {
-                let usage = reporter.compute_rate(counters.pages_read) / rate;
+                // A first read counts as one second's demand.
+                let usage = (reporter.compute_rate(counters.pages_read)
+                    + *waiting_page_count as f64)
+                    / rate;
                 demands.entry(cap_name).or_default().push(usage.max((*is_read_limited).into()));
             }
         }

@@ -80,6 +80,8 @@ pub struct ReportClient {
     pub counters: ClientCounters,
     /// Whether its [`ReadAllowance`] delayed a read.
     pub is_read_limited: bool,
+    /// The size of the sender's first read, if that waits for this report's reply.
+    pub waiting_page_count: u64,
     /// The server that was asked first for most of the slow reads.
     pub slow_server: Option<ServerId>,
 }

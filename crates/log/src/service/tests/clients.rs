@@ -239,6 +239,19 @@ fn read_cap_is_divided_by_demand() {
 }
 
 #[test]
+fn first_read_of_a_client_takes_only_its_size_from_a_read_cap() {
+    let (mut replica, _) = start_leader();
+    send_request(&mut replica, build_limit("reader@host", 0, 1024)).unwrap();
+    for reporter_id in 1..=32 {
+        let name = "reader@host".to_owned();
+        let report =
+            ReportClient { name, reporter_id, waiting_page_count: 4, ..Default::default() };
+        send_request(&mut replica, Request::ReportClient(report.into())).unwrap();
+    }
+    assert_eq!(report_reads(&mut replica, 33, 5000, 1), Some(896.0));
+}
+
+#[test]
 fn reads_are_slow_only_if_most_readers_see_it() {
     let (mut replica, _) = start_leader();
     for (seconds, latency_millis, expected) in [(1, 1, false), (2, 19, true)] {
