@@ -20,7 +20,7 @@ The commit path's 6-8% is not attributed to one fix. Real disks, the archive and
 
 ## Attempts to break the fixes
 
-Three models that wrote none of the fixes each read a part of them, and tested it on real processes. Their finds have their own
+Models that wrote none of the fixes each read a part of them, and tested it on real processes. Their finds have their own
 `bug-*.md` files, or are in [open-bugs-and-leads.md](open-bugs-and-leads.md).
 
 | Part, and commit | Fixes that were run | Only read, or not tried | Finds |
@@ -28,6 +28,12 @@ Three models that wrote none of the fixes each read a part of them, and tested i
 | Store and archive, ca74b5c | Listings, snapshots, repairs, read errors, memory limits, new archives, export, import, restore and `archive position`. 1.7 million pages were checked under faults and upgrades. | False S3 replies, pins, failed archive syncs, full page disks, the store's file lock | 7, of which 2 lost data |
 | Log and clients, bbf6a71 | Truncations under pushback, subscriptions, `close`, a plain move of each replica, and a forced recovery. 663,000 pages and 25,000 appends were checked under faults and upgrades, also with TLS. | The split brain of a move, partial frames, sequence replies, certificate expiry, `archive claim`, witnesses, fixed settings, full logs | 6, of which 5 were regressions |
 | PostgreSQL, 44dc1c9 | The move, timelines, backups, a lost archive, removed files, long outages and configuration. 39,523 commits were checked under faults and upgrades from both releases. | The other fixes, among them that of command ids; version 18.1, real S3 and damaged imports | 8, of which 4 were regressions |
+| Core, 092edbd | Three and five replicas, replaced replicas left running (e9e70d3), full disks, bit rot and relays. 4.3 million pages were checked. | Twelve commits were not run as changes | 5, of which 1 lost data |
+| Clients, 092edbd | 14 records of requests, with 445,038 batches and 3.5 million pages: relays, slow disks, power loss, TLS, upgrades and three versions of the Rust client. | Moved replicas, client caps, old Python clients | 7 |
+| Operator's tools, 092edbd | False S3 replies, `archive create`, `archive claim`, certificate expiry, 12 upgrades and 5 migrations on full disks. 1.2 million reads were checked. | Pins, failed archive syncs | 10, of which 1 lost data |
+| PostgreSQL, 092edbd (two models) | Command ids, timeouts, synchronized slots, 18.1, damaged imports, 119 partitions on S3 over TLS, wraparound and `stream` over TLS. | Wraparound on a streamed primary | 8, of which 2 lost data |
+| Store and pushback, d740e0c | Migrated stores, repairs, drains, memory, and upgrades from three releases. | 443f4a8, fairness, slow CPUs, the deadline of repairs | 6, of which 2 were regressions |
+| PostgreSQL, d740e0c | WAL continuity, takeover repairs, subtransactions, root's files, and six upgrades with 11,500 commits. | The VACUUM repair, the TLS checks, the import's catalog check | 4, of which 3 were regressions |
+| Archive and copies, d740e0c | Delays, retention, exports, copies and moves. 856,000 reads and 130 exports were checked. | Syncs, directory modes, certificates, most of ef3f8ac | 5, of which 2 were regressions |
 
-**No such attempt has been made on a fix that is newer than its part's commit.** That includes the fixes of these finds, and e9e70d3, which
-corrects the proof of a replaced replica.
+**No such attempt has been made on a fix that is newer than its part's last commit here.**
