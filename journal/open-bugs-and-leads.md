@@ -77,6 +77,8 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - Seen: on a host with eight runnable threads for each core, the log did not answer three PostgreSQL tests for 10 s. All three use a proxy inside the test process.
 - On a link below about 2.6 MB/s, the batches before a truncation may be refused before it arrives, on every attempt.
 - The 256 KiB that pass once a disk's reserve is gone are renewed by each new leader.
+- `is_media_error` compares error kinds, so at a start another uncategorized error than `EIO` could make a replica copy its log again.
+- A queued batch keeps its measured index size even if a truncation then removes its pages.
 - A fenced leader may still save an append that it held, so page servers could be ahead of the claiming log.
 - A claim needs no flag for old replicas whose ports refuse connections, so it cannot see their unarchived log.
 - A replica's `location.toml` is written only at its start. After moves one at a time, a copy at the former addresses may not count as relocated.
