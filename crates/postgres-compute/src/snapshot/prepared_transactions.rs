@@ -9,8 +9,11 @@ use super::{Contents, FileSet, ListedFile, run_blocking};
 use crate::control_file::has_valid_trailing_crc;
 use crate::error::{Result, WithPath, refuse};
 
+/// PostgreSQL reads only the files whose name has 16 upper-case hexadecimal digits.
 pub fn is_prepared_transaction(file: &ListedFile) -> bool {
-    file.length.is_some() && file.path.starts_with("pg_twophase/")
+    let is_digit = |byte| matches!(byte, b'0'..=b'9' | b'A'..=b'F');
+    let name = file.path.strip_prefix("pg_twophase/").unwrap_or_default();
+    file.length.is_some() && name.len() == 16 && name.bytes().all(is_digit)
 }
 
 /// Returns those of `files` that still exist. A transaction's file never changes, so its version in

@@ -89,6 +89,8 @@ fn damaged_prepared_transaction_is_refused_by_an_import_and_outlasts_a_primary()
     let database = TestDatabase::import(&server, |_| {})?;
     let primary = database.start_node(&[])?;
     flip_bit(&primary.get_data_directory())?;
+    // PostgreSQL ignores a file with such a name.
+    fs::write(primary.get_data_directory().join("pg_twophase/note"), "text")?;
     publish_snapshot(&primary)?;
     assert_eq!(database.start_node(&[])?.endpoint.run_sql("commit prepared 'p'; table t")?, "7");
     Ok(())
