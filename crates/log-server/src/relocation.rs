@@ -17,6 +17,9 @@ const LOCATION_FILE: &str = "location.toml";
 /// Earlier releases list the addresses only in this file, and only with an archive.
 const ARCHIVE_RECORD_FILE: &str = "archive.toml";
 
+/// Stands for the previous addresses of a relocated directory that an earlier release wrote.
+const UNKNOWN_ADDRESS: &str = "unknown";
+
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -53,14 +56,15 @@ pub(crate) fn check_location(handle: &LogHandle) {
         Ok(Some(previous)) => has_majority_moved(config, handle.get_id(), &previous.addresses),
         Ok(None) => {
             let record = directory.read_metadata::<Location>(ARCHIVE_RECORD_FILE);
-            let previous = record.ok().flatten().unwrap_or_default();
-            // A change of the archive's URL is about to remove them from that record.
-            store_location(handle, &previous);
-            if previous.addresses.is_empty() {
-                handle.inspect_replica(Replica::have_all_page_servers_moved)
-            } else {
-                has_majority_moved(config, handle.get_id(), &previous.addresses)
+            let mut previous = record.ok().flatten().unwrap_or_default();
+            if previous.addresses.is_empty()
+                && handle.inspect_replica(Replica::have_all_page_servers_moved)
+            {
+                previous.addresses.push(UNKNOWN_ADDRESS.to_owned());
             }
+            // That record and the shard map are about to change, and a restart must decide the same.
+            store_location(handle, &previous);
+            has_majority_moved(config, handle.get_id(), &previous.addresses)
         }
         Err(error) => {
             tracing::warn!(%error, "the shard map must match cluster.toml before it is used");

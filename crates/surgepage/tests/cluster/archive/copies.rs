@@ -55,8 +55,20 @@ async fn copy_reads_its_own_pages() {
 
 #[tokio::test]
 async fn copy_gives_out_no_shard_map_with_a_server_that_its_configuration_lacks() {
+    check_copy_with_incomplete_configuration(false).await;
+}
+
+#[tokio::test]
+async fn copy_from_an_earlier_release_is_still_relocated_after_a_restart() {
+    check_copy_with_incomplete_configuration(true).await;
+}
+
+async fn check_copy_with_incomplete_configuration(is_from_earlier_release: bool) {
     let (_original, mut copy) = create_copy(true).await;
     let config = copy.get_config().clone();
+    for replica in config.log_replicas.iter().filter(|_| is_from_earlier_release) {
+        std::fs::remove_file(replica.data_directory.join("location.toml")).unwrap();
+    }
     let mut other_server = config.page_servers[1].clone();
     other_server.id.0 = 2;
     copy.update_config(|config| config.page_servers[1] = other_server).unwrap();
@@ -71,5 +83,8 @@ async fn copy_gives_out_no_shard_map_with_a_server_that_its_configuration_lacks(
 
     copy.kill_all();
     copy.update_config(|edited| *edited = config).unwrap();
+    copy.start_all().unwrap();
+    let map = copy.connect().get_shard_map().await.unwrap();
+    assert_eq!(map.servers[1].address, copy.get_config().page_servers[1].address);
     copy.start_and_wait().await;
 }
