@@ -36,5 +36,6 @@ Models that wrote none of the fixes each read a part of them, and tested it on r
 | PostgreSQL, d740e0c | WAL continuity, takeover repairs, subtransactions, root's files, and six upgrades with 11,500 commits. | The VACUUM repair, the TLS checks, the import's catalog check | 4, of which 3 were regressions |
 | Archive and copies, d740e0c | Delays, retention, exports, copies and moves. 856,000 reads and 130 exports were checked. | Syncs, directory modes, certificates, most of ef3f8ac | 5, of which 2 were regressions |
 | Log, clients and pushback, bbd6f7f | Eight records of requests with 119,000 batches, upgrades from three releases with a lease, eight restores, and one PostgreSQL upgrade. | Five leads from reading | 3, all regressions |
+| Migrated stores, copies and root's files, 80e7cd7 | Copies of earlier releases' directories, and stray files on compute nodes. | Not recorded | At least 2, of which 1 was a regression |
 
 **No such attempt has been made on a fix that is newer than its part's last commit here.**

@@ -118,7 +118,8 @@ async fn assert_server_is_refused(cluster: &TestCluster, position: Position) {
     })
     .await;
     assert!(error.to_string().contains("differs from another copy"), "{error}");
-    SERVERS.into_iter().for_each(|node| cluster.kill(node));
+    let servers = cluster.get_config().page_servers.iter();
+    servers.for_each(|server| cluster.kill(NodeId::PageServer(server.id)));
     // The second start remembers the result.
     cluster.start(SERVERS[0]).unwrap();
     let client = cluster.connect().with_timeout(REFUSED_CALL_TIMEOUT);
