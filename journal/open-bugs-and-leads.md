@@ -11,6 +11,7 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | Two older log disks | Every disk and process is exactly as after a reboot before the append. | No fix is possible. See bug-history-known-2-two-older-disks.md and bug-log-bit-flip-taken-for-torn-tail.md. |
 | An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
 | An unverified snapshot | Nothing records which pages it should have. | A refusal, which would make most archives of earlier releases unusable. |
+| A copy with new page server ids | Its file equals the outdated file of a cluster whose servers were all replaced. | A refusal of both. |
 | A resend without a checksum | See bug-t3rec-resend-after-upgrade-acknowledged.md. | A refusal that every released client can parse. |
 | An emptied relation file | The catalogs give only an estimate of a relation's size. | A manifest. |
 | Unlisted named objects | Nothing indexes `objects/`. | An index in the archive's format. |

@@ -88,3 +88,17 @@ async fn check_copy_with_incomplete_configuration(is_from_earlier_release: bool)
     assert_eq!(map.servers[1].address, copy.get_config().page_servers[1].address);
     copy.start_and_wait().await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the copy names its original's page servers")]
+async fn copy_from_an_earlier_release_with_new_server_ids_gives_out_no_shard_map() {
+    let (_original, mut copy) = create_copy(true).await;
+    for replica in &copy.get_config().log_replicas {
+        std::fs::remove_file(replica.data_directory.join("location.toml")).unwrap();
+    }
+    copy.update_config(|config| config.page_servers.iter_mut().for_each(|server| server.id.0 += 2))
+        .unwrap();
+    copy.list_nodes()[..3].iter().for_each(|node| copy.start(*node).unwrap());
+    let result = copy.connect().get_shard_map().await;
+    assert!(result.is_err(), "known issue: the copy names its original's page servers");
+}
