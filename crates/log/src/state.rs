@@ -195,21 +195,41 @@ impl LogState {
                 "writer {writer} has saved another batch with sequence {sequence}"
             )));
         }
-        Ok(Some(original))
+        // Clients of every release report this code as an unknown outcome after a lost reply.
+        checksum.map(|_| Some(original)).ok_or_else(|| ServiceError::Fenced {
+            reason: format!(
+                "session {writer} has ended, because an earlier release has saved its sequence \
+                 {sequence} without a checksum, so the resent batch cannot be compared"
+            ),
+        })
+    }
+
+    /// Returns whether `append` resends a recent batch that has no checksum.
+    pub(crate) fn is_unverifiable_resend(&self, &Append { writer, sequence, .. }: &Append) -> bool {
+        matches!(self.check_sequence(writer, sequence), Ok(Some(_)))
+            && self.find_batch_checksum(writer, sequence).is_none()
     }
 
     fn find_batch_checksum(&self, writer: WriterId, sequence: u64) -> Option<u32> {
         self.get_annotations().batch_checksums.get(&writer)?.find_checksum(sequence)
     }
 
-    /// Returns whether a recent batch of some session ends after `position`, and has no checksum.
-    pub(crate) fn lacks_batch_checksum_after(&self, position: Position) -> bool {
-        self.sessions.iter().any(|(&writer, session)| {
-            let sequences = (1..=session.last_sequence).rev();
-            sequences.zip(session.recent_results.iter().rev()).any(|(sequence, appended)| {
-                appended.end > position && self.find_batch_checksum(writer, sequence).is_none()
-            })
-        })
+    /// Returns the sorted starts of the recent batches from `position` on, of each session that lacks
+    /// the checksum of one of them.
+    pub(crate) fn list_batch_starts_to_checksum(&self, position: Position) -> Vec<Position> {
+        let mut starts = Vec::new();
+        for (&writer, session) in &self.sessions {
+            let batches =
+                (1..=session.last_sequence).rev().zip(session.recent_results.iter().rev());
+            let batches = batches.filter(|(_, appended)| appended.start >= position);
+            let lacks_checksum =
+                |(sequence, _)| self.find_batch_checksum(writer, sequence).is_none();
+            if batches.clone().any(lacks_checksum) {
+                starts.extend(batches.map(|(_, appended)| appended.start));
+            }
+        }
+        starts.sort();
+        starts
     }
 
     /// Adopts each of `checksums` that covers its session's last batch, and more than the stored one.

@@ -295,6 +295,12 @@ impl AppendAdmission {
             Err(error @ ServiceError::OutOfSequence { .. }) => {
                 self.refusals.push((token, Err(error)))
             }
+            Err(error @ ServiceError::Fenced { .. })
+                if proposer.state.is_unverifiable_resend(append) =>
+            {
+                proposer.propose_control(ControlCommand::CloseWriter(append.writer));
+                proposer.reply_after_commit(token, Err(error))
+            }
             result => proposer.reply_after_commit(token, result.map(Response::Appended)),
         }
     }

@@ -285,6 +285,24 @@ fn resent_sequence_number_gets_a_true_reply() {
     assert!(state.check_append(&Append { sequence: 2, batch: other_batch, ..append }).is_err());
 }
 
+#[test]
+fn resend_that_cannot_be_compared_ends_its_session() {
+    let (mut replica, append) = start_leader();
+    send_request(&mut replica, Request::Append(append.clone())).unwrap();
+    let mut replica = restart_leader(&replica, |state| {
+        // An earlier release has no such member.
+        let mut snapshot = crate::encode_postcard(state);
+        let offset = snapshot.windows(15).position(|name| name == b"batch_checksums").unwrap();
+        snapshot[offset] = b'_';
+        *state = postcard::from_bytes(&snapshot).unwrap();
+    });
+    for sequence in [1, 2] {
+        let request = Request::Append(Append { sequence, ..append.clone() });
+        let reply = send_request(&mut replica, request);
+        assert!(matches!(reply, Err(ServiceError::Fenced { .. })), "{reply:?}");
+    }
+}
+
 /// Returns the leader of the next term, which starts from an edited snapshot of `replica`.
 fn restart_leader(replica: &Replica, edit_state: impl FnOnce(&mut LogState)) -> Replica {
     let log = replica.get_log();

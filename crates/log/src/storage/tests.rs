@@ -51,7 +51,7 @@ fn resend_after_upgrade(
     let mut builder = EntryBuilder::new(1, LogPoint::default());
     builder.push_control(&ControlCommand::OpenWriter { writer, is_exclusive: false });
     builder.push_batch(&Batch { writer, sequence: 1, start: Position(0), records: b"one" });
-    let (entry, mut state) = (builder.seal_entry(), LogState::new(Position(0)));
+    let (mut entry, mut state) = (builder.seal_entry(), LogState::new(Position(0)));
     let build_start = |state: &LogState, point| {
         // An earlier release has no such member.
         let mut snapshot = crate::encode_postcard(state);
@@ -60,16 +60,22 @@ fn resend_after_upgrade(
         let (previous, commit, snapshot) = (point, point, snapshot.into());
         SegmentStart { previous, commit, is_base: false, snapshot, retained_entries: None }
     };
-    let first_start = build_start(&state, LogPoint::default());
-    state.apply_entry(&entry);
-    let second_start = build_start(&state, entry.end);
+    let mut writes = vec![StorageWrite::StartSegment(build_start(&state, LogPoint::default()))];
+    // Another writer fills several later segments.
+    for sequence in 1..=20 {
+        state.apply_entry(&entry);
+        let end = entry.end;
+        writes.push(StorageWrite::Entry(entry));
+        writes.push(StorageWrite::StartSegment(build_start(&state, end)));
+        let mut builder = EntryBuilder::new(1, end);
+        let (writer, start, records) = (WriterId(2), end.position, &[0; 2000]);
+        builder.push_batch(&Batch { writer, sequence, start, records });
+        entry = builder.seal_entry();
+    }
     let (storage, recovered) = open_storage(&disk).unwrap();
+    assert!(2 * storage.segment_bytes < 19 * 2000);
     let mut segment_writer = storage.start_writer(&recovered, 1).unwrap();
-    for write in [
-        StorageWrite::StartSegment(first_start),
-        StorageWrite::Entry(entry),
-        StorageWrite::StartSegment(second_start),
-    ] {
+    for write in writes {
         segment_writer.perform_writes(&[write]).unwrap();
     }
     if is_trimmed {
@@ -81,16 +87,15 @@ fn resend_after_upgrade(
 
 #[test]
 fn resent_batch_is_compared_although_the_snapshot_has_no_checksums() {
-    for is_trimmed in [false, true] {
-        let original = Appended { start: Position(0), end: Position(3) };
-        assert_eq!(resend_after_upgrade(b"one", is_trimmed), Ok(Some(original)));
-    }
+    let original = Appended { start: Position(0), end: Position(3) };
+    assert_eq!(resend_after_upgrade(b"one", false), Ok(Some(original)));
     assert!(matches!(resend_after_upgrade(b"two", false), Err(ServiceError::Invalid { .. })));
 }
 
 #[test]
-#[should_panic(expected = "known issue: another batch is acknowledged")]
-fn resent_batch_is_compared_although_an_earlier_release_has_trimmed_it() {
-    let reply = resend_after_upgrade(b"two", true);
-    assert!(reply.is_err(), "known issue: another batch is acknowledged");
+fn resent_batch_is_not_acknowledged_if_an_earlier_release_has_trimmed_it() {
+    for batch in [b"one", b"two"] {
+        assert!(matches!(resend_after_upgrade(batch, true), Err(ServiceError::Fenced { .. })));
+    }
+    assert!(matches!(resend_after_upgrade(b"three", true), Err(ServiceError::Invalid { .. })));
 }
