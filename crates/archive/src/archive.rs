@@ -211,7 +211,11 @@ impl Archive {
     /// Stores or replaces a small object. `/` in `name` separates directories.
     pub async fn put_object(&self, name: &str, contents: Bytes) -> Result<(), ArchiveError> {
         let archive = self.clone().load_identity().await?;
-        archive.write_body(&build_object_path(name)?, &contents, PutMode::Overwrite).await
+        archive.write_body(&build_object_path(name)?, &contents, PutMode::Overwrite).await?;
+        if archive.is_copied_by_restore(name) {
+            archive.update_object_index(name, true).await?;
+        }
+        Ok(())
     }
 
     /// Returns the contents of an object from [`Self::put_object`], if it exists.
@@ -230,7 +234,11 @@ impl Archive {
 
     /// Deletes an object from [`Self::put_object`], if it exists.
     pub async fn delete_object(&self, name: &str) -> Result<(), ArchiveError> {
-        self.backend.delete(&build_object_path(name)?).await
+        let path = build_object_path(name)?;
+        if self.is_copied_by_restore(name) {
+            self.clone().load_identity().await?.update_object_index(name, false).await?;
+        }
+        self.backend.delete(&path).await
     }
 
     /// Returns the sorted objects that are directly under `path`.

@@ -96,14 +96,7 @@ pub async fn restore_cluster(
     );
     let (archive, shards) = start_import(target, description).await?;
     if !shards.0.is_empty() {
-        let format_directory = format!("{record_format}/");
-        for name in source.list_objects("").await? {
-            if !name.starts_with(&format_directory)
-                && let Some(contents) = source.get_object(&name).await?
-            {
-                archive.put_object(&name, contents).await?;
-            }
-        }
+        source.copy_objects(&archive).await?;
     }
     let reconstruction = Box::new(source.reconstruct_pages(&shards, position, options).await?);
     finish_import(archive, shards, ShardSource::Archive(reconstruction)).await

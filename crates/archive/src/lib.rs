@@ -14,6 +14,7 @@
 //! | `manifests/END-START-FIRST-LAST-ID` | A snapshot's shards and their offsets in its packs. |
 //! | `shard-log/indexes/CHUNK`, `shard-log/packs/CHUNK/START-INDEX` | Recent log, by shard. |
 //! | `objects/NAME` | A small object of a database engine. |
+//! | `object-index/GENERATION`, `object-index/head` | The names of those that a restore copies. |
 //!
 //! Every object has a format version, the archive's id and checksums, and appears atomically.
 
@@ -29,6 +30,7 @@ mod inventory;
 mod log_checksums;
 mod log_download;
 mod log_segment;
+mod object_index;
 mod owner;
 mod page_directory;
 mod page_file;

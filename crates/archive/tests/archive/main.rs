@@ -4,6 +4,7 @@ mod compatibility;
 mod export;
 mod fixture;
 mod log;
+mod named_objects;
 mod ownership;
 mod pages;
 mod retention;

@@ -120,24 +120,6 @@ async fn restore_copies_the_pages_of_a_position_and_the_named_objects() -> Resul
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a restore omits an unlisted object")]
-async fn restore_copies_an_unlisted_named_object_or_fails() {
-    let run_scenario = async || {
-        let fixture = Fixture::create().await?;
-        fixture.upload_log(0..10, 10).await?;
-        fixture.archive.put_object("engine/control", "contents".into()).await?;
-        // Without its file, the directory's listing is valid and omits the object.
-        fs::remove_file(&fixture.list_files("objects/engine")[0])?;
-        let target = build_target(&fixture, fixture.get_position(10));
-        if restore_cluster(&fixture.archive, &target, fixture.build_options()).await.is_err() {
-            return Ok(true);
-        }
-        anyhow::Ok(Archive::open(&target).await?.get_object("engine/control").await?.is_some())
-    };
-    assert!(run_scenario().await.unwrap(), "known issue: a restore omits an unlisted object");
-}
-
 #[test]
 fn invalid_page_files_are_refused() -> Result<()> {
     for (name, length, expected_text) in [

@@ -1,0 +1,61 @@
+//! The named objects that a restore copies.
+
+use std::fs;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use surgepage_archive::{Archive, ArchiveError, restore_cluster};
+
+use crate::fixture::{Fixture, assert_error};
+use crate::transfer::build_target;
+
+async fn create_fixture(names: &[&str]) -> Result<Fixture> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..10, 10).await?;
+    try_join_all(names.iter().map(|name| fixture.archive.put_object(name, "contents".into())))
+        .await?;
+    Ok(fixture)
+}
+
+/// Returns the names of the restored objects.
+async fn restore_objects(fixture: &Fixture) -> Result<Vec<String>, ArchiveError> {
+    let target = build_target(fixture, fixture.get_position(10));
+    restore_cluster(&fixture.archive, &target, fixture.build_options()).await?;
+    Archive::open(&target).await?.list_objects("").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_copies_an_unlisted_named_object_or_fails() -> Result<()> {
+    let names = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    let fixture = create_fixture(&names).await?;
+    let moved_path = fixture.directory.path().join("moved");
+    for (path, name) in fixture.list_files("objects").iter().zip(names) {
+        // Without its file, the directory's listing is valid and omits the object.
+        fs::rename(path, &moved_path)?;
+        assert_error(restore_objects(&fixture).await, &format!("objects/{name} is missing"));
+        fs::rename(&moved_path, path)?;
+    }
+    assert_eq!(restore_objects(&fixture).await?, names);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_omits_a_deleted_named_object() -> Result<()> {
+    let fixture = create_fixture(&["engine/a", "engine/b"]).await?;
+    fixture.archive.delete_object("engine/a").await?;
+    assert_eq!(restore_objects(&fixture).await?, ["engine/b"]);
+    assert_eq!(fixture.list_files("object-index").len(), 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_fails_with_a_part_of_the_object_index_and_needs_none() -> Result<()> {
+    let fixture = create_fixture(&["engine/a"]).await?;
+    let [generation_path, head_path] = fixture.list_files("object-index").try_into().unwrap();
+    fs::remove_file(generation_path)?;
+    assert_error(restore_objects(&fixture).await, "object-index/0000000000000001 is missing");
+    // An archive of an earlier release has no index.
+    fs::remove_file(head_path)?;
+    assert_eq!(restore_objects(&fixture).await?, ["engine/a"]);
+    Ok(())
+}
