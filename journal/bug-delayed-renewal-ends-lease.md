@@ -6,6 +6,5 @@
 - **Fix:** These requests name a `change_version` that the leader stated during their call, and it refuses them if their subject or the leader has
   changed since. A client's sequence number would not do, because an operator's commands are separate processes.
 - **Test:** `delayed_copy_does_not_undo_a_later_request`, `renewal_names_a_version_that_the_leader_stated_during_its_call`.
-- **Cost:** One more round trip for each such call. It needs an upgraded client and leader. `set_replica_address` goes to each node, not through the log,
-  and has no version. A delayed copy undoes a later move while the replica does not answer at its new address
-  (`delayed_copy_of_a_replica_move_does_not_undo_a_later_move`, expected to fail).
+- **Cost:** One more round trip for each such call. It needs an upgraded client and leader. For requests to single nodes, see
+  bug-delayed-operator-requests.md.

@@ -297,7 +297,8 @@ impl Client {
         self.shared.log_service.knowledge.addresses.merge_replicas(replicas)
     }
 
-    /// Refuses an operator's `request` while the replica answers at its old address.
+    /// Refuses an operator's `request` while the replica answers at its old address, or if it has
+    /// moved elsewhere since the request was built.
     pub async fn check_replica_move(
         &self,
         request: &SetReplicaAddress,
@@ -314,6 +315,18 @@ impl Client {
                 "log replica {replica} still answers at {old_address}; stop it first"
             )));
         }
+        if let Some(versions) = request.versions
+            && let Some(later) = self.list_moved_replicas().into_iter().find(|known| {
+                known.id == replica
+                    && known.version > versions.previous
+                    && known.address != request.address
+            })
+        {
+            return Err(ServiceError::invalid(format!(
+                "log replica {replica} has moved to {} since this request was built",
+                later.address
+            )));
+        }
         Ok(())
     }
 
@@ -323,10 +336,11 @@ impl Client {
         request: SetReplicaAddress,
     ) -> Result<(), ServiceError> {
         self.check_replica_move(&request).await?;
-        let (SetReplicaAddress { replica, address }, log_service) =
-            (request, &self.shared.log_service);
+        let SetReplicaAddress { replica, address, versions } = request;
+        let table = &self.shared.log_service.knowledge.addresses;
+        let versions = versions.unwrap_or_else(|| table.choose_move_versions(replica));
         tracing::info!(%replica, address, "a log replica's address changed");
-        let result = log_service.knowledge.addresses.move_replica(replica, address).await;
+        let result = table.move_replica(replica, address, versions.next).await;
         result.map_err(|error| {
             ServiceError::unavailable(format!("cannot store the address: {error}"))
         })

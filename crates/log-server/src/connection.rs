@@ -338,8 +338,11 @@ impl Session {
                 })
             }
             JoinRecovery::METHOD => {
-                self.answer_call(request_id, call, |JoinRecovery { highest_term }| {
-                    handle.step_replica(|driver| driver.replica.join_recovery(highest_term))
+                self.answer_call(request_id, call, |JoinRecovery { highest_term, last_term }| {
+                    handle.step_replica(|driver| {
+                        driver.replica.check_recovery_request(last_term)?;
+                        driver.replica.join_recovery(highest_term)
+                    })
                 })
             }
             GetLineage::METHOD => self.answer_call(request_id, call, |GetLineage {}| {
@@ -348,10 +351,13 @@ impl Session {
             OfferShardMap::METHOD => self.answer_call(request_id, call, |OfferShardMap { map }| {
                 handle.step_replica(|driver| driver.replica.offer_shard_map(map))
             }),
-            ForceTrust::METHOD => self.answer_call(request_id, call, |ForceTrust {}| {
-                tracing::warn!("an operator forces trust in this replica's disk");
-                handle.step_replica(|driver| driver.replica.force_trust());
-                Ok(())
+            ForceTrust::METHOD => self.answer_call(request_id, call, |ForceTrust { last_term }| {
+                handle.step_replica(|driver| {
+                    driver.replica.check_recovery_request(last_term)?;
+                    tracing::warn!("an operator forces trust in this replica's disk");
+                    driver.replica.force_trust();
+                    Ok(())
+                })
             }),
             method => {
                 return Err(ServiceError::invalid(format!(

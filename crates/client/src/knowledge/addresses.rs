@@ -11,6 +11,7 @@ use surgepage_config::file_access::run_restricted;
 use surgepage_config::{ClusterConfig, PUBLIC_MODE, write_text};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::discovery::MovedReplica;
+use surgepage_protocol::control::log::{MoveVersions, SetReplicaAddress};
 use tokio::sync::watch;
 
 use crate::Client;
@@ -112,12 +113,26 @@ impl AddressTable {
         }
     }
 
-    /// Gives the replica `id` a new address, durably.
-    pub async fn move_replica(self: &Arc<Self>, id: ReplicaId, address: String) -> io::Result<()> {
+    /// Returns the versions for a move of the replica `id` that follows every known one.
+    pub fn choose_move_versions(&self, id: ReplicaId) -> MoveVersions {
         // The clock orders this move after one that only other nodes know.
         let unix_millis = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let versions = self.list_moved_replicas().into_iter().map(|replica| replica.version);
-        let version = versions.fold(unix_millis, u64::max).saturating_add(1);
+        let replicas = self.list_moved_replicas();
+        let known = replicas.iter().find(|replica| replica.id == id);
+        let versions = replicas.iter().map(|replica| replica.version);
+        MoveVersions {
+            previous: known.map_or(0, |replica| replica.version),
+            next: versions.fold(unix_millis, u64::max).saturating_add(1),
+        }
+    }
+
+    /// Gives the replica `id` a new address, durably.
+    pub async fn move_replica(
+        self: &Arc<Self>,
+        id: ReplicaId,
+        address: String,
+        version: u64,
+    ) -> io::Result<()> {
         self.update_entries(&[MovedReplica { id, address, version }]);
         let table = self.clone();
         tokio::task::spawn_blocking(move || table.store_entries()).await?
@@ -169,6 +184,12 @@ impl Client {
         }
     }
 
+    /// Returns the request that moves `replica` to `address`, after every move that this client knows.
+    pub fn build_replica_move(&self, replica: ReplicaId, address: String) -> SetReplicaAddress {
+        let table = &self.shared.log_service.knowledge.addresses;
+        SetReplicaAddress { replica, address, versions: Some(table.choose_move_versions(replica)) }
+    }
+
     /// Declares that this process is the log replica `id`, at its configured address.
     pub fn set_own_replica(&self, id: ReplicaId) {
         self.shared.log_service.knowledge.addresses.own_replica.get_or_init(|| id);
@@ -201,7 +222,7 @@ mod tests {
             Arc::new(AddressTable::new(&config, Some(directory.path().join("addresses"))))
         };
         let table = open_table("old:1");
-        table.move_replica(id, "new:1".to_owned()).await.unwrap();
+        table.move_replica(id, "new:1".to_owned(), 2).await.unwrap();
         table.merge_replicas(&[MovedReplica { id, address: "older:1".to_owned(), version: 1 }]);
         assert_eq!(*table.watch_address(id).unwrap().borrow(), "new:1");
         for (configured, expected) in [("old:1", "new:1"), ("new:1", "new:1"), ("b:1", "b:1")] {

@@ -248,6 +248,18 @@ impl Replica {
         Ok(())
     }
 
+    /// Refuses a request of a forced recovery if a leader has written the log after `last_term`.
+    pub fn check_recovery_request(&self, last_term: Option<u64>) -> Result<(), ServiceError> {
+        let own_term = self.get_log().get_end().term;
+        match last_term.filter(|term| *term < own_term) {
+            // Its caller takes `Invalid` for an earlier release that lacks the method.
+            Some(term) => Err(ServiceError::Fenced {
+                reason: format!("the log has continued in term {own_term}, after last_term {term}"),
+            }),
+            None => Ok(()),
+        }
+    }
+
     /// Lets this replica follow the epoch that a forced recovery is about to begin.
     /// `highest_term` is that of any replica.
     pub fn join_recovery(&mut self, highest_term: u64) -> Result<(), ServiceError> {

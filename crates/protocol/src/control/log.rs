@@ -201,8 +201,21 @@ pub struct SetReplicaAddress {
     pub replica: ReplicaId,
     /// Its new `host:port`.
     pub address: String,
+    /// Orders the move among others. Earlier releases send none, and ignore it.
+    #[serde(default)]
+    pub versions: Option<MoveVersions>,
 }
 define_method!(SetReplicaAddress, "set_replica_address", Admin, ());
+
+/// Keeps a delayed copy of a [`SetReplicaAddress`] from undoing a later move.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MoveVersions {
+    /// The highest version of the replica's address that the caller has seen. A node that has
+    /// another address with a higher version refuses the move.
+    pub previous: u64,
+    /// The version of the new address. A copy that reaches a node late gets no higher one there.
+    pub next: u64,
+}
 
 /// Gets the refusal that [`SetReplicaAddress`] would get, and changes nothing. Earlier releases
 /// refuse the method as invalid.
@@ -224,12 +237,20 @@ define_method!(OfferShardMap, "offer_shard_map", Admin, ());
 pub struct JoinRecovery {
     /// The highest term of any replica.
     pub highest_term: u64,
+    /// As [`ForceTrust::last_term`].
+    #[serde(default)]
+    pub last_term: Option<u64>,
 }
 define_method!(JoinRecovery, "join_recovery", Admin, ());
 
 /// Makes a replica trust its disk without proof. It can lose saved records.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ForceTrust {}
+pub struct ForceTrust {
+    /// The highest term at the end of any log that the caller has checked. A replica whose log has a
+    /// later one refuses, so that a delayed copy begins no further epoch.
+    #[serde(default)]
+    pub last_term: Option<u64>,
+}
 define_method!(ForceTrust, "force_trust", Admin, ());
 
 /// What a replica knows about whether its disk holds everything that it has confirmed.

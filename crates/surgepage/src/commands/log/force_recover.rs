@@ -67,8 +67,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     let highest_term = replicas.iter().map(|replica| replica.term).fold(0, u64::max);
+    let last_term = Some(replicas[0].last_term);
     for replica in &replicas {
-        match client.call_replica(replica.id, &JoinRecovery { highest_term }).await {
+        match client.call_replica(replica.id, &JoinRecovery { highest_term, last_term }).await {
             // An earlier release joins only through the messages of the election.
             Err(ClientError::Service(ServiceError::Invalid { .. })) => {}
             result => result?,
@@ -77,7 +78,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     // Just enough replicas become trusted for one quorum, so that quorum includes the survivor.
     let mut trust_levels: Vec<_> = replicas.iter().map(|replica| replica.disk_trust).collect();
     for (index, replica) in replicas.iter().enumerate() {
-        client.call_replica(replica.id, &ForceTrust {}).await?;
+        client.call_replica(replica.id, &ForceTrust { last_term }).await?;
         trust_levels[index] = DiskTrust::Proven;
         if has_quorum(trust_levels.iter().copied(), replicas.len(), false) {
             break;

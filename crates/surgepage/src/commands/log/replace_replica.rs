@@ -1,8 +1,10 @@
 //! `surgepage log replace-replica`.
 
 use anyhow::{Context, ensure};
+use futures_util::future::join_all;
+use serde_json::json;
 use surgepage_client::{Client, ClientError, Endpoint};
-use surgepage_protocol::control::discovery::MAX_POLL_INTERVAL;
+use surgepage_protocol::control::discovery::{GetLogView, MAX_POLL_INTERVAL};
 use surgepage_protocol::control::log::{ProbeReplicaMove, SetReplicaAddress};
 use surgepage_protocol::{NodeId, ReplicaId, ServiceError, WorkerId};
 
@@ -30,7 +32,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (client, replica) = (arguments.client.create_client()?, ReplicaId(arguments.id));
     let config = client.get_config();
     let node = config.find_node(NodeId::LogReplica(replica)).map_err(UsageError)?;
-    let request = SetReplicaAddress { replica, address: node.address.to_owned() };
     client.discover_replicas().await;
     let peers = config.log_replicas.iter().filter(|peer| peer.id != replica);
     let mut endpoints: Vec<_> = peers.map(|peer| Endpoint::LogReplica(peer.id)).collect();
@@ -38,6 +39,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let workers = config.page_servers.iter().map(|node| WorkerId { server: node.id, index: 0 });
         endpoints.extend(workers.map(Endpoint::Worker));
     }
+    let views = endpoints.iter().map(|endpoint| client.call_endpoint(*endpoint, &GetLogView {}));
+    for view in join_all(views).await.into_iter().flatten() {
+        client.merge_moved_replicas(&view.moved_replicas);
+    }
+    let request = client.build_replica_move(replica, node.address.to_owned());
     let mut is_accepted = false;
     for endpoint in probe_move(&client, endpoints, &request).await? {
         match client.call_endpoint(endpoint, &request).await {
@@ -54,7 +60,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     // Everyone polls during this time, so no later move cuts anyone off from the log.
     tokio::time::sleep(MAX_POLL_INTERVAL * 3 / 2).await;
-    arguments.output.print(&request, |request| {
+    arguments.output.print(&json!({"replica": replica, "address": request.address}), |_| {
         format!("Nodes and clients now connect to log replica {replica} at {}.", request.address)
     })
 }

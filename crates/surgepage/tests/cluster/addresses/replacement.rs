@@ -3,7 +3,6 @@
 use surgepage_client::{Client, PageId};
 use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
 use surgepage_protocol::control::discovery::{GetLogView, MAX_POLL_INTERVAL};
-use surgepage_protocol::control::log::SetReplicaAddress;
 use surgepage_protocol::{ReplicaId, ServerId};
 use surgepage_transport::{Connector, Endpoint};
 
@@ -243,7 +242,6 @@ async fn replicas_move_at_once_after_one_was_replaced() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a delayed `set_replica_address` undoes a later one")]
 async fn delayed_copy_of_a_replica_move_does_not_undo_a_later_move() {
     let mut cluster = TestCluster::start().await;
     let (client, peer, replica) = (cluster.connect(), ReplicaId(0), ReplicaId(2));
@@ -253,7 +251,7 @@ async fn delayed_copy_of_a_replica_move_does_not_undo_a_later_move() {
         let get_view = async || client.call_replica(peer, &GetLogView {}).await.ok();
         wait_until("the peer answers", get_view).await.moved_replicas.pop().unwrap().address
     };
-    let first_request = SetReplicaAddress { replica, address: ports[0].get_address() };
+    let first_request = client.build_replica_move(replica, ports[0].get_address());
     let send_first_request = async || match client.call_replica(peer, &first_request).await {
         Err(error) if error.is_retryable() => None,
         result => Some(result),
@@ -268,8 +266,5 @@ async fn delayed_copy_of_a_replica_move_does_not_undo_a_later_move() {
 
     // The replica has not started yet. Once it answers, the peer refuses any other address.
     let reply = wait_until("the delayed copy is answered", send_first_request).await;
-    assert!(
-        has_later_address().await,
-        "known issue: a delayed `set_replica_address` undoes a later one: {reply:?}"
-    );
+    assert!(reply.is_err() && has_later_address().await, "{reply:?}");
 }

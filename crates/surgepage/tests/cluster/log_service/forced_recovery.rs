@@ -7,7 +7,7 @@ use surgepage_archive::{Archive, SegmentBuilder};
 use surgepage_client::{PageId, Position};
 use surgepage_local_cluster::ClusterLayout;
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::control::log::GetSavedPosition;
+use surgepage_protocol::control::log::{ForceTrust, GetSavedPosition, JoinRecovery, ReplicaStatus};
 
 use super::commands::{append_uncommitted_batch, force_recovery};
 use super::membership::append_text;
@@ -113,4 +113,24 @@ async fn log_recovers_without_its_lost_archive() {
     cluster.run_command(&["archive", "create"]).expect_success();
     let page = cluster.connect().get_page(PageId::new(1, 0), end).await.unwrap();
     assert!(page.unwrap().starts_with(b"saved"));
+}
+
+#[tokio::test]
+async fn delayed_copy_of_a_forced_recovery_begins_no_further_epoch() {
+    let cluster = LogCluster::start().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    let survivor = lose_two_disks(&cluster).await;
+    cluster.start_replica(survivor);
+    let client = cluster.connect();
+    let status = cluster.wait_for_status(survivor, "answers", |_| true).await;
+    force_recovery(&cluster, end).await.expect_success();
+    let has_new_term = |later: &ReplicaStatus| later.last_term > status.last_term;
+    cluster.wait_for_status(survivor, "has the new epoch", has_new_term).await;
+    let (highest_term, last_term) = (status.term, Some(status.last_term));
+    for reply in [
+        client.call_replica(survivor, &JoinRecovery { highest_term, last_term }).await,
+        client.call_replica(survivor, &ForceTrust { last_term }).await,
+    ] {
+        assert!(reply.unwrap_err().to_string().contains("the log has continued"));
+    }
 }
