@@ -33,6 +33,7 @@ fn damage_object(path: &Path, damage: Damage, older_contents: &[u8]) -> Result<(
     }?)
 }
 
+/// Returns both copies of the last object in `directory`, whose names must sort by age.
 fn list_newest_copies(database: &TestDatabase, directory: &str) -> Result<[PathBuf; 2]> {
     Ok(list_objects(database, directory)?.last_chunk().context("no object exists")?.clone())
 }
@@ -85,21 +86,27 @@ fn older_snapshot_replaces_one_without_a_good_copy() -> Result<()> {
 #[test]
 fn irreplaceable_object_without_a_good_copy_is_named_in_a_refusal() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let older_chunk = fs::read(&list_objects(&database, "chunks")?[0])?;
     let mut primary = database.start_node(&[])?;
     primary.endpoint.run_sql("create unlogged table t as select generate_series(1, 50000)")?;
     shut_down_node(&mut primary)?;
-    let [older_state, older_chunk] = ["state", "chunks"]
-        .map(|directory| fs::read(&list_objects(&database, directory).unwrap()[0]).unwrap());
+    let older_state = fs::read(&list_objects(&database, "state")?[0])?;
     let mut primary = database.start_node(&[])?;
     primary.endpoint.run_sql("delete from t where ctid < '(100,0)'")?;
     let row_count = primary.endpoint.run_sql("select count(*) from t")?;
     publish_snapshot(&primary)?;
+    // A chunk's name starts with a random uploader id, so the order of names is not that of age.
+    let earlier_chunks = list_objects(&database, "chunks")?;
     shut_down_node(&mut primary)?;
-    for (directory, older_contents) in [("state", older_state), ("chunks", older_chunk)] {
+    let mut shutdown_chunks = list_objects(&database, "chunks")?;
+    shutdown_chunks.retain(|path| !earlier_chunks.contains(path));
+    assert!(!shutdown_chunks.is_empty());
+    let state = list_newest_copies(&database, "state")?;
+    let chunks = shutdown_chunks.chunks(2).map(|paths| (paths, &older_chunk));
+    for (paths, older_contents) in [(&state[..], &older_state)].into_iter().chain(chunks) {
         for damage in DAMAGES {
-            let paths = list_newest_copies(&database, directory)?;
             let contents = fs::read(&paths[0])?;
-            paths.iter().try_for_each(|path| damage_object(path, damage, &older_contents))?;
+            paths.iter().try_for_each(|path| damage_object(path, damage, older_contents))?;
             assert_error_contains(database.start_node(&[]), get_file_name(&paths[0]));
             paths.iter().try_for_each(|path| fs::write(path, &contents))?;
         }
