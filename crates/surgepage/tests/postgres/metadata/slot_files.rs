@@ -9,7 +9,7 @@ use nix::unistd::Pid;
 use surgepage_local_postgres::NodeProcess;
 
 use super::{get_archive_directory, list_objects, promote_node, publish_snapshot};
-use crate::harness::{Session, TestDatabase, assert_error_contains, wait_until};
+use crate::harness::{Session, TestDatabase, assert_error_contains, wait_until, wait_until_true};
 
 const LOGICAL: &str = "-cwal_level=logical";
 const CREATE_SLOT: &str =
@@ -139,8 +139,10 @@ fn promotion_drops_the_slot_files_of_an_earlier_attempt() -> Result<()> {
 fn restartpoint_during_a_promotion_keeps_old_decoding_snapshots() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let primary = database.start_node(&[LOGICAL])?;
+    // Decoding reads only flushed WAL, and `pg_log_standby_snapshot` does not flush its record.
     primary.endpoint.run_sql(&format!(
-        "{CREATE_SLOT}; insert into t values (0); select pg_log_standby_snapshot(); {COUNT_CHANGES}"
+        "{CREATE_SLOT}; insert into t values (0); select pg_log_standby_snapshot();
+         select pg_logical_emit_message(false, '', '', true); {COUNT_CHANGES}"
     ))?;
     let name = primary.endpoint.run_sql(
         "select 'pg_logical/snapshots/' || replace(restart_lsn::text, '/', '-') || '.snap'
@@ -153,6 +155,11 @@ fn restartpoint_during_a_promotion_keeps_old_decoding_snapshots() -> Result<()> 
     let query = "select pid from pg_stat_activity where backend_type = 'startup'";
     let startup_id = Pid::from_raw(read_node.endpoint.run_sql(query)?.parse()?);
     drop(primary);
+    // The promotion waits for replay, and background processes can have added records.
+    let log_end =
+        database.runtime.block_on(database.cluster.create_client()?.get_saved_position())?;
+    let query = format!("select pg_last_wal_replay_lsn() - '0/0' >= {}", log_end.0);
+    wait_until_true(&read_node.endpoint, &query)?;
     std::thread::scope(|scope| {
         kill(startup_id, Signal::SIGSTOP)?;
         let promotion = scope.spawn(|| promote_node(&database, &read_node));
