@@ -97,9 +97,7 @@ fn neither_wal_sender_nor_slot_passes_the_saved_wal() -> Result<()> {
     ])?;
     let endpoint = &primary.endpoint;
     // These processes would soon flush the rest of the record.
-    let _paused_processes = PausedProcesses::pause(&endpoint.run_sql(
-        "select pid from pg_stat_activity where backend_type in ('surgepage heartbeat', 'walwriter')",
-    )?)?;
+    let _paused_processes = pause_wal_flushers(endpoint)?;
     let first_name = endpoint.run_sql(SELECT_SEGMENT)?;
     endpoint.run_sql("select pg_create_physical_replication_slot('advanced', true)")?;
     let client = database.runtime.block_on(async { database.cluster.create_client() })?;
@@ -124,6 +122,22 @@ fn neither_wal_sender_nor_slot_passes_the_saved_wal() -> Result<()> {
     Ok(())
 }
 
+/// Pauses the heartbeat and the WAL writer in their sleep. During a flush they hold `WALWriteLock`.
+fn pause_wal_flushers(endpoint: &Endpoint) -> Result<PausedProcesses> {
+    const QUERY: &str = "select pid from pg_stat_activity where (backend_type, wait_event)
+        in (('surgepage heartbeat', 'Extension'), ('walwriter', 'WalWriterMain')) order by pid";
+    let (mut session, mut processes) = (Session::connect(endpoint)?, None);
+    wait_until("both processes are paused in their sleep", || {
+        let id_lines = session.run_sql(QUERY)?;
+        let paused = PausedProcesses::pause(&id_lines)?;
+        if paused.0.len() == 2 && session.run_sql(QUERY)? == id_lines {
+            processes = Some(paused);
+        }
+        Ok(processes.is_some())
+    })?;
+    Ok(processes.unwrap())
+}
+
 /// Processes that continue when this is dropped.
 struct PausedProcesses(Vec<nix::unistd::Pid>);
 
@@ -132,6 +146,11 @@ impl PausedProcesses {
         let ids = id_lines.lines().map(|line| line.parse().map(nix::unistd::Pid::from_raw));
         let processes = Self(ids.collect::<Result<_, _>>()?);
         processes.send_signal(nix::sys::signal::SIGSTOP);
+        for id in &processes.0 {
+            wait_until("the process has stopped", || {
+                Ok(std::fs::read_to_string(format!("/proc/{id}/status"))?.contains("State:\tT"))
+            })?;
+        }
         Ok(processes)
     }
 
