@@ -9,7 +9,7 @@ use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer};
 use crate::harness::{
     ChildGuard, TestDatabase, assert_error_contains, run_amcheck, wait_until_true,
 };
-use crate::stream::create_stream_command;
+use crate::stream::{create_stream_command, take_backup_for_stream};
 
 /// Takes a backup of `source` with each WAL method while pgbench runs on `primary`, and checks it.
 fn check_backups(source: &Endpoint, primary: &Endpoint) -> Result<()> {
@@ -48,7 +48,7 @@ fn backups_from_a_read_node_of_a_streamed_primary_restore() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let primary = TemporaryServer::start_new(&installation, &["fsync = off"])?;
     primary.endpoint.run_program("pgbench", &["--initialize"])?;
-    let backup = primary.endpoint.take_base_backup(&["--create-slot", "--slot=surgepage"])?;
+    let backup = take_backup_for_stream(&primary.endpoint)?;
     let database = TestDatabase::import(&backup, |_| {})?;
     let _stream = ChildGuard::spawn(&mut create_stream_command(&database, &primary.endpoint))?;
     check_backups(&database.start_node(&["--read-node"])?.endpoint, &primary.endpoint)

@@ -24,6 +24,13 @@ pub fn create_stream_command(database: &TestDatabase, primary: &Endpoint) -> Com
     command
 }
 
+/// Creates the stream's slot and then a backup that does not use it, as `docs/postgres.md` says.
+/// `pg_basebackup --slot` can move the slot past the WAL that the stream compares.
+pub fn take_backup_for_stream(primary: &Endpoint) -> Result<TemporaryServer> {
+    primary.run_sql("select pg_create_physical_replication_slot('surgepage', true)")?;
+    Ok(primary.take_base_backup(&[])?)
+}
+
 fn get_page(database: &TestDatabase, arguments: &[&str]) -> Result<Vec<u8>> {
     let mut command = Command::new(BINARY);
     command.args(["get-page", "--json", "--cluster"]).arg(database.cluster.get_config_path());
@@ -49,7 +56,7 @@ fn stream_saves_every_synchronous_commit_of_a_stock_primary() -> Result<()> {
     let run_load = || endpoint.run_pgbench(&["--no-vacuum", "--client=2", "--time=2"]);
     let (backup, first_run) = thread::scope(|scope| {
         let load = scope.spawn(run_load);
-        (endpoint.take_base_backup(&["--create-slot", "--slot=surgepage"]), load.join().unwrap())
+        (take_backup_for_stream(&endpoint), load.join().unwrap())
     });
     let database = TestDatabase::import(&backup?, |_| {})?;
     let start_stream = || {
@@ -121,7 +128,7 @@ fn pushback_delays_the_commits_of_a_stock_primary() -> Result<()> {
     let settings = ["fsync = off", "synchronous_standby_names = surgepage"];
     let primary = TemporaryServer::start_new(&installation, &settings)?;
     let endpoint = &primary.endpoint;
-    let backup = endpoint.take_base_backup(&["--create-slot", "--slot=surgepage"])?;
+    let backup = take_backup_for_stream(endpoint)?;
     let database = TestDatabase::import(&backup, |config| config.max_apply_lag.0 = 8 << 20)?;
     let _stream = ChildGuard::spawn(&mut create_stream_command(&database, endpoint))?;
     endpoint.run_sql("create table t (n int)")?;

@@ -11,7 +11,7 @@ use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 use crate::harness::{
     BINARY, ChildGuard, TestDatabase, assert_error_contains, run_amcheck, wait_until_true,
 };
-use crate::stream::create_stream_command;
+use crate::stream::{create_stream_command, take_backup_for_stream};
 use crate::takeover::promote_node;
 
 /// An extension that registers resource manager 128, and whose `write_record` writes a record of it.
@@ -32,7 +32,7 @@ fn build_extension(directory: &Path) -> Result<String> {
 }
 
 fn start_stream(primary: &TemporaryServer) -> Result<(TestDatabase, ChildGuard)> {
-    let backup = primary.endpoint.take_base_backup(&["--create-slot", "--slot=surgepage"])?;
+    let backup = take_backup_for_stream(&primary.endpoint)?;
     let database = TestDatabase::import(&backup, |_| {})?;
     let mut command = create_stream_command(&database, &primary.endpoint);
     Ok((database, ChildGuard::spawn(command.stderr(Stdio::null()))?))
