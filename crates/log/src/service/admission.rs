@@ -122,6 +122,7 @@ impl AppendAdmission {
         proposer: &mut Proposer,
         consensus: &Consensus,
     ) {
+        self.shares.add_capped_session(consensus.get_time(), append.writer, &proposer.state);
         if self.shares.should_hold(consensus.get_time(), append.writer)
             && let Ok(None) | Err(ServiceError::OutOfSequence { .. }) =
                 proposer.state.check_sequence(append.writer, append.sequence)

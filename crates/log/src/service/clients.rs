@@ -31,6 +31,8 @@ struct Reporter {
     report_time: Duration,
     slow_reads: SlowRequests,
     slow_server: Option<ServerId>,
+    /// The fraction of its read cap that the last division gave it.
+    read_share: Option<f64>,
 }
 
 impl Reporter {
@@ -51,8 +53,6 @@ pub(super) struct SlowReaders {
 pub(super) struct ClientReports {
     pub totals: ClientCounters,
     reporters: BTreeMap<u64, Reporter>,
-    /// For each read cap, the fraction that one sender may use.
-    read_shares: BTreeMap<String, f64>,
 }
 
 /// Returns the highest limit with which `demands` sum to 1, if the largest of them grows to it.
@@ -65,6 +65,16 @@ fn compute_fair_share(mut demands: Vec<f64>) -> f64 {
         }
     }
     free / count as f64
+}
+
+/// Gives each of `demands` its fair part and an equal part of the rest, but at least an equal share.
+///
+/// The rest is divided, because all senders may raise their rates before they report again.
+fn divide_cap(demands: Vec<f64>) -> impl Iterator<Item = f64> {
+    let (fair_share, count) = (compute_fair_share(demands.clone()), demands.len() as f64);
+    let used: f64 = demands.iter().map(|demand| demand.min(fair_share)).sum();
+    let compute_share = move |demand: f64| demand.min(fair_share) + (1.0 - used) / count;
+    demands.into_iter().map(move |demand| compute_share(demand).max(1.0 / count))
 }
 
 fn find_read_cap<'a>(annotations: &'a Annotations, name: &str) -> Option<(&'a str, f64)> {
@@ -102,28 +112,29 @@ impl ClientReports {
     ) -> Result<ReadAllowance, ServiceError> {
         validate_client_name(&report.name)?;
         self.totals.add_counters(&report.counters);
-        let cap = find_read_cap(annotations, &report.name);
+        let (cap, reporter_id) = (find_read_cap(annotations, &report.name), report.reporter_id);
         if self.reporters.len() < MAX_REPORTERS || self.reporters.contains_key(&report.reporter_id)
         {
-            let is_new = !self.reporters.contains_key(&report.reporter_id);
             let reporter = self.reporters.entry(report.reporter_id).or_default();
             reporter.slow_reads.add_second(&report.counters.read_latency, READ_LATENCY_TARGET);
             reporter.slow_server = report.slow_server.or(reporter.slow_server);
             (reporter.report, reporter.report_time) = (report, now);
-            if is_new && cap.is_some() {
+            if reporter.read_share.is_none() && cap.is_some() {
                 self.update_shares(now, annotations);
             }
         }
+        let share = self.reporters.get(&reporter_id).and_then(|reporter| reporter.read_share);
         let pages_per_second =
-            cap.map(|(name, rate)| rate * self.read_shares.get(name).unwrap_or(&1.0));
+            cap.map(|(_, rate)| rate * share.unwrap_or(1.0 / MAX_REPORTERS as f64));
         Ok(ReadAllowance { pages_per_second })
     }
 
     /// Forgets silent senders, and divides the read caps by the latest reports.
     pub fn update_shares(&mut self, now: Duration, annotations: &Annotations) {
         self.reporters.retain(|_, reporter| now < reporter.report_time + REPORTER_TIMEOUT);
-        let mut demands: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
-        for reporter in self.reporters.values() {
+        let mut senders: BTreeMap<&str, (Vec<&mut Reporter>, Vec<f64>)> = BTreeMap::new();
+        for reporter in self.reporters.values_mut() {
+            reporter.read_share = None;
             let ReportClient { name, counters, is_read_limited, waiting_page_count, .. } =
                 &reporter.report;
             if let Some((cap_name, rate)) = find_read_cap(annotations, name) {
@@ -131,12 +142,16 @@ impl ClientReports {
                 let usage = (reporter.compute_rate(counters.pages_read)
                     + *waiting_page_count as f64)
                     / rate;
-                demands.entry(cap_name).or_default().push(usage.max((*is_read_limited).into()));
+                let (reporters, demands) = senders.entry(cap_name).or_default();
+                demands.push(usage.max((*is_read_limited).into()));
+                reporters.push(reporter);
             }
         }
-        let shares =
-            demands.into_iter().map(|(name, list)| (name.into(), compute_fair_share(list)));
-        self.read_shares = shares.collect();
+        for (reporters, demands) in senders.into_values() {
+            for (reporter, share) in reporters.into_iter().zip(divide_cap(demands)) {
+                reporter.read_share = Some(share);
+            }
+        }
     }
 
     pub fn count_slow_readers(&self) -> SlowReaders {

@@ -254,6 +254,17 @@ impl WriterShares {
         });
     }
 
+    /// Makes `writer` active before its append if it has a cap, which holds only active sessions.
+    pub fn add_capped_session(&mut self, now: Duration, writer: WriterId, state: &LogState) {
+        if !self.caps.is_empty()
+            && !self.sessions.contains_key(&writer)
+            && state.may_append(writer)
+            && find_cap_name(state, &state.get_annotations().get_client_name(writer)).is_some()
+        {
+            self.add_session(now, writer, state);
+        }
+    }
+
     /// Counts a batch that has entered the log.
     pub fn record_batch(
         &mut self,

@@ -278,3 +278,47 @@ fn stalled_commit_is_a_warning_and_is_measured() {
     let latency = replica.get_leader_statistics().unwrap().commit_latency;
     assert_eq!(latency.count_above(Duration::from_millis(250)), 1.0);
 }
+
+#[test]
+fn write_cap_holds_a_session_that_was_idle() {
+    let mut scenario = Scenario::new(1 << 40);
+    let batch_bytes = scenario.appends[1].batch.len() as u64;
+    let replica = &mut scenario.replica;
+    send_request(replica, build_limit(BULK_CLIENT, batch_bytes / 100, 0)).unwrap();
+    let mut append = scenario.appends[1].clone();
+    send_request(replica, Request::Append(append.clone())).unwrap();
+    let log_end = replica.get_log().get_commit().position;
+
+    replica.advance_time(START_TIME + Duration::from_secs(13));
+    replica.handle_tick();
+    append.sequence += 1;
+    replica.handle_request(TOKEN, Request::Append(append));
+    run_until_idle(replica);
+    assert_eq!(replica.get_log().get_commit().position, log_end);
+}
+
+#[test]
+fn clients_with_small_first_reads_do_not_each_get_most_of_a_read_cap() {
+    let (mut replica, _) = start_leader();
+    send_request(&mut replica, build_limit("reader@host", 0, 1024)).unwrap();
+    let mut send_reports = |waiting_page_count, is_read_limited| -> f64 {
+        let send_report = |reporter_id| {
+            let report = ReportClient {
+                name: "reader@host".to_owned(),
+                reporter_id,
+                waiting_page_count,
+                is_read_limited,
+                ..ReportClient::default()
+            };
+            match send_request(&mut replica, Request::ReportClient(report.into())) {
+                Ok(Response::ReadAllowance(allowance)) => allowance.pages_per_second.unwrap(),
+                reply => panic!("expected an allowance, but got {reply:?}"),
+            }
+        };
+        (1..=32).map(send_report).sum()
+    };
+    // The first senders get their shares before the leader knows of the later ones.
+    let harmonic_sum: f64 = (1..=32).map(|sender_count| 1024.0 / f64::from(sender_count)).sum();
+    assert!(send_reports(1, false) < harmonic_sum + 1.0);
+    assert_eq!(send_reports(0, true), 1024.0);
+}
