@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use surgepage_disk::sync_directory;
 use surgepage_protocol::WorkerId;
+use surgepage_protocol::control::page_server::UNVERIFIED_PROBLEM;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use tokio::time::sleep;
 
@@ -23,8 +24,6 @@ use crate::server::Server;
 
 const UNVERIFIED_EXTENSION: &str = "unverified";
 const MISMATCH_EXTENSION: &str = "mismatch";
-
-const UNVERIFIED_PROBLEM: &str = "store_unverified";
 
 const MARKER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -1,4 +1,6 @@
 //! Compares the pages of a worker with another copy's, or else with the archive's or the log's.
+//!
+//! A source confirms a shard only if every page that the worker may serve equals the source's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -7,9 +9,10 @@ use std::time::Duration;
 use surgepage_archive::Reconstruction;
 use surgepage_client::Client;
 use surgepage_format::{PageId, Position};
+use surgepage_protocol::backoff::Backoff;
 use surgepage_protocol::control::log::{GetReplicaStatus, GetSavedPosition, SavedPosition};
 use surgepage_protocol::page_interval::PageContent;
-use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_protocol::shard::{ShardCopies, ShardId, ShardSet};
 use surgepage_protocol::{LeaseId, ServiceError, WorkerId};
 use tokio::time::sleep;
 
@@ -26,6 +29,9 @@ const PEER_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// How long the peers must have confirmed no shard before a reconstruction starts.
 const RECONSTRUCTION_DELAY: Duration = Duration::from_secs(2);
 
+/// The delay after a reconstruction that has left a shard unconfirmed.
+const RECONSTRUCTION_BACKOFF: Backoff = Backoff::new(RECONSTRUCTION_DELAY, Duration::from_secs(60));
+
 const LEASE_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -33,6 +39,17 @@ struct Totals {
     shards: BTreeSet<ShardId>,
     page_count: usize,
     different_count: usize,
+    /// The page at which the comparison of a shard with a peer has stopped.
+    incomparable_pages: BTreeMap<(ShardId, WorkerId), PageId>,
+}
+
+/// The result of reading one page from one source.
+enum PageRead {
+    Content(PageContent),
+    /// It has failed its checksum, so it is served only after a repair from a confirmed source.
+    Damaged,
+    /// The disk has failed the read. A later one may succeed.
+    Unreadable,
 }
 
 struct Comparison {
@@ -55,7 +72,7 @@ pub(super) async fn compare_store(server: &Arc<Server>, worker: WorkerId) -> boo
         () = comparison.compare_with_peers() => {}
         () = comparison.compare_with_reconstructions() => {}
     }
-    let Totals { shards, page_count, different_count } =
+    let Totals { shards, page_count, different_count, .. } =
         std::mem::take(&mut *comparison.lock_totals());
     tracing::info!(%worker, page_count, different_count, "compared a store of release 0.1.0");
     let is_confirmed = different_count == 0;
@@ -91,10 +108,10 @@ impl Comparison {
         let shards = (0..).map(ShardId).zip(&map.shards).filter(|(shard, _)| {
             !has_verdict && stored_shards.contains(shard) && !totals.shards.contains(shard)
         });
-        let list_peers = |workers: &[WorkerId]| {
-            workers.iter().copied().filter(|id| *id != self.worker).collect()
+        let list_peers = |ShardCopies { serving, leaving, .. }: &ShardCopies| {
+            serving.iter().chain(leaving).copied().filter(|id| *id != self.worker).collect()
         };
-        shards.map(|(shard, copies)| (shard, list_peers(&copies.serving))).collect()
+        shards.map(|(shard, copies)| (shard, list_peers(copies))).collect()
     }
 
     async fn connect(&self, worker: WorkerId) -> Result<Peer, TransferError> {
@@ -119,29 +136,50 @@ impl Comparison {
         }
     }
 
-    async fn compare_with_peer(&self, peer: WorkerId) -> Result<(), TransferError> {
+    async fn compare_with_peer(&self, peer_id: WorkerId) -> Result<(), TransferError> {
         let (client, mut shards) = (&self.server.client, self.list_remaining_shards().await);
-        shards.retain(|_, peers| peers.contains(&peer));
-        let (mut own, mut peer) = tokio::try_join!(self.connect(self.worker), self.connect(peer))?;
-        for shard in shards.into_keys().take_while(|_| !self.has_verdict()) {
+        shards.retain(|_, peers| peers.contains(&peer_id));
+        let (mut own, mut peer) =
+            tokio::try_join!(self.connect(self.worker), self.connect(peer_id))?;
+        'shards: for shard in shards.into_keys().take_while(|_| !self.has_verdict()) {
+            let stop_page = self.lock_totals().incomparable_pages.get(&(shard, peer_id)).copied();
+            if let Some(page_id) = stop_page
+                && self.compare_pages(&mut own, &mut peer, &[page_id]).await?.is_some()
+            {
+                continue;
+            }
             let (own_ids, peer_ids) =
                 tokio::try_join!(own.list_shard(client, shard), peer.list_shard(client, shard))?;
             let page_ids = Vec::from_iter(BTreeSet::from_iter(own_ids.into_iter().chain(peer_ids)));
             for page_ids in page_ids.chunks(PAGES_PER_READ) {
-                let saved = client.call_leader(&GetSavedPosition {}).await?;
-                let (own_pages, peer_pages) = tokio::try_join!(
-                    self.read_pages(&mut own, page_ids, &saved),
-                    self.read_pages(&mut peer, page_ids, &saved)
-                )?;
-                self.count_pages(page_ids, own_pages, peer_pages);
+                if let Some(page_id) = self.compare_pages(&mut own, &mut peer, page_ids).await? {
+                    tracing::warn!(worker = %self.worker, peer = %peer_id, %page_id, "a damaged or unreadable page leaves a store of release 0.1.0 unconfirmed");
+                    self.lock_totals().incomparable_pages.insert((shard, peer_id), page_id);
+                    continue 'shards;
+                }
             }
             self.lock_totals().shards.insert(shard);
         }
         Ok(())
     }
 
+    /// Compares `page_ids` at the saved position. Returns the result of [`Self::count_pages`].
+    async fn compare_pages(
+        &self,
+        own: &mut Peer,
+        peer: &mut Peer,
+        page_ids: &[PageId],
+    ) -> Result<Option<PageId>, TransferError> {
+        let saved = self.server.client.call_leader(&GetSavedPosition {}).await?;
+        let (own_pages, peer_pages) = tokio::try_join!(
+            self.read_pages(own, page_ids, &saved),
+            self.read_pages(peer, page_ids, &saved)
+        )?;
+        Ok(self.count_pages(page_ids, own_pages, peer_pages, true))
+    }
+
     async fn compare_with_reconstructions(self: &Arc<Self>) {
-        let mut previous_count = 0;
+        let (mut previous_count, mut backoff) = (0, RECONSTRUCTION_BACKOFF);
         while let shards = self.list_remaining_shards().await
             && !shards.is_empty()
         {
@@ -156,6 +194,8 @@ impl Comparison {
             if let Err(error) = self.compare_with_reconstruction().await {
                 tracing::warn!(worker = %self.worker, %error, "cannot confirm a store of release 0.1.0 yet");
                 sleep(RECONSTRUCTION_DELAY).await;
+            } else if !self.list_remaining_shards().await.is_empty() {
+                sleep(backoff.take_delay()).await;
             }
         }
     }
@@ -207,7 +247,8 @@ impl Comparison {
         saved: &SavedPosition,
     ) -> Result<(), TransferError> {
         let mut own = self.connect(self.worker).await?;
-        for shard in shards.0.into_iter().take_while(|_| !self.has_verdict()) {
+        'shards: for shard in shards.0.into_iter().take_while(|_| !self.has_verdict()) {
+            let is_verified = reconstruction.is_verified(shard);
             let mut own_ids = BTreeSet::from_iter(own.list_shard(client, shard).await?);
             let mut next_page = Some(PageId::default());
             while let Some(first_page) = next_page {
@@ -222,8 +263,14 @@ impl Comparison {
                 }));
                 for page_ids in Vec::from_iter(expected.keys().copied()).chunks(PAGES_PER_READ) {
                     let own_pages = self.read_pages(&mut own, page_ids, saved).await?;
-                    let expected_pages = page_ids.iter().map(|id| expected.remove(id)).collect();
-                    self.count_pages(page_ids, own_pages, expected_pages);
+                    let contents = page_ids.iter().filter_map(|id| expected.remove(id));
+                    let expected_pages = contents.map(PageRead::Content).collect();
+                    if let Some(page_id) =
+                        self.count_pages(page_ids, own_pages, expected_pages, is_verified)
+                    {
+                        tracing::warn!(worker = %self.worker, %page_id, "a page that is unreadable, or differs from an unverified snapshot, leaves a store of release 0.1.0 unconfirmed");
+                        continue 'shards;
+                    }
                 }
             }
             self.lock_totals().shards.insert(shard);
@@ -231,13 +278,12 @@ impl Comparison {
         Ok(())
     }
 
-    /// Returns the content of each of `page_ids`, or `None` if it is damaged or unreadable.
     async fn read_pages(
         &self,
         copy: &mut Peer,
         page_ids: &[PageId],
         saved: &SavedPosition,
-    ) -> Result<Vec<Option<PageContent>>, TransferError> {
+    ) -> Result<Vec<PageRead>, TransferError> {
         let replies = copy.read_pages(page_ids, saved).await?;
         let pages = page_ids.iter().zip(replies).map(|(&page_id, reply)| match reply {
             Ok(interval) => {
@@ -245,28 +291,38 @@ impl Comparison {
                 for (position, payload) in interval.iter_records() {
                     content.apply_record(&*self.server.format, page_id, position, payload);
                 }
-                Ok(Some(content))
+                Ok(PageRead::Content(content))
             }
-            Err(ServiceError::Corrupt { .. }) => Ok(None),
-            Err(error) if error.is_unreadable_page() => Ok(None),
+            Err(ServiceError::Corrupt { .. }) => Ok(PageRead::Damaged),
+            Err(error) if error.is_unreadable_page() => Ok(PageRead::Unreadable),
             Err(error) => Err(error.into()),
         });
         pages.collect()
     }
 
+    /// Returns a page that is neither confirmed nor proven different. Unless `is_other_complete`,
+    /// a difference proves nothing.
     fn count_pages(
         &self,
         page_ids: &[PageId],
-        own_pages: Vec<Option<PageContent>>,
-        other_pages: Vec<Option<PageContent>>,
-    ) {
+        own_pages: Vec<PageRead>,
+        other_pages: Vec<PageRead>,
+        is_other_complete: bool,
+    ) -> Option<PageId> {
         let mut totals = self.lock_totals();
         for (&page_id, pair) in page_ids.iter().zip(own_pages.into_iter().zip(other_pages)) {
-            let (Some(mut own_page), Some(mut other_page)) = pair else { continue };
+            let (mut own_page, mut other_page) = match pair {
+                (PageRead::Content(own), PageRead::Content(other)) => (own, other),
+                (PageRead::Damaged, _) => continue,
+                _ => return Some(page_id),
+            };
             for page in [&mut own_page, &mut other_page] {
                 if let PageContent::Image(image) = page {
                     self.server.format.finish_page(page_id, image);
                 }
+            }
+            if own_page != other_page && !is_other_complete {
+                return Some(page_id);
             }
             if own_page != other_page && totals.different_count == 0 {
                 tracing::warn!(worker = %self.worker, %page_id, "a page of a store of release 0.1.0 differs");
@@ -274,6 +330,7 @@ impl Comparison {
             totals.page_count += 1;
             totals.different_count += usize::from(own_page != other_page);
         }
+        None
     }
 }
 

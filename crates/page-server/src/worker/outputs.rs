@@ -2,6 +2,7 @@
 
 use std::io;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use surgepage_client::Client;
@@ -39,6 +40,10 @@ impl OutputDispatcher {
             }
             Output::Call(id, Call::ReportProgress(mut report)) => {
                 report.superseded_address = self.cell.server.find_superseded_address();
+                if !self.cell.server.are_stores_confirmed.load(Relaxed) {
+                    // A worker without a map counts as no copy, for moves and for trimming.
+                    (report.is_serving, report.shard_map_version) = (false, 0);
+                }
                 let client = self.log_client.clone();
                 self.spawn_call(id, async move {
                     client.call_leader(&report).await.map(CallReply::Progress)

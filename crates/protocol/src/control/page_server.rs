@@ -92,6 +92,9 @@ impl PageList {
     }
 }
 
+/// The kind of a server's problem while it has an unconfirmed store of release 0.1.0.
+pub const UNVERIFIED_PROBLEM: &str = "store_unverified";
+
 /// Declares that the connection's reads only compare pages, and store none. A server answers no
 /// other read while it has an unconfirmed store of release 0.1.0.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

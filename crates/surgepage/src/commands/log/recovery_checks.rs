@@ -7,7 +7,9 @@ use surgepage_archive::{Archive, ArchiveError};
 use surgepage_client::{Client, ClientError};
 use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::control::log::{ComputeLogChecksum, ReplicaStatus};
-use surgepage_protocol::control::page_server::{GetServerStatus, GetStoredShardMap, ServerStatus};
+use surgepage_protocol::control::page_server::{
+    GetServerStatus, GetStoredShardMap, ServerStatus, UNVERIFIED_PROBLEM,
+};
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{NodeId, ServiceError, WorkerId};
@@ -17,7 +19,9 @@ use surgepage_protocol::{NodeId, ServiceError, WorkerId};
 pub async fn check_archive(client: &Client, survivor: &ReplicaStatus) -> anyhow::Result<bool> {
     let (config, log_end) = (client.get_config(), survivor.log_end);
     if config.archive.is_none() {
-        return Ok(survivor.trimmed <= config.start_position);
+        let has_started_empty =
+            config.is_imported.map_or(survivor.has_started_empty, |is_imported| !is_imported);
+        return Ok(has_started_empty && survivor.trimmed <= config.start_position);
     }
     let archive = match Archive::open(config).await {
         Err(ArchiveError::NotCreated { .. }) => {
@@ -83,6 +87,17 @@ pub async fn check_page_servers(
             Ok(status) => {
                 match find_conflict(&status, survivor.log_end, lineage) {
                     Some(conflict) => conflicts.push(conflict),
+                    None if status
+                        .problems
+                        .iter()
+                        .any(|entry| entry.kind == UNVERIFIED_PROBLEM) =>
+                    {
+                        eprintln!(
+                            "page server {} counts as no copy: its store of release 0.1.0 is \
+                             unconfirmed ({UNVERIFIED_PROBLEM})",
+                            server.id
+                        )
+                    }
                     None => matching_servers.push(status),
                 }
                 maps.extend(client.call_worker(worker, &GetStoredShardMap {}).await?);

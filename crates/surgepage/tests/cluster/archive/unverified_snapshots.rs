@@ -70,6 +70,25 @@ async fn unverified_snapshot_is_taken_again_by_a_server_that_starts_empty() {
 }
 
 #[tokio::test]
+async fn migrated_store_is_not_refused_for_pages_that_an_unverified_snapshot_lacks() {
+    let (cluster, history) = start_with_incomplete_snapshot().await;
+    let server = &cluster.get_config().page_servers[0];
+    cluster.kill(PAGE_SERVERS[0]);
+    fs::remove_file(list_objects(&cluster, "log/000000000").into_iter().min().unwrap()).unwrap();
+    let marker_path = server.data_directory.join("worker-0.unverified");
+    fs::write(&marker_path, "").unwrap();
+    cluster.start(PAGE_SERVERS[0]).unwrap();
+    wait_until("the comparison stops at a missing page", async || {
+        assert!(marker_path.exists(), "the store is confirmed or refused");
+        let log = cluster.read_log(PAGE_SERVERS[0]);
+        log.contains("differs from an unverified snapshot").then_some(())
+    })
+    .await;
+    fs::remove_file(marker_path).unwrap();
+    history.assert_pages_match(&cluster.connect(), history.end).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue: an unverified snapshot is a shard's only source")]
 async fn export_refuses_an_incomplete_snapshot_without_the_log_before_it() {
     let (cluster, history) = start_with_incomplete_snapshot().await;

@@ -8,6 +8,7 @@ use surgepage_client::{PAGE_SIZE, PageId, Position};
 use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_postgres::encode_import_record;
 use surgepage_protocol::control::archive::ChangeServers;
+use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::lineage::ANY_EPOCH;
@@ -190,8 +191,9 @@ async fn empty_server_copies_a_migrated_store_only_after_its_confirmation() {
     assert_text(&cluster.connect(), position, b"end").await;
 }
 
-#[tokio::test]
-async fn migrated_store_is_compared_although_the_map_does_not_let_it_serve_yet() {
+/// Returns a cluster in which server 0 has the foreign store, and is the stopped target of a move.
+/// Of the shard's copies, only server 2 runs.
+async fn start_move_to_foreign_store() -> (TestCluster, Position) {
     let (mut cluster, position) = create_with_foreign_store("native").await;
     cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
     let source = NodeId::PageServer(cluster.add_page_server(&ClusterLayout::default()).unwrap());
@@ -216,6 +218,61 @@ async fn migrated_store_is_compared_although_the_map_does_not_let_it_serve_yet()
     fs::remove_file(&marker_path).unwrap();
 
     install_foreign_store(&cluster);
+    (cluster, position)
+}
+
+#[tokio::test]
+async fn migrated_store_is_compared_although_the_map_does_not_let_it_serve_yet() {
+    let (cluster, position) = start_move_to_foreign_store().await;
+    assert_server_is_refused(&cluster, position).await;
+}
+
+#[tokio::test]
+async fn unconfirmed_store_does_not_complete_a_move() {
+    let (cluster, _) = start_move_to_foreign_store().await;
+    cluster.kill(NodeId::PageServer(ServerId(2)));
+    cluster.start(SERVERS[0]).unwrap();
+    let client = cluster.connect();
+    let placement = wait_until("only server 0 reports", async || {
+        let placement = client.call_leader(&GetReplicaStatus {}).await.ok()?.placement?;
+        (placement.silent_servers == [1, 2].map(ServerId)).then_some(placement)
+    })
+    .await;
+    assert_eq!(client.get_shard_map().await.unwrap().shards[0].loading, [WORKER]);
+    assert_eq!(placement.unavailable_shard_count, 1);
+}
+
+#[tokio::test]
+async fn page_that_is_damaged_on_the_peer_leaves_a_migrated_store_unconfirmed() {
+    let (mut cluster, position) = create_with_foreign_store("native").await;
+    // Imported pages are in no log, so the peer cannot repair its page.
+    cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+    cluster.update_config(|config| config.policy = "idle".to_owned()).unwrap();
+    cluster.start_and_wait().await;
+    let (client, peer) = (cluster.connect(), WorkerId { server: ServerId(1), index: 0 });
+    wait_until("the peer has an image of every page", async || {
+        let status = client.call_worker(peer, &GetServerStatus {}).await.ok()?;
+        (status.workers[0].applied == position).then_some(())
+    })
+    .await;
+    for node in SERVERS {
+        cluster.stop(node).await.unwrap();
+    }
+    let path = cluster.directory.path().join("page-server-1/worker-0/images");
+    let mut images = fs::read(&path).unwrap();
+    images.chunks_mut(PAGE_SIZE).find(|image| image.starts_with(b"A\0\0\0")).unwrap()[1] = 1;
+    fs::write(path, images).unwrap();
+    install_foreign_store(&cluster);
+    cluster.start_all().unwrap();
+    let marker_path = get_store_path(&cluster).with_extension("unverified");
+    wait_until("the comparison stops at the damaged page", async || {
+        assert!(marker_path.exists(), "the foreign store is confirmed");
+        cluster.read_log(SERVERS[0]).contains("a damaged or unreadable page leaves").then_some(())
+    })
+    .await;
+
+    cluster.kill(SERVERS[0]);
+    cluster.update_config(|config| config.is_imported = Some(false)).unwrap();
     assert_server_is_refused(&cluster, position).await;
 }
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use surgepage_archive::{Archive, SegmentBuilder};
 use surgepage_client::{PageId, Position};
-use surgepage_local_cluster::ClusterLayout;
-use surgepage_protocol::ReplicaId;
+use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_protocol::control::log::{ForceTrust, GetSavedPosition, JoinRecovery, ReplicaStatus};
+use surgepage_protocol::{ReplicaId, ServerId};
 
 use super::commands::{append_uncommitted_batch, force_recovery};
 use super::membership::append_text;
@@ -77,6 +77,32 @@ async fn operator_is_not_told_to_erase_the_last_copies() {
     .await;
     wipe_other_replicas(&cluster, survivor);
     force_recovery(&cluster, batch.start).await.expect_error(1, "keep the page servers' files");
+}
+
+#[tokio::test]
+async fn operator_is_not_told_to_erase_a_copy_for_an_unconfirmed_store() {
+    let mut cluster = LogCluster::start().await;
+    cluster.start_and_wait().await;
+    append_text(&cluster, b"saved").await;
+    cluster.wait_for_all_replicas().await;
+    let [ahead_server, unconfirmed_server] = [0, 1].map(|id| NodeId::PageServer(ServerId(id)));
+    cluster.stop(unconfirmed_server).await.unwrap();
+    let [.., survivor] = cluster.find_roles::<3>().await;
+    cluster.kill_replica(survivor);
+    let batch = append_text(&cluster, b"lost").await;
+    cluster.connect().get_page(PageId::new(1, 0), batch.end).await.unwrap();
+    cluster.stop(ahead_server).await.unwrap();
+    wipe_other_replicas(&cluster, survivor);
+    // Imported pages are in no log, so only a copy can rebuild a shard.
+    cluster.cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+    let marker_path =
+        cluster.get_config().page_servers[1].data_directory.join("worker-0.unverified");
+    fs::write(&marker_path, "").unwrap();
+    force_recovery(&cluster, batch.start).await.expect_error(1, "keep the page servers' files");
+
+    cluster.kill(unconfirmed_server);
+    fs::remove_file(marker_path).unwrap();
+    force_recovery(&cluster, batch.start).await.expect_error(1, "on an empty data directory first");
 }
 
 #[tokio::test]
