@@ -16,18 +16,21 @@ use surgepage_protocol::records::RecordsHeader;
 use surgepage_protocol::shard::{ShardCopies, ShardMap};
 use surgepage_protocol::{ServerId, WorkerId};
 use surgepage_store::simulated_disk::SimulatedDisk;
-use surgepage_store::{IoRequest, StoreConfig, StoreFile};
+use surgepage_store::{IoRequest, Store, StoreConfig, StoreFile};
 
 use crate::*;
 
 const SAVED: Position = Position(100);
 
 /// A host whose disk finishes no request.
-struct StubHost(Instant);
+pub(crate) struct StubHost {
+    pub now: Instant,
+    pub free_bytes: u64,
+}
 
 impl Host for StubHost {
     fn read_clock(&self) -> Instant {
-        self.0
+        self.now
     }
     fn push_io(&mut self, _: IoRequest) {}
     fn submit_io(&mut self) {}
@@ -42,7 +45,7 @@ impl Host for StubHost {
         DiskCounters::default()
     }
     fn measure_disk_space(&self) -> io::Result<DiskSpace> {
-        Ok(DiskSpace { free_bytes: 1 << 40, total_bytes: 1 << 40 })
+        Ok(DiskSpace { free_bytes: self.free_bytes, total_bytes: 1 << 40 })
     }
     fn reserve_space(&mut self, _: u64) -> io::Result<()> {
         Ok(())
@@ -60,13 +63,23 @@ impl Host for StubHost {
 }
 
 /// Creates an empty worker that is to copy one shard from a peer.
-#[expect(clippy::disallowed_methods, reason = "only differences from this instant matter")]
 fn create_worker() -> Worker<StubHost> {
+    create_worker_with(2, |_| {})
+}
+
+/// Creates the first of the `copy_count` workers of one shard, with the store that `edit_store` leaves.
+#[expect(clippy::disallowed_methods, reason = "only differences from this instant matter")]
+pub(crate) fn create_worker_with(
+    copy_count: u32,
+    edit_store: impl FnOnce(&mut Store),
+) -> Worker<StubHost> {
     let log_replicas = vec![LogReplicaConfig::default()];
-    let config = ClusterConfig { shard_count: 1, log_replicas, ..ClusterConfig::default() };
+    let policy = "eager".to_owned();
+    let config = ClusterConfig { shard_count: 1, log_replicas, policy, ..ClusterConfig::default() };
     let (id, format) = (WorkerId::default(), Arc::new(NativeFormat::default()));
     let store_config = StoreConfig::new(1, Position(0), 64 << 20);
-    let store = SimulatedDisk::default().open_store(store_config, format.clone()).unwrap();
+    let mut store = SimulatedDisk::default().open_store(store_config, format.clone()).unwrap();
+    edit_store(&mut store);
     let settings = WorkerSettings {
         id,
         config: Arc::new(config),
@@ -79,8 +92,9 @@ fn create_worker() -> Worker<StubHost> {
     };
     let (lineage, rebuild_reason, corrupt_store_path) = Default::default();
     let opened = OpenedStore { store, lineage, rebuild_reason, corrupt_store_path };
-    let mut worker = Worker::new(settings, opened, StubHost(Instant::now())).unwrap();
-    let serving = vec![id, WorkerId { server: ServerId(1), index: 0 }];
+    let host = StubHost { now: Instant::now(), free_bytes: 1 << 40 };
+    let mut worker = Worker::new(settings, opened, host).unwrap();
+    let serving = (0..copy_count).map(|id| WorkerId { server: ServerId(id), index: 0 }).collect();
     let shards = vec![ShardCopies { serving, ..ShardCopies::default() }];
     let map = ShardMap { version: 1, shards, ..ShardMap::default() };
     worker.handle_shard_map(AssignedShards::new(Arc::new(map), id));
@@ -92,8 +106,8 @@ fn create_worker() -> Worker<StubHost> {
 fn run_worker(worker: &mut Worker<StubHost>) -> Option<(SourceId, SubscriptionId, Subscribe)> {
     let mut subscription = None;
     for _ in 0..50 {
-        worker.get_host_mut().0 += Duration::from_millis(20);
-        let now = worker.get_host_mut().0;
+        worker.get_host_mut().now += Duration::from_millis(20);
+        let now = worker.get_host_mut().now;
         worker.run_turn(now).unwrap();
         while let Some(output) = worker.poll_output() {
             match output {

@@ -10,6 +10,8 @@ mod peer_probe;
 mod repair;
 mod source_check;
 mod step;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use discard::{CorruptStore, StaleStore};
 pub(crate) use loader::{DISK_SPACE, MEMORY, ShardLoader};

@@ -1,0 +1,92 @@
+//! Drives a worker's repair of a page with scripted replies.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use surgepage_format::native::{Operation, RECORD_HEADER_BYTES, encode_record};
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::lineage::Lineage;
+use surgepage_protocol::page_interval::{PageContent, PageInterval};
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
+use surgepage_protocol::shard::ShardId;
+use surgepage_store::Store;
+
+use crate::follower::tests::{StubHost, create_worker_with};
+use crate::*;
+
+const PAGE_ID: PageId = PageId::new(1, 0);
+
+/// Returns the frame after the received position of `store`, with one record of [`PAGE_ID`].
+fn build_next_frame(store: &Store) -> (RecordsHeader, Bytes) {
+    let (mut record, mut entries) = (Vec::new(), Vec::new());
+    encode_record(&mut record, PAGE_ID, Operation::Write { offset: 0, data: &[1] }).unwrap();
+    let start = store.get_positions().received;
+    let end = start + record.len() as u64;
+    encode_record_entry(&mut entries, PAGE_ID, end, &[&record[RECORD_HEADER_BYTES..]]);
+    let shard_set_digest = store.list_shards().compute_digest();
+    (
+        RecordsHeader { start, end, saved: end, shard_set_digest, ..Default::default() },
+        entries.into(),
+    )
+}
+
+/// Runs `worker` for `duration` of simulated time. Returns the outputs that it has not answered.
+fn run_worker(worker: &mut Worker<StubHost>, duration: Duration) -> Vec<Output> {
+    let (end, mut outputs) = (worker.get_host_mut().now + duration, Vec::new());
+    while worker.get_host_mut().now < end {
+        worker.get_host_mut().now += Duration::from_millis(20);
+        let now = worker.get_host_mut().now;
+        worker.run_turn(now).unwrap();
+        while let Some(output) = worker.poll_output() {
+            match output {
+                Output::Log(source, LogCommand::Connect(_)) => {
+                    worker.handle_log_event(source, LogEvent::Connected)
+                }
+                output => outputs.push(output),
+            }
+        }
+    }
+    outputs
+}
+
+#[test]
+fn repair_that_waits_for_disk_space_does_not_stop_replay() {
+    let mut worker = create_worker_with(1, |store| {
+        store.add_shards([ShardId(0)]);
+        let marker = PageInterval::new(Position(0), true, PageContent::Damaged);
+        store.install_page(PAGE_ID, Position(0), &marker).unwrap();
+        store.finish_loading(ShardId(0), Position(0));
+        let (header, entries) = build_next_frame(store);
+        store.ingest(&RecordsFrame { header, entries: &entries }).unwrap();
+    });
+    let (mut subscription, mut call_id) = (None, None);
+    for output in run_worker(&mut worker, Duration::from_millis(200)) {
+        match output {
+            Output::Log(source, LogCommand::Subscribe(id, _)) => subscription = Some((source, id)),
+            Output::Call(id, Call::ReconstructPages { .. }) => call_id = Some(id),
+            _ => {}
+        }
+    }
+    let end = worker.reserve_repair_end([PAGE_ID].into());
+    let ((source, id), (header, entries)) =
+        (subscription.unwrap(), build_next_frame(worker.get_store()));
+    for message in [
+        SubscriptionMessage::Reply(Ok(Lineage::default())),
+        SubscriptionMessage::Records(header, entries),
+    ] {
+        worker.handle_log_event(source, LogEvent::Message(id, message));
+    }
+    // This much allows replay, but no installation.
+    worker.get_host_mut().free_bytes = 12 << 20;
+    run_worker(&mut worker, Duration::from_millis(200));
+    assert_eq!(worker.get_store().get_positions().received, header.end);
+    assert!(worker.get_store().get_replayed_position() < header.end);
+
+    let pages = vec![(PAGE_ID, vec![PageInterval::new(end, true, PageContent::Absent)])];
+    let reply = CallReply::ReconstructedPages(ReconstructedPages { end, pages });
+    let now = worker.get_host_mut().now;
+    worker.handle_call_result(now, call_id.unwrap(), Ok(reply));
+    run_worker(&mut worker, Duration::from_secs(5));
+    assert_eq!(worker.get_status().pages_repaired, 0);
+    assert_eq!(worker.get_store().get_replayed_position(), header.end);
+}
