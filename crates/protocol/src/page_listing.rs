@@ -1,8 +1,7 @@
 //! Enumerates a shard's pages for a copy or a snapshot, and verifies that none was skipped.
 //!
 //! A list of one part is atomic. A longer one is requested a second time, and the pages that only
-//! the second pass has are returned too. That also covers a source of an earlier release, whose cursors
-//! change their meaning when it reloads the shard.
+//! the second pass has are returned too.
 
 use std::collections::BTreeMap;
 

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use surgepage_client::Client;
-use surgepage_format::PageId;
+use surgepage_format::{FileId, PageId};
 use surgepage_protocol::control::log::{GetSavedPosition, SavedPosition};
-use surgepage_protocol::control::page_server::{ListPages, PageList, StartStoreComparison};
+use surgepage_protocol::control::page_server::{
+    GetFileSize, ListPages, PageList, StartStoreComparison,
+};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::page_interval::PageInterval;
@@ -16,6 +18,7 @@ use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
 use surgepage_worker::IntervalId;
 
 use super::TransferError;
+use super::legacy_listing::{self, ListSource};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,6 +35,24 @@ async fn run_with_timeout<T>(
     Ok(tokio::time::timeout(timeout, request)
         .await
         .map_err(|_| TransferError::Timeout(timeout))??)
+}
+
+impl ListSource for Peer {
+    async fn request_part(&mut self, request: &ListPages) -> Result<PageList, TransferError> {
+        run_with_timeout(REQUEST_TIMEOUT, self.0.call(request)).await
+    }
+
+    /// Only the refusal of a request with another version states it.
+    async fn request_map_version(&mut self, request: &ListPages) -> Result<u64, TransferError> {
+        let ListPages { position, epoch, .. } = *request;
+        let request = GetFileSize { file: FileId(0), position, epoch, shard_map_version: 0 };
+        match run_with_timeout(REQUEST_TIMEOUT, self.0.call(&request)).await {
+            Err(TransferError::Peer(TransportError::Service(ServiceError::WrongServer {
+                shard_map_version,
+            }))) => Ok(shard_map_version),
+            result => result.map(|_| request.shard_map_version),
+        }
+    }
 }
 
 impl Peer {
@@ -60,7 +81,7 @@ impl Peer {
     }
 
     pub async fn list_pages(&mut self, request: &ListPages) -> Result<PageList, TransferError> {
-        run_with_timeout(REQUEST_TIMEOUT, self.0.call(request)).await
+        legacy_listing::list_pages(self, request).await
     }
 
     /// Returns every page of `shard` that may exist at a retained position.
