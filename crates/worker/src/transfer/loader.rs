@@ -32,7 +32,7 @@ use crate::state::SharedState;
 
 const INITIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(25), Duration::from_secs(1));
 
-/// How often a load checks whether the store has deleted the pages of dropped shards.
+/// How often a load checks whether the store has deleted dropped shards, or the trim limit has fallen.
 const DROP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How long a load waits for spare capacity before it asks again.
@@ -40,6 +40,9 @@ const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A deferral is reported until batches have been admitted for this long.
 const DEFERRAL_REPORT_DURATION: Duration = Duration::from_secs(4);
+
+/// How long an empty store waits for the leader to either keep or trim a log that is still whole.
+const TRIM_DECISION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A serving worker starts no load from the first disk usage on, and cancels one at the second, so
 /// that new shards do not stop its writers.
@@ -97,6 +100,8 @@ pub(crate) struct ShardLoader {
     failed_peers: BTreeSet<WorkerId>,
     /// Since when no peer has provided the missing shards.
     peer_outage_start: Option<Instant>,
+    /// Since when an empty store has waited for [`TRIM_DECISION_TIMEOUT`].
+    trim_wait_start: Option<Instant>,
     /// Since when each peer has failed all its checks.
     peer_failure_times: BTreeMap<WorkerId, Instant>,
     /// The peers' shards that have a damaged page.
@@ -132,6 +137,7 @@ impl ShardLoader {
             random,
             failed_peers: BTreeSet::new(),
             peer_outage_start: None,
+            trim_wait_start: None,
             peer_failure_times: BTreeMap::new(),
             damaged_copies: BTreeSet::new(),
             missing_copies: BTreeSet::new(),
@@ -372,7 +378,7 @@ impl ShardLoader {
         self.damaged_copies.clear();
         self.missing_copies.clear();
         self.peer_failure_times.clear();
-        self.deferral = None;
+        (self.deferral, self.trim_wait_start) = (None, None);
         Phase::Idle
     }
 
@@ -441,6 +447,16 @@ impl ShardLoader {
                     .is_some_and(|status| status.unavailable_shard_count > 0));
         let is_new_cluster =
             can_replay_whole_log && (leader.horizon <= log_start || may_lack_copies);
+        // The leader withdraws its trim limit only after this worker's report that it lacks shards.
+        if state.config.archive.is_none()
+            && can_replay_whole_log
+            && !is_new_cluster
+            && !assigned.serving.is_empty()
+            && now < *self.trim_wait_start.get_or_insert(now) + TRIM_DECISION_TIMEOUT
+        {
+            self.next_plan_time = now + DROP_POLL_INTERVAL;
+            return Ok(Phase::Planning);
+        }
         let has_outage_timed_out = self
             .peer_outage_start
             .is_some_and(|start| now - start >= state.config.rereplication_timeout);

@@ -1,10 +1,11 @@
-//! Drives a worker's repair of a page with scripted replies.
+//! Drives a worker's loads and repairs with scripted replies.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use surgepage_format::native::{Operation, RECORD_HEADER_BYTES, encode_record};
 use surgepage_format::{PageId, Position};
+use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
@@ -89,4 +90,31 @@ fn repair_that_waits_for_disk_space_does_not_stop_replay() {
     run_worker(&mut worker, Duration::from_secs(5));
     assert_eq!(worker.get_status().pages_repaired, 0);
     assert_eq!(worker.get_store().get_replayed_position(), header.end);
+}
+
+#[test]
+fn empty_store_copies_from_a_peer_only_if_the_leader_will_trim_the_whole_log() {
+    let saved = Position(100);
+    for is_limit_withdrawn in [false, true] {
+        let (mut worker, mut has_asked_peer) = (create_worker_with(2, |_| {}), false);
+        for round in 0..100 {
+            let trim_limit = if is_limit_withdrawn && round >= 3 { Position(0) } else { saved };
+            for output in run_worker(&mut worker, Duration::from_millis(100)) {
+                has_asked_peer |= matches!(output, Output::Call(_, Call::ListPages { .. }));
+                if let Output::Call(id, Call::GetLeaderStatus) = output {
+                    let status = ReplicaStatus {
+                        saved,
+                        horizon: saved,
+                        trim_limit,
+                        has_started_empty: true,
+                        ..Default::default()
+                    };
+                    let now = worker.get_host_mut().now;
+                    worker.handle_call_result(now, id, Ok(CallReply::LeaderStatus(status.into())));
+                }
+            }
+        }
+        assert_eq!(has_asked_peer, !is_limit_withdrawn);
+        assert_eq!(worker.get_store().list_shards().0.len(), usize::from(is_limit_withdrawn));
+    }
 }
