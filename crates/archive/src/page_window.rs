@@ -1,6 +1,6 @@
 //! The pages of one range of a shard, and their history, while a reconstruction applies the log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat, Truncation};
 use surgepage_protocol::page_interval::{MAX_INTERVAL_RECORD_BYTES, PageContent, PageInterval};
@@ -15,17 +15,22 @@ struct PageState {
     snapshot_position: Position,
     content: PageContent,
     /// Oldest first. Empty until the page changes after `history_start`.
-    intervals: Vec<PageInterval>,
+    intervals: VecDeque<PageInterval>,
     /// The record count and the cost of the last interval.
     chain_length: (u32, u64),
     memory_bytes: usize,
+}
+
+fn estimate_interval_bytes(interval: &PageInterval) -> usize {
+    // The list of records has spare capacity.
+    PAGE_SIZE + 2 * interval.get_record_bytes()
 }
 
 impl PageState {
     /// Starts an interval at the current content. Returns the memory that it adds.
     fn start_interval(&mut self, start: Position) -> usize {
         let is_oldest = self.intervals.is_empty();
-        self.intervals.push(PageInterval::new(start, is_oldest, self.content.clone()));
+        self.intervals.push_back(PageInterval::new(start, is_oldest, self.content.clone()));
         self.chain_length = (0, 0);
         PAGE_SIZE
     }
@@ -48,17 +53,17 @@ impl PageState {
             Some(payload) => self.content.apply_record(format, page_id, position, payload),
             None => self.content = PageContent::Absent,
         }
-        if let Some(interval) = self.intervals.last_mut() {
+        if let Some(interval) = self.intervals.back_mut() {
             let (record_count, cost_nanos) = &mut self.chain_length;
             let has_room = *record_count < MAX_INTERVAL_RECORD_COUNT
                 && *cost_nanos < MAX_INTERVAL_COST_NANOS
                 && interval.get_record_bytes() < MAX_INTERVAL_RECORD_BYTES;
             if let Some(payload) = payload.filter(|_| has_room) {
+                let previous_bytes = estimate_interval_bytes(interval);
                 interval.push_record(position, payload);
                 *record_count += 1;
                 *cost_nanos += u64::from(format.describe_record(payload).cost_nanos);
-                // The list of records has spare capacity.
-                added_bytes += 2 * payload.len();
+                added_bytes += estimate_interval_bytes(interval) - previous_bytes;
             } else {
                 added_bytes += self.start_interval(position);
             }
@@ -78,6 +83,9 @@ pub(crate) struct PageWindow<'a> {
     present_pages: BTreeSet<PageId>,
     /// If set, the window ignores all other pages.
     selected_pages: Option<BTreeSet<PageId>>,
+    /// If set, the window ignores later changes, and a page that exceeds the memory limit by itself
+    /// loses its oldest intervals.
+    history_end: Option<Position>,
     first_page: PageId,
     end_page: Option<PageId>,
     memory_bytes: usize,
@@ -101,6 +109,7 @@ impl<'a> PageWindow<'a> {
             pages,
             present_pages,
             selected_pages: None,
+            history_end: None,
             first_page,
             end_page,
             memory_bytes,
@@ -110,6 +119,15 @@ impl<'a> PageWindow<'a> {
 
     pub fn select_pages(&mut self, page_ids: BTreeSet<PageId>) {
         self.selected_pages = Some(page_ids);
+    }
+
+    /// Keeps only the newest history up to `end` that fits in memory.
+    pub fn limit_history(&mut self, end: Position) {
+        self.history_end = Some(end);
+    }
+
+    fn covers_position(&self, position: Position) -> bool {
+        self.history_end.is_none_or(|end| position <= end)
     }
 
     pub fn select_inserted_pages(&mut self) {
@@ -139,6 +157,9 @@ impl<'a> PageWindow<'a> {
     }
 
     pub fn apply_record(&mut self, page_id: PageId, position: Position, payload: &[u8]) {
+        if !self.covers_position(position) {
+            return;
+        }
         if !self.pages.contains_key(&page_id) {
             self.insert_page(page_id, Position(0), PageContent::Absent);
         }
@@ -153,6 +174,9 @@ impl<'a> PageWindow<'a> {
     }
 
     pub fn apply_truncation(&mut self, position: Position, truncation: Truncation) {
+        if !self.covers_position(position) {
+            return;
+        }
         let first_page = PageId { file: truncation.first_file, block: truncation.block_count };
         let last_page = PageId { file: truncation.last_file, block: u32::MAX };
         let mut added_bytes = 0;
@@ -182,6 +206,15 @@ impl<'a> PageWindow<'a> {
             self.present_pages.remove(&page_id);
             self.end_page = Some(page_id);
         }
+        while self.memory_bytes > self.memory_limit_bytes
+            && self.history_end.is_some()
+            && let Some(page) = self.pages.values_mut().next()
+            && page.intervals.len() > 1
+            && let Some(interval) = page.intervals.pop_front()
+        {
+            page.memory_bytes -= estimate_interval_bytes(&interval);
+            self.memory_bytes -= estimate_interval_bytes(&interval);
+        }
     }
 
     /// Returns each selected page before `end_page`, even if it is absent at every position.
@@ -197,7 +230,7 @@ impl<'a> PageWindow<'a> {
     /// Returns the pages that exist at some position from `history_start` on, and `end_page`.
     pub fn into_histories(self) -> (Vec<PageHistory>, Option<PageId>) {
         let histories = self.pages.into_iter().filter_map(|(page_id, page)| match page.content {
-            _ if !page.intervals.is_empty() => Some((page_id, page.intervals)),
+            _ if !page.intervals.is_empty() => Some((page_id, page.intervals.into())),
             PageContent::Absent => None,
             content => Some((page_id, vec![PageInterval::new(self.history_start, true, content)])),
         });

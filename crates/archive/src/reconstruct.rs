@@ -144,15 +144,35 @@ impl Reconstruction {
     }
 
     /// Like [`Self::read_pages`], but returns each page over all of the reconstruction's positions.
+    ///
+    /// A page whose history exceeds the memory limit has only its newest intervals. The first of
+    /// them is then not `is_oldest`, and [`Self::read_earlier_history`] returns those before it.
     pub async fn read_histories(
         &self,
         shard: ShardId,
         first_page: PageId,
     ) -> Result<(Vec<PageHistory>, Option<PageId>), ArchiveError> {
         let mut window = self.create_window(first_page, 1);
+        window.limit_history(Position::MAX);
         self.read_snapshot(shard, &mut window).await?;
         self.apply_log(shard, &mut window)?;
         Ok(window.into_histories())
+    }
+
+    /// Returns only `page_id`, with as many of its newest intervals up to `end` as fit in memory.
+    /// `end` must be one of the reconstruction's positions.
+    pub async fn read_earlier_history(
+        &self,
+        shard: ShardId,
+        page_id: PageId,
+        end: Position,
+    ) -> Result<Vec<PageHistory>, ArchiveError> {
+        let mut window = self.create_window(page_id, 1);
+        window.select_pages([page_id].into());
+        window.limit_history(end);
+        self.read_snapshot(shard, &mut window).await?;
+        self.apply_log(shard, &mut window)?;
+        Ok(window.into_selected_histories())
     }
 
     /// Returns one of `window_count` empty windows that share the memory limit.

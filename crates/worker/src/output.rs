@@ -83,8 +83,9 @@ pub enum Call {
     /// Waits until the archive holds `range`, and reconstructs that history of `shards`, for
     /// [`CallReply::Done`].
     StartReconstruction { shards: ShardSet, range: RangeInclusive<Position> },
-    /// Reads the reconstructed `shard` from `first_page`, for [`CallReply::Histories`].
-    ReadHistories { shard: ShardId, first_page: PageId },
+    /// Reads the reconstructed `shard` from `first_page`, for [`CallReply::Histories`]. With `end`,
+    /// it reads only that page, up to there. A page may have only its newest intervals.
+    ReadHistories { shard: ShardId, first_page: PageId, end: Option<Position> },
     /// Reconstructs the history of `page_ids` in log `epoch`, for [`CallReply::ReconstructedPages`].
     /// It may extend `range` to a later received position of the worker.
     ReconstructPages { page_ids: Vec<PageId>, range: RangeInclusive<Position>, epoch: u64 },

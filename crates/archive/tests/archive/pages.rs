@@ -169,8 +169,16 @@ async fn histories_are_exact_across_truncations_and_newer_snapshots() -> Result<
     for shard in shards.0 {
         let mut next_page = Some(PageId::default());
         while let Some(first_page) = next_page {
-            let window;
+            let mut window;
             (window, next_page) = reconstruction.read_histories(shard, first_page).await?;
+            for (page_id, intervals) in &mut window {
+                while !intervals[0].is_oldest {
+                    let end = Position(intervals[0].start.0 - 1);
+                    let mut pages =
+                        reconstruction.read_earlier_history(shard, *page_id, end).await?;
+                    intervals.splice(..0, pages.remove(0).1);
+                }
+            }
             histories.extend(window);
         }
     }

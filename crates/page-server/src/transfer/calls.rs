@@ -60,11 +60,11 @@ pub(crate) async fn serve_transfer_calls(
                     range,
                 ));
             }
-            Some(TransferRequest::Call(id, Call::ReadHistories { shard, first_page })) => {
+            Some(TransferRequest::Call(id, Call::ReadHistories { shard, first_page, end })) => {
                 reconstruction
                     .as_ref()
                     .expect("the worker has started one")
-                    .read_histories(id, shard, first_page)
+                    .read_histories(id, shard, first_page, end)
             }
             Some(TransferRequest::EndReconstruction) => reconstruction = None,
             Some(TransferRequest::Call(id, call)) => {

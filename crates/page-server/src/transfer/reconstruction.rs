@@ -17,8 +17,11 @@ use super::archive_access::{
 use crate::server::Server;
 use crate::worker::WorkerHandle;
 
+/// A call's id, and the fields of its [`surgepage_worker::Call::ReadHistories`].
+type HistoryRead = (CallId, ShardId, PageId, Option<Position>);
+
 /// Dropping it ends the reconstruction's thread and deletes its scratch files.
-pub(super) struct ReconstructionHandle(mpsc::UnboundedSender<(CallId, ShardId, PageId)>);
+pub(super) struct ReconstructionHandle(mpsc::UnboundedSender<HistoryRead>);
 
 impl ReconstructionHandle {
     /// Reconstructs the history in `range` of `shards`, and then answers the call `start_id`.
@@ -50,8 +53,14 @@ impl ReconstructionHandle {
                 worker
                     .send_call_result(start_id, Ok::<_, TransferError>(CallReply::Done(())))
                     .await;
-                while let Some((id, shard, first_page)) = reads.recv().await {
-                    let result = reconstruction.read_histories(shard, first_page).await;
+                while let Some((id, shard, first_page, end)) = reads.recv().await {
+                    let result = match end {
+                        None => reconstruction.read_histories(shard, first_page).await,
+                        Some(end) => {
+                            (reconstruction.read_earlier_history(shard, first_page, end).await)
+                                .map(|pages| (pages, None))
+                        }
+                    };
                     let result =
                         result.map(|(pages, next_page)| PageHistories { pages, next_page });
                     worker.send_call_result(id, result.map(CallReply::Histories)).await;
@@ -68,15 +77,21 @@ impl ReconstructionHandle {
         Self(sender)
     }
 
-    /// Answers the call `id` with the part of `shard` from `first_page`.
-    pub fn read_histories(&self, id: CallId, shard: ShardId, first_page: PageId) {
-        self.0.send((id, shard, first_page)).expect("the reconstruction has succeeded");
+    /// Answers the call `id` with the part of `shard` from `first_page`, or with that page up to `end`.
+    pub fn read_histories(
+        &self,
+        id: CallId,
+        shard: ShardId,
+        first_page: PageId,
+        end: Option<Position>,
+    ) {
+        self.0.send((id, shard, first_page, end)).expect("the reconstruction has succeeded");
     }
 }
 
 /// No read precedes the end of the download, so until then `reads` only reports a dropped handle.
 async fn run_until_cancelled<T>(
-    reads: &mut mpsc::UnboundedReceiver<(CallId, ShardId, PageId)>,
+    reads: &mut mpsc::UnboundedReceiver<HistoryRead>,
     work: impl Future<Output = T>,
 ) -> Result<T, TransferError> {
     tokio::select! {

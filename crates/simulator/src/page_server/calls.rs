@@ -202,7 +202,12 @@ impl CallRunner {
                 self.reconstructed_range = range;
                 CallReply::Done(())
             }
-            Call::ReadHistories { shard, first_page } => {
+            Call::ReadHistories { first_page, end: Some(end), .. } => {
+                let range = *self.reconstructed_range.start()..=end;
+                let pages = vec![compute_history(first_page, &range, environment)];
+                CallReply::Histories(PageHistories { pages, next_page: None })
+            }
+            Call::ReadHistories { shard, first_page, end: None } => {
                 CallReply::Histories(self.read_histories(shard, first_page, environment))
             }
         })

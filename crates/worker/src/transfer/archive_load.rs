@@ -57,8 +57,20 @@ impl ArchiveLoad {
             let Some(histories) = call.take_result().transpose()? else {
                 return Ok(Progress::Blocked);
             };
-            (self.histories, self.read_call) = (histories, None);
-            self.histories.pages.reverse();
+            self.read_call = None;
+            if self.next_end.is_some() {
+                self.histories.pages.pop();
+                self.histories.pages.extend(histories.pages);
+            } else {
+                self.histories = histories;
+                self.histories.pages.reverse();
+            }
+        } else if let Some((page_id, intervals)) = self.histories.pages.last()
+            && intervals.is_empty()
+            && self.next_end.is_some_and(|end| self.range.contains(&end))
+        {
+            let call = Call::ReadHistories { shard, first_page: *page_id, end: self.next_end };
+            self.read_call = Some(state.outbox.start_call(call));
         } else if !self.histories.pages.is_empty() {
             if !context.can_install_pages {
                 return Ok(Progress::Blocked);
@@ -67,7 +79,7 @@ impl ArchiveLoad {
             self.next_end = install_next_interval(&mut state.store, pages, end, self.next_end)?;
         } else if let Some(first_page) = self.histories.next_page {
             self.read_call =
-                Some(state.outbox.start_call(Call::ReadHistories { shard, first_page }));
+                Some(state.outbox.start_call(Call::ReadHistories { shard, first_page, end: None }));
         } else {
             state.store.start_backfill(shard);
             copied_shards.push((shard, *self.range.start()));

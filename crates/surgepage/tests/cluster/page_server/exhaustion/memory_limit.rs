@@ -2,7 +2,7 @@
 
 use surgepage_client::FileId;
 use surgepage_protocol::control::archive::ChangeServers;
-use surgepage_protocol::shard::ServerEntry;
+use surgepage_protocol::shard::{ServerEntry, ShardId};
 
 use super::*;
 
@@ -209,4 +209,40 @@ async fn load_from_an_archive_without_uploads_lets_history_expire() {
     let mut scenario = start_blocked_archive_load(MIN_HISTORY).await;
     scenario.append_records(100_000).await;
     scenario.wait_until_history_expires().await;
+}
+
+#[tokio::test]
+async fn load_of_a_page_whose_history_exceeds_the_memory_limit_stays_within_it() {
+    const VERSION_COUNT: usize = 100;
+    let mut scenario = Scenario::start_with(2, LONG_HISTORY, |config| {
+        config.copies = 1;
+        config.page_servers[0].memory_limit = ByteSize::mib(96);
+    })
+    .await;
+    let map = scenario.client.get_shard_map().await.unwrap();
+    let is_on_other_server = |page_id: &PageId| {
+        map.shards[ShardId::for_page(*page_id, 64).0 as usize].serving != [WORKER]
+    };
+    let page_id = (2..).map(|file| PageId::new(file, 0)).find(is_on_other_server).unwrap();
+    let mut positions = Vec::new();
+    for version in 0..VERSION_COUNT {
+        let batch = encode_write(page_id, 0, &[version as u8; 4096]).repeat(256);
+        scenario.append_batch(&batch).await;
+        positions.push(scenario.history.end);
+    }
+    // A server that has shards takes the others' history from the archive, not from the log.
+    crate::archive::wait_until_archived(&scenario.client, scenario.history.end).await;
+    scenario.cluster.wipe(OTHER_SERVER).unwrap();
+    scenario.cluster.stop_all().await.unwrap();
+    let shorten_timeout =
+        |config: &mut ClusterConfig| config.rereplication_timeout = Duration::from_secs(1);
+    scenario.cluster.update_config(shorten_timeout).unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    scenario.cluster.start(scenario.cluster.list_nodes()[0]).unwrap();
+    scenario.client.call_leader(&ChangeServers::Drain(ServerId(1))).await.unwrap();
+    for (version, position) in positions.into_iter().enumerate() {
+        let page = scenario.client.get_page(page_id, position).await.unwrap().unwrap();
+        assert_eq!(page[..4096], [version as u8; 4096]);
+    }
+    scenario.assert_memory_within_limit().await;
 }
