@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use crate::buffers::{LockedBuffer, count_permanent_blocks};
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
-use crate::postgres::{BufferTag, Opaque};
+use crate::postgres::{BufferTag, Opaque, RegisterXactCallback, XACT_EVENT_PRE_COMMIT};
 use crate::redo::find_buffer;
 use crate::report::raise_error;
 use crate::retention::{PAGE_BYTES, Page, clear_sequence_reserve, has_contents_in_hole};
@@ -29,7 +29,6 @@ use crate::unlogged::is_segment_unlogged;
 
 unsafe extern "C" {
     fn FlushDatabaseBuffers(database: u32);
-    fn RegisterXactCallback(callback: extern "C" fn(c_int, Opaque), argument: Opaque);
 }
 
 // What the current transaction has done.
@@ -64,7 +63,6 @@ pub fn is_image_pending(page: &Page) -> bool {
 }
 
 extern "C" fn handle_transaction_event(event: c_int, _argument: Opaque) {
-    const XACT_EVENT_PRE_COMMIT: c_int = 5;
     // The earlier events follow the end of the transaction.
     if event < XACT_EVENT_PRE_COMMIT {
         CREATED_PATHS.with(|paths| paths.take());

@@ -10,6 +10,7 @@ use crate::page_cache::PageKey;
 
 pub const ERROR: c_int = 21;
 pub const WAL_RECEIVER_BACKEND: c_int = 14;
+pub const XACT_EVENT_PRE_COMMIT: c_int = 5;
 pub const MAIN_FORK: c_int = 0;
 pub const VISIBILITY_MAP_FORK: c_int = 2;
 pub const INIT_FORK: c_int = 3;
@@ -201,6 +202,7 @@ unsafe extern "C" {
     pub fn LWLockRelease(lock: *mut PaddedLock);
     pub fn ProcessConfigFile(context: c_int);
     pub fn RegisterBackgroundWorker(worker: &mut BackgroundWorker);
+    pub fn RegisterXactCallback(callback: extern "C" fn(c_int, Opaque), argument: Opaque);
     pub fn RequestAddinShmemSpace(size: usize);
     pub fn RequestNamedLWLockTranche(name: *const c_char, count: c_int);
     pub fn ResetLatch(latch: Opaque);

@@ -1,7 +1,8 @@
 //! Keeps a replaced primary from answering a query from its old state.
 //!
 //! A statement runs only if the node was the primary less than [`PRIMARY_LEASE`] before
-//! the statement began. A new primary waits that long before it accepts a connection.
+//! the statement began. A new primary waits that long before it accepts a connection. The same holds
+//! for a commit that does not wait for the log.
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -25,6 +26,9 @@ type PermissionHook = unsafe extern "C" fn(Opaque, Opaque, bool) -> bool;
 unsafe extern "C" {
     static mut ExecutorCheckPerms_hook: Option<PermissionHook>;
     static mut debug_query_string: Opaque;
+    static mut synchronous_commit: c_int;
+    static mut XactLastRecEnd: u64;
+    safe fn GetTopTransactionIdIfAny() -> u32;
     safe fn ProcessInterrupts();
     safe fn clock_gettime(clock: c_int, time: &mut [u64; 2]) -> c_int;
 }
@@ -37,8 +41,10 @@ thread_local! {
         const { ManuallyDrop::new(Cell::new(None)) };
 }
 
-/// PostgreSQL calls this hook for every query and every `COPY`.
+/// PostgreSQL calls these hooks for every query, every `COPY` and every commit.
 pub fn install_lease_hook() {
+    // SAFETY: the postmaster has one thread, and this is how extensions install hooks.
+    unsafe { postgres::RegisterXactCallback(check_commit, std::ptr::null_mut()) };
     // SAFETY: the postmaster has one thread, and this is how extensions install hooks.
     PREVIOUS_HOOK
         .get_or_init(|| unsafe { (&raw mut ExecutorCheckPerms_hook).replace(Some(check_access)) });
@@ -51,6 +57,18 @@ unsafe extern "C" fn check_access(tables: Opaque, permissions: Opaque, is_report
     previous_hook.is_none_or(|hook| unsafe { hook(tables, permissions, is_reported) })
 }
 
+/// The log's fence stops only a commit that flushes WAL. With `synchronous_commit = off`, or after
+/// changes of only unlogged tables, PostgreSQL acknowledges it without a flush.
+extern "C" fn check_commit(event: c_int, _argument: Opaque) {
+    const SYNCHRONOUS_COMMIT_OFF: c_int = 0;
+    // SAFETY: the variables are private to this single-threaded process.
+    let skips_flush =
+        unsafe { synchronous_commit == SYNCHRONOUS_COMMIT_OFF || XactLastRecEnd == 0 };
+    if event == postgres::XACT_EVENT_PRE_COMMIT && skips_flush && GetTopTransactionIdIfAny() != 0 {
+        wait_for_lease();
+    }
+}
+
 /// Returns once the node may answer a statement. Even one that names no relation can read some,
 /// through a function.
 pub fn wait_for_lease() {
@@ -61,7 +79,7 @@ pub fn wait_for_lease() {
     }
 }
 
-/// Runs before a utility statement with the node tag `tag`. A session can always end its
+/// Runs before a utility statement with the node tag `tag`. A session can always roll back its
 /// transaction, and set the timeout that ends its wait.
 pub fn check_utility_statement(tag: c_int) {
     /// `VariableSetStmt`, `VariableShowStmt` and `TransactionStmt`.

@@ -45,3 +45,37 @@ fn replaced_primary_reads_no_table_through_a_function() -> Result<()> {
     }
     Ok(())
 }
+
+/// None of these commits waits for the log, which has fenced the node.
+#[test]
+fn replaced_primary_acknowledges_no_commit_of_an_open_transaction() -> Result<()> {
+    const TRANSACTIONS: [&str; 2] = [
+        "begin; set local synchronous_commit = off; insert into logged values (1)",
+        "begin; insert into unlogged values (1)",
+    ];
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&["-clog_statement=all", "-cautovacuum=off"])?;
+    primary
+        .endpoint
+        .run_sql("create table logged (n int); create unlogged table unlogged (n int)")?;
+    let mut sessions = Vec::new();
+    for transaction in TRANSACTIONS {
+        let mut session = Session::connect(&primary.endpoint)?;
+        session.run_sql(transaction)?;
+        sessions.push((session, transaction));
+    }
+    primary.send_signal(Signal::SIGSTOP);
+    let _new_primary = database.start_node(&[])?;
+    let start_commit = |(mut session, transaction): (Session, &'static str)| {
+        (transaction, thread::spawn(move || session.run_sql("/* late */ commit")))
+    };
+    let commits: Vec<_> = sessions.into_iter().map(start_commit).collect();
+    wait_until("each commit has begun", || {
+        Ok(primary.read_log().matches("statement: /* late */").count() == TRANSACTIONS.len())
+    })?;
+    primary.send_signal(Signal::SIGCONT);
+    for (transaction, commit) in commits {
+        assert!(commit.join().unwrap().is_err(), "the node committed {transaction:?}");
+    }
+    Ok(())
+}

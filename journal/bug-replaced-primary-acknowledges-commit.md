@@ -1,0 +1,16 @@
+# A replaced primary acknowledged the commit of an open transaction
+
+**Found by** a model reading the primary's lease.
+
+**Symptom.** After a new primary had opened, `COMMIT` succeeded on the previous one, and the rows were on no node.
+
+**Cause.** `COMMIT` is exempt from the lease, because the log's fence stops it. But PostgreSQL flushes no WAL with
+`synchronous_commit = off`, or if the transaction changed only unlogged or temporary tables.
+
+**Fix.** Such a commit confirms the lease first, if its transaction has an id. That includes the implicit commit of a long statement.
+A transaction without an id has changed no table, and each of its statements confirmed the lease. Its `NOTIFY` can still reach the
+replaced node's own sessions.
+
+**Test.** `replaced_primary::replaced_primary_acknowledges_no_commit_of_an_open_transaction`.
+
+**Cost.** Such a commit waits, and can be cancelled, while neither the log nor the archive answers.
