@@ -15,7 +15,9 @@ pub const BUILD_LSN: u64 = 1;
 const HEADER_BYTES: usize = 24;
 const GIST_PAGE_ID: u16 = 0xff81;
 const MAX_BTREE_CYCLE_ID: u16 = 0xff7f;
-const SEQUENCE_MAGIC: u32 = 0x1717;
+const SEQUENCE_MAGIC: u64 = 0x1717;
+/// A header, `last_value`, `log_cnt` and `is_called`.
+const SEQUENCE_TUPLE_BYTES: u32 = 24 + 8 + 8 + 1;
 const HEAP_COMBOCID: u16 = 0x0020;
 const HEAP_XMIN_COMMITTED: u16 = 0x0100;
 const HEAP_XMAX_COMMITTED: u16 = 0x0400;
@@ -68,10 +70,13 @@ pub fn is_page_new(page: &Page) -> bool {
     read_u16(page, 14) == 0
 }
 
-/// Returns whether `page` is that of a sequence.
+/// Returns whether `page` is that of a sequence. A GIN page whose right link is block 5911 has the
+/// same special space, but the length of an index tuple is a multiple of 8.
 pub fn is_sequence_page(page: &Page) -> bool {
     usize::from(read_u16(page, 16)) == PAGE_BYTES - 8
-        && read_u32(page, PAGE_BYTES - 8) == SEQUENCE_MAGIC
+        && read_u64(page, PAGE_BYTES - 8) == SEQUENCE_MAGIC
+        && usize::from(read_u16(page, 12)) == HEADER_BYTES + 4
+        && read_u32(page, HEADER_BYTES) >> 17 == SEQUENCE_TUPLE_BYTES
 }
 
 /// Returns the offset of `last_value`, `log_cnt` and `is_called`, if `page` is that of a sequence.
@@ -190,4 +195,38 @@ pub fn read_u32(bytes: &[u8], offset: usize) -> u32 {
 /// Reads the little-endian integer at `offset`.
 pub fn read_u64(bytes: &[u8], offset: usize) -> u64 {
     u64::from(read_u32(bytes, offset)) | u64::from(read_u32(bytes, offset + 4)) << 32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a page with `item_count` items of `item_bytes`, and 8 bytes of special space.
+    fn build_page(item_count: u32, item_bytes: u32, special: u64) -> Page {
+        let (mut page, mut upper) = ([0; PAGE_BYTES], PAGE_BYTES as u32 - 8);
+        for index in 0..item_count as usize {
+            upper -= item_bytes.next_multiple_of(8);
+            page[upper as usize..][..item_bytes as usize].fill(7);
+            let pointer = upper | 1 << 15 | item_bytes << 17;
+            page[HEADER_BYTES + 4 * index..][..4].copy_from_slice(&pointer.to_le_bytes());
+        }
+        let bounds = [HEADER_BYTES as u32 + 4 * item_count, upper, PAGE_BYTES as u32 - 8];
+        page[12..18]
+            .copy_from_slice(bounds.map(|bound| (bound as u16).to_le_bytes()).as_flattened());
+        page[PAGE_BYTES - 8..].copy_from_slice(&special.to_le_bytes());
+        page
+    }
+
+    #[test]
+    fn gin_page_whose_right_link_is_the_magic_number_is_no_sequence() {
+        assert!(clear_sequence_reserve(&mut build_page(1, 41, 0x1717)));
+        // The flags of an inner and of a leaf page.
+        for flags in [0, 2] {
+            for item_count in [1, 50] {
+                let mut page = build_page(item_count, 48, 5911 | flags << 48);
+                assert!(!is_sequence_page(&page), "flags {flags}, {item_count} items");
+                assert!(!clear_sequence_reserve(&mut page));
+            }
+        }
+    }
 }
