@@ -9,6 +9,7 @@
 //! The transaction logs an image of each such page before it commits.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::fs::File;
 use std::io;
@@ -83,9 +84,16 @@ extern "C" fn handle_transaction_event(event: c_int, _argument: Opaque) {
 }
 
 fn find_created_pages() -> Result<(), String> {
-    for path in CREATED_PATHS.with(|paths| paths.take()) {
+    let paths = BTreeSet::from_iter(CREATED_PATHS.with(|paths| paths.take()));
+    for path in &paths {
+        // An existing relation also gets new forks and segments. Its lock may be released by now.
+        let Some(segment) =
+            Segment::from_path(-1, path).filter(|file| paths.contains(file.get_relation_path()))
+        else {
+            continue;
+        };
         // A subtransaction's abort has removed its files.
-        if let Err(error) = find_pages_in_file(&path)
+        if let Err(error) = find_pages_in_file(path, segment)
             && error.kind() != io::ErrorKind::NotFound
         {
             return Err(format!("surgepage cannot read {path}: {error}"));
@@ -95,8 +103,7 @@ fn find_created_pages() -> Result<(), String> {
 }
 
 /// A page that needs an image is retained, or else a sequence's in shared buffers.
-fn find_pages_in_file(path: &str) -> io::Result<()> {
-    let Some(segment) = Segment::from_path(-1, path) else { return Ok(()) };
+fn find_pages_in_file(path: &str, segment: Segment) -> io::Result<()> {
     let has_one_page = std::fs::metadata(path)?.len() == PAGE_BYTES as u64;
     if !(has_one_page || CREATED_DATABASE.get().is_some()) || is_segment_unlogged(&segment)? {
         return Ok(());

@@ -6,7 +6,7 @@ use anyhow::Result;
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
-use crate::harness::{TestDatabase, assert_error_contains, wait_until};
+use crate::harness::{Session, TestDatabase, assert_error_contains, wait_until};
 
 /// Copies a database with a BRIN index and a sequence, rewrites another sequence, and uses both.
 pub const COPY_SCRIPT: &str = "
@@ -39,6 +39,36 @@ fn copied_maps_and_sequences_survive_a_crash() -> Result<()> {
     assert_eq!(primary.endpoint.run_sql(COPY_QUERY)?, COPY_RESULT);
     assert_eq!(primary.endpoint.run_sql(MAP_QUERY)?, expected_map);
     Ok(())
+}
+
+/// The image could follow another session's truncation of the map, and undo it on the page servers.
+#[test]
+fn commit_logs_no_image_of_a_relation_whose_lock_it_has_released() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server =
+        TemporaryServer::start_new(&installation, &["fsync = off", "autovacuum = off"])?;
+    let map_path = server.data_directory.join(server.endpoint.run_sql(
+        "create extension pg_walinspect; create table t as select 1; vacuum freeze t;
+         select pg_relation_filepath('t') || '_vm'",
+    )?);
+    server.stop()?;
+    fs::remove_file(map_path)?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    let primary = database.start_node(&[])?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    // The deletion creates the map's file, and VACUUM sets a bit in it.
+    session.run_sql("begin; savepoint s; delete from t; rollback to s")?;
+    let start = primary
+        .endpoint
+        .run_sql("vacuum t; create table before_commit (); select pg_current_wal_flush_lsn()")?;
+    session.run_sql("commit; create table after_commit ()")?;
+    session.check_rows(
+        &format!(
+            "select count(*) from pg_get_wal_block_info('{start}', pg_current_wal_flush_lsn())
+             where relfilenode = pg_relation_filenode('t')"
+        ),
+        "0",
+    )
 }
 
 #[test]
