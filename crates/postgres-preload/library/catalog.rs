@@ -22,13 +22,20 @@ struct RowVersion {
     infomask: u16,
 }
 
+const HEAP_XMIN_INVALID: u16 = 0x0200;
+
 impl RowVersion {
     fn is_committed(self) -> bool {
         const HEAP_XMIN_COMMITTED: u16 = 0x0100;
-        const HEAP_XMIN_INVALID: u16 = 0x0200;
         self.infomask & HEAP_XMIN_COMMITTED != 0
             || (self.infomask & HEAP_XMIN_INVALID == 0
                 && postgres::TransactionIdDidCommit(self.xmin))
+    }
+
+    fn is_aborted(self) -> bool {
+        !self.is_committed()
+            && (self.infomask & HEAP_XMIN_INVALID != 0
+                || postgres::TransactionIdDidAbort(self.xmin))
     }
 
     fn is_deleted(self) -> bool {
@@ -105,10 +112,14 @@ impl Catalog {
             &[options] => Some(options),
             // A prepared transaction's file goes with that transaction's options.
             versions => {
-                versions.iter().copied().filter(|row| !row.version.is_deleted()).max_by_key(|row| {
-                    let is_match = row.version.is_committed() == sequence.version.is_committed();
-                    (is_match, row.increment.unsigned_abs())
-                })
+                let is_file_committed = (self.sequences.iter())
+                    .any(|row| row.locator.0 == sequence.locator.0 && row.version.is_committed());
+                let rows = versions.iter().copied();
+                rows.filter(|row| !row.version.is_deleted() && !row.version.is_aborted())
+                    .max_by_key(|row| {
+                        let is_match = row.version.is_committed() == is_file_committed;
+                        (is_match, row.increment.unsigned_abs())
+                    })
             }
         }
     }

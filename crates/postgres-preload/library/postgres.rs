@@ -187,6 +187,7 @@ unsafe extern "C" {
     pub safe fn HotStandbyActive() -> bool;
     pub safe fn ReadNextFullTransactionId() -> u64;
     pub safe fn RecoveryInProgress() -> bool;
+    pub safe fn TransactionIdDidAbort(xid: u32) -> bool;
     pub safe fn TransactionIdDidCommit(xid: u32) -> bool;
     pub safe fn TransactionIdIsInProgress(xid: u32) -> bool;
     pub safe fn XLogFlush(position: u64);

@@ -162,6 +162,25 @@ fn move_by_promotion_keeps_what_the_wal_lacks() -> Result<()> {
 }
 
 #[test]
+fn repair_of_a_prepared_sequence_ignores_an_aborted_alter_sequence() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = import_server(&installation, &["max_prepared_transactions = 1"])?;
+    let stream = start_stream(&database, &mut server)?;
+    server.endpoint.run_sql(
+        "create unlogged sequence s; create table used as select nextval('s') n;
+         begin; alter sequence s increment -1; rollback;
+         begin; alter sequence s set logged;
+         insert into used select nextval('s') from generate_series(1, 20); prepare transaction 'p'",
+    )?;
+    server.stop()?;
+    drop(stream);
+    end_stream(&database, "--accept-loss")?;
+    let script = "commit prepared 'p'; select nextval('s') > max(n) from used";
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(script)?, "t");
+    Ok(())
+}
+
+#[test]
 fn repair_after_the_end_of_a_stream_survives_a_crash() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let (mut server, database, stream) = stream_copies(&installation)?;
