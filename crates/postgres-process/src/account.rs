@@ -1,9 +1,9 @@
 //! The operating system account under which PostgreSQL runs.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
@@ -73,6 +73,11 @@ impl Account {
         if (metadata.uid(), metadata.gid()) != (user_id, group_id)
             && (metadata.is_dir() || metadata.nlink() == 1)
         {
+            if metadata.is_file() && get_transferred_mode(&metadata) != metadata.mode() {
+                // `fchmod` does not accept a descriptor with `O_PATH`.
+                let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+                fs::chmod(path, Mode::from(get_transferred_mode(&metadata)))?;
+            }
             let (user, group) = (fs::Uid::from_raw(user_id), fs::Gid::from_raw(group_id));
             fs::chownat(&file, "", Some(user), Some(group), AtFlags::EMPTY_PATH)?;
         }
@@ -115,6 +120,14 @@ impl Account {
         }
         Ok(directory)
     }
+}
+
+/// Returns the mode that a regular file must have once the account owns it or its copy. PostgreSQL
+/// lets the group read a private key only while root owns it.
+pub fn get_transferred_mode(metadata: &Metadata) -> u32 {
+    const GROUP_READ: u32 = 0o040;
+    let mode = metadata.mode();
+    if metadata.uid() == 0 && mode & 0o077 == GROUP_READ { mode & !GROUP_READ } else { mode }
 }
 
 /// Returns the names of the entries of the open `directory`.

@@ -11,7 +11,7 @@ mod server;
 
 use std::process::Command;
 
-pub use account::{Account, list_directory};
+pub use account::{Account, get_transferred_mode, list_directory};
 pub use endpoint::Endpoint;
 pub use installation::{
     BIN_DIRECTORY_VARIABLE, Installation, MAJOR_VERSION, TESTED_VERSION, is_supported_version,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use surgepage_postgres_process::get_transferred_mode;
 
 /// The length of every piece of a file but the last.
 pub const PIECE_BYTES: u64 = 1 << 20;
@@ -152,5 +153,5 @@ pub fn decompress_piece(compressed: &[u8]) -> std::io::Result<Vec<u8>> {
 }
 
 pub fn get_mode(metadata: &Metadata) -> u32 {
-    metadata.mode() & 0o777
+    get_transferred_mode(metadata) & 0o777
 }

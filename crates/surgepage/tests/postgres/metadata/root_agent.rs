@@ -61,6 +61,29 @@ fn file_of_root_among_the_database_files_stops_no_snapshot() -> Result<()> {
     Ok(())
 }
 
+/// PostgreSQL accepts a key with mode 0640 only while root owns it.
+#[test]
+fn private_key_of_root_is_valid_for_every_node() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql(
+        "copy (select where false) to program 'openssl req -new -x509 -nodes \
+         -subj /CN=localhost -keyout server.key -out server.crt'",
+    )?;
+    // Only root can give the key to root.
+    if database.installation.account.get_ids().is_some() {
+        let path = primary.get_data_directory().join("server.key");
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640))?;
+        std::os::unix::fs::chown(path, Some(0), None)?;
+    }
+    primary.endpoint.run_sql("alter system set ssl = on")?;
+    assert_eq!(database.start_node(&["--read-node"])?.endpoint.run_sql("show ssl")?, "on");
+    shut_down_node(&mut primary)?;
+    primary.restart(database.create_command("start"))?;
+    assert_eq!(primary.endpoint.run_sql("show ssl")?, "on");
+    Ok(())
+}
+
 #[test]
 fn shutdown_waits_until_an_unreadable_file_is_removed() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
