@@ -86,10 +86,18 @@ impl ReaderLease {
     }
 }
 
-/// Returns whether the log reports that the pages at `position` are gone.
+/// Returns whether the log reports that the pages at `position` are gone. It waits for an answer.
 pub async fn is_position_expired(client: &Client, position: Position) -> bool {
     let mut lease = ReaderLease { id: None, position };
-    let result = lease.send_renewal(client, None).await;
+    let result = loop {
+        match lease.send_renewal(client, None).await {
+            Err(error) if error.is_retryable() => {
+                tracing::warn!(%error, "cannot ask whether the read node is behind the history; retrying");
+                tokio::time::sleep(RENEWAL_INTERVAL).await;
+            }
+            result => break result,
+        }
+    };
     if let Some(id) = lease.id {
         // Otherwise it expires.
         let _ = client.release_lease(id).await;

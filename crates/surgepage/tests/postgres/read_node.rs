@@ -6,8 +6,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use surgepage_config::ClusterConfig;
+use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_compute::request_promotion;
 use surgepage_postgres_process::Endpoint;
 use surgepage_protocol::control::holders::ListLeases;
@@ -16,6 +18,7 @@ use surgepage_protocol::control::log::GetReplicaStatus;
 use crate::harness::{
     Session, TestDatabase, assert_error_contains, run_amcheck, wait_until, wait_until_true,
 };
+use crate::log_proxy::{Partition, ProxiedNode};
 
 const SCHEMA: &str = "
     create table state as select 0 as version;
@@ -209,6 +212,40 @@ fn read_node_starts_again_after_a_pause_that_outlasts_its_lease() -> Result<()> 
     wait_until_true(&read_node.endpoint, "select pg_get_wal_replay_pause_state() = 'paused'")?;
     read_node.send_signal(Signal::SIGSTOP);
     primary.endpoint.run_sql("create table t as select 7")?;
+    expire_read_nodes(&database)?;
+    read_node.send_signal(Signal::SIGCONT);
+    wait_until_following(&read_node)?;
+    database.runtime.block_on(request_promotion(&read_node.endpoint.socket_directory))?;
+    read_node.endpoint.run_sql("insert into t values (8)")?;
+    Ok(())
+}
+
+#[test]
+fn expired_read_node_starts_again_after_an_outage_of_the_log() -> Result<()> {
+    let shorten_history = |config: &mut ClusterConfig| config.history = Duration::from_secs(5);
+    let Some(database) = TestDatabase::create(shorten_history)? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let read_node = ProxiedNode::start(&database, &["--read-node"])?;
+    read_node.endpoint.run_sql("select pg_wal_replay_pause()")?;
+    wait_until_true(&read_node.endpoint, "select pg_get_wal_replay_pause_state() = 'paused'")?;
+    let startup_id = read_node
+        .endpoint
+        .run_sql("select pid from pg_stat_activity where backend_type = 'startup'")?;
+    read_node.set_partition(Partition::Both);
+    primary.endpoint.run_sql("create table t as select 7")?;
+    expire_read_nodes(&database)?;
+    // PostgreSQL ends as it does when redo reads an expired page.
+    kill(Pid::from_raw(startup_id.parse()?), Signal::SIGKILL)?;
+    wait_until("the request to the log has timed out", || {
+        let log = read_node.read_log();
+        Ok(log.contains("\nerror: ") || log.contains("behind the history; retrying"))
+    })?;
+    read_node.set_partition(Partition::None);
+    wait_until_following(&read_node)
+}
+
+/// Ends all leases, and waits until the horizon has passed the current end of the log.
+fn expire_read_nodes(database: &TestDatabase) -> Result<()> {
     let (client, runtime) = (database.cluster.create_client()?, &database.runtime);
     let position = runtime.block_on(client.get_saved_position())?;
     wait_until("the history has passed the read node", || {
@@ -216,14 +253,13 @@ fn read_node_starts_again_after_a_pause_that_outlasts_its_lease() -> Result<()> 
             let _ = runtime.block_on(client.release_lease(lease.id));
         }
         Ok(runtime.block_on(client.call_leader(&GetReplicaStatus {}))?.horizon >= position)
-    })?;
-    read_node.send_signal(Signal::SIGCONT);
+    })
+}
+
+fn wait_until_following(read_node: &NodeProcess) -> Result<()> {
     wait_until("the read node follows again", || {
         let log = read_node.read_log();
         ensure!(!log.contains("\nerror: "), "the read node has ended:\n{log}");
         Ok(read_node.endpoint.run_sql("table t").is_ok_and(|rows| rows == "7"))
-    })?;
-    runtime.block_on(request_promotion(&read_node.endpoint.socket_directory))?;
-    read_node.endpoint.run_sql("insert into t values (8)")?;
-    Ok(())
+    })
 }

@@ -134,10 +134,15 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
         };
         match result {
             Err(error) if role == Role::ReadNode => {
-                if !node.stop_and_check_expiry().await {
+                tracing::warn!(%error, "the read node has stopped");
+                let is_expired = tokio::select! {
+                    is_expired = node.stop_and_check_expiry() => is_expired,
+                    () = wait_for_signal() => false,
+                };
+                if !is_expired {
                     return Err(error.into());
                 }
-                tracing::warn!(%error, "the read node is behind the history, and starts again");
+                tracing::warn!("the read node is behind the history, and starts again");
             }
             result => return Ok(result?),
         }
