@@ -17,6 +17,8 @@ pub struct WalSummary {
     pub prepared_xids: BTreeSet<u32>,
     /// Whether an existing catalog in a relation map gets a new file, or a database a new map.
     pub moves_catalogs: bool,
+    /// The tablespace, the database, the file number and the fork number of each created fork.
+    pub created_files: BTreeSet<[u32; 4]>,
     /// The database and the tablespace of each copy without WAL that has not been dropped.
     missing_databases: BTreeSet<(u32, u32)>,
     /// The transaction of each of those copies, until it commits.
@@ -58,7 +60,8 @@ impl WalSummary {
             RecordType::CREATE_FORK => {
                 self.has_relation_without_wal |= self.has_minimal_level;
                 // A database whose move to the tablespace failed has started to use the directory.
-                if let [tablespace, database, ..] = list_words(record)[..] {
+                if let [tablespace, database, relation, fork] = list_words(record)[..] {
+                    self.created_files.insert([tablespace, database, relation, fork]);
                     self.missing_databases
                         .extend(self.abandoned_copies.take(&(database, tablespace)));
                 }

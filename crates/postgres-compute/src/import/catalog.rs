@@ -1,22 +1,29 @@
 //! Checks that a data directory has a file for each relation in its catalogs. Without a manifest,
 //! nothing else shows that all files of a relation, a database or a tablespace are missing.
 //!
-//! A row counts only if it is certain to be current, so a complete directory always passes.
+//! A row counts only if it is certain to be current, so a complete directory has every such file.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Buf;
+use surgepage_archive::PageSource;
 use surgepage_format::{PAGE_SIZE, Page};
-use surgepage_postgres::{Fork, RelationFile};
+use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
 
+use super::empty_files::{KIND_OFFSET, Relation, check_empty_files};
 use super::pages::BackupPages;
 use super::source::SourceDirectory;
+use crate::control_file::TABLESPACE_VERSION_DIRECTORY;
 use crate::error::{Result, WithPath, refuse};
+use crate::snapshot::ListedFile;
+use crate::xlog_record::WalSummary;
 
+const DEFAULT_TABLESPACE: u32 = 1663;
 const GLOBAL_TABLESPACE: u32 = 1664;
 const PG_CLASS_ID: u32 = 1259;
 const PG_DATABASE_ID: u32 = 1262;
@@ -41,23 +48,27 @@ const XMAX_IS_MULTI: u16 = 0x1000;
 const STATUS_COMMITTED: u8 = 1;
 const STATUS_ABORTED: u8 = 2;
 
-struct CatalogReader<'a> {
-    directory: &'a Path,
-    /// The paths of each fork's segments, by their first blocks.
-    segments: BTreeMap<(RelationFile, u32), &'a str>,
-    /// The replayed pages of a base backup. Rows may have changed while it was taken.
-    backup_pages: Option<&'a BackupPages>,
+pub struct CatalogReader<'a> {
+    pub directory: &'a Path,
+    /// Each fork's segments, by their first blocks.
+    segments: BTreeMap<(RelationFile, u32), &'a ListedFile>,
+    /// The replayed pages of a base backup, and its WAL.
+    backup: Option<(&'a BackupPages, &'a WalSummary)>,
     /// The segments of `pg_xact` that have been read.
     transaction_statuses: HashMap<u32, Vec<u8>>,
 }
 
 /// Checks a stopped server, or a base backup whose WAL changes no relation map.
-pub fn check_relations(source: &SourceDirectory, backup_pages: Option<&BackupPages>) -> Result<()> {
-    let paths = source.files.iter().map(|file| file.path.as_str());
-    let segments = paths.filter_map(|path| Some((RelationFile::parse_path(path)?, path))).collect();
+pub fn check_relations(
+    source: &SourceDirectory,
+    backup: Option<(&BackupPages, &WalSummary)>,
+) -> Result<()> {
+    let files = source.files.iter();
+    let segments =
+        files.filter_map(|file| Some((RelationFile::parse_path(&file.path)?, file))).collect();
     let transaction_statuses = HashMap::new();
     let mut reader =
-        CatalogReader { directory: &source.path, segments, backup_pages, transaction_statuses };
+        CatalogReader { directory: &source.path, segments, backup, transaction_statuses };
     let databases = reader.read_mapped_catalog(GLOBAL_TABLESPACE, 0, PG_DATABASE_ID, "global")?;
     for row in databases.iter().filter(|row| row.len() >= DEFAULT_TABLESPACE_OFFSET + 4) {
         if read_u32(row, CONNECTION_LIMIT_OFFSET) != INVALID_DATABASE_LIMIT {
@@ -71,11 +82,12 @@ pub fn check_relations(source: &SourceDirectory, backup_pages: Option<&BackupPag
 impl CatalogReader<'_> {
     fn check_database(&mut self, default_tablespace: u32, database: u32, name: &str) -> Result<()> {
         let rows = self.read_mapped_catalog(default_tablespace, database, PG_CLASS_ID, name)?;
-        for row in rows.iter().filter(|row| row.len() > PERSISTENCE_OFFSET) {
+        let mut permanent_relations = BTreeMap::new();
+        for row in rows.iter().filter(|row| row.len() > KIND_OFFSET) {
             let fork = match row[PERSISTENCE_OFFSET] {
                 b'p' => Fork::Main,
                 // A base backup has no other fork of an unlogged relation.
-                b'u' if self.backup_pages.is_some() => Fork::Init,
+                b'u' if self.backup.is_some() => Fork::Init,
                 b'u' => Fork::Main,
                 _ => continue,
             };
@@ -89,13 +101,20 @@ impl CatalogReader<'_> {
             if relation != 0 {
                 let file = RelationFile { tablespace, database, relation, fork };
                 self.check_file(file, &format!("relation {} of {name}", read_name(row)))?;
+                if row[PERSISTENCE_OFFSET] == b'p' {
+                    permanent_relations.insert(read_u32(row, 0), Relation { file, row });
+                }
             }
         }
-        Ok(())
+        check_empty_files(self, &permanent_relations, name)
     }
 
     fn check_file(&self, file: RelationFile, description: &str) -> Result<()> {
-        if !self.segments.contains_key(&(file, 0)) {
+        // A backup can list a directory before its WAL creates the file.
+        let key = [file.tablespace, file.database, file.relation, file.fork as u32];
+        if !self.segments.contains_key(&(file, 0))
+            && !self.backup.is_some_and(|(_, wal)| wal.created_files.contains(&key))
+        {
             refuse!(
                 "{} lacks the file {} of {description}, in tablespace {}: the copy is incomplete, \
                  or a link in pg_tblspc is missing",
@@ -115,52 +134,73 @@ impl CatalogReader<'_> {
         catalog: u32,
         name: &str,
     ) -> Result<Vec<Vec<u8>>> {
-        let first_file = RelationFile { tablespace, database, relation: 0, fork: Fork::Main };
-        let entry = self.segments.range((first_file, 0)..).next();
-        let Some((_, path)) = entry
-            .filter(|((file, _), _)| (file.tablespace, file.database) == (tablespace, database))
-        else {
+        let directory = self.directory.join(match tablespace {
+            GLOBAL_TABLESPACE => "global".to_owned(),
+            DEFAULT_TABLESPACE => format!("base/{database}"),
+            _ => format!("pg_tblspc/{tablespace}/{TABLESPACE_VERSION_DIRECTORY}/{database}"),
+        });
+        if !directory.try_exists().with_path(&directory)? {
             refuse!(
                 "{} has no files of {name}, in tablespace {tablespace}: the copy is incomplete, or \
                  a link in pg_tblspc is missing",
                 self.directory.display()
             );
-        };
-        let path = self.directory.join(path).with_file_name("pg_filenode.map");
+        }
+        let path = directory.join("pg_filenode.map");
         let map = std::fs::read(&path).with_path(&path)?;
         if map.len() < 8 {
             refuse!("{} is incomplete", path.display());
         }
         let mut rows = Vec::new();
         for entry in map[8..].chunks_exact(8).take(read_u32(&map, 4) as usize) {
-            let (id, file) =
-                (read_u32(entry, 0), RelationFile { relation: read_u32(entry, 4), ..first_file });
+            let (id, relation) = (read_u32(entry, 0), read_u32(entry, 4));
+            let file = RelationFile { tablespace, database, relation, fork: Fork::Main };
             self.check_file(file, &format!("the catalog {id} of {name}"))?;
             if id == catalog {
                 rows = self.read_rows(file)?;
+                if rows.is_empty() {
+                    refuse!(
+                        "{} is empty, but it is the catalog {id} of {name}: the copy is incomplete, \
+                         or is a compute node's directory, which only pg_basebackup can copy",
+                        directory.join(relation.to_string()).display()
+                    );
+                }
             }
         }
         Ok(rows)
     }
 
-    fn read_rows(&mut self, file: RelationFile) -> Result<Vec<Vec<u8>>> {
-        let (mut rows, mut page) = (Vec::new(), [0; PAGE_SIZE]);
+    pub fn count_pages(&self, file: RelationFile) -> u32 {
+        if let Some((pages, _)) = self.backup {
+            return pages.count_pages(file);
+        }
         let segments = self.segments.range((file, 0)..=(file, u32::MAX));
-        for (first_block, path) in Vec::from_iter(segments.map(|(key, path)| (key.1, *path))) {
-            let path = self.directory.join(path);
-            let mut segment = File::open(&path).with_path(&path)?;
-            for block in first_block.. {
-                match segment.read_exact(&mut page) {
-                    Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
-                    result => result.with_path(&path)?,
-                }
-                if self.backup_pages.is_none_or(|pages| !pages.is_changed(file.get_page_id(block)))
-                {
-                    for tuple in list_tuples(&page) {
-                        if self.is_current(tuple)? {
-                            rows.extend(tuple.get(tuple[22].into()..).map(<[u8]>::to_vec));
-                        }
-                    }
+        let lengths = segments.filter_map(|(_, segment)| segment.length);
+        lengths.map(|length| (length / PAGE_SIZE as u64) as u32).sum()
+    }
+
+    /// `block` must be below the result of [`Self::count_pages`].
+    pub fn read_page(&self, file: RelationFile, block: u32) -> Result<Page> {
+        let (mut page, index) = ([0; PAGE_SIZE], block % SEGMENT_BLOCKS);
+        if let Some((pages, _)) = self.backup {
+            pages.read_pages(file.get_page_id(block), std::slice::from_mut(&mut page))?;
+        } else if let Some(segment) = self.segments.get(&(file, block - index)) {
+            let (path, offset) =
+                (self.directory.join(&segment.path), u64::from(index) * PAGE_SIZE as u64);
+            File::open(&path)
+                .and_then(|file| file.read_exact_at(&mut page, offset))
+                .with_path(&path)?;
+        }
+        Ok(page)
+    }
+
+    /// Returns the rows of the catalog in `file` that are certain to be current.
+    pub fn read_rows(&mut self, file: RelationFile) -> Result<Vec<Vec<u8>>> {
+        let mut rows = Vec::new();
+        for block in 0..self.count_pages(file) {
+            for tuple in list_tuples(&self.read_page(file, block)?) {
+                if self.is_current(tuple)? {
+                    rows.extend(tuple.get(tuple[22].into()..).map(<[u8]>::to_vec));
                 }
             }
         }
@@ -204,11 +244,11 @@ fn list_tuples(page: &Page) -> impl Iterator<Item = &[u8]> {
         .filter(|tuple| tuple.len() >= HEADER_BYTES)
 }
 
-fn read_u32(bytes: &[u8], offset: usize) -> u32 {
+pub fn read_u32(bytes: &[u8], offset: usize) -> u32 {
     (&bytes[offset..]).get_u32_le()
 }
 
 /// A row of either catalog starts with its id and its name.
-fn read_name(row: &[u8]) -> String {
+pub fn read_name(row: &[u8]) -> String {
     String::from_utf8_lossy(row[4..].split(|byte| *byte == 0).next().unwrap_or_default()).into()
 }

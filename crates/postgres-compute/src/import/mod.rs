@@ -4,6 +4,7 @@
 //! the cluster never holds a position at which the backup is inconsistent. The backup is only read.
 
 mod catalog;
+mod empty_files;
 mod manifest;
 mod pages;
 mod source;
@@ -98,7 +99,7 @@ impl Backup {
             && !summary.moves_catalogs
             && !directory.join("backup_manifest").exists()
         {
-            catalog::check_relations(&source, Some(&pages))?;
+            catalog::check_relations(&source, Some((&pages, &summary)))?;
         }
         let files = exclude_incomplete_prepared_transactions(
             directory,

@@ -103,9 +103,13 @@ impl BackupPages {
         }
     }
 
-    /// Returns whether the WAL changes `page_id`. Call it after [`Self::finish_replay`].
-    pub fn is_changed(&self, page_id: PageId) -> bool {
-        self.changed_offsets.contains_key(&page_id)
+    /// Returns the length of `file` in pages. Call it after [`Self::finish_replay`].
+    pub fn count_pages(&self, file: RelationFile) -> u32 {
+        let range = file.get_page_id(0)..=file.get_page_id(u32::MAX);
+        let segments = self.segments.range(range.clone()).filter(|(_, file)| file.page_count > 0);
+        let ends = segments.map(|(first, segment)| first.block + segment.page_count);
+        let last_change = self.changed_offsets.range(range).next_back();
+        ends.chain(last_change.map(|(page_id, _)| page_id.block + 1)).max().unwrap_or(0)
     }
 
     /// Rewrites each page that has pending records, on every core.

@@ -3,10 +3,11 @@
 use std::fs;
 
 use anyhow::Result;
+use nix::sys::signal::Signal;
 use surgepage_postgres_compute::Backup;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
-use crate::harness::assert_error_contains;
+use crate::harness::{TestDatabase, assert_error_contains};
 
 /// Leaves rows of relations that have no files.
 const SCRIPT: &str = "
@@ -58,15 +59,66 @@ fn import_refuses_a_source_without_a_relation_a_tablespace_or_a_database() -> Re
 }
 
 #[test]
+fn import_refuses_an_emptied_relation_file() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server =
+        TemporaryServer::start_new(&installation, &["fsync = off", "autovacuum = off"])?;
+    // These relations are empty, or have an empty file, without any damage.
+    server.endpoint.run_sql(
+        "create table vacuumed (n int primary key); create table truncated (n text primary key);
+         insert into vacuumed select generate_series(1, 5000); insert into truncated values ('');
+         create materialized view unpopulated as select 1; create table duplicates (n int);
+         insert into duplicates values (1), (1); analyze; truncate truncated; delete from vacuumed;
+         vacuum vacuumed; refresh materialized view unpopulated with no data",
+    )?;
+    let result = server.endpoint.run_sql("create unique index concurrently on duplicates (n)");
+    assert_error_contains(result, "could not create unique index");
+    let names = ["analyzed", "indexed", "indexed_pkey", "indexed_n_seq", "pg_class"];
+    let paths = server.endpoint.run_sql(&format!(
+        "create table analyzed as select generate_series(1, 1000); analyze analyzed;
+         create table indexed (n serial primary key); insert into indexed default values;
+         select pg_relation_filepath(unnest('{{{}}}'::regclass[]))",
+        names.join(",")
+    ))?;
+    let backup = server.endpoint.take_base_backup(&["--no-manifest"])?;
+    server.stop()?;
+    for source in [&server, &backup] {
+        Backup::open(&source.data_directory)?;
+        // The backup's WAL can have images of `pg_class`.
+        let count = names.len() - usize::from(std::ptr::eq(source, &backup));
+        for name in paths.lines().take(count) {
+            let path = source.data_directory.join(name);
+            let contents = fs::read(&path)?;
+            for length in [0, contents.len()] {
+                fs::write(&path, vec![0; length])?;
+                assert_error_contains(Backup::open(&source.data_directory), "is empty, but");
+            }
+            fs::write(path, contents)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn import_refuses_the_directory_of_a_compute_node() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.send_signal(Signal::SIGTERM);
+    assert!(primary.wait_for_exit()?.success());
+    assert_error_contains(Backup::open(&primary.get_data_directory()), "only pg_basebackup");
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "known issue: an import accepts an emptied relation file")]
-fn import_refuses_an_emptied_relation_file() {
+fn import_refuses_an_emptied_table_without_statistics_or_an_index() {
     let run_scenario = || {
         let Some(installation) = Installation::find_for_test() else { return Ok(false) };
-        let mut server = TemporaryServer::start_new(&installation, &["fsync = off"])?;
-        let path = server.endpoint.run_sql(
-            "create table t as select generate_series(1, 1000); analyze t;
-             select pg_relation_filepath('t')",
-        )?;
+        let mut server =
+            TemporaryServer::start_new(&installation, &["fsync = off", "autovacuum = off"])?;
+        let path = server
+            .endpoint
+            .run_sql("create table t as select 1; select pg_relation_filepath('t')")?;
         server.stop()?;
         Backup::open(&server.data_directory)?;
         let path = server.data_directory.join(path);
@@ -75,4 +127,29 @@ fn import_refuses_an_emptied_relation_file() {
         anyhow::Ok(Backup::open(&server.data_directory).is_err())
     };
     assert!(run_scenario().unwrap(), "known issue: an import accepts an emptied relation file");
+}
+
+#[test]
+fn import_checks_the_catalog_pages_that_the_wal_of_a_backup_changes() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let settings = ["fsync = off", "autovacuum = off", "wal_keep_size = 1GB"];
+    let mut server = TemporaryServer::start_new(&installation, &settings)?;
+    let kept_path = server.endpoint.run_sql(
+        "create table kept (); create table dropped (); select pg_relation_filepath('kept')",
+    )?;
+    let backup = server.endpoint.take_base_backup(&["--no-manifest"])?;
+    // The result equals a backup that copied `base` before these statements, and the rest later.
+    server.endpoint.run_sql(
+        "begin; alter table kept rename to other; rollback; drop table dropped;
+         create table created (); checkpoint",
+    )?;
+    server.stop_immediately()?;
+    for name in ["pg_wal", "pg_xact"] {
+        fs::remove_dir_all(backup.data_directory.join(name))?;
+        fs::rename(server.data_directory.join(name), backup.data_directory.join(name))?;
+    }
+    Backup::open(&backup.data_directory)?;
+    fs::remove_file(backup.data_directory.join(kept_path))?;
+    assert_error_contains(Backup::open(&backup.data_directory), "relation kept of database");
+    Ok(())
 }

@@ -111,7 +111,8 @@ fn import_refuses_a_source_that_changes_or_is_incomplete() -> Result<()> {
         backup.configure_cluster(config)
     })?;
     server.start()?;
-    server.endpoint.run_sql("update t set n = 2")?;
+    // With statistics, the import of the empty file below would be refused.
+    server.endpoint.run_sql("update t set n = 2; select pg_clear_relation_stats('public', 't')")?;
     server.stop()?;
     let result = tokio::runtime::Runtime::new()?.block_on(backup.upload(cluster.get_config()));
     assert_error_contains(result, "changed while it was read");
