@@ -447,6 +447,7 @@ impl ShardLoader {
                     .is_some_and(|status| status.unavailable_shard_count > 0));
         let is_new_cluster =
             can_replay_whole_log && (leader.horizon <= log_start || may_lack_copies);
+        let has_archive_failed = state.config.archive.is_some() && self.archive_failure.is_some();
         // The leader withdraws its trim limit only after this worker's report that it lacks shards.
         if state.config.archive.is_none()
             && can_replay_whole_log
@@ -479,7 +480,7 @@ impl ShardLoader {
             best.filter(|(_, is_damaged)| accepts_damage || !is_damaged)
         };
         if let Some(source @ (peer, is_last_resort)) =
-            self.shards.iter().find_map(find_peer).filter(|_| !is_new_cluster)
+            self.shards.iter().find_map(find_peer).filter(|_| !is_new_cluster || has_archive_failed)
         {
             self.shards.retain(|shard| find_peer(shard) == Some(source));
             // Each damaged shard has its own fallback peers.
@@ -511,8 +512,10 @@ impl ShardLoader {
             return Ok(Phase::CreatingEmptyShards);
         }
         // A load from the archive takes much longer than a copy. So a store that has shards first
-        // waits for each peer that may have a copy to return.
-        if !is_new_cluster && !has_outage_timed_out && state.assignment.get_ready_count() > 0 {
+        // waits for each peer that may have a copy to return. In a new cluster, that peer may never
+        // have started.
+        let is_first_load = is_new_cluster || (has_archive_failed && leader.horizon <= log_start);
+        if !is_first_load && !has_outage_timed_out && state.assignment.get_ready_count() > 0 {
             let rebuilding_peers =
                 BTreeSet::from_iter(self.missing_copies.iter().map(|(_, peer)| *peer));
             let is_lost = |peer| {

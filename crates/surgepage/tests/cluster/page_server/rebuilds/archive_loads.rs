@@ -97,3 +97,19 @@ async fn shards_of_two_lost_disks_do_not_wait_for_rereplication_timeout() {
     scenario.cluster.start_and_wait().await;
     scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
 }
+
+#[tokio::test]
+async fn server_of_a_new_cluster_copies_from_its_peer_if_the_archive_fails() {
+    let mut scenario = Scenario::start_with(2, LONG_HISTORY, |_| {}).await;
+    scenario.append_leased_records(40_000).await;
+    scenario.remove_archive().await;
+    scenario.cluster.wipe(SERVER).unwrap();
+    scenario.cluster.start(SERVER).unwrap();
+    scenario
+        .wait_for_status("all shards are loaded", |status| status.ready_shard_count == 64)
+        .await;
+    scenario.cluster.kill(OTHER_SERVER);
+    for position in scenario.leased_positions.iter().chain([&scenario.history.end]) {
+        scenario.history.assert_pages_match(&scenario.client, *position).await;
+    }
+}
