@@ -123,11 +123,11 @@ impl WriterShares {
         shares
     }
 
-    /// Takes the caps of `state`.
+    /// Takes the caps of `state`. A cap that remains keeps its balance.
     pub fn update_caps(&mut self, now: Duration, state: &LogState) {
         let limits = state.get_annotations().client_limits.iter();
         let buckets = limits.filter_map(|(name, limit)| {
-            let mut bucket = TokenBucket::new(CAP_BURST_DURATION);
+            let mut bucket = self.caps.remove(name).unwrap_or(TokenBucket::new(CAP_BURST_DURATION));
             bucket.set_rate(now, limit.write_bytes_per_second?.get() as f64);
             Some((name.clone(), bucket))
         });

@@ -219,6 +219,19 @@ fn batch_above_a_second_of_the_cap_is_saved_after_refusals() {
 }
 
 #[test]
+fn change_of_a_cap_keeps_the_debt_of_every_write_cap() {
+    let mut scenario = Scenario::new(1 << 40);
+    let batch_bytes = scenario.appends[1].batch.len() as u64;
+    send_request(&mut scenario.replica, build_limit(BULK_CLIENT, batch_bytes / 100, 0)).unwrap();
+    for limit in [build_limit("other", 0, 5), build_limit(BULK_CLIENT, batch_bytes / 200, 0)] {
+        scenario.run_for_millis(100);
+        scenario.replica.handle_request(TOKEN, limit);
+    }
+    scenario.run_for_millis(100);
+    assert_eq!(scenario.bulk_bytes, batch_bytes);
+}
+
+#[test]
 fn server_that_receives_nothing_is_reported_as_behind() {
     let mut scenario = Scenario::new(0);
     send_request(&mut scenario.replica, build_limit(BULK_CLIENT, 1, 0)).unwrap();
