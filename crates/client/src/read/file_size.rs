@@ -2,6 +2,7 @@
 //! Fewer will not do: a file can be sparse, so its last page can be in any shard.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -9,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use surgepage_format::{FileId, Position};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::GetFileSize;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Read, ReadOptions};
 use crate::client::retry_until_timeout;
@@ -40,13 +41,14 @@ impl Read<'_> {
             client.wait_for_epoch(self.start_time, self.timeout).await?;
             let epoch = self.select_epoch();
             let request = GetFileSize { file, position, epoch, shard_map_version: routes.version };
-            query_workers(
-                &routes,
-                request,
-                client.shared.config.position_wait_timeout + REPLY_TIMEOUT,
-            )
-            .await
-            .inspect_err(|_| client.shared.router.refresh_in_background(REFRESH_INTERVAL))
+            let reply_timeout = client.shared.config.position_wait_timeout + REPLY_TIMEOUT;
+            let result = tokio::select! {
+                result = query_workers(&routes, request, reply_timeout) => result,
+                () = self.wait_for_newer_routes(&routes, reply_timeout) => {
+                    Err(ServiceError::unavailable("a shard's copies did not answer").into())
+                }
+            };
+            result.inspect_err(|_| client.shared.router.refresh_in_background(REFRESH_INTERVAL))
         });
         let block_count = result.await.map_err(|error| match error {
             ClientError::Timeout { timeout } if timeout == remaining_time => {
@@ -55,6 +57,16 @@ impl Read<'_> {
             error => error,
         })?;
         self.check_file_copies([file]).await.map(|()| block_count)
+    }
+
+    /// Polls the shard map after `delay`, and returns once another one has replaced `routes`.
+    async fn wait_for_newer_routes(&self, routes: &Arc<Routes>, delay: Duration) {
+        let router = &self.client.shared.router;
+        sleep(delay).await;
+        while router.get_cached_routes().is_some_and(|cached| Arc::ptr_eq(&cached, routes)) {
+            router.refresh_in_background(REPLY_TIMEOUT);
+            sleep(REFRESH_INTERVAL).await;
+        }
     }
 }
 

@@ -221,6 +221,26 @@ async fn file_size_is_retried_while_the_other_copy_is_silent() {
 }
 
 #[tokio::test]
+async fn file_size_follows_a_shard_whose_only_copy_stays_silent() {
+    let mut cluster = MockCluster::start().await;
+    cluster.move_shard(&[0]);
+    let client = cluster.client.clone();
+    let mut call = std::pin::pin!(client.get_file_size(PAGE.file, POSITION));
+    let _unanswered_request = tokio::select! {
+        result = &mut call => panic!("{result:?}"),
+        request = cluster.requests.recv() => request.unwrap(),
+    };
+    cluster.move_shard(&[2]);
+    let handle_request = |request: Request| {
+        if request.get_server() == 2 {
+            let request_id = request.frame.request_id;
+            request.sender.send(|output| GetFileSize::encode_reply(output, request_id, &Ok(7)));
+        }
+    };
+    assert_eq!(cluster.run_with(call, handle_request).await, Ok(7));
+}
+
+#[tokio::test]
 async fn outage_causes_few_retries_and_fails_no_read() {
     let mut cluster = MockCluster::start().await;
     cluster.move_shard(&[0]);
