@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use futures_util::TryFutureExt;
 use serde_json::json;
+use surgepage_client::{ClientError, ReadOptions, ServiceError};
 use surgepage_format::{PageId, Position};
 
 use super::postgres::relation::RelationArguments;
@@ -48,16 +49,22 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let page_id = arguments.page.or(relation_page_id).context("no page is named")?;
     let requested_position = arguments.position.or(arguments.relation.lsn.map(|lsn| lsn.0));
-    // A position from the command line may never arrive, so its refusal is not retried.
-    let position_wait_timeout = requested_position.map(|_| client.get_timeout() / 2);
-    let options = surgepage_client::ReadOptions { timeout: None, position_wait_timeout };
-    let read_page = |position| {
-        client
-            .get_page_with_options(page_id, position, options)
-            .map_ok(move |page| (position, page))
-    };
+    let read_page =
+        |position| client.get_page(page_id, position).map_ok(move |page| (position, page));
     let (position, page) = match requested_position {
-        Some(position) => read_page(position).await?,
+        Some(position) => {
+            // The position may never arrive, so a refusal is retried only if it is saved.
+            let position_wait_timeout = Some(client.get_timeout() / 2);
+            let options = ReadOptions { timeout: None, position_wait_timeout };
+            match client.get_page_with_options(page_id, position, options).await {
+                Err(ClientError::Service(ServiceError::NotYetReceived { .. }))
+                    if client.get_saved_position().await.is_ok_and(|saved| saved >= position) =>
+                {
+                    read_page(position).await?
+                }
+                result => (position, result?),
+            }
+        }
         None => client.read_at_saved_position(read_page).await?,
     };
     let title = format!("page {page_id} at position {position}");

@@ -1,6 +1,7 @@
 //! Position waits, overload and slow clients.
 
 use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::control::page_server::{ListPages, WatchLoad, WorkerLoad};
 use surgepage_protocol::shard::ShardId;
 
@@ -46,6 +47,26 @@ async fn read_waits_for_its_position_without_blocking_others() {
         writer.append(batch).await.unwrap();
     });
     assert!(page.unwrap().unwrap().starts_with(b"new"));
+}
+
+#[tokio::test]
+async fn get_page_command_reads_a_saved_position_that_one_copy_lacks() {
+    let layout = ClusterLayout { log_replica_count: 1, page_server_count: 2, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        config.position_wait_timeout = Duration::from_millis(1)
+    });
+    let scenario = Scenario::connect(cluster.await).await;
+    scenario.inject_fault(InjectedFault::PartitionFrom(PeerKind::LogReplicas), LONG_HISTORY).await;
+    let page_id = PageId::new(1, 0);
+    let saved = scenario.writer.append(encode_write(page_id, 0, b"new")).await.unwrap().end;
+    // The refusal of the lagging copy then precedes the reply of the other one.
+    let fault = InjectedFault::SlowNetwork { delay_micros: 100_000 };
+    let other_worker = WorkerId { server: ServerId(1), index: 0 };
+    let request = InjectFault { fault, duration: LONG_HISTORY };
+    scenario.client.call_worker(other_worker, &request).await.unwrap();
+    let position = saved.to_string();
+    let arguments = ["get-page", "--page", "1:0", "--position", &position, "--timeout", "60s"];
+    assert!(scenario.cluster.run_command(&arguments).expect_success().contains("|new."));
 }
 
 #[tokio::test]
