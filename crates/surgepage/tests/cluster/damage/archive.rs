@@ -84,6 +84,7 @@ impl ArchiveScenario {
         let name = self.end.to_string();
         let contents = archive.get_object(&name).await?;
         assert_eq!(contents.ok_or_else(|| anyhow::anyhow!("get_object lacks {name}"))?, name);
+        archive.put_object(&name, name.clone().into()).await?;
         Ok(archive.delete_expired(&mut Duration::default().into(), Position(0)).await?)
     }
 }
@@ -97,6 +98,7 @@ impl Scenario for ArchiveScenario {
         Row::new("ages", |path| path.ends_with("ages")),
         Row::new("pins", |path| is_under(path, "pins")),
         Row::new("named objects", |path| is_under(path, "objects")),
+        Row::new("object index", |path| is_under(path, "object-index")),
         Row::new("packs", |path| is_under(path, "packs")),
         Row {
             causes: &["under manifests/"],
