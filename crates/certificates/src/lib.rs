@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `authority.pem` | The certificates of every trusted authority. |
 //! | `authority.key` | The certificate and private key of the authority that signs. |
+//! | `authority.new` | The next `authority.key`, until `authority.pem` trusts it. |
 //! | `NAME.pem` | A credential: its certificate and private key. |
 //!
 //! Each file is replaced atomically, and a certificate shares a file with its key, so a running
@@ -84,6 +85,8 @@ impl CertificateAuthority {
             let directory = &authority.tls.directory;
             fs::create_dir_all(directory).map_err(describe_file_error(directory))?;
             authority.create_signer("")?;
+        } else if authority.get_staged_signer_path().exists() && !signer_path.exists() {
+            authority.install_staged_signer()?;
         }
         let nodes =
             Vec::from_iter(config.list_nodes().map(|node| (node.id.to_label(), Role::Node)));
@@ -183,9 +186,21 @@ impl CertificateAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = KeyPair::generate()?;
         let pem = parameters.self_signed(&key)?.pem();
-        // The authority is trusted before it can sign, also if this process crashes.
+        // Also if this process crashes, a trusted authority has a key, and one that signs is trusted.
+        let signer = format!("{pem}{}", key.serialize_pem());
+        write_file(&self.get_staged_signer_path(), &signer, PRIVATE_MODE)?;
         write_file(&self.tls.get_authority_path(), &format!("{pem}{trusted_pem}"), PUBLIC_MODE)?;
-        write_file(&self.get_signer_path(), &(pem + &key.serialize_pem()), PRIVATE_MODE)
+        self.install_staged_signer()
+    }
+
+    fn get_staged_signer_path(&self) -> PathBuf {
+        self.get_signer_path().with_extension("new")
+    }
+
+    fn install_staged_signer(&self) -> Result {
+        let path = self.get_staged_signer_path();
+        write_file(&self.get_signer_path(), &read_file(&path)?, PRIVATE_MODE)?;
+        fs::remove_file(&path).map_err(describe_file_error(&path))
     }
 
     fn write_credential(&self, name: &str, role: Role, validity: Duration) -> Result {

@@ -104,3 +104,21 @@ fn create_keeps_the_authority_key_and_completes_an_interrupted_run() {
     create_certificates().expect_success();
     assert!(admin_path.exists());
 }
+
+#[test]
+fn create_completes_a_run_that_ended_before_the_authority_key() {
+    let cluster =
+        TestCluster::create(Default::default(), |config| config.tls = Some(TlsConfig::default()));
+    let tls = cluster.get_config().tls.as_ref().unwrap();
+    let key_path = tls.get_authority_path().with_extension("key");
+    fs::remove_dir_all(&tls.directory).unwrap();
+    fs::create_dir(&tls.directory).unwrap();
+    // The write of the key fails at this link.
+    std::os::unix::fs::symlink("missing/key", &key_path).unwrap();
+    cluster.run_command(&["certificates", "create"]).expect_error(1, "authority.key");
+    let expected_certificate = fs::read_to_string(tls.get_authority_path()).unwrap();
+    fs::remove_file(&key_path).unwrap();
+    cluster.run_command(&["certificates", "create"]).expect_success();
+    assert!(fs::read_to_string(&key_path).unwrap().starts_with(&expected_certificate));
+    assert!(tls.get_credential_path("admin").exists() && !key_path.with_extension("new").exists());
+}
