@@ -54,3 +54,11 @@ fn unreadable_log_is_discarded_as_stale_and_keeps_its_term() {
         assert!(recovered.damage.is_some() && recovered.get_end().index == 0, "{block:?}");
     }
 }
+
+#[test]
+fn lack_of_file_descriptors_is_no_media_error() {
+    // `ENFILE`, `EMFILE` and `ENODEV`.
+    for code in [23, 24, 19] {
+        assert!(!is_media_error(&std::io::Error::from_raw_os_error(code)), "{code}");
+    }
+}

@@ -44,7 +44,7 @@ pub enum ReadError {
 /// end of the log.
 #[derive(Debug, thiserror::Error)]
 #[error("log entry {} at offset {} of {} is unreadable: {}", .0.get_index(), .0.0.location.offset, .0.0.file, .1)]
-struct UnreadableEntry(DamagedEntry, io::Error);
+pub(super) struct UnreadableEntry(DamagedEntry, pub io::Error);
 
 impl ReadError {
     fn from_failed_read(cursor: &ReadCursor, error: io::Error) -> Self {

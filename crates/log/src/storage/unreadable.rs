@@ -6,10 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use surgepage_config::ClusterConfig;
 
+use super::reader::UnreadableEntry;
 use super::{BLOCK_BYTES, LogDisk, LogFile, LogStorage, RecoveredLog, StorageError};
 
-/// The number of `EIO`, which the standard library gives no kind of its own.
-const MEDIA_ERROR_CODE: i32 = 5;
+/// `EIO`, `ENODATA`, `EBADMSG`, `EILSEQ` and `EUCLEAN`, with which devices and file systems report
+/// damage. The standard library gives them the same kind as `EMFILE`.
+const MEDIA_ERROR_CODES: [i32; 5] = [5, 61, 74, 84, 117];
 
 /// A disk whose unreadable blocks read as zeros.
 struct ZeroFillingDisk(Arc<dyn LogDisk>);
@@ -64,7 +66,9 @@ impl LogDisk for ZeroFillingDisk {
 
 /// Returns whether the device failed, as opposed to the permissions or the process's resources.
 pub fn is_media_error(error: &io::Error) -> bool {
-    error.kind() == io::Error::from_raw_os_error(MEDIA_ERROR_CODE).kind()
+    let entry = error.get_ref().and_then(|payload| payload.downcast_ref::<UnreadableEntry>());
+    let code = entry.map_or(error, |entry| &entry.1).raw_os_error();
+    code.is_some_and(|code| MEDIA_ERROR_CODES.contains(&code))
 }
 
 /// The readable part of a log that [`LogStorage::open`] has refused with a media error.
