@@ -1,12 +1,14 @@
 //! Snapshots of earlier releases may lack pages, so they are used only where nothing else has the shard.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use surgepage_format::Position;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::catalog::ShardSnapshot;
-use crate::{Archive, ArchiveError};
+use crate::shard_tasks::run_shard_tasks;
+use crate::{Archive, ArchiveError, ReconstructOptions};
 
 type Snapshots = BTreeMap<ShardId, ShardSnapshot>;
 
@@ -30,6 +32,34 @@ impl Archive {
                 .is_none_or(|snapshot| snapshot.name.start < newest[shard].name.start)
         };
         Ok(shards.0.into_iter().filter(needs_snapshot).collect())
+    }
+
+    /// Reads what a rebuild of every shard at `position` would, and fails if a part of that is
+    /// damaged, missing or unverified.
+    pub async fn verify_all_shards(
+        &self,
+        position: Position,
+        options: ReconstructOptions,
+    ) -> Result<(), ArchiveError> {
+        let shards = self.list_shards();
+        let reconstruction = Arc::new(self.reconstruct_pages(&shards, position, options).await?);
+        if let Some(shard) = shards.0.iter().find(|shard| !reconstruction.is_verified(**shard)) {
+            return Err(ArchiveError::Invalid(format!(
+                "shard {} has only a snapshot of an earlier release, which may lack pages",
+                shard.0
+            )));
+        }
+        let read_shards = |queue| {
+            let reconstruction = reconstruction.clone();
+            async move {
+                for shard in queue {
+                    // Each part reads all of the shard's blocks and records.
+                    reconstruction.read_pages(shard, PageId::default()).await?;
+                }
+                Ok(0)
+            }
+        };
+        run_shard_tasks(shards, read_shards).await.map(drop)
     }
 
     /// Replaces each unverified one of `snapshots` with an older verified one, or with the empty

@@ -22,3 +22,4 @@ pub use error::ServerError;
 pub use inspect::{ServerInspection, WorkerInspection, inspect_server};
 pub use layout::get_store_path;
 pub use process::{check_server_config, run};
+pub use surgepage_worker::has_complete_log;

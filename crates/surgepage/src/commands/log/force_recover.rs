@@ -53,8 +53,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         !has_quorum(replicas.iter().map(|replica| replica.disk_trust), replicas.len(), false),
         "enough log disks have survived: the log service needs no forced recovery"
     );
-    let can_rebuild = check_archive(&client, replicas[0]).await?;
-    let newest_map = check_page_servers(&client, replicas[0], &lineage, can_rebuild).await?;
+    let archive = check_archive(&client, replicas[0]).await?;
+    let newest_map = check_page_servers(&client, replicas[0], &lineage, archive.as_ref()).await?;
     ensure!(
         arguments.accept_loss_after == Some(log_end),
         "log replica {survivor} has the longest log, and any record saved after its end is lost; to \

@@ -1,12 +1,14 @@
 //! Compares the surviving log with the archive and the page servers, before a forced recovery.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
 use surgepage_archive::{Archive, ArchiveError};
-use surgepage_client::{Client, ClientError};
+use surgepage_client::{Client, ClientError, ClusterConfig};
 use surgepage_format::{Position, compute_checksum};
-use surgepage_protocol::control::log::{ComputeLogChecksum, ReplicaStatus};
+use surgepage_page_server::has_complete_log;
+use surgepage_protocol::control::log::{ComputeLogChecksum, GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::page_server::{
     GetServerStatus, GetStoredShardMap, ServerStatus, UNVERIFIED_PROBLEM,
 };
@@ -14,22 +16,31 @@ use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{NodeId, ServiceError, WorkerId};
 
-/// Refuses to reuse positions that hold other records in the archive. Returns whether the archive
-/// and the log of `survivor` can rebuild every shard.
-pub async fn check_archive(client: &Client, survivor: &ReplicaStatus) -> anyhow::Result<bool> {
+use crate::transfer::build_reconstruct_options;
+
+/// A running replica reports a missing archive within this time.
+const ARCHIVE_REPORT_TIMEOUT: Duration = Duration::from_secs(12);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Refuses to reuse positions that hold other records in the archive. Returns the archive, unless
+/// the cluster has none or has lost it.
+pub async fn check_archive(
+    client: &Client,
+    survivor: &ReplicaStatus,
+) -> anyhow::Result<Option<Archive>> {
     let (config, log_end) = (client.get_config(), survivor.log_end);
     if config.archive.is_none() {
-        let has_started_empty =
-            config.is_imported.map_or(survivor.has_started_empty, |is_imported| !is_imported);
-        return Ok(has_started_empty && survivor.trimmed <= config.start_position);
+        return Ok(None);
     }
     let archive = match Archive::open(config).await {
-        Err(ArchiveError::NotCreated { .. }) => {
+        Err(ArchiveError::NotCreated { url }) => {
+            confirm_missing_archive(client, survivor, &url).await?;
             eprintln!(
                 "there is no archive to compare with the surviving log; if it is only unmounted, \
                  mount it first, and if it is lost, run `archive create` after the recovery"
             );
-            return Ok(false);
+            return Ok(None);
         }
         result => result?,
     };
@@ -64,12 +75,55 @@ pub async fn check_archive(client: &Client, survivor: &ReplicaStatus) -> anyhow:
         );
         start = end;
     }
-    let range = archive.find_restorable_range().await?;
-    Ok(range.oldest.is_some() && range.newest >= survivor.trimmed)
+    Ok(Some(archive))
+}
+
+/// Fails if `survivor` can read the archive that this process does not find at `url`.
+async fn confirm_missing_archive(
+    client: &Client,
+    survivor: &ReplicaStatus,
+    url: &str,
+) -> anyhow::Result<()> {
+    let start_time = Instant::now();
+    // A log that never had a writer waits for its archive without an error.
+    while survivor.log_end > client.get_config().start_position {
+        let status = client.call_replica(survivor.id, &GetReplicaStatus {}).await?;
+        if status.archive.is_none_or(|archive| archive.error.is_some()) {
+            break;
+        }
+        ensure!(
+            start_time.elapsed() < ARCHIVE_REPORT_TIMEOUT,
+            "this command finds no archive at {url}, but log replica {} does; run it where the \
+             archive is mounted",
+            survivor.id
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Fails unless `archive` and the log of `survivor` can rebuild every shard. It reads the archive.
+async fn check_rebuild(
+    config: &ClusterConfig,
+    archive: Option<&Archive>,
+    survivor: &ReplicaStatus,
+) -> anyhow::Result<()> {
+    let Some(archive) = archive else {
+        ensure!(
+            has_complete_log(config, survivor),
+            "there is no archive, and the log is trimmed, or may lack imported pages because \
+             is_imported is not false"
+        );
+        return Ok(());
+    };
+    let end = archive.find_restorable_range().await?.newest;
+    ensure!(end >= survivor.trimmed, "the archive ends at {end}, before the log's start");
+    let options = build_reconstruct_options(config, &std::env::temp_dir())?;
+    Ok(archive.verify_all_shards(end, options).await?)
 }
 
 /// Checks every page server, and returns the newest shard map that one of them has followed.
-/// `can_rebuild` is the result of [`check_archive`].
+/// `archive` is the result of [`check_archive`].
 ///
 /// It asks the servers of `cluster.toml`, since the surviving log may not name the newest ones. Only
 /// a server that is not in that map may be down.
@@ -77,7 +131,7 @@ pub async fn check_page_servers(
     client: &Client,
     survivor: &ReplicaStatus,
     lineage: &Lineage,
-    can_rebuild: bool,
+    archive: Option<&Archive>,
 ) -> anyhow::Result<Option<ShardMap>> {
     let (mut maps, mut failures) = (Vec::new(), Vec::new());
     let (mut conflicts, mut matching_servers) = (Vec::new(), Vec::new());
@@ -116,16 +170,15 @@ pub async fn check_page_servers(
         node.map_err(|error| anyhow!("{error}, which is in the shard map"))?;
     }
     let Some(conflict) = conflicts.first() else { return Ok(newest_map) };
-    ensure!(
-        can_rebuild
-            || newest_map.is_some_and(|map| has_every_shard(
-                &matching_servers,
-                &map,
-                survivor.trimmed
-            )),
-        "{conflict}, and no archive, log or other copy can rebuild every shard; keep the page \
-         servers' files, which are the last copies, and put back a lost log disk or the archive"
-    );
+    if !newest_map.is_some_and(|map| has_every_shard(&matching_servers, &map, survivor.trimmed))
+        && let Err(error) = check_rebuild(client.get_config(), archive, survivor).await
+    {
+        bail!(
+            "{conflict}, and no archive, log or other copy can rebuild every shard ({error}); keep \
+             the page servers' files, which are the last copies, and put back a lost log disk or \
+             the archive"
+        );
+    }
     bail!("{conflict}; restart it on an empty data directory first")
 }
 

@@ -3,10 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
-use surgepage_archive::{Archive, SegmentBuilder};
-use surgepage_client::{PageId, Position};
+use surgepage_archive::{Archive, SegmentBuilder, SnapshotWriter, StoredPage};
+use surgepage_client::{ClusterConfig, PageId, Position};
 use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_protocol::control::log::{ForceTrust, GetSavedPosition, JoinRecovery, ReplicaStatus};
+use surgepage_protocol::shard::ShardId;
 use surgepage_protocol::{ReplicaId, ServerId};
 
 use super::commands::{append_uncommitted_batch, force_recovery};
@@ -38,6 +39,21 @@ async fn lose_two_disks(cluster: &LogCluster) -> ReplicaId {
     survivor
 }
 
+/// Leaves only the disk of `survivor`, without a batch that every worker has. Returns its start.
+async fn lose_received_batch(cluster: &LogCluster, survivor: ReplicaId) -> Position {
+    cluster.kill_replica(survivor);
+    let batch = append_text(cluster, b"lost").await;
+    wait_until("every worker has the batch", async || {
+        let servers = cluster.client.get_cluster_status().await.page_servers.into_iter();
+        let statuses: Vec<_> = servers.map(|server| server.status).collect::<Option<_>>()?;
+        let mut workers = statuses.iter().flat_map(|status| &status.workers);
+        workers.all(|worker| worker.received == batch.end).then_some(())
+    })
+    .await;
+    wipe_other_replicas(cluster, survivor);
+    batch.start
+}
+
 async fn archive_batch(cluster: &LogCluster, start: Position, text: &[u8]) {
     let mut segment = SegmentBuilder::new(start);
     segment.push_batch(&encode_write(PageId::new(1, 0), 0, text));
@@ -66,17 +82,49 @@ async fn operator_is_not_told_to_erase_the_last_copies() {
     append_megabytes(&cluster.client.open_writer().await.unwrap(), 70).await;
     let [.., survivor] = cluster.find_roles::<3>().await;
     cluster.wait_for_status(survivor, "has trimmed", |status| status.trimmed.0 > 0).await;
-    cluster.kill_replica(survivor);
-    let batch = append_text(&cluster, b"lost").await;
-    wait_until("every worker has the batch", async || {
-        let servers = cluster.client.get_cluster_status().await.page_servers.into_iter();
-        let statuses: Vec<_> = servers.map(|server| server.status).collect::<Option<_>>()?;
-        let mut workers = statuses.iter().flat_map(|status| &status.workers);
-        workers.all(|worker| worker.received == batch.end).then_some(())
-    })
-    .await;
-    wipe_other_replicas(&cluster, survivor);
-    force_recovery(&cluster, batch.start).await.expect_error(1, "keep the page servers' files");
+    let end = lose_received_batch(&cluster, survivor).await;
+    force_recovery(&cluster, end).await.expect_error(1, "keep the page servers' files");
+}
+
+#[tokio::test]
+async fn operator_is_not_told_to_erase_imported_pages() {
+    let mut cluster = LogCluster::start().await;
+    cluster.start_and_wait().await;
+    let [.., survivor] = cluster.find_roles::<3>().await;
+    let end = lose_received_batch(&cluster, survivor).await;
+    cluster.cluster.update_config(|config| config.is_imported = Some(false)).unwrap();
+    force_recovery(&cluster, end).await.expect_error(1, "restart it on an empty data directory");
+    cluster.cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+    force_recovery(&cluster, end).await.expect_error(1, "keep the page servers' files");
+}
+
+#[tokio::test]
+async fn operator_is_not_told_to_erase_pages_that_the_archive_has_lost() {
+    let cluster = start_with_archive().await;
+    let (config, page_id) = (cluster.get_config(), PageId::new(2, 0));
+    let mut snapshot = SnapshotWriter::new(Archive::open(config).await.unwrap(), Position(0));
+    let pages = [StoredPage { page_id, image: Some(Box::new([1; 8192])) }];
+    let shard = ShardId::for_page(page_id, config.shard_count);
+    snapshot.write_pages(shard, Position(0), &pages).await.unwrap();
+    snapshot.publish(Position(0)).await.unwrap();
+    let [.., survivor] = cluster.find_roles::<3>().await;
+    let end = lose_received_batch(&cluster, survivor).await;
+    force_recovery(&cluster, end).await.expect_error(1, "restart it on an empty data directory");
+    fs::remove_dir_all(cluster.directory.path().join("archive/packs")).unwrap();
+    force_recovery(&cluster, end).await.expect_error(1, "keep the page servers' files");
+}
+
+#[tokio::test]
+async fn archive_that_only_the_command_cannot_find_is_not_taken_for_lost() {
+    let mut cluster = start_with_archive().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    let survivor = lose_two_disks(&cluster).await;
+    cluster.start_replica(survivor);
+    cluster.wait_for_status(survivor, "answers", |_| true).await;
+    let edit_url =
+        |config: &mut ClusterConfig| config.archive.as_mut().unwrap().url += "-unmounted";
+    cluster.cluster.update_config(edit_url).unwrap();
+    force_recovery(&cluster, end).await.expect_error(1, "where the archive is mounted");
 }
 
 #[tokio::test]
