@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `identity` | The ids of the cluster and the archive, and whether it began with an import. |
 //! | `owners/GENERATION` | The epoch and the replicas of the log that may write the archive. |
+//! | `replaced-logs/REPLICA` | Where the log of a replica ends that a claim has replaced. |
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
 //! | `log/DIRECTORY/END-START` | The batches from `START` to `END`. |
 //! | `log-start` | The position before which retention has deleted the log. |

@@ -36,6 +36,13 @@ struct Owner {
     previous_addresses: BTreeMap<ReplicaId, String>,
 }
 
+/// The end of a replica's log, after it has learned that the claim `claim_id` replaces it.
+#[derive(Serialize, Deserialize)]
+struct ReplacedLog {
+    claim_id: Uuid,
+    end: Position,
+}
+
 /// A log replica that claims an archive for its log.
 pub struct Claimant {
     id: ReplicaId,
@@ -67,6 +74,11 @@ impl Claimant {
             claim_id: None,
             is_confirmed: false,
         })
+    }
+
+    /// Returns what distinguishes the data directory from a copy of it.
+    pub fn get_directory(&self) -> &str {
+        &self.directory
     }
 
     /// Returns `owner` with this replica's epoch and location, if the replica belongs to it.
@@ -185,6 +197,33 @@ impl Archive {
         .await
     }
 
+    /// Records that the log of `claimant` ends at `end`, if the last claim has replaced that replica.
+    pub async fn report_replaced_log(
+        &self,
+        claimant: &Claimant,
+        end: Position,
+    ) -> Result<(), ArchiveError> {
+        let (owner, id) = (self.read_owner().await?.1.unwrap_or_default(), claimant.id);
+        if let Some(claim_id) = owner.claim_id
+            && owner.previous_addresses.get(&id) == claimant.addresses.get(&id)
+            && self.find_replaced_log_end(id, claim_id).await? != Some(end)
+        {
+            let report = ReplacedLog { claim_id, end };
+            self.write_json(&build_replaced_log_path(id), &report, PutMode::Overwrite).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns what the old replica `id` has passed to [`Self::report_replaced_log`] after `claim_id`.
+    pub async fn find_replaced_log_end(
+        &self,
+        id: ReplicaId,
+        claim_id: Uuid,
+    ) -> Result<Option<Position>, ArchiveError> {
+        let report = self.find_json::<ReplacedLog>(&build_replaced_log_path(id)).await?;
+        Ok(report.filter(|report| report.claim_id == claim_id).map(|report| report.end))
+    }
+
     /// Returns how far this archive is known to hold the log of the replica that has `status`.
     pub fn get_verified_end(&self, status: &ReplicaStatus) -> Result<Position, ArchiveError> {
         let ArchiveStatus { archive_id, archived, error, .. } =
@@ -239,4 +278,8 @@ impl Archive {
 
 fn build_owner_path(generation: u64) -> Path {
     format!("{OWNER_DIRECTORY}/{generation:016x}").into()
+}
+
+fn build_replaced_log_path(id: ReplicaId) -> Path {
+    format!("replaced-logs/{id}").into()
 }

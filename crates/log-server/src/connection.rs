@@ -6,7 +6,7 @@ use std::sync::Arc;
 use surgepage_log::storage::ReadError;
 use surgepage_log::{Message, PartitionReporter, Replica, Request};
 use surgepage_protocol::control::archive::{
-    AnnounceArchiveClaim, ChangeServers, ConfirmArchiveOwner,
+    AnnounceArchiveClaim, ChangeServers, ConfirmArchiveOwner, GetArchiveMembership,
 };
 use surgepage_protocol::control::clients::{LimitClient, ListClients, ReportClient};
 use surgepage_protocol::control::discovery::GetLogView;
@@ -317,6 +317,10 @@ impl Session {
             ConfirmArchiveOwner::METHOD => {
                 let reply = archive::confirm_owner(handle, call.parse_params()?).await;
                 self.answer_call(request_id, call, |_: ConfirmArchiveOwner| reply)
+            }
+            GetArchiveMembership::METHOD => {
+                let reply = archive::get_membership(handle, call.parse_params()?).await;
+                self.answer_call(request_id, call, |_: GetArchiveMembership| reply)
             }
             InjectFault::METHOD => self.answer_call(request_id, call, |request| {
                 fault::inject_fault(handle.get_config(), request)

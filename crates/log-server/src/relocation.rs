@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 use surgepage_config::ClusterConfig;
 use surgepage_log::Replica;
 use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::log::GetShardMap;
 
 use crate::LogHandle;
+use crate::archive::call_peer;
 
 const LOCATION_FILE: &str = "location.toml";
 
@@ -27,6 +29,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 struct Location {
     /// The replicas' configured addresses in the cluster that the shard map describes.
     addresses: Vec<String>,
+    /// Whether those are unknown, and the log may be a copy's, because the directory was empty or the
+    /// configuration has none of its page servers.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_unconfirmed: bool,
 }
 
 /// Returns whether the replica `id`, and a majority with it, has left the `previous_addresses`.
@@ -47,49 +53,83 @@ pub(crate) fn has_majority_moved(
 /// Compares the configuration with the stored location. Call it before the replica's first step,
 /// and before the archive's record is updated.
 pub(crate) fn check_location(handle: &LogHandle) {
-    let (config, directory) = (handle.get_config(), &handle.0.disk.directory);
+    let config = handle.get_config();
     let addresses = config.log_replicas.iter().map(|replica| replica.address.clone()).collect();
-    let location = Location { addresses };
+    let location = Location { addresses, is_unconfirmed: false };
     handle.0.client.set_own_replica(handle.get_id());
-    let is_relocated = match directory.read_metadata::<Location>(LOCATION_FILE) {
-        Ok(Some(previous)) if previous == location => return,
-        Ok(Some(previous)) => has_majority_moved(config, handle.get_id(), &previous.addresses),
-        Ok(None) => {
-            let record = directory.read_metadata::<Location>(ARCHIVE_RECORD_FILE);
-            let mut previous = record.ok().flatten().unwrap_or_default();
-            if previous.addresses.is_empty()
-                && handle.inspect_replica(Replica::have_all_page_servers_moved)
-            {
-                previous.addresses.push(UNKNOWN_ADDRESS.to_owned());
-            }
-            // That record and the shard map are about to change, and a restart must decide the same.
-            store_location(handle, &previous);
-            has_majority_moved(config, handle.get_id(), &previous.addresses)
-        }
+    let is_relocated = match read_previous_location(handle) {
+        Ok(previous) if previous == location => return,
+        Ok(Location { is_unconfirmed: true, .. }) => false,
+        Ok(previous) if has_majority_moved(config, handle.get_id(), &previous.addresses) => true,
+        Ok(_) => return store_location(handle, &location),
         Err(error) => {
             tracing::warn!(%error, "the shard map must match cluster.toml before it is used");
             true
         }
     };
-    if !is_relocated {
-        return store_location(handle, &location);
+    if is_relocated {
+        // No command announces such a move.
+        handle.0.client.publish_configured_addresses();
     }
-    // No command announces such a move.
-    handle.0.client.publish_configured_addresses();
-    handle.step_replica(|driver| driver.replica.is_relocated = true);
+    handle.step_replica(|driver| {
+        (driver.replica.is_relocated, driver.replica.is_location_unconfirmed) =
+            (is_relocated, !is_relocated)
+    });
     let handle = handle.clone();
     tokio::spawn(async move {
-        while !handle.inspect_replica(Replica::is_relocation_complete) {
+        while !(handle.inspect_replica(Replica::is_relocation_complete)
+            || !is_relocated && is_map_confirmed_by_peer(&handle).await)
+        {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        handle.step_replica(|driver| driver.replica.is_relocated = false);
+        handle.step_replica(|driver| {
+            (driver.replica.is_relocated, driver.replica.is_location_unconfirmed) = (false, false)
+        });
         handle.clone().run_blocking(move |_| store_location(&handle, &location)).await;
     });
 }
 
+/// Returns the stored location, or else what the directory's other files show.
+fn read_previous_location(handle: &LogHandle) -> std::io::Result<Location> {
+    let directory = &handle.0.disk.directory;
+    let mut previous = match directory.read_metadata::<Location>(LOCATION_FILE)? {
+        Some(previous) if !previous.is_unconfirmed => return Ok(previous),
+        Some(previous) => previous,
+        None => directory.read_metadata(ARCHIVE_RECORD_FILE).ok().flatten().unwrap_or_default(),
+    };
+    if previous.addresses.is_empty() {
+        if handle.inspect_replica(Replica::have_all_page_servers_moved) {
+            previous =
+                Location { addresses: vec![UNKNOWN_ADDRESS.to_owned()], is_unconfirmed: false };
+        } else {
+            previous.is_unconfirmed |=
+                handle.inspect_replica(Replica::are_all_page_servers_unknown);
+        }
+    }
+    // The archive's record and the shard map are about to change, and a restart must decide the same.
+    store_location(handle, &previous);
+    Ok(previous)
+}
+
+/// Returns whether a peer gives out the shard map that this replica withholds, or an earlier one.
+async fn is_map_confirmed_by_peer(handle: &LogHandle) -> bool {
+    let withheld_version = handle.inspect_replica(|replica| {
+        let version = replica.get_log().get_state().get_shard_map().get_id().version;
+        replica.find_relocation_problem().map(|_| version)
+    });
+    let Some(version) = withheld_version else { return false };
+    for &peer in handle.0.peer_addresses.keys() {
+        if call_peer(handle, peer, &GetShardMap {}).await.is_some_and(|map| map.version <= version)
+        {
+            return true;
+        }
+    }
+    false
+}
+
 /// A failure is only logged, because a full disk must not prevent a start.
 fn store_location(handle: &LogHandle, location: &Location) {
-    if !location.addresses.is_empty()
+    if *location != Location::default()
         && let Err(error) = handle.0.disk.directory.write_metadata(LOCATION_FILE, location)
     {
         tracing::error!(%error, "cannot write {LOCATION_FILE}");

@@ -5,6 +5,7 @@
 mod delays;
 mod health;
 mod link;
+mod membership;
 mod mirror;
 mod ownership;
 mod ownership_record;
@@ -20,8 +21,9 @@ use tokio::time::sleep;
 
 use self::health::ArchiveHealth;
 pub(crate) use self::link::ArchiveLink;
+pub(crate) use self::membership::get_membership;
 pub(crate) use self::mirror::measure_mirror;
-pub(crate) use self::ownership::{announce_claim, confirm_owner};
+pub(crate) use self::ownership::{announce_claim, call_peer, confirm_owner};
 use crate::LogHandle;
 
 /// How many one-second samples give the growth rate of the unarchived log.
@@ -60,6 +62,7 @@ pub(crate) async fn run_archive(handle: &LogHandle, config: &ArchiveConfig) {
         upload::run_uploads(handle, config.upload_interval),
         delays::record_delays(handle, config.upload_interval),
         verify::follow_saved_log(handle),
+        membership::acquire_membership(handle),
         refresh_health(handle),
         run_retention(handle, config.retention),
         estimate_time_left(handle),

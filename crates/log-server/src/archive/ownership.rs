@@ -26,14 +26,20 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A request for the upload task, and the receiver of its result.
 pub(super) type Announcement = (AnnounceArchiveClaim, oneshot::Sender<io::Result<()>>);
 
+/// Describes this replica, without what its record or its peers say.
+pub(super) fn create_own_claimant(handle: &LogHandle) -> Result<Claimant, ArchiveError> {
+    Claimant::new(handle.get_config(), handle.get_id(), handle.0.disk.directory.get_path())
+}
+
 /// Returns this replica as a claimant of `archive`, unless the archive has another owner.
 pub(super) async fn create_claimant(
     handle: &LogHandle,
     archive: &Archive,
 ) -> Result<Claimant, ArchiveError> {
-    let (replica, directory) = (handle.get_id(), handle.0.disk.directory.get_path());
-    let mut claimant = Claimant::new(handle.get_config(), replica, directory)?;
-    claimant.claim_id = handle.0.archive.record.borrow().claim_id;
+    let (replica, record) = (handle.get_id(), handle.0.archive.record.borrow().clone());
+    let mut claimant = create_own_claimant(handle)?;
+    claimant.claim_id = record.claim_id;
+    claimant.is_confirmed = record.inherited_archive_id == Some(archive.get_id());
     let incarnation = handle.get_replica_status().incarnation;
     let request = ConfirmArchiveOwner { replica, incarnation, archive_id: archive.get_id() };
     let mut result = archive.check_owner(&claimant, &get_lineage(handle)).await;
@@ -49,7 +55,7 @@ pub(super) async fn create_claimant(
     result.map(|_| claimant)
 }
 
-pub(super) async fn call_peer<Request: ControlRequest>(
+pub(crate) async fn call_peer<Request: ControlRequest>(
     handle: &LogHandle,
     peer: ReplicaId,
     request: &Request,
@@ -65,11 +71,21 @@ pub(crate) async fn confirm_owner(
     if handle.0.archive.status.borrow().archive_id != Some(archive_id) {
         return Err(ServiceError::unavailable(format!("this replica does not own {archive_id}")));
     }
+    check_caller(handle, replica, incarnation).await?;
+    Ok(handle.0.archive.record.borrow().claim_id)
+}
+
+/// Fails unless the address of the peer `replica` leads to the process `incarnation`.
+pub(super) async fn check_caller(
+    handle: &LogHandle,
+    replica: ReplicaId,
+    incarnation: Option<u64>,
+) -> Result<(), ServiceError> {
     if handle.0.peer_addresses.contains_key(&replica)
         && let Some(status) = call_peer(handle, replica, &GetReplicaStatus {}).await
         && status.incarnation == incarnation
     {
-        return Ok(handle.0.archive.record.borrow().claim_id);
+        return Ok(());
     }
     Err(ServiceError::unavailable(format!("the caller is not at log replica {replica}'s address")))
 }
@@ -92,6 +108,8 @@ pub(super) fn record_ownership(handle: &LogHandle, archive: &Archive, claimant: 
     let _ = update_record(handle, |record| {
         (record.is_new, record.conflict) = (false, None);
         (record.archive_id, record.claim_id) = (Some(archive.get_id()), claimant.claim_id);
+        record.member_directory = Some(claimant.get_directory().to_owned());
+        record.inherited_archive_id = None;
         record.addresses = replicas.map(|replica| replica.address.clone()).collect();
     });
     update_health(handle, |health| (health.was_verified, health.conflict) = (true, None));
@@ -107,6 +125,13 @@ pub(super) fn record_conflict(handle: &LogHandle, conflict: String) -> io::Resul
     let result = update_record(handle, |record| record.conflict = Some(conflict.clone()));
     update_health(handle, |health| health.conflict = Some(conflict));
     result
+}
+
+/// Tells a running `archive claim`, which may not reach this replica, where the fenced log ends.
+pub(super) async fn report_log_end(handle: &LogHandle) -> Result<(), ArchiveError> {
+    let (archive, claimant) =
+        (Archive::open(handle.get_config()).await?, create_own_claimant(handle)?);
+    archive.report_replaced_log(&claimant, handle.get_status().log_end).await
 }
 
 /// Returns once the archive has another owner, however busy the uploads are.

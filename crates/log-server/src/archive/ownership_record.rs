@@ -5,6 +5,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use super::ownership::create_own_claimant;
 use crate::LogHandle;
 use crate::relocation::has_majority_moved;
 
@@ -21,6 +22,11 @@ pub(super) struct OwnershipRecord {
     pub archive_id: Option<Uuid>,
     /// The replicas' configured addresses at that time.
     pub addresses: Vec<String>,
+    /// The directory that the archive or a peer has confirmed as a part of the owner. A start
+    /// discards it unless it is this one.
+    pub member_directory: Option<String>,
+    /// The archive for which a peer has confirmed that directory, until the archive does.
+    pub inherited_archive_id: Option<Uuid>,
     /// The id of the last `archive claim` for this cluster.
     pub claim_id: Option<Uuid>,
     /// Why the archive is not this log's.
@@ -45,9 +51,13 @@ pub(super) fn load_record(handle: &LogHandle) -> OwnershipRecord {
         });
     handle.0.archive.record.send_replace(stored_record.unwrap_or_default());
     let is_empty = handle.inspect_replica(|replica| replica.get_log().get_end().index == 0);
+    let directory = create_own_claimant(handle).ok().map(|own| own.get_directory().to_owned());
     // A full disk must not prevent a start.
     let _ = update_record(handle, |record| {
         record.is_new = (record.is_new || is_empty) && url.is_some();
+        if record.url != url || record.member_directory != directory {
+            (record.member_directory, record.inherited_archive_id) = (None, None);
+        }
         if record.url != url {
             (record.url, record.addresses, record.conflict) = (url, Vec::new(), None);
         }
@@ -56,7 +66,7 @@ pub(super) fn load_record(handle: &LogHandle) -> OwnershipRecord {
 }
 
 /// Applies `change`, and stores the record unless the file has it. It blocks, and logs a failure.
-/// Only the start and the upload task call it, so the writes are ordered.
+/// Only the start and the archive's thread call it, so the writes are ordered.
 pub(super) fn update_record(
     handle: &LogHandle,
     change: impl FnOnce(&mut OwnershipRecord),

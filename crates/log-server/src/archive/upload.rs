@@ -11,11 +11,13 @@ use surgepage_archive::{Archive, ArchiveError, LogUploader, SEGMENT_BYTES};
 use surgepage_format::Position;
 use surgepage_log::Replica;
 use tokio::runtime::Handle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::delays::record_backlog_delay;
 use super::mirror::Mirror;
-use super::ownership::{apply_claim, record_conflict, record_ownership, wait_for_conflict};
+use super::ownership::{
+    apply_claim, record_conflict, record_ownership, report_log_end, wait_for_conflict,
+};
 use super::update_health;
 use super::verify::{OwnedArchive, UploadError, fill_segment};
 use crate::LogHandle;
@@ -24,6 +26,9 @@ use crate::import_record::record_import;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A claim's announcement waits for a report of the log's end, and must not time out.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long each replica waits for the one before it in the upload order.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
@@ -47,6 +52,7 @@ pub(super) async fn run_uploads(handle: &LogHandle, upload_interval: Duration) {
         if error.is_conflict() {
             // The next attempt repeats a failed write.
             let _ = record_conflict(handle, error.to_string());
+            let _ = timeout(REPORT_TIMEOUT, report_log_end(handle)).await;
         } else if matches!(
             error,
             UploadError::LostLog(_) | UploadError::Archive(ArchiveError::NotCreated { .. })

@@ -49,6 +49,9 @@ pub struct Replica {
     /// Whether the log may be a copy of another cluster's. The replica then gives out only a shard
     /// map with the configured addresses, and proposes one when it is elected.
     pub is_relocated: bool,
+    /// Whether nothing shows yet that the log is no copy. The replica then gives out only a shard map
+    /// with the configured addresses.
+    pub is_location_unconfirmed: bool,
     saved_history: SavedHistory,
     leader_observer: LeaderObserver,
     handover: HandoverPolicy,
@@ -82,6 +85,7 @@ impl Replica {
             archive_problem: None,
             peer_processes: PeerProcesses::default(),
             is_relocated: false,
+            is_location_unconfirmed: false,
             offered_map: ShardMap::default(),
             saved_history: SavedHistory::default(),
             leader_observer: LeaderObserver::default(),
@@ -195,14 +199,16 @@ impl Replica {
     /// Appends everything that is due to `output`.
     pub fn poll_output(&mut self, output: &mut Output) {
         output.replies.append(&mut self.replies);
+        let is_fenced = self.check_archive().is_err();
         if let Some(service) = &mut self.service {
-            service.poll_replies(&mut self.consensus, &mut output.replies);
+            service.poll_replies(&mut self.consensus, is_fenced, &mut output.replies);
         }
         self.consensus.poll_output(output);
     }
 
     /// Returns when [`Self::poll_output`] has more to do without any input, if before the next tick.
     pub fn get_next_poll_time(&self) -> Option<Duration> {
+        self.check_archive().ok()?;
         self.service.as_ref()?.get_next_poll_time(&self.consensus)
     }
 

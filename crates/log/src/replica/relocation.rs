@@ -14,15 +14,20 @@ pub(crate) fn find_configured_address(config: &ClusterConfig, id: ServerId) -> O
 
 impl Replica {
     /// Returns the reason for which a relocated replica withholds its committed shard map.
-    pub(super) fn find_relocation_problem(&self) -> Option<Problem> {
-        let map = self.is_relocated.then(|| self.get_log().get_state().get_shard_map())?;
+    pub fn find_relocation_problem(&self) -> Option<Problem> {
+        let map = (self.is_relocated || self.is_location_unconfirmed)
+            .then(|| self.get_log().get_state().get_shard_map())?;
         let ServerEntry { id, address, .. } = map.get_summary().servers.iter().find(|server| {
             find_configured_address(&self.config, server.id) != Some(&server.address)
         })?;
+        let evidence = match self.is_relocated {
+            true => "most log replicas have new addresses",
+            false => "no replica confirms the shard map",
+        };
         let cause = format!(
-            "most log replicas have new addresses, so this cluster may be a copy, and page server \
-             {id} at {address} may be its original's; give that server one address in every \
-             replica's cluster.toml, and restart them"
+            "{evidence}, so this cluster may be a copy, and page server {id} at {address} may be \
+             its original's; give that server one address in every replica's cluster.toml, and \
+             restart them"
         );
         Some(Problem::new("shard_map_unconfirmed", Impact::NodeUnavailable, cause))
     }
@@ -36,6 +41,13 @@ impl Replica {
             Some(find_configured_address(&self.config, server.id)? != server.address)
         });
         moves.min().unwrap_or(false)
+    }
+
+    /// Returns whether the configuration has no server of the log's last shard map.
+    pub fn are_all_page_servers_unknown(&self) -> bool {
+        let state = self.get_log().compute_end_state();
+        let mut servers = state.get_shard_map().get_summary().servers.iter();
+        servers.all(|server| find_configured_address(&self.config, server.id).is_none())
     }
 
     /// Returns whether the cluster's current shard map has only the configured addresses.

@@ -405,6 +405,7 @@ impl LeaderService {
     pub fn poll_replies(
         &mut self,
         consensus: &mut Consensus,
+        is_fenced: bool,
         replies: &mut Vec<(RequestToken, Reply)>,
     ) {
         let map = consensus.log.get_state().get_shard_map();
@@ -422,10 +423,11 @@ impl LeaderService {
         let commit_index = consensus.log.get_commit().index;
         self.divergence_proof_index.take_if(|index| *index <= commit_index);
         self.proposer.commit_latency.record_commit(consensus.get_time(), commit_index);
-        if self.is_active(consensus) {
+        // A claim of the archive relies on the log's end at the time of the fence.
+        if self.is_active(consensus) && !is_fenced {
             self.admission.admit_appends(&mut self.proposer, consensus);
         }
-        self.proposer.seal_due_entry(consensus);
+        self.proposer.seal_due_entry(consensus, is_fenced);
         replies.extend(self.proposer.take_replies(consensus.log.get_commit().index));
         replies.append(&mut self.admission.refusals);
     }

@@ -102,11 +102,11 @@ impl Proposer {
     }
 
     /// Group commit: seals the open entry if the log is idle, or if the entry has waited enough.
-    pub fn seal_due_entry(&mut self, consensus: &mut Consensus) {
+    pub fn seal_due_entry(&mut self, consensus: &mut Consensus, is_fenced: bool) {
         let is_due = self.get_seal_time(consensus).is_some_and(|time| time <= consensus.get_time());
         // An entry that is sealed after the successor was notified would cost it the election.
-        let is_final =
-            consensus.get_leader() != Some(consensus.id) && self.builder.get_byte_count() > 0;
+        let is_final = (is_fenced || consensus.get_leader() != Some(consensus.id))
+            && self.builder.get_byte_count() > 0;
         if is_due || is_final || consensus.needs_proof_entry() {
             self.seal_entry(consensus);
         }

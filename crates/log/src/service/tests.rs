@@ -286,6 +286,17 @@ fn resent_sequence_number_gets_a_true_reply() {
 }
 
 #[test]
+fn waiting_append_is_not_saved_while_the_archive_has_another_owner() {
+    let (mut replica, append) = start_leader();
+    replica.handle_request(TOKEN, Request::Append(append));
+    replica.set_archive_problem(Some(Problem::new("archive_diverged", Impact::Diverged, "claim")));
+    run_until_idle(&mut replica);
+    assert_eq!(replica.get_status().log_end, Position(0));
+    replica.set_archive_problem(None);
+    assert!(matches!(run_until_idle(&mut replica)[..], [(TOKEN, Ok(Response::Appended(_)))]));
+}
+
+#[test]
 fn resend_that_cannot_be_compared_ends_its_session() {
     let (mut replica, append) = start_leader();
     send_request(&mut replica, Request::Append(append.clone())).unwrap();

@@ -52,6 +52,26 @@ pub struct ConfirmArchiveOwner {
 // The reply is the id of the cluster's last claim.
 define_method!(ConfirmArchiveOwner, "confirm_archive_owner", Node, Option<Uuid>);
 
+/// Like [`ConfirmArchiveOwner`], but neither replica needs to reach the archive. Earlier releases
+/// refuse the method as invalid.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetArchiveMembership {
+    /// The caller's id.
+    pub replica: ReplicaId,
+    /// The incarnation in the caller's status.
+    pub incarnation: Option<u64>,
+}
+define_method!(GetArchiveMembership, "get_archive_membership", Node, ArchiveMembership);
+
+/// What a replica of an archive's owner passes on to a peer that has moved or was replaced.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ArchiveMembership {
+    /// The archive.
+    pub archive_id: Uuid,
+    /// The id of the cluster's last claim.
+    pub claim_id: Option<Uuid>,
+}
+
 /// The redundancy of the shards, as the log leader sees it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]

@@ -89,6 +89,15 @@ pub async fn claim_archive(
         }
         sleep(RETRY_DELAY).await;
     }
+    // A firewall can refuse this command's connections to a replica that runs.
+    for (&id, address) in &old_addresses {
+        if let Some(log_end) =
+            archive.find_replaced_log_end(id, claim_id).await.context(incomplete)?
+        {
+            let state = OldReplica::Running { log_end, is_fenced: true };
+            check_old_log_ends(&[(address, state)], saved).context(stopped)?;
+        }
+    }
     let (archived, _) = check_archive_end(&archive, client, leader).await.context(incomplete)?;
 
     // A replica that misses this learns the id from its peers. Earlier releases need none.

@@ -127,6 +127,7 @@ async fn every_request_type_is_refused_to_every_role_that_is_too_weak() {
         "accept_forwarding",
         "confirm_archive_owner",
         "fetch_entry",
+        "get_archive_membership",
         "get_leader_health",
     ];
     for endpoint in list_endpoints(&cluster).await {

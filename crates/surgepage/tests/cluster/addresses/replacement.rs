@@ -19,7 +19,7 @@ async fn force_election(cluster: &TestCluster) {
     cluster.start_and_wait().await;
 }
 
-fn publish_address(cluster: &TestCluster, node: NodeId) {
+pub(super) fn publish_address(cluster: &TestCluster, node: NodeId) {
     let output = match node {
         NodeId::LogReplica(id) => {
             cluster.run_command(&["log", "replace-replica", "--id", &id.to_string()])

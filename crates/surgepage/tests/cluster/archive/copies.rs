@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use surgepage_client::{PageId, Position};
 use surgepage_local_cluster::ClusterLayout;
+use surgepage_protocol::control::log::{GetReplicaStatus, GetShardMap};
 
 use super::ownership::{copy_data_directories, remove_marks};
 use super::wait_for_replicas;
@@ -89,16 +90,71 @@ async fn check_copy_with_incomplete_configuration(is_from_earlier_release: bool)
     copy.start_and_wait().await;
 }
 
+/// Starts the replicas, and waits until each withholds the shard map.
+async fn assert_map_withheld(copy: &TestCluster) {
+    copy.list_nodes()[..3].iter().for_each(|node| copy.start(*node).unwrap());
+    let client = copy.connect();
+    for replica in &copy.get_config().log_replicas {
+        wait_until("the replica reports an unconfirmed shard map", async || {
+            let status = client.call_replica(replica.id, &GetReplicaStatus {}).await.ok()?;
+            let mut kinds = status.problems.iter().map(|problem| &problem.kind);
+            (!status.is_recovering && kinds.any(|kind| kind == "shard_map_unconfirmed"))
+                .then_some(())
+        })
+        .await;
+        client.call_replica(replica.id, &GetShardMap {}).await.unwrap_err();
+    }
+}
+
+fn change_server_ids(cluster: &mut TestCluster) {
+    cluster
+        .update_config(|config| config.page_servers.iter_mut().for_each(|server| server.id.0 += 2))
+        .unwrap();
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: the copy names its original's page servers")]
 async fn copy_from_an_earlier_release_with_new_server_ids_gives_out_no_shard_map() {
     let (_original, mut copy) = create_copy(true).await;
-    for replica in &copy.get_config().log_replicas {
+    let config = copy.get_config().clone();
+    for replica in &config.log_replicas {
         std::fs::remove_file(replica.data_directory.join("location.toml")).unwrap();
     }
-    copy.update_config(|config| config.page_servers.iter_mut().for_each(|server| server.id.0 += 2))
-        .unwrap();
-    copy.list_nodes()[..3].iter().for_each(|node| copy.start(*node).unwrap());
-    let result = copy.connect().get_shard_map().await;
-    assert!(result.is_err(), "known issue: the copy names its original's page servers");
+    change_server_ids(&mut copy);
+    for _ in 0..2 {
+        assert_map_withheld(&copy).await;
+        copy.kill_all();
+    }
+    copy.update_config(|edited| *edited = config).unwrap();
+    copy.start_all().unwrap();
+    let map = copy.connect().get_shard_map().await.unwrap();
+    assert_eq!(map.servers[1].address, copy.get_config().page_servers[1].address);
+}
+
+#[tokio::test]
+async fn empty_replica_of_a_copy_gives_out_no_shard_map() {
+    let (_original, mut copy) = create_copy(true).await;
+    change_server_ids(&mut copy);
+    // Without their marks, all three disks are needed for the first election.
+    assert_map_withheld(&copy).await;
+    copy.wipe(copy.list_nodes()[2]).unwrap();
+    assert_map_withheld(&copy).await;
+}
+
+#[tokio::test]
+async fn peers_confirm_the_shard_map_of_a_replica_with_an_outdated_configuration() {
+    let mut cluster =
+        TestCluster::start_with(ClusterLayout::default(), |config| config.no_archive = true).await;
+    let (replicas, nodes) = (cluster.get_config().log_replicas.clone(), cluster.list_nodes());
+    change_server_ids(&mut cluster);
+    cluster.wipe(nodes[0]).unwrap();
+    for (replica, node) in replicas.iter().zip(nodes) {
+        cluster.kill(node);
+        // The others are upgraded from an earlier release. The first has no such file either.
+        let _ = std::fs::remove_file(replica.data_directory.join("location.toml"));
+        cluster.start(node).unwrap();
+        wait_until("the replica gives out the shard map", async || {
+            cluster.connect().call_replica(replica.id, &GetShardMap {}).await.ok()
+        })
+        .await;
+    }
 }

@@ -50,7 +50,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "announce_archive_claim" => {
             json!({"archive_id": uuid::Uuid::nil(), "claim_id": null, "owner_addresses": ["a:1"]})
         }
-        "confirm_archive_owner" => {
+        "confirm_archive_owner" | "get_archive_membership" => {
             json!({"replica": 1, "incarnation": 1, "archive_id": uuid::Uuid::nil()})
         }
         "fetch_entry" => json!({"index": 1}),

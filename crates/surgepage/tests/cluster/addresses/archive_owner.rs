@@ -1,0 +1,108 @@
+//! The archive's owner, when the log replicas' addresses change or refuse connections.
+
+use std::fs;
+use std::time::Duration;
+
+use surgepage_client::{PageId, Position};
+use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
+
+use super::replacement::publish_address;
+use crate::archive::wait_until_archived;
+use crate::damage::backup::copy_path;
+use crate::harness::{TestCluster, encode_write, wait_until};
+
+async fn append_batch(cluster: &TestCluster) -> Position {
+    let writer = cluster.connect().open_writer().await.unwrap();
+    writer.append(encode_write(PageId::new(1, 0), 0, b"saved")).await.unwrap().end
+}
+
+async fn wait_for_status(
+    cluster: &TestCluster,
+    id: ReplicaId,
+    condition: &str,
+    predicate: impl Fn(&ReplicaStatus) -> bool,
+) {
+    let get_status = async || cluster.connect().call_replica(id, &GetReplicaStatus {}).await.ok();
+    wait_until(condition, async || get_status().await.filter(&predicate)).await;
+}
+
+/// Moves each replica in turn while the archive is unmounted, and then mounts it.
+async fn check_moves_in_outage(is_replaced: bool) {
+    let ports = [(); 3].map(|()| PortReservation::acquire().unwrap());
+    let mut cluster =
+        TestCluster::start_with(ClusterLayout::default(), super::shorten_intervals).await;
+    wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
+    let path = cluster.directory.path().join("archive");
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    for (id, port) in (0..).map(ReplicaId).zip(&ports) {
+        let node = NodeId::LogReplica(id);
+        cluster.kill(node);
+        cluster.set_address(node, &port.get_address(), None);
+        if is_replaced {
+            let rename_directory = |config: &mut surgepage_client::ClusterConfig| {
+                config.log_replicas[id.0 as usize].data_directory.as_mut_os_string().push("-new")
+            };
+            cluster.update_config(rename_directory).unwrap();
+        }
+        publish_address(&cluster, node);
+        cluster.start(node).unwrap();
+        wait_for_status(&cluster, id, "the replica serves without the archive", |status| {
+            let mut kinds = status.problems.iter().map(|problem| &problem.kind);
+            status.is_current
+                && !status.is_recovering
+                && kinds.any(|kind| kind == "archive_failing")
+        })
+        .await;
+    }
+    // Its previous configuration shares a majority of addresses with the owner.
+    cluster.kill(cluster.list_nodes()[0]);
+    cluster.start_all().unwrap();
+    fs::rename(path.with_extension("unmounted"), &path).unwrap();
+    wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
+}
+
+#[tokio::test]
+async fn replicas_that_move_in_turn_during_an_outage_keep_serving() {
+    check_moves_in_outage(false).await;
+}
+
+#[tokio::test]
+async fn replicas_that_are_replaced_in_turn_during_an_outage_keep_the_archive() {
+    check_moves_in_outage(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn claim_fails_if_an_old_replica_that_refuses_connections_holds_more_log() {
+    let layout = || ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let mut original = TestCluster::create(layout(), |config| {
+        config.archive.as_mut().unwrap().upload_interval = Duration::from_hours(1)
+    });
+    let (id, node) = (ReplicaId(0), NodeId::LogReplica(ReplicaId(0)));
+    let (listen_address, port) = (original.get_address(node), PortReservation::acquire().unwrap());
+    let client = original.connect();
+    original.set_address(node, &port.get_address(), Some(&listen_address));
+    original.start(node).unwrap();
+    client.open_writer().await.unwrap().close().await.unwrap();
+    original.kill(node);
+    let copy = TestCluster::create(layout(), |config| {
+        config.cluster_id = original.get_config().cluster_id;
+        config.archive.clone_from(&original.get_config().archive);
+    });
+    let [source, target] =
+        [&original, &copy].map(|cluster| &cluster.get_config().log_replicas[0].data_directory);
+    copy_path(source, target);
+    copy.start(node).unwrap();
+    wait_for_status(&copy, id, "the copy leads", |status| status.leader.is_some()).await;
+    original.start(node).unwrap();
+    let writer = client.open_writer().await.unwrap();
+    writer.append(encode_write(PageId::new(1, 0), 0, b"saved")).await.unwrap();
+
+    // The command waits only for a limited time, so a busy machine can need another one.
+    wait_until("the claim fails", async || {
+        let output = copy.run_command(&["archive", "claim"]);
+        output.stderr.contains("but this log ends at").then_some(())
+    })
+    .await;
+}
