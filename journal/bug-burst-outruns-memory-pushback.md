@@ -19,5 +19,4 @@
   shard. The history of one large batch can still stop a worker until it expires.
 - **Regression:** A model testing the store found that one batch over 110,000 existing stripes waited for good on a 96 MiB server. The estimate now
   skips the pages in the cache (`batch_of_existing_pages_is_admitted_although_as_many_new_ones_would_not_fit`). After a change of leader or a
-  truncation the cache is empty, and such a batch still waits (`test_new_leader_admits_a_large_batch_of_existing_pages`). A full fix must ask
-  the workers which pages they have. Admitting the batch on a guess could stop every read instead of one writer.
+  truncation the cache is empty, so the leader [asks the workers](bug-large-batch-waits-forever.md).

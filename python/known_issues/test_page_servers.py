@@ -104,21 +104,3 @@ def test_truncation_passes_memory_pushback_behind_a_full_window() -> None:
         # It fences both writers, which ends the task.
         cluster.client.open_writer(exclusive=True)
         check_promise(has_outcome, "the truncation has no outcome after 5 s")
-
-
-@known_issue
-def test_new_leader_admits_a_large_batch_of_existing_pages() -> None:
-    def create_batch(files: range) -> Batch:
-        batch = Batch()
-        for file in files:
-            batch.write((file, 0), 0, b"x")
-        return batch
-
-    with create_cluster_with_small_server(server_count=1, copies=1) as cluster:
-        for first_file in range(0, 20_000, 1000):
-            cluster.append_batch(create_batch(range(first_file, first_file + 1000)))
-        cluster.replicas[0].kill_process()
-        cluster.replicas[0].start_process()
-        cluster.append_batch(create_batch(range(1)))
-        append = cluster.client.open_writer().submit(create_batch(range(20_000)))
-        check_promise(is_saved(append), "a batch that adds no page has no outcome after 5 s")

@@ -15,6 +15,7 @@ mod handle;
 mod import_record;
 mod maintenance;
 mod offline;
+mod oversized_batches;
 mod peer;
 mod placement;
 mod reachability;
@@ -158,6 +159,7 @@ async fn serve_replica(
     tokio::spawn(timers::run_timers(handle.clone()));
     tokio::spawn(epoch::run_epoch_gate(handle.clone()));
     tokio::spawn(warnings::sample_warnings(handle.clone()));
+    tokio::spawn(oversized_batches::measure_oversized_batches(handle.clone()));
     tokio::spawn(repair::run_scrub(handle.clone()));
     spawn_background_thread(handle.clone())?;
     let subscriptions = subscription::Subscriptions::spawn(handle.clone())?;

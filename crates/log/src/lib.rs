@@ -29,6 +29,7 @@ pub use output::Output;
 pub use peer_processes::PeerProcesses;
 pub use replica::{Replica, TICK_INTERVAL};
 pub use request::{ChangeSubject, Reply, Request, RequestToken, Response};
+pub use service::OversizedBatch;
 pub use shard_map::EncodedShardMap;
 pub use state::{LogState, MAX_SESSIONS};
 

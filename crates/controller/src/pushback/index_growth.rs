@@ -28,19 +28,18 @@ fn estimate_stripe_bytes(page_mask: u32) -> u64 {
 }
 
 /// Measures the largest index that one batch needs once the history of its truncations has expired.
-pub struct PeakIndexEstimator<'a> {
-    /// The pages that it has seen exist, and add nothing.
-    growth: &'a IndexGrowth,
+pub struct PeakIndexEstimator<F> {
+    is_indexed: F,
     /// The pages that no truncation has removed, by their stripe's file and first block.
     page_masks: BTreeMap<(FileId, u32), u32>,
     index_bytes: u64,
     peak_bytes: u64,
 }
 
-impl<'a> PeakIndexEstimator<'a> {
-    /// Creates an estimator for a batch that follows those of `growth`.
-    pub fn new(growth: &'a IndexGrowth) -> Self {
-        Self { growth, page_masks: BTreeMap::new(), index_bytes: 0, peak_bytes: 0 }
+impl<F: Fn(PageId) -> bool> PeakIndexEstimator<F> {
+    /// Creates an estimator to which a page adds nothing if it `is_indexed`.
+    pub fn new(is_indexed: F) -> Self {
+        Self { is_indexed, page_masks: BTreeMap::new(), index_bytes: 0, peak_bytes: 0 }
     }
 
     /// Returns the peak over the records so far.
@@ -49,9 +48,9 @@ impl<'a> PeakIndexEstimator<'a> {
     }
 }
 
-impl RecordSink for PeakIndexEstimator<'_> {
+impl<F: Fn(PageId) -> bool> RecordSink for PeakIndexEstimator<F> {
     fn push_record(&mut self, PageId { file, block }: PageId, _: Position, _: &[&[u8]]) {
-        if self.growth.find_stripe(PageId { file, block }).2 & 1 << (block % STRIPE_PAGES) != 0 {
+        if (self.is_indexed)(PageId { file, block }) {
             return;
         }
         let page_mask = self.page_masks.entry((file, block - block % STRIPE_PAGES)).or_default();
@@ -124,6 +123,10 @@ impl IndexGrowth {
         let (index, tag) = (hash as usize % RECENT_STRIPE_COUNT, (hash >> 32) as u32);
         let (stored_tag, page_mask) = self.recent_stripes[index];
         (index, tag, if stored_tag == tag { page_mask } else { 0 })
+    }
+
+    pub(super) fn has_recent_page(&self, page_id: PageId) -> bool {
+        self.find_stripe(page_id).2 & 1 << (page_id.block % STRIPE_PAGES) != 0
     }
 
     pub(super) fn get_total_bytes(&self) -> u64 {

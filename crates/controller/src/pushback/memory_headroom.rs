@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
-use surgepage_format::Position;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::{
     MemoryHeadroom, ReportProgress, Resource, ResourceLimit,
@@ -142,8 +142,13 @@ impl MemoryHeadrooms {
 
 impl<T> WriteLimiter<T> {
     /// Returns the sink that measures a [`BatchSize::index_bytes`].
-    pub fn create_index_estimator(&self) -> PeakIndexEstimator<'_> {
-        PeakIndexEstimator::new(&self.workers.memory.growth)
+    pub fn create_index_estimator(&self) -> PeakIndexEstimator<impl Fn(PageId) -> bool> {
+        PeakIndexEstimator::new(|page_id| self.workers.memory.growth.has_recent_page(page_id))
+    }
+
+    /// Returns the largest [`BatchSize::index_bytes`] that is admitted.
+    pub fn get_max_index_bytes(&self) -> u64 {
+        self.workers.memory.get_max_index_bytes()
     }
 
     /// Returns the sink that must get the records of every batch that enters the log.

@@ -22,7 +22,7 @@ use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::Entry;
 use crate::handover::{HandoverCause, HandoverPolicy, LeaderObserver};
 use crate::output::Output;
-use crate::service::{LeaderService, SavedHistory};
+use crate::service::{LeaderService, OversizedBatch, SavedHistory};
 use crate::storage::{ReadError, RecoveredLog};
 use crate::{
     EncodedShardMap, EntryRead, Limits, LocalLog, Message, PeerProcesses, Reply, Request,
@@ -400,6 +400,19 @@ impl Replica {
     pub fn list_reports(&self) -> Option<Vec<(Duration, ReportProgress)>> {
         let (now, reports) = (self.consensus.get_time(), &self.service.as_ref()?.reports);
         Some(reports.latest.values().map(|(time, report)| (now - *time, report.clone())).collect())
+    }
+
+    /// Returns the batches that need [`Self::set_batch_index_bytes`], if this replica is the leader.
+    pub fn list_oversized_batches(&self) -> Vec<OversizedBatch> {
+        self.service.as_ref().map(LeaderService::list_oversized_batches).unwrap_or_default()
+    }
+
+    /// Takes a new result of [`OversizedBatch::measure_index_bytes`], or `None` if the workers have
+    /// not answered.
+    pub fn set_batch_index_bytes(&mut self, batch: &OversizedBatch, index_bytes: Option<u64>) {
+        if let Some(service) = &mut self.service {
+            service.set_batch_index_bytes(batch, index_bytes);
+        }
     }
 
     /// Returns the status, without the fields about the disk and the process.

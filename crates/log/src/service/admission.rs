@@ -17,7 +17,9 @@ use surgepage_format::{
 use surgepage_protocol::message::{Append, Appended, MAX_EXEMPT_PREFIX_BYTES};
 use surgepage_protocol::{ServiceError, WriterId};
 
+use super::oversized_batches::{INDEX_SHORTAGE_TIMEOUT, OversizedBatches};
 use super::proposer::Proposer;
+use super::sessions::is_persistent_writer;
 use super::writer_shares::{APPEND_OVERHEAD_BYTES, WriterShares};
 use crate::annotations::Annotation;
 use crate::consensus::Consensus;
@@ -36,6 +38,7 @@ pub(super) struct AppendAdmission {
     window_bytes: usize,
     pub limiter: WriteLimiter<(RequestToken, Append)>,
     pub shares: WriterShares,
+    pub oversized_batches: OversizedBatches,
     /// The appends that are queued in `limiter`.
     delayed_appends: BTreeSet<(WriterId, RequestToken)>,
     /// The appends that wait for room in the replication window.
@@ -59,6 +62,7 @@ impl AppendAdmission {
             window_bytes,
             limiter,
             shares,
+            oversized_batches: OversizedBatches::default(),
             delayed_appends: BTreeSet::new(),
             backlog: VecDeque::new(),
             backlog_bytes: 0,
@@ -93,7 +97,16 @@ impl AppendAdmission {
             match self.limiter.poll_admission(now, proposer.get_log_end()) {
                 Some(Admission::Admitted((token, append))) => {
                     self.delayed_appends.remove(&(append.writer, token));
-                    self.decide_append(now, token, &append, proposer);
+                    // A truncation may have removed its pages since it was measured.
+                    if self.is_oversized(self.measure_batch(&append, proposer.get_log_end())) {
+                        let error = ServiceError::Pushback {
+                            retry_after_micros: BACKLOG_RETRY_MICROS,
+                            reason: "the batch's new pages do not fit in an index".to_owned(),
+                        };
+                        self.refusals.push((token, Err(error)));
+                    } else {
+                        self.decide_append(now, token, &append, proposer);
+                    }
                 }
                 Some(Admission::Refused((token, append), error)) => {
                     self.delayed_appends.remove(&(append.writer, token));
@@ -187,8 +200,13 @@ impl AppendAdmission {
         proposer.group_commit.record_append(now, writer);
         let log_end = proposer.get_log_end();
         let delayed_size = match proposer.state.check_sequence(writer, append.sequence) {
-            Ok(None) => Some(self.measure_batch(&append, log_end))
-                .filter(|size| !self.limiter.try_admit(now, log_end, *size)),
+            Ok(None) => {
+                let size = self.measure_batch(&append, log_end);
+                if let Err(error) = self.check_index_shortage(now, &append, size, proposer) {
+                    return proposer.reply_after_commit(token, Err(error));
+                }
+                Some(size).filter(|size| !self.limiter.try_admit(now, log_end, *size))
+            }
             Err(ServiceError::OutOfSequence { .. }) if self.has_delayed_append(writer) => {
                 Some(self.measure_batch(&append, log_end))
             }
@@ -204,18 +222,51 @@ impl AppendAdmission {
         }
     }
 
+    fn is_oversized(&self, size: BatchSize) -> bool {
+        size.index_bytes > self.limiter.get_max_index_bytes()
+    }
+
+    /// Has the workers measure an oversized `append`, and fails once it has waited for their memory
+    /// too long. The failure closes its session, so no delayed copy of it can be saved.
+    ///
+    /// A persistent writer keeps waiting, since the end of its session would stop its database.
+    fn check_index_shortage(
+        &mut self,
+        now: Duration,
+        append: &Append,
+        size: BatchSize,
+        proposer: &mut Proposer,
+    ) -> Result<(), ServiceError> {
+        let (writer, start) = (append.writer, get_split_start(append, proposer.get_log_end()));
+        if !self.is_oversized(size)
+            || self.oversized_batches.record_arrival(now, append, start) < INDEX_SHORTAGE_TIMEOUT
+            || is_persistent_writer(&proposer.state, writer)
+        {
+            return Ok(());
+        }
+        self.oversized_batches.remove_batch(writer);
+        proposer.propose_control(ControlCommand::CloseWriter(writer));
+        let reason = format!(
+            "session {writer} is closed, because the new pages of its batch need {} bytes of index, \
+             and a page server has had only {} for {INDEX_SHORTAGE_TIMEOUT:?}; use smaller batches, \
+             or raise memory_limit",
+            size.index_bytes,
+            self.limiter.get_max_index_bytes()
+        );
+        Err(ServiceError::Fenced { reason })
+    }
+
     /// Parses the batch only if its length does not show that it fits in every index.
     fn measure_batch(&self, append: &Append, log_end: Position) -> BatchSize {
         let (byte_count, mut estimator) =
             (append.batch.len() as u64, self.limiter.create_index_estimator());
-        let start = append.expected_start.unwrap_or(log_end).min(MAX_LOG_END);
+        let start = get_split_start(append, log_end);
         // An invalid batch never enters the log.
         let is_measured = self.limiter.may_fill_index(byte_count)
             && self.format.split_batch(start, &append.batch, &mut estimator).is_ok();
-        BatchSize {
-            byte_count,
-            index_bytes: if is_measured { estimator.get_peak_bytes() } else { 0 },
-        }
+        let peak_bytes = if is_measured { estimator.get_peak_bytes() } else { 0 };
+        let measured_bytes = self.oversized_batches.find_index_bytes(append);
+        BatchSize { byte_count, index_bytes: peak_bytes.min(measured_bytes.unwrap_or(u64::MAX)) }
     }
 
     /// Returns whether `append` is exempt from a limit on the space that it frees. If so, its
@@ -334,6 +385,7 @@ impl AppendAdmission {
         growth.finish_batch(result.is_ok().then(|| batch.get_end()));
         let tail_state = result.map_err(ServiceError::invalid)?;
         proposer.propose_batch(&batch);
+        self.oversized_batches.remove_batch(writer);
         if let Some(state) = tail_state {
             let annotation = Annotation::Tail(batch.get_end(), state);
             proposer.propose_control(ControlCommand::Annotate(annotation));
@@ -346,6 +398,11 @@ impl AppendAdmission {
         self.shares.record_batch(now, writer, append.batch.len() as u64, &proposer.state);
         Ok(Appended { start, end: batch.get_end() })
     }
+}
+
+/// Returns the position at which `append` is parsed before its admission.
+fn get_split_start(append: &Append, log_end: Position) -> Position {
+    append.expected_start.unwrap_or(log_end).min(MAX_LOG_END)
 }
 
 #[derive(Default)]

@@ -8,6 +8,7 @@ mod full_log;
 mod group_commit;
 mod lost_log;
 mod overrides;
+mod oversized_batches;
 mod problems;
 mod proposer;
 mod rejected_reports;
@@ -42,6 +43,7 @@ use self::change_versions::ChangeVersions;
 use self::clients::ClientReports;
 use self::lost_log::{FIRST_REPORT_TIMEOUT, LostAppend};
 use self::overrides::OverrideTimer;
+pub use self::oversized_batches::OversizedBatch;
 use self::proposer::Proposer;
 use self::rejected_reports::RejectedReports;
 use self::reports::WorkerReports;
@@ -210,6 +212,14 @@ impl LeaderService {
         self.admission.limiter.set_earlier_log_rate(bytes_per_second);
     }
 
+    pub fn list_oversized_batches(&self) -> Vec<OversizedBatch> {
+        self.admission.oversized_batches.list_batches()
+    }
+
+    pub fn set_batch_index_bytes(&mut self, batch: &OversizedBatch, index_bytes: Option<u64>) {
+        self.admission.oversized_batches.set_index_bytes(batch, index_bytes);
+    }
+
     pub fn get_pushback(&self) -> (Option<PushbackStatus>, Duration) {
         (self.admission.limiter.get_status(), self.admission.limiter.get_pushback_time())
     }
@@ -345,6 +355,7 @@ impl LeaderService {
         limiter.set_log_space_limit((!consensus.has_quorum_with_space()).then_some(space_limit));
         limiter.handle_tick(now, log_end);
         self.admission.shares.handle_tick(now, &self.proposer.state);
+        self.admission.oversized_batches.remove_expired_batches(now);
         self.track_commit_progress(consensus);
         self.sample_warnings(now, consensus.log.get_commit().position);
         if now >= self.next_retention_time && self.is_active(consensus) {

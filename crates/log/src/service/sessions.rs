@@ -206,6 +206,11 @@ fn find_writer_by_key(state: &LogState, request_key: u64) -> Option<WriterId> {
     holders.find(|(_, holder)| holder.request_key == Some(request_key)).map(|(writer, _)| *writer)
 }
 
+/// Returns whether `writer` is an exclusive session that never expires.
+pub(super) fn is_persistent_writer(state: &LogState, writer: WriterId) -> bool {
+    state.find_open_exclusive_writer() == Some(writer) && find_idle_timeout(state, writer).is_none()
+}
+
 fn find_idle_timeout(state: &LogState, writer: WriterId) -> Option<Duration> {
     state.get_annotations().writers.get(&writer)?.idle_timeout_micros.map(Duration::from_micros)
 }

@@ -234,6 +234,7 @@ impl RequestReader {
                         (self.cell.server.clone(), self.connection.sender.clone());
                     self.control_tasks.spawn_local(answer_control_request(
                         server,
+                        self.cell.id.index,
                         sender,
                         frame.request_id,
                         *call,

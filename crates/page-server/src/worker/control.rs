@@ -9,7 +9,7 @@ use surgepage_protocol::control::discovery::{GetLogView, LogView};
 use surgepage_protocol::control::log::{ProbeReplicaMove, SetReplicaAddress};
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::page_server::{
-    GetServerStatus, GetStoredShardMap, ServerStatus, StartStoreComparison,
+    FindIndexedPages, GetServerStatus, GetStoredShardMap, ServerStatus, StartStoreComparison,
 };
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
@@ -41,6 +41,7 @@ impl Responder {
 
 pub(super) async fn answer_control_request(
     server: Arc<Server>,
+    worker_index: u16,
     sender: FrameSender,
     request_id: u64,
     call: ControlCall,
@@ -55,6 +56,10 @@ pub(super) async fn answer_control_request(
             responder
                 .respond(async |GetStoredShardMap {}| map.map_err(ServiceError::unavailable))
                 .await
+        }
+        FindIndexedPages::METHOD => {
+            let worker = &server.workers[usize::from(worker_index)];
+            responder.respond(|request| worker.find_indexed_pages(request)).await
         }
         StartStoreComparison::METHOD => {
             responder.respond(async |StartStoreComparison {}| Ok(())).await

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::control::page_server::{PageList, WorkerStatus};
+use surgepage_protocol::control::page_server::{FindIndexedPages, PageList, WorkerStatus};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
 use surgepage_transport::IncomingConnection;
@@ -25,6 +25,7 @@ pub(super) enum Message {
     ComputeSnapshotPause(u32, oneshot::Sender<Duration>),
     ListPages(ShardId, u32, oneshot::Sender<Result<(Position, PageList), ServiceError>>),
     ReadSnapshotPages(Vec<PageId>, oneshot::Sender<Result<SnapshotPages, ServiceError>>),
+    FindIndexedPages(FindIndexedPages, oneshot::Sender<Result<Vec<bool>, ServiceError>>),
     ListReadyShards(oneshot::Sender<ShardSet>),
     CommitStore(oneshot::Sender<()>),
     ShutDown(oneshot::Sender<()>),
@@ -101,6 +102,13 @@ impl WorkerHandle {
         page_ids: &[PageId],
     ) -> Result<SnapshotPages, ServiceError> {
         self.send_query(|reply| Message::ReadSnapshotPages(page_ids.to_vec(), reply)).await
+    }
+
+    pub async fn find_indexed_pages(
+        &self,
+        request: FindIndexedPages,
+    ) -> Result<Vec<bool>, ServiceError> {
+        self.send_query(|reply| Message::FindIndexedPages(request, reply)).await
     }
 
     /// Returns the shards that the store has in full, whatever the shard map says.

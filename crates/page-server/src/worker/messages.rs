@@ -57,6 +57,9 @@ fn handle_message(cell: &Rc<WorkerCell>, message: Message, now: Instant) {
             cell.snapshot_reply.set(Some(reply));
             cell.borrow_for_input().start_snapshot_read(now, &page_ids);
         }
+        Message::FindIndexedPages(request, reply) => {
+            send_reply(reply, cell.borrow_worker().find_indexed_pages(&request))
+        }
         Message::ListReadyShards(reply) => {
             let worker = cell.borrow_worker();
             let (store, mut shards) = (worker.get_store(), worker.get_store().list_shards());

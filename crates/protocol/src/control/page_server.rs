@@ -92,6 +92,19 @@ impl PageList {
     }
 }
 
+/// Asks a serving worker which of some pages have an entry in its index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindIndexedPages {
+    /// At most [`Self::MAX_PAGE_COUNT`] pages. The reply has one value for each.
+    pub page_ids: Vec<PageId>,
+}
+define_method!(FindIndexedPages, "find_indexed_pages", Node, Vec<bool>);
+
+impl FindIndexedPages {
+    /// The limit on `page_ids`, with which any request fits in a worker's 16 KiB frames.
+    pub const MAX_PAGE_COUNT: usize = 200;
+}
+
 /// The kind of a server's problem while it has an unconfirmed store of release 0.1.0.
 pub const UNVERIFIED_PROBLEM: &str = "store_unverified";
 

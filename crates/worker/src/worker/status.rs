@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::control::page_server::WorkerStatus;
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::page_server::{FindIndexedPages, WorkerStatus};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::{MemoryHeadroom, ReportProgress};
 use surgepage_store::Store;
@@ -25,6 +26,21 @@ impl<H: Host> Worker<H> {
     pub fn reserve_repair_end(&mut self, page_ids: BTreeSet<PageId>) -> Position {
         self.state.store.set_repairing_pages(page_ids);
         self.state.store.get_positions().received
+    }
+
+    /// Returns whether the index has an entry for each page of `request`.
+    pub fn find_indexed_pages(
+        &self,
+        request: &FindIndexedPages,
+    ) -> Result<Vec<bool>, ServiceError> {
+        let (state, max_count) = (&self.state, FindIndexedPages::MAX_PAGE_COUNT);
+        if request.page_ids.len() > max_count {
+            Err(ServiceError::invalid(format!("page_ids has more than {max_count} entries")))
+        } else if state.is_serving() {
+            Ok(request.page_ids.iter().map(|page_id| state.store.has_page(*page_id)).collect())
+        } else {
+            Err(ServiceError::unavailable(format!("{} is not serving", state.id)))
+        }
     }
 
     /// Returns when the last step of indexing started.

@@ -65,6 +65,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "get_file_size" => {
             json!({"file": PageId::new(1, 0).file, "position": 1, "epoch": epoch, "shard_map_version": 1})
         }
+        "find_indexed_pages" => json!({"page_ids": [PageId::new(1, 0)]}),
         "list_pages" => json!({"shard": 0, "position": 1, "epoch": epoch, "cursor": 0}),
         "report_progress" => json!({
             "worker": map.shards[0].serving[0], "is_serving": true, "received": 1, "checkpointed": 1,

@@ -142,3 +142,18 @@ async fn batch_of_existing_pages_is_admitted_although_as_many_new_ones_would_not
     scenario.append_batch(&encode_new_files(10..20_010)).await;
     scenario.assert_file_is_indexed(20_009).await;
 }
+
+#[tokio::test]
+async fn new_leader_admits_a_large_batch_of_existing_pages() {
+    let mut scenario = start_with_memory(MEMORY_LIMIT, MIN_HISTORY).await;
+    // The longest file ids make the leader's requests to the worker largest.
+    let files = u128::MAX - 20_000..u128::MAX;
+    for first_file in files.clone().step_by(1000) {
+        scenario.append_batch(&encode_new_files(first_file..first_file + 1000)).await;
+    }
+    scenario.assert_file_is_indexed(files.start).await;
+    scenario.cluster.kill(scenario.cluster.find_leader().await);
+    scenario.cluster.start_and_wait().await;
+    scenario.append_batch(&encode_new_files(files.clone())).await;
+    scenario.assert_file_is_indexed(files.start).await;
+}
