@@ -197,7 +197,11 @@ impl Archive {
     }
 
     pub(crate) async fn is_import_complete(&self) -> Result<bool, ArchiveError> {
-        Ok(self.find_body(&IMPORT_COMPLETE_PATH.into()).await?.is_some())
+        match self.find_body(&IMPORT_COMPLETE_PATH.into()).await {
+            // The object has no body, and its write starts only after the import.
+            Err(ArchiveError::Corrupt { .. }) => Ok(true),
+            result => Ok(result?.is_some()),
+        }
     }
 
     pub(crate) async fn mark_import_complete(&self) -> Result<(), ArchiveError> {

@@ -1,9 +1,9 @@
 //! Finds the snapshot from which each shard is rebuilt, whichever worker wrote it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures_util::future::try_join_all;
-use object_store::path::Path;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
 use surgepage_format::Position;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
@@ -20,13 +20,35 @@ pub(crate) struct ShardSnapshot {
     pub is_verified: bool,
 }
 
+/// The result of [`Archive::select_snapshots`].
+#[derive(Default)]
+pub(crate) struct SnapshotSelection {
+    pub snapshots: BTreeMap<ShardId, ShardSnapshot>,
+    /// A listed manifest that does not exist, and may have held a newer snapshot of some shard.
+    missing_name: Option<SnapshotName>,
+    /// The error of each damaged manifest, with the shards of which it may hold a newer snapshot.
+    damaged_manifests: Vec<(ArchiveError, Vec<ShardId>)>,
+}
+
+impl SnapshotSelection {
+    /// Returns the snapshots, or fails if a missing or damaged manifest may supersede one of them.
+    pub fn into_newest(mut self) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
+        match (self.damaged_manifests.pop(), self.missing_name) {
+            (Some((error, _)), _) => Err(error),
+            (_, Some(name)) => Err(ArchiveError::Missing { object: name.to_path().to_string() }),
+            (None, None) => Ok(self.snapshots),
+        }
+    }
+}
+
 impl Archive {
-    /// Returns the start of the newest snapshot of each of `shards` that has one.
+    /// Returns the start of the newest snapshot with a readable manifest, for each of `shards` that
+    /// has one.
     pub async fn find_replay_starts(
         &self,
         shards: &ShardSet,
     ) -> Result<BTreeMap<ShardId, Position>, ArchiveError> {
-        let snapshots = self.find_snapshots(shards, Position::MAX).await?;
+        let snapshots = self.find_readable_snapshots(shards, Position::MAX).await?;
         Ok(snapshots.into_iter().map(|(shard, snapshot)| (shard, snapshot.name.start)).collect())
     }
 
@@ -57,18 +79,40 @@ impl Archive {
     }
 
     /// Returns, for each of `shards` that has one, the newest snapshot that is usable at `position`.
+    /// A damaged manifest is an error, unless each shard that it may hold has a newer snapshot, or
+    /// an older verified one.
     pub(crate) async fn find_snapshots(
         &self,
         shards: &ShardSet,
         position: Position,
     ) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
+        let names = self.list_snapshots(position).await?;
         // Retention may delete a manifest after the listing.
-        Ok(self.select_snapshots(shards, &self.list_snapshots(position).await?, |_| true).await?.0)
+        let SnapshotSelection { snapshots, damaged_manifests, .. } =
+            self.select_snapshots(shards, &names, |_| true).await?;
+        let has_verified_snapshot =
+            |shard: &ShardId| snapshots.get(shard).is_some_and(|snapshot| snapshot.is_verified);
+        for (error, shards) in damaged_manifests {
+            if !shards.iter().all(has_verified_snapshot) {
+                return Err(error);
+            }
+        }
+        Ok(snapshots)
+    }
+
+    /// Like [`Self::find_snapshots`], but a damaged manifest holds no shard.
+    pub(crate) async fn find_readable_snapshots(
+        &self,
+        shards: &ShardSet,
+        position: Position,
+    ) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
+        let names = self.list_snapshots(position).await?;
+        Ok(self.select_snapshots(shards, &names, |_| true).await?.snapshots)
     }
 
     /// In an archive that replaced a lost one, a late manifest of the lost one holds no shard.
-    async fn find_manifest(&self, path: &Path) -> Result<Option<Manifest>, ArchiveError> {
-        match self.find_json(path).await {
+    async fn find_manifest(&self, name: SnapshotName) -> Result<Option<Manifest>, ArchiveError> {
+        match self.find_json(&name.to_path()).await {
             Err(ArchiveError::ForeignObject { .. }) if self.identity.first_archived.is_some() => {
                 Ok(Some(Manifest::default()))
             }
@@ -76,34 +120,45 @@ impl Archive {
         }
     }
 
-    /// Returns, for each of `shards` that has one, the last of `names` that holds it and satisfies
-    /// `predicate`. It also returns a name that it skipped because the manifest is missing, if any.
+    /// Selects, for each of `shards` that has one, the last of `names` that holds it and satisfies
+    /// `predicate`. The read of a manifest has no effect if later ones hold every shard of its range.
     pub(crate) async fn select_snapshots(
         &self,
         shards: &ShardSet,
         names: &[SnapshotName],
         predicate: fn(&ShardSnapshot) -> bool,
-    ) -> Result<(BTreeMap<ShardId, ShardSnapshot>, Option<SnapshotName>), ArchiveError> {
+    ) -> Result<SnapshotSelection, ArchiveError> {
         let mut names = names.iter().copied().rev();
-        let mut missing_shards = shards.0.clone();
-        let (mut snapshots, mut skipped_name) = (BTreeMap::new(), None);
+        let (mut missing_shards, mut selection) = (shards.0.clone(), SnapshotSelection::default());
         loop {
-            let may_hold_missing_shard = |name: &SnapshotName| {
-                let next_missing = missing_shards.range(name.first_shard..).next();
-                next_missing.is_some_and(|&shard| shard <= name.last_shard)
-            };
+            let may_hold_missing_shard =
+                |name: &SnapshotName| filter_shards(&missing_shards, *name).next().is_some();
             let candidates = names.by_ref().filter(may_hold_missing_shard);
-            let candidates: Vec<_> = candidates.take(MAX_SMALL_REQUESTS_IN_FLIGHT).collect();
-            if candidates.is_empty() {
-                return Ok((snapshots, skipped_name));
+            let mut reads: FuturesOrdered<_> = (candidates.take(MAX_SMALL_REQUESTS_IN_FLIGHT))
+                .map(|name| async move { (name, self.find_manifest(name).await) })
+                .collect();
+            if reads.is_empty() {
+                return Ok(selection);
             }
-            let paths: Vec<_> = candidates.iter().map(|name| name.to_path()).collect();
-            let reads = paths.iter().map(|path| self.find_manifest(path));
-            for (name, manifest) in candidates.into_iter().zip(try_join_all(reads).await?) {
-                if manifest.is_none() {
-                    skipped_name = Some(name);
+            while !missing_shards.is_empty()
+                && let Some((name, result)) = reads.next().await
+            {
+                if filter_shards(&missing_shards, name).next().is_none() {
+                    continue;
                 }
-                let manifest = manifest.unwrap_or_default();
+                let manifest = match result {
+                    Ok(Some(manifest)) => manifest,
+                    Ok(None) => {
+                        selection.missing_name = Some(name);
+                        continue;
+                    }
+                    Err(error) if error.is_damage() => {
+                        let shards = filter_shards(&missing_shards, name).collect();
+                        selection.damaged_manifests.push((error, shards));
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                };
                 // An import does not list the pages of a page server.
                 let is_verified = manifest.is_verified
                     || (self.identity.import_source.is_some()
@@ -111,10 +166,15 @@ impl Archive {
                 for (shard, blocks) in manifest.shards {
                     let snapshot = ShardSnapshot { name, blocks, is_verified };
                     if predicate(&snapshot) && missing_shards.remove(&shard) {
-                        snapshots.insert(shard, snapshot);
+                        selection.snapshots.insert(shard, snapshot);
                     }
                 }
             }
         }
     }
+}
+
+/// Returns those of `shards` that are inside the shard range of `name`.
+fn filter_shards(shards: &BTreeSet<ShardId>, name: SnapshotName) -> impl Iterator<Item = ShardId> {
+    shards.range(name.first_shard..).copied().take_while(move |shard| *shard <= name.last_shard)
 }

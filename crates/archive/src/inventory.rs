@@ -107,7 +107,7 @@ impl Archive {
         log_start: Position,
     ) -> Result<bool, ArchiveError> {
         let shards = self.list_shards();
-        let snapshots = self.find_snapshots(&shards, position).await?;
+        let snapshots = self.find_readable_snapshots(&shards, position).await?;
         Ok(shards.0.iter().map(|shard| snapshots.get(shard)).all(|snapshot| {
             (snapshot.is_some() || self.identity.starts_empty())
                 && self.get_replay_start(snapshot) >= log_start

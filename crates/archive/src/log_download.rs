@@ -1,6 +1,6 @@
 //! Brings a range of the archived log into a [`RecordSpill`].
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use surgepage_protocol::shard::ShardSet;
 
 use crate::record_spill::RecordSpill;
@@ -66,7 +66,17 @@ pub async fn download_segments(
             Vec::from_iter(segments.iter().skip(1).map(|segment| segment.range.start)).into_iter();
         let reads = segments.into_iter().map(|segment| archive.read_segment(segment.range));
         let mut segments = stream::iter(reads).buffered(read_count);
-        while let Some(batches) = segments.try_next().await? {
+        while let Some(result) = segments.next().await {
+            let next_start = next_starts.next();
+            let batches = match result {
+                // The next segment, of another uploader, holds the same records.
+                Err(ArchiveError::Corrupt { .. })
+                    if next_start.is_some_and(|start| start <= cursor) =>
+                {
+                    continue;
+                }
+                result => result?,
+            };
             check_overlap(&previous_batches, &batches)?;
             for batch in &batches {
                 if batch.get_end() > cursor {
@@ -78,7 +88,7 @@ pub async fn download_segments(
                 }
             }
             // The batches keep their whole segment in memory.
-            let may_overlap = next_starts.next().is_none_or(|start| start < cursor);
+            let may_overlap = next_start.is_none_or(|start| start < cursor);
             previous_batches = if may_overlap { batches } else { Vec::new() };
         }
     }

@@ -257,20 +257,30 @@ impl Archive {
         {
             return Ok(None);
         }
-        let batches = self.read_batches(Position(position.0 - 1)).await?;
+        let previous_position = Position(position.0 - 1);
+        let segments = self.list_next_segments(previous_position).await?;
+        if segments.first().is_some_and(|segment| segment.range.end == position) {
+            return Ok(None);
+        }
+        let batches = self.read_batches(previous_position).await?;
         let (start, end) = (batches[0].start, batches[0].get_end());
         Ok((end != position).then_some(SegmentRange { start, end }))
     }
 
     /// Returns consecutive batches from one segment. The first is the first that ends after `after`.
     pub async fn read_batches(&self, after: Position) -> Result<Vec<Batch>, ArchiveError> {
-        let Some(&StoredSegment { range, .. }) = self.list_next_segments(after).await?.first()
-        else {
-            return Err(self.explain_missing_log(after, after + 1).await);
-        };
-        let mut batches = self.read_segment(range).await?;
-        batches.retain(|batch| batch.get_end() > after);
-        Ok(batches)
+        let mut segments = self.list_next_segments(after).await?;
+        // The segments of different uploaders may overlap.
+        segments.retain(|segment| segment.range.start <= after);
+        for (index, segment) in segments.iter().enumerate() {
+            let mut batches = match self.read_segment(segment.range).await {
+                Err(ArchiveError::Corrupt { .. }) if index + 1 < segments.len() => continue,
+                result => result?,
+            };
+            batches.retain(|batch| batch.get_end() > after);
+            return Ok(batches);
+        }
+        Err(self.explain_missing_log(after, after + 1).await)
     }
 
     /// Returns the error for a read up to `requested` that finds no segment after `gap_start`.

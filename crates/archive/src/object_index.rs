@@ -106,7 +106,11 @@ impl Archive {
     }
 
     async fn read_index_head(&self) -> Result<u64, ArchiveError> {
-        Ok(self.find_json(&HEAD_PATH.into()).await?.unwrap_or(0))
+        match self.find_json(&HEAD_PATH.into()).await {
+            // Its existence still proves that there is a generation.
+            Err(error) if error.is_damage() => Ok(1),
+            result => Ok(result?.unwrap_or(0)),
+        }
     }
 
     async fn list_index_generations(&self) -> Result<Vec<u64>, ArchiveError> {

@@ -16,7 +16,7 @@ use surgepage_protocol::shard::ShardId;
 use uuid::Uuid;
 
 use crate::archive::parse_name_fields;
-use crate::catalog::ShardSnapshot;
+use crate::catalog::{ShardSnapshot, SnapshotSelection};
 use crate::log_segment::LOG_START_PATH;
 use crate::paths::MANIFEST_DIRECTORY;
 use crate::snapshot::{ABANDONED_AGE, PACK_DIRECTORY, SnapshotName, build_pack_directory};
@@ -144,10 +144,7 @@ impl Archive {
     /// Deletes what only positions before `oldest` need.
     async fn delete_before(&self, oldest: Position) -> Result<(), ArchiveError> {
         let (shards, mut names) = (self.list_shards(), self.list_snapshots(oldest).await?);
-        let (mut needed, skipped_name) = self.select_snapshots(&shards, &names, |_| true).await?;
-        if let Some(name) = skipped_name {
-            return Err(ArchiveError::Missing { object: name.to_path().to_string() });
-        }
+        let mut needed = self.select_snapshots(&shards, &names, |_| true).await?.into_newest()?;
         if !needed.is_empty() {
             self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
         }
@@ -175,11 +172,10 @@ impl Archive {
             && self.read_log_start().await? == self.identity.start_position
             && !self.list_segments_before(replay_start).await?.is_empty();
         if !deletes_empty_start {
-            match self.select_snapshots(&self.list_shards(), superseded, |_| true).await {
-                Ok((replaced, None)) => needed.retain(|shard, _| replaced.contains_key(shard)),
-                Err(error) if !error.is_damage() => return Err(error),
-                // An unreadable manifest may have held any shard.
-                _ => {}
+            let selection = self.select_snapshots(&self.list_shards(), superseded, |_| true).await;
+            // An unreadable manifest may have held any shard.
+            if let Ok(replaced) = selection.and_then(SnapshotSelection::into_newest) {
+                needed.retain(|shard, _| replaced.contains_key(shard));
             }
         }
         let mut blocks = BTreeMap::<_, Vec<_>>::new();

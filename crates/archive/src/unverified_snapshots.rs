@@ -6,7 +6,7 @@ use std::sync::Arc;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
-use crate::catalog::ShardSnapshot;
+use crate::catalog::{ShardSnapshot, SnapshotSelection};
 use crate::shard_tasks::run_shard_tasks;
 use crate::{Archive, ArchiveError, ReconstructOptions};
 
@@ -23,9 +23,9 @@ impl Archive {
         &self,
         shards: &ShardSet,
     ) -> Result<Vec<ShardId>, ArchiveError> {
-        let newest = self.find_snapshots(shards, Position::MAX).await?;
+        let newest = self.find_readable_snapshots(shards, Position::MAX).await?;
         let shards = filter_unverified_shards(&newest);
-        let verified = self.find_verified_snapshots(&shards, Position::MAX).await?;
+        let verified = self.select_verified_snapshots(&shards, Position::MAX).await?.snapshots;
         let needs_snapshot = |shard: &ShardId| {
             verified
                 .get(shard)
@@ -73,7 +73,8 @@ impl Archive {
         if shards.0.is_empty() {
             return Ok(());
         }
-        let mut verified = self.find_verified_snapshots(&shards, position).await?;
+        let mut verified =
+            self.select_verified_snapshots(&shards, position).await?.into_newest()?;
         let log_start = self.find_contiguous_log_start(position).await?;
         for shard in shards.0 {
             let snapshot = verified.remove(&shard);
@@ -87,16 +88,13 @@ impl Archive {
         Ok(())
     }
 
-    async fn find_verified_snapshots(
+    async fn select_verified_snapshots(
         &self,
         shards: &ShardSet,
         position: Position,
-    ) -> Result<Snapshots, ArchiveError> {
+    ) -> Result<SnapshotSelection, ArchiveError> {
         let names = self.list_snapshots(position).await?;
-        match self.select_snapshots(shards, &names, |snapshot| snapshot.is_verified).await? {
-            (snapshots, None) => Ok(snapshots),
-            (_, Some(name)) => Err(ArchiveError::Missing { object: name.to_path().to_string() }),
-        }
+        self.select_snapshots(shards, &names, |snapshot| snapshot.is_verified).await
     }
 
     /// Returns the oldest position from which the archived log has no gap up to `position`.

@@ -87,8 +87,8 @@ impl Archive {
             return Ok(());
         }
         let shards = self.list_shards();
-        let start =
-            self.get_oldest_replay_start(&shards, &self.find_snapshots(&shards, horizon).await?);
+        let snapshots = self.find_readable_snapshots(&shards, horizon).await?;
+        let start = self.get_oldest_replay_start(&shards, &snapshots);
         let unneeded = directories.into_iter().filter_map(|directory| {
             let [chunk] = parse_name_fields(&directory)?;
             (self.get_chunk_range(chunk).end <= start).then(|| (build_index_path(chunk), directory))

@@ -1,6 +1,7 @@
 //! Tests of the archive against an in-memory model, in a directory and on an S3 server.
 
 mod compatibility;
+mod damaged_objects;
 mod export;
 mod fixture;
 mod log;

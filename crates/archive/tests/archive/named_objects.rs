@@ -40,6 +40,22 @@ async fn restore_copies_an_unlisted_named_object_or_fails() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn damaged_head_of_the_object_index_stops_no_write_or_restore() -> Result<()> {
+    let fixture = create_fixture(&["engine/a", "engine/b"]).await?;
+    let [_, head_path] = fixture.list_files("object-index").try_into().unwrap();
+    fs::write(&head_path, [])?;
+    fixture.archive.put_object("engine/c", "contents".into()).await?;
+    assert!(!fs::read(&head_path)?.is_empty());
+
+    fs::write(&head_path, [])?;
+    assert_eq!(restore_objects(&fixture).await?, ["engine/a", "engine/b", "engine/c"]);
+    fs::remove_file(&fixture.list_files("object-index")[0])?;
+    fs::remove_dir_all(fixture.directory.path().join("target"))?;
+    assert_error(restore_objects(&fixture).await, "object-index/0000000000000001 is missing");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restore_omits_a_deleted_named_object() -> Result<()> {
     let fixture = create_fixture(&["engine/a", "engine/b"]).await?;
     fixture.archive.delete_object("engine/a").await?;

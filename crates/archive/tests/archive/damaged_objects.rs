@@ -1,0 +1,113 @@
+//! Damaged objects whose contents are superseded or redundant.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use surgepage_archive::{Archive, restore_cluster};
+use surgepage_format::Position;
+use surgepage_protocol::shard::{ShardId, ShardSet};
+
+use crate::fixture::{Fixture, RECORD_COUNT, SHARD_COUNT, assert_error};
+use crate::pages::{expire_log, fill_archive};
+use crate::transfer::build_target;
+
+fn flip_last_bit(path: &Path) -> Result<()> {
+    let mut contents = fs::read(path)?;
+    *contents.last_mut().unwrap() ^= 1;
+    Ok(fs::write(path, contents)?)
+}
+
+#[tokio::test]
+async fn damaged_superseded_manifest_stops_no_read_and_expires() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fill_archive(&fixture).await?;
+    let damaged_path = &fixture.list_files("manifests")[0];
+    flip_last_bit(damaged_path)?;
+    fixture.assert_pages_match(RECORD_COUNT).await?;
+    let range = fixture.archive.find_restorable_range().await?;
+    assert_eq!(range.newest, fixture.get_position(RECORD_COUNT));
+    expire_log(&fixture.archive, Position::MAX).await?;
+    assert!(!damaged_path.exists());
+    fixture.assert_pages_match(RECORD_COUNT).await
+}
+
+#[tokio::test]
+async fn damaged_newest_manifest_keeps_older_snapshots_until_it_is_superseded() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    let (archive, shards) = (&fixture.archive, ShardSet((0..SHARD_COUNT).map(ShardId).collect()));
+    fixture.upload_log(0..RECORD_COUNT, 100).await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 200..300).await?;
+    expire_log(archive, Position::MAX).await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 1000..1100).await?;
+    flip_last_bit(&fixture.list_files("manifests")[1])?;
+    assert_error(expire_log(archive, Position::MAX).await, "manifests/");
+    fixture.assert_pages_match(RECORD_COUNT).await?;
+    let starts = archive.find_replay_starts(&shards).await?;
+    assert_eq!(Vec::from_iter(starts.into_values()), [fixture.get_position(200); 8]);
+
+    fixture.write_snapshot(0..SHARD_COUNT, 1500..1600).await?;
+    expire_log(archive, Position::MAX).await?;
+    assert_eq!(fixture.list_files("manifests").len(), 1);
+    fixture.assert_pages_match(RECORD_COUNT).await
+}
+
+#[tokio::test]
+async fn damaged_only_manifest_fails_reads_but_not_the_next_snapshot() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    let (archive, shards) = (&fixture.archive, ShardSet((0..SHARD_COUNT).map(ShardId).collect()));
+    fixture.upload_log(0..RECORD_COUNT, 100).await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 200..300).await?;
+    expire_log(archive, Position::MAX).await?;
+    flip_last_bit(&fixture.list_files("manifests")[0])?;
+    assert_error(fixture.read_pages(archive, fixture.get_position(400)).await, "checksum");
+    assert_eq!(archive.find_restorable_range().await?.oldest, None);
+    // A page server makes these two calls before it writes a snapshot.
+    assert!(archive.list_unverified_shards(&shards).await?.is_empty());
+    assert!(archive.find_replay_starts(&shards).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn damaged_segment_is_skipped_only_if_another_holds_its_records() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..100, 100).await?;
+    fixture.upload_log(0..200, 200).await?;
+    fixture.upload_log(150..300, 150).await?;
+    let paths = fixture.list_files("log");
+    flip_last_bit(&paths[0])?;
+    fixture.archive.check_batch_end(fixture.get_position(50)).await?;
+    fixture.assert_pages_match(50).await?;
+    fixture.assert_pages_match(300).await?;
+    flip_last_bit(&paths[1])?;
+    assert_error(fixture.archive.check_batch_end(fixture.get_position(50)).await, "checksum");
+    assert_error(fixture.read_pages(&fixture.archive, fixture.get_position(300)).await, "checksum");
+    Ok(())
+}
+
+#[tokio::test]
+async fn snapshot_at_the_log_end_needs_no_segment() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..100, 100).await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 100..100).await?;
+    flip_last_bit(&fixture.list_files("log")[0])?;
+    fixture.archive.check_batch_end(fixture.get_position(100)).await?;
+    fixture.assert_pages_match(100).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_opens_with_a_damaged_import_complete_object() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..100, 100).await?;
+    let target = build_target(&fixture, fixture.get_position(100));
+    restore_cluster(&fixture.archive, &target, fixture.build_options()).await?;
+    let path = fixture.directory.path().join("target/import-complete");
+    flip_last_bit(&path)?;
+    let archive = Archive::open(&target).await?;
+    assert!(
+        fixture.read_pages(&archive, target.start_position).await? == fixture.compute_pages(100)
+    );
+    fs::remove_file(path)?;
+    assert_error(Archive::open(&target).await, "is not complete");
+    Ok(())
+}
