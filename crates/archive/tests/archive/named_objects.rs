@@ -5,6 +5,7 @@ use std::fs;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use surgepage_archive::{Archive, ArchiveError, restore_cluster};
+use uuid::Uuid;
 
 use crate::fixture::{Fixture, assert_error};
 use crate::transfer::build_target;
@@ -19,7 +20,9 @@ async fn create_fixture(names: &[&str]) -> Result<Fixture> {
 
 /// Returns the names of the restored objects.
 async fn restore_objects(fixture: &Fixture) -> Result<Vec<String>, ArchiveError> {
-    let target = build_target(fixture, fixture.get_position(10));
+    let mut target = build_target(fixture, fixture.get_position(10));
+    // Every call uses the same target directory.
+    target.cluster_id = Uuid::from_u128(1);
     restore_cluster(&fixture.archive, &target, fixture.build_options()).await?;
     Archive::open(&target).await?.list_objects("").await
 }
