@@ -7,11 +7,16 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
+use bytesize::ByteSize;
+use surgepage_archive::{Archive, SEGMENT_BYTES};
+use surgepage_format::Position;
 use surgepage_local_cluster::PortReservation;
 use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer, run_command};
+use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::harness::{
-    BINARY, ChildGuard, Session, TestDatabase, assert_error_contains, run_amcheck, wait_until_true,
+    BINARY, ChildGuard, Session, TestDatabase, assert_error_contains, run_amcheck, wait_until,
+    wait_until_true,
 };
 
 const HAS_WAITING_COMMIT: &str =
@@ -90,6 +95,41 @@ fn stream_saves_every_synchronous_commit_of_a_stock_primary() -> Result<()> {
     assert!(run_command(&mut create_stream_command(&database, &endpoint)).is_err());
     compute_primary.endpoint.run_sql("drop table notes")?;
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stream stops the archive's retention")]
+fn archived_log_expires_while_a_stream_runs() {
+    let run_scenario = || -> Result<bool> {
+        let Some(installation) = Installation::find_for_test() else { return Ok(false) };
+        let mut primary = TemporaryServer::create(&installation, &[])?;
+        primary.append_settings(&["fsync = off"])?;
+        primary.start()?;
+        let database =
+            TestDatabase::import(&take_backup_for_stream(&primary.endpoint)?, |config| {
+                config.shard_count = 4;
+                let archive = config.archive.as_mut().unwrap();
+                archive.min_snapshot_distance = ByteSize::mib(1);
+                archive.upload_interval = Duration::from_millis(100);
+            })?;
+        let _stream = ChildGuard::spawn(&mut create_stream_command(&database, &primary.endpoint))?;
+        let (config, runtime) = (database.cluster.get_config(), &database.runtime);
+        let archive = runtime.block_on(Archive::open(config))?;
+        let shards = ShardSet((0..config.shard_count).map(ShardId).collect());
+        let expired_position = config.start_position + 2 * SEGMENT_BYTES;
+        wait_until("every shard has a later snapshot", || {
+            primary.endpoint.run_sql(
+                "select pg_logical_emit_message(false, '', repeat('x', 2000000)); checkpoint",
+            )?;
+            let starts = runtime.block_on(archive.find_replay_starts(&shards))?;
+            Ok(starts.values().all(|start| *start > expired_position))
+        })?;
+        for elapsed in [Duration::ZERO, Duration::from_hours(30 * 24)] {
+            runtime.block_on(archive.delete_expired(&mut elapsed.into(), Position::MAX))?;
+        }
+        Ok(runtime.block_on(archive.read_log_start())? > config.start_position)
+    };
+    assert!(run_scenario().unwrap(), "known issue: a stream stops the archive's retention");
 }
 
 fn check_commit_waits_for_a_majority(database: &TestDatabase, primary: &Endpoint) -> Result<()> {
