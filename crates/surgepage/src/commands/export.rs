@@ -38,6 +38,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let summary = export_pages(&archive, position, &output_directory, options).await?;
     if config.record_format == "postgres" {
         check_file_copies(&output_directory)?;
+        eprintln!("an export has only pages; to back up or copy the database, use `pg_basebackup`");
     }
     output.print(&summary, |summary| format_summary("exported", summary, start_time))
 }

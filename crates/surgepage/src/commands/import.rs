@@ -43,6 +43,14 @@ pub struct Arguments {
 #[tokio::main]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (config, start_time) = (arguments.cluster.load_config()?, Instant::now());
+    anyhow::ensure!(
+        config.record_format != "postgres",
+        UsageError(
+            "record_format is \"postgres\", and files of pages lack a database's metadata and WAL; \
+             use `pg_basebackup` and `surgepage postgres import` instead"
+                .to_owned()
+        )
+    );
     let source = PageDirectory::open(&arguments.input_directory)
         .map_err(|error| UsageError(error.to_string()))?;
     if !source.is_verified {

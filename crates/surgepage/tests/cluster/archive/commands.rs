@@ -50,6 +50,18 @@ async fn import_refuses_a_damaged_export() {
     target.run_command(&["import", directory_text]).expect_success();
 }
 
+#[test]
+fn import_refuses_a_postgres_cluster() {
+    let cluster = TestCluster::create(ClusterLayout::default(), |config| {
+        config.record_format = "postgres".to_owned()
+    });
+    let directory = cluster.directory.path().join("pages");
+    fs::create_dir(&directory).unwrap();
+    fs::write(directory.join("1"), [1; PAGE_SIZE]).unwrap();
+    cluster.run_command(&["import", directory.to_str().unwrap()]).expect_error(2, "pg_basebackup");
+    assert!(!cluster.directory.path().join("archive/identity").exists());
+}
+
 #[tokio::test]
 async fn archive_commands_need_no_certificates_and_restore_keeps_tls() {
     let source = TestCluster::start_with(ClusterLayout::default(), |config| {
