@@ -112,21 +112,22 @@ async fn request_page(cluster: &TestCluster, position: Position) -> Option<Frame
 }
 
 async fn assert_server_is_refused(cluster: &TestCluster, position: Position) {
-    cluster.start(SERVERS[0]).unwrap();
-    let error = wait_until("the server exits", async || {
-        assert_ne!(request_page(cluster, position).await, Some(FrameKind::Page));
-        cluster.check_processes().err()
-    })
-    .await;
-    assert!(error.to_string().contains("differs from another copy"), "{error}");
-    let servers = cluster.get_config().page_servers.iter();
-    servers.for_each(|server| cluster.kill(NodeId::PageServer(server.id)));
-    // The second start remembers the result.
-    cluster.start(SERVERS[0]).unwrap();
+    // The second start has no peer, and remembers the result.
+    for _ in 0..2 {
+        let log_bytes = cluster.read_log(SERVERS[0]).len();
+        cluster.start(SERVERS[0]).unwrap();
+        wait_until("the server exits", async || {
+            assert_ne!(request_page(cluster, position).await, Some(FrameKind::Page));
+            cluster.check_processes().err()
+        })
+        .await;
+        let log = cluster.read_log(SERVERS[0]).split_off(log_bytes);
+        assert!(log.contains("differs from another copy"), "{log}");
+        let servers = cluster.get_config().page_servers.iter();
+        servers.for_each(|server| cluster.kill(NodeId::PageServer(server.id)));
+    }
     let client = cluster.connect().with_timeout(REFUSED_CALL_TIMEOUT);
     client.get_page(PageId::new(1, 0), position).await.unwrap_err();
-    wait_until("the server exits again", async || cluster.check_processes().err()).await;
-    cluster.kill(SERVERS[0]);
 }
 
 async fn check_own_and_foreign_store(record_format: &str, is_peer_running: bool) {
@@ -278,8 +279,11 @@ async fn page_that_is_damaged_on_the_peer_leaves_a_migrated_store_unconfirmed() 
 
 #[tokio::test]
 async fn server_is_not_ready_until_its_migrated_store_is_confirmed() {
-    let mut cluster =
-        TestCluster::start_with(ClusterLayout::default(), |config| config.no_archive = true).await;
+    // The comparison takes several round trips for each shard.
+    let mut cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        (config.no_archive, config.shard_count) = (true, 16)
+    })
+    .await;
     append_text(&cluster.connect(), b"own").await;
     for node in SERVERS {
         cluster.stop(node).await.unwrap();
