@@ -22,3 +22,7 @@ of a log waits for that download. A replica keeps no mirror that exceeds half of
 - Metadata in the log itself: a position is an LSN, so the log has no room for other bytes.
 - A mirror of each new snapshot: the replicas would have to stop trimming at its checkpoint, which a stream never advances, and would hold
   unlogged tables of any size. Writes would then stop on a full log.
+
+Nothing can rebuild the metadata from what remains. The page servers hold no `pg_xact`, multixacts, relation maps or control file, and the commit
+records are trimmed, so a row without hint bits may be committed or aborted. A fix must replay that state into pages, which changes the record
+format and needs a migration of every cluster. It was not attempted.

@@ -13,3 +13,9 @@ Found by a model reading the fix of [restored configuration](bug-pgfail-restore-
 **Cost.** Up to 20 times as many history objects for a file that changes all the time.
 
 **Limit.** Such a file can still be up to 10 minutes older (`history_has_every_version_of_a_file_that_changes_every_20_seconds`). Without a limit, a log in the data directory would add 43,000 objects a day.
+
+**Failed attempt.** Recording every version of a small file was measured on a real node, with `pg_reload_conf()` to bypass the limit. 100 versions of a
+log of 29 KB added 200 objects and 3.9 MB. At one version in 2 s, the default retention would hold 605,000 objects and 11.7 GB, which breaks the
+archive's bound for a small database. The primary lists them twice after each snapshot, and every new primary reads them all.
+
+**Rejected.** A restore that refuses an unknown version would refuse 93% of the time for a server that logs to a directory such as `pg_log`.
