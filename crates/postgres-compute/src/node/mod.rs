@@ -322,6 +322,9 @@ impl ComputeNode {
             download.summary.check_completeness()?;
         }
         // The takeover has merged the previous primary's last edits.
+        if options.role == Role::Primary {
+            launcher.add_library_setting()?;
+        }
         launcher.select_tls_files()?;
         let minimums = download.list_minimum_settings(options.role)?;
         if options.role == Role::Primary && minimums.iter().any(|(_, minimum)| *minimum > 0) {

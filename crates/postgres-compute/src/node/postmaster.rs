@@ -126,7 +126,6 @@ impl Launcher {
     /// run, it needs neither the port nor shared memory, so it works beside the running server.
     pub fn check_configuration(mut self, directory: &Path) -> Result<()> {
         self.data_directory = directory.to_owned();
-        self.settings.retain(|setting| !setting.contains(LIBRARY_PATH));
         self.add_library_setting()?;
         self.select_tls_files()?;
         self.check_files()
@@ -165,7 +164,9 @@ impl Launcher {
         Ok(())
     }
 
-    fn add_library_setting(&mut self) -> Result<()> {
+    /// Puts the node's library before those that the configuration names now.
+    pub fn add_library_setting(&mut self) -> Result<()> {
+        self.settings.retain(|setting| !setting.contains(LIBRARY_PATH));
         let other_libraries = self.query_setting("shared_preload_libraries")?;
         let separator = if other_libraries.is_empty() { "" } else { "," };
         self.settings

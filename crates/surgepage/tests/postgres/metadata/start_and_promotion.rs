@@ -134,11 +134,34 @@ fn start_that_overlaps_a_clean_shutdown_gets_its_unlogged_tables() -> Result<()>
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let mut first = database.start_node(&[])?;
     first.endpoint.run_sql("create unlogged table t as select 7")?;
+    let second = start_with_pause(&database, &mut first, shut_down_node)?;
+    assert_eq!(second.endpoint.run_sql("table t")?, "7");
+    Ok(())
+}
+
+#[test]
+fn start_loads_the_libraries_of_an_overlapping_alter_system() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let second = start_with_pause(&database, &mut database.start_node(&[])?, |first| {
+        let statement = "alter system set shared_preload_libraries = auto_explain";
+        Ok(first.endpoint.run_sql(statement).map(drop)?)
+    })?;
+    let query = "select count(*) from pg_settings where name = 'auto_explain.log_analyze'";
+    assert_eq!(second.endpoint.run_sql(query)?, "1");
+    Ok(())
+}
+
+/// Starts a primary that replaces `first`, and runs `action` before it fences that one.
+fn start_with_pause(
+    database: &TestDatabase,
+    first: &mut NodeProcess,
+    action: impl FnOnce(&mut NodeProcess) -> Result<()>,
+) -> Result<NodeProcess> {
     // The dry run, between the choice of a snapshot and the fence, waits for this pipe.
     let pipe_path = first.endpoint.socket_directory.with_file_name("rules");
     mkfifoat(CWD, &pipe_path, Mode::from(0o644))?;
     let setting = format!("-chba_file={}", pipe_path.display());
-    let second = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         let start = scope.spawn(|| database.start_node(&[&setting]));
         let mut pipe = None;
         wait_until("the dry run reads the pipe", || {
@@ -149,12 +172,10 @@ fn start_that_overlaps_a_clean_shutdown_gets_its_unlogged_tables() -> Result<()>
                 .ok();
             Ok(pipe.is_some())
         })?;
-        shut_down_node(&mut first)?;
+        action(first)?;
         let rules = b"local all all trust\n";
         fs::remove_file(&pipe_path).and_then(|()| fs::write(&pipe_path, rules))?;
         pipe.unwrap().write_all(rules)?;
         anyhow::Ok(start.join().unwrap()?)
-    })?;
-    assert_eq!(second.endpoint.run_sql("table t")?, "7");
-    Ok(())
+    })
 }
