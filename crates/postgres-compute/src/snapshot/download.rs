@@ -94,6 +94,8 @@ pub async fn create_relation_files(directory: &Path, files: &FileSet) -> Result<
         if parents.any(|parent| matches!(parent, Some(Contents::Link { .. }))) {
             refuse!("the metadata snapshot names {name:?}, which is below a symbolic link");
         }
+        // PostgreSQL ignores a partial page, but a base backup would read it.
+        let length = length - length % surgepage_format::PAGE_SIZE as u64;
         shares[index % THREAD_COUNT].push((join_relative_path(directory, name)?, length));
     }
     let create_hole =

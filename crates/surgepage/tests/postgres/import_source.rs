@@ -172,6 +172,19 @@ fn import_replays_wal_without_images_as_postgres_does() -> Result<()> {
 }
 
 #[test]
+fn base_backup_succeeds_after_the_import_of_a_partial_page() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, path) = start_server(&installation)?;
+    server.stop()?;
+    File::options().write(true).open(server.data_directory.join(path))?.set_len(8192 + 4096)?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    let mut backup = database.start_node(&[])?.endpoint.take_base_backup(&[])?;
+    backup.start()?;
+    assert_eq!(backup.endpoint.run_sql("table t")?, "1");
+    Ok(())
+}
+
+#[test]
 fn rows_survive_in_the_block_of_a_partial_page() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let (mut server, path) = start_server(&installation)?;
