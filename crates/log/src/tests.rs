@@ -34,6 +34,7 @@ pub(crate) struct DiskFaults {
     pub is_full: bool,
     /// The file and the offset of a block whose reads fail until it is written.
     pub unreadable_block: Option<(LogFile, usize)>,
+    has_failed_read: bool,
 }
 
 impl LogDisk for MemoryDisk {
@@ -59,18 +60,23 @@ impl LogDisk for MemoryDisk {
     }
 
     fn remove_file(&self, file: LogFile) -> io::Result<()> {
+        let mut faults = self.1.lock().unwrap();
+        assert!(faults.has_failed_read, "{file:?} of a readable log is removed without a trim");
+        faults.unreadable_block.take_if(|block| block.0 == file);
         self.0.lock().unwrap().remove(&Some(file));
-        self.1.lock().unwrap().unreadable_block.take_if(|block| block.0 == file);
         Ok(())
     }
 
     fn read_bytes(&self, file: LogFile, offset: usize, byte_count: usize) -> io::Result<Bytes> {
-        if let Some((faulty_file, start)) = self.1.lock().unwrap().unreadable_block
+        let mut faults = self.1.lock().unwrap();
+        if let Some((faulty_file, start)) = faults.unreadable_block
             && faulty_file == file
             && offset.max(start) < (offset + byte_count).min(start + BLOCK_BYTES)
         {
+            faults.has_failed_read = true;
             return Err(io::Error::from_raw_os_error(5));
         }
+        drop(faults);
         let mut contents = self.0.lock().unwrap().get(&Some(file)).cloned().unwrap_or_default();
         contents.resize(offset + byte_count, 0);
         Ok(Bytes::from(contents).slice(offset..))
