@@ -130,12 +130,28 @@ pub(crate) fn run_term(
     kept_count: usize,
     batches: &[Vec<u8>],
 ) -> Vec<Entry> {
+    write_term(disk, term, kept_count, batches, false)
+}
+
+/// Like [`run_term`]. With `is_committed`, each entry commits before the next one is appended.
+pub(crate) fn write_term(
+    disk: &Arc<MemoryDisk>,
+    term: u64,
+    kept_count: usize,
+    batches: &[Vec<u8>],
+    is_committed: bool,
+) -> Vec<Entry> {
     let (storage, recovered) = open_storage(disk).unwrap();
     let mut writer = storage.start_writer(&recovered, term).unwrap();
     let mut log = LocalLog::new(LIMITS, recovered);
     log.save_vote(VoteRecord { term, trust: DiskTrust::Proven, ..VoteRecord::default() });
     log.truncate_entries(kept_count as u64);
-    batches.iter().for_each(|records| log.append_entry(build_entry(term, log.get_end(), records)));
+    for records in batches {
+        log.append_entry(build_entry(term, log.get_end(), records));
+        if is_committed {
+            log.advance_commit(log.get_end().index);
+        }
+    }
     let mut writes = Vec::new();
     log.take_writes(&mut writes);
     while !writes.is_empty() {

@@ -8,21 +8,40 @@ use super::format::{MetadataRecord, SegmentRecord};
 use super::*;
 use crate::LogState;
 use crate::entry::{Batch, ControlCommand, EntryBuilder};
-use crate::tests::{MemoryDisk, open_storage, run_term};
+use crate::tests::{MemoryDisk, open_storage, write_term};
 
-#[test]
-fn missing_oldest_segment_of_a_long_version_1_log_is_damage() {
+/// Returns the damage of a version 1 log with `spare_count` spare files that loses its first file.
+fn find_damage_without_oldest_segment(spare_count: usize) -> Option<LogDamage> {
     let disk = Arc::<MemoryDisk>::default();
-    run_term(&disk, 1, 0, &vec![vec![1; 2000]; 40]);
+    // Recovery would miss the oldest entries anyway if they were not committed.
+    write_term(&disk, 1, 0, &vec![vec![1; 2000]; 40], true);
     for file in disk.list_segment_files().unwrap().into_iter().map(LogFile::Segment) {
         let record = SegmentRecord::read_file_header(&*disk, file).unwrap().unwrap();
         let header = SegmentRecord { cluster_id: None, ..record }.encode_file_header();
         disk.write_blocks(file, 0, &[&header]).unwrap();
     }
+    let file_bytes = disk.get_file_length(LogFile::Segment(0)).unwrap();
+    for number in (1000..).take(spare_count) {
+        disk.allocate_file(LogFile::Segment(number), file_bytes).unwrap();
+    }
     assert_eq!(open_storage(&disk).unwrap().1.damage, None);
     disk.0.lock().unwrap().remove(&Some(LogFile::Segment(0)));
-    let damage = open_storage(&disk).unwrap().1.damage;
-    assert!(matches!(damage, Some(LogDamage::MissingStart { .. })), "{damage:?}");
+    open_storage(&disk).unwrap().1.damage
+}
+
+#[test]
+fn missing_oldest_segment_of_a_long_version_1_log_is_damage() {
+    for spare_count in [0, 31] {
+        let damage = find_damage_without_oldest_segment(spare_count);
+        assert!(matches!(damage, Some(LogDamage::MissingStart { .. })), "{damage:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the lost segment counts as trimmed")]
+fn missing_oldest_segment_of_a_version_1_log_with_32_spare_files_is_damage() {
+    let damage = find_damage_without_oldest_segment(32);
+    assert!(damage.is_some(), "known issue: the lost segment counts as trimmed");
 }
 
 #[test]

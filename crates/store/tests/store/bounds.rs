@@ -206,3 +206,21 @@ fn runs_outlast_the_horizon_by_at_most_one_history() {
     let file_bytes = harness.disk.get_file_bytes(StoreFile::Runs);
     assert!(file_bytes < 3 * HISTORY_BYTES, "{file_bytes}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: each read replays the whole truncated chain")]
+fn old_positions_of_a_chain_that_was_truncated_before_its_replay_stay_cheap() {
+    const RECORD_COUNT: u64 = 50_000;
+    let (mut harness, page_id) = (Harness::new(1, 64 << 20), PageId::new(1, 0));
+    (0..RECORD_COUNT).for_each(|_| harness.append_insert(page_id));
+    let position = harness.log.end;
+    harness.log.append_record(page_id, Operation::Truncate);
+    harness.apply_everything();
+    // The first read may replay the chain.
+    assert_eq!(harness.read_page(page_id, position), Ok(()));
+    let earlier_nanos = harness.store.get_counters().read_cost_nanos;
+    assert_eq!(harness.read_page(page_id, Position(position.0 / 2)), Ok(()));
+    let cost_nanos = harness.store.get_counters().read_cost_nanos - earlier_nanos;
+    // The bound is twice the chain limit of 250 us.
+    assert!(cost_nanos <= 500_000, "known issue: each read replays the whole truncated chain");
+}

@@ -65,6 +65,20 @@ fn a_drop_of_many_files_journals_little_in_each_step() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: one step truncates every file of the range")]
+fn a_truncation_of_many_files_that_keeps_blocks_journals_little_in_each_step() {
+    let mut harness = Harness::new(2, 64 << 20);
+    (0..10_000).for_each(|index| harness.append_insert(PageId::new(index / 2, index as u32 % 2)));
+    harness.apply_everything();
+    let (journal_end, first_file, last_file) = (get_journal_end(&harness), FileId(0), FileId(4999));
+    harness.log.append_truncation(Truncation { first_file, last_file, block_count: 1 });
+    harness.ingest_frame(usize::MAX);
+    let step_bytes = get_journal_end(&harness) - journal_end;
+    assert_eq!(harness.store.get_file_size(last_file, harness.log.end, list_all_shards()), Ok(1));
+    assert!(step_bytes < 32 << 10, "known issue: one step truncates every file of the range");
+}
+
+#[test]
 fn an_unfinished_range_drop_survives_the_compaction_of_its_journal_entry() {
     let mut harness = Harness::new(6, 4 << 20);
     (0..100).for_each(|file| harness.append_insert(PageId::new(file, 0)));

@@ -6,7 +6,7 @@ use surgepage_client::{Client, PageId};
 use surgepage_protocol::control::clients::ListClients;
 use surgepage_protocol::control::discovery::GetLogView;
 
-use crate::harness::{TestCluster, encode_write, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
 
 const PAGE: PageId = PageId::new(1, 0);
 
@@ -65,14 +65,10 @@ async fn client_is_listed_and_its_caps_survive_a_leader_change() {
     wait_until("the read cap has ended", async || scan_pages(&client).await.ok()).await;
 }
 
-#[tokio::test]
-async fn read_cap_limits_new_clients() {
-    let cluster = TestCluster::start().await;
-    let client = cluster.connect();
-    cluster
-        .run_command(&["clients", "limit", client.get_name(), "--read-rate=64"])
-        .expect_success();
-    let position = client.get_saved_position().await.unwrap();
+/// Caps the reads of this process's clients, and waits until every replica knows of it.
+async fn limit_reads(cluster: &TestCluster, pages_per_second: u32) {
+    let (client, option) = (cluster.connect(), format!("--read-rate={pages_per_second}"));
+    cluster.run_command(&["clients", "limit", client.get_name(), &option]).expect_success();
     for replica in &cluster.get_config().log_replicas {
         wait_until("the replica knows of the cap", async || {
             client
@@ -83,6 +79,13 @@ async fn read_cap_limits_new_clients() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn read_cap_limits_new_clients() {
+    let cluster = TestCluster::start().await;
+    let position = cluster.connect().get_saved_position().await.unwrap();
+    limit_reads(&cluster, 64).await;
     let start_time = Instant::now();
     for _ in 0..3 {
         cluster.connect().get_pages(&[PAGE; 64], position).await.unwrap();
@@ -90,7 +93,7 @@ async fn read_cap_limits_new_clients() {
     assert!(start_time.elapsed() >= Duration::from_secs(3), "{:?}", start_time.elapsed());
 
     // These pages need 64 s, so a first read waits for a quarter to half of its timeout.
-    cluster.run_command(&["clients", "limit", client.get_name(), "--read-rate=1"]).expect_success();
+    limit_reads(&cluster, 1).await;
     let timeout = Duration::from_secs(4);
     wait_until("a new client's read is delayed and succeeds", async || {
         let (client, start_time) = (cluster.connect().with_timeout(timeout), Instant::now());
@@ -98,4 +101,30 @@ async fn read_cap_limits_new_clients() {
         (start_time.elapsed() >= timeout / 4).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: without a leader, a first read has no cap")]
+async fn read_cap_limits_a_new_client_without_a_leader() {
+    let cluster = TestCluster::start().await;
+    let operator = cluster.connect();
+    let end = operator.open_writer().await.unwrap().append(encode_write(PAGE, 0, b"x")).await;
+    let position = end.unwrap().end;
+    wait_until("every page server has the record", async || {
+        let servers = operator.get_cluster_status().await.page_servers;
+        let mut statuses = servers.into_iter().map(|server| server.status);
+        statuses
+            .all(|status| status.is_some_and(|status| status.workers[0].received == position))
+            .then_some(())
+    })
+    .await;
+    limit_reads(&cluster, 1).await;
+    let client = cluster.connect().with_timeout(10 * TIMEOUT);
+    client.pin_epoch().await.unwrap();
+    cluster.list_nodes()[..3].iter().for_each(|node| cluster.kill(*node));
+
+    // At the cap, these pages need 64 s.
+    let result = tokio::time::timeout(TIMEOUT, client.get_pages(&[PAGE; 64], position)).await;
+    let result = result.map(Result::unwrap);
+    assert!(result.is_err(), "known issue: without a leader, a first read has no cap");
 }

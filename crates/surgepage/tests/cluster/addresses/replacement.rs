@@ -8,7 +8,7 @@ use surgepage_transport::{Connector, Endpoint};
 
 use crate::checked_load::CheckedLoad;
 use crate::damage::backup::copy_path;
-use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
+use crate::harness::{BINARY, TIMEOUT, TestCluster, encode_write, wait_until};
 
 /// Pauses the leader until another replica leads.
 async fn force_election(cluster: &TestCluster) {
@@ -267,4 +267,47 @@ async fn delayed_copy_of_a_replica_move_does_not_undo_a_later_move() {
     // The replica has not started yet. Once it answers, the peer refuses any other address.
     let reply = wait_until("the delayed copy is answered", send_first_request).await;
     assert!(reply.is_err() && has_later_address().await, "{reply:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the replaced process acknowledges appends")]
+async fn old_process_of_a_replaced_only_replica_acknowledges_nothing() {
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let mut cluster = TestCluster::start_with(layout, |config| config.no_archive = true).await;
+    let (node, port) = (NodeId::LogReplica(ReplicaId(0)), PortReservation::acquire().unwrap());
+    let append_text = async |client: Client, text| {
+        client.open_writer().await?.append(encode_write(PageId::new(1, 0), 0, text)).await
+    };
+    append_text(cluster.connect(), b"one").await.unwrap();
+    let old_config = cluster.get_config().clone();
+
+    cluster.pause(node);
+    let directory = &old_config.log_replicas[0].data_directory;
+    copy_path(directory, &directory.with_extension("moved"));
+    cluster.set_address(node, &port.get_address(), None);
+    cluster
+        .update_config(|config| {
+            let replica = &mut config.log_replicas[0];
+            (replica.data_directory, replica.metrics_address) =
+                (directory.with_extension("moved"), None);
+        })
+        .unwrap();
+    publish_address(&cluster, node);
+    // The new host has no mark.
+    std::fs::remove_file(surgepage_log_server::get_mark_path(&old_config, ReplicaId(0))).unwrap();
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["log-server", "--id=0", "--cluster"]).arg(cluster.get_config_path());
+    let _new_process = command.kill_on_drop(true).spawn().unwrap();
+    let expected_range = append_text(cluster.connect(), b"new").await.unwrap();
+
+    // The old process and its clients reach no page server, from which they could learn of the move.
+    cluster.list_nodes()[1..].iter().for_each(|node| cluster.kill(*node));
+    cluster.resume(node);
+    let old_client = Client::new(&old_config).unwrap().with_timeout(TIMEOUT);
+    if let Ok(range) = append_text(old_client, b"old").await {
+        assert_ne!(
+            range.end, expected_range.end,
+            "known issue: the replaced process acknowledges appends"
+        );
+    }
 }

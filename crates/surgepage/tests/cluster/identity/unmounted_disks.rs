@@ -141,3 +141,31 @@ async fn assert_new_map_is_refused(cluster: &TestCluster, survivor: NodeId) {
         _ = wait_for_problem(&client, "shard_map_diverged") => {}
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the witness is missing with the data's mount")]
+async fn replica_begins_no_log_if_its_witness_was_on_the_missing_mount() {
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let cluster = TestCluster::create(layout, |config| {
+        (config.no_archive, config.log_replicas[0].data_directory) = (true, "mount/data".into());
+    });
+    let mount_path = cluster.directory.path().join("mount");
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["log-server", "--id=0", "--cluster"]).arg(cluster.get_config_path());
+    command.arg("--witness-dir").arg(&mount_path).kill_on_drop(true);
+    fs::create_dir(&mount_path).unwrap();
+    let mut replica = command.spawn().unwrap();
+    let position = append_text(&cluster.connect(), b"saved").await;
+    replica.kill().await.unwrap();
+    reboot_machines(&cluster);
+
+    fs::remove_dir_all(&mount_path).unwrap();
+    fs::create_dir(&mount_path).unwrap();
+    let (client, mut replica) = (cluster.connect(), command.spawn().unwrap());
+    tokio::select! {
+        Ok(saved) = client.get_saved_position() => {
+            assert_eq!(saved, position, "known issue: the witness is missing with the data's mount")
+        }
+        _ = replica.wait() => {}
+    }
+}

@@ -136,3 +136,29 @@ async fn follower_without_an_archive_trims_nothing_that_the_leader_has_not_archi
         assert!(status.trim_limit < end, "trim_limit is {}", status.trim_limit);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a full replica blocks the log after a reboot")]
+async fn log_continues_after_a_reboot_although_one_replica_is_too_small() {
+    let (mut cluster, small_id) = (LogCluster::create(3, |_| {}), ReplicaId(2));
+    let start_processes = async |cluster: &mut LogCluster| {
+        cluster.update_config(|config| config.max_log_size = None).unwrap();
+        start_replicas(cluster, &[ReplicaId(0), ReplicaId(1)]).await;
+        cluster.update_config(|config| config.max_log_size = Some(ByteSize::mib(192))).unwrap();
+        start_replicas(cluster, &[small_id]).await;
+    };
+    start_processes(&mut cluster).await;
+    cluster.wait_for_all_replicas().await;
+    // A small leader would stop the writer. No page server runs, so nothing is trimmed.
+    cluster.kill_replica(small_id);
+    append_megabytes(&cluster.connect().open_writer().await.unwrap(), 290).await;
+    cluster.start_replica(small_id);
+    cluster.wait_for_status(small_id, "is full", |status| status.is_disk_full).await;
+    append_text(&cluster, b"before the reboot").await;
+
+    cluster.kill_all();
+    cluster.list_replicas().into_iter().for_each(|id| cluster.remove_mark(id));
+    start_processes(&mut cluster).await;
+    let result = cluster.connect().with_timeout(Duration::from_secs(5)).open_writer().await;
+    assert!(result.is_ok(), "known issue: a full replica blocks the log after a reboot");
+}
