@@ -136,3 +136,20 @@ async fn zeroed_wal_page_without_a_segment_switch_is_refused() {
     wal.push_page_image(1);
     writer.append(wal.bytes[PAGE_SIZE..].to_vec()).await.unwrap();
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the first batch after an import can start with zeros")]
+async fn zeroed_wal_page_is_refused_after_an_import() {
+    let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
+    let cluster = TestCluster::create(layout, |config| {
+        config.record_format = "postgres".to_owned();
+        (config.no_archive, config.is_imported) = (true, Some(true));
+        config.start_position = Position(SEGMENT_BYTES + PAGE_SIZE as u64);
+    });
+    cluster.start(cluster.list_nodes()[0]).unwrap();
+    let writer = cluster.connect().open_writer().await.unwrap();
+    let result = writer.append(vec![0; PAGE_SIZE]).await;
+    let error =
+        result.expect_err("known issue: the first batch after an import can start with zeros");
+    assert!(error.to_string().contains("zeros instead of a record"), "{error}");
+}
