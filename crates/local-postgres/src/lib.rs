@@ -41,9 +41,17 @@ impl LocalDatabase {
             .update_config(|config| backup.configure_cluster(config))
             .map_err(io::Error::other)?;
         backup.upload(cluster.get_config()).await?;
+        Self::start(binary, cluster, server.endpoint.installation.clone()).await
+    }
+
+    /// Starts `cluster`, which holds an imported database, with `binary`.
+    pub async fn start(
+        binary: &Path,
+        cluster: LocalCluster,
+        installation: Installation,
+    ) -> Result<Self> {
         cluster.start_all().map_err(io::Error::other)?;
         cluster.wait_until_ready(READY_TIMEOUT).await.map_err(io::Error::other)?;
-        let installation = server.endpoint.installation.clone();
         Ok(Self { cluster, installation, page_cache_size: None, binary: binary.to_owned() })
     }
 

@@ -1,4 +1,9 @@
 //! A cluster with a PostgreSQL database, and SQL sessions on its nodes.
+//!
+//! All tests share one process, and fork it for every node and every `psql`. A fork blocks the
+//! allocations and page faults of all threads, for a time that grows with the resident memory and
+//! the thread count, and then proxies and clients miss their timeouts. So each runtime has two
+//! threads, and imports run in a child process.
 
 use std::path::Path;
 use std::process::Command;
@@ -9,9 +14,9 @@ use postgres::SimpleQueryMessage;
 use surgepage_config::ClusterConfig;
 use surgepage_local_cluster::{ClusterLayout, LocalCluster};
 use surgepage_local_postgres::LocalDatabase;
-use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer};
+use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer, run_command};
 use tempfile::TempDir;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_surgepage");
 pub const WITHOUT_CACHE: &str = "--page-cache-size=0";
@@ -34,13 +39,20 @@ impl TestDatabase {
         backup: &TemporaryServer,
         edit_config: impl FnOnce(&mut ClusterConfig),
     ) -> Result<Self> {
-        let (binary, directory, runtime) = (Path::new(BINARY), TempDir::new()?, Runtime::new()?);
-        let cluster =
+        let (binary, directory) = (Path::new(BINARY), TempDir::new()?);
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let mut cluster =
             LocalCluster::create(binary, directory.path(), &ClusterLayout::default(), |config| {
                 config.enable_test_features = true;
                 edit_config(config);
             })?;
-        let mut database = runtime.block_on(LocalDatabase::import(binary, cluster, backup))?;
+        let mut command = Command::new(binary);
+        command.args(["postgres", "import"]).arg(&backup.data_directory);
+        run_command(command.arg("--cluster").arg(cluster.get_config_path()))?;
+        let imported_config = ClusterConfig::load(&cluster.get_config_path())?;
+        cluster.update_config(|config| *config = imported_config)?;
+        let installation = backup.endpoint.installation.clone();
+        let mut database = runtime.block_on(LocalDatabase::start(binary, cluster, installation))?;
         // Hits and evictions both occur, and most reads still reach the page servers.
         database.page_cache_size = Some("1MiB");
         Ok(Self { database, runtime, _directory: directory })
