@@ -103,6 +103,23 @@ impl LocalCluster {
         }));
     }
 
+    /// Gives the nodes of an opened cluster that has never started new, reserved ports. Another
+    /// local cluster can have picked the configured ones, which nothing has reserved meanwhile.
+    pub fn replace_ports(&mut self) -> Result {
+        let mut config = self.config.clone();
+        let replicas = (config.log_replicas.iter_mut())
+            .map(|replica| (&mut replica.address, &mut replica.metrics_address));
+        let servers = (config.page_servers.iter_mut())
+            .map(|server| (&mut server.address, &mut server.metrics_address));
+        for (address, metrics_address) in replicas.chain(servers) {
+            for address in metrics_address.iter_mut().chain([address]) {
+                *address =
+                    self.port_reservations.push_mut(PortReservation::acquire()?).get_address();
+            }
+        }
+        self.update_config(|saved_config| *saved_config = config)
+    }
+
     /// Returns the configuration, with absolute paths.
     pub fn get_config(&self) -> &ClusterConfig {
         &self.config

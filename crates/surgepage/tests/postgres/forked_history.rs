@@ -97,7 +97,7 @@ fn restored_cluster_refuses_the_consumers_of_its_source() -> Result<()> {
     command.arg("--cluster").arg(database.cluster.get_config_path());
     wait_until("the position is archived", || Ok(run_command(&mut command).is_ok()))?;
     let mut cluster = LocalCluster::open(Path::new(BINARY), directory.path())?;
-    cluster.reserve_ports();
+    cluster.replace_ports()?;
     cluster.start_all()?;
     database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
     consumers.check_fork(|option| {

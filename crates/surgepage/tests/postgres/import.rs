@@ -76,7 +76,7 @@ fn primary_starts_on_a_restore_from_before_a_drop() -> Result<()> {
     };
     wait_until("the position is archived", || Ok(restore_cluster(position).is_ok()))?;
     let mut cluster = LocalCluster::open(Path::new(BINARY), directory.path())?;
-    cluster.reserve_ports();
+    cluster.replace_ports()?;
     assert_error_contains(restore_cluster(position - 8), "inside a WAL record");
 
     cluster.start_all()?;

@@ -110,7 +110,7 @@ pub fn check_restored_primary(
         &["restore", "--position", &position.to_string(), "--dir", path],
     )?;
     let mut cluster = LocalCluster::open(BINARY.as_ref(), directory.path())?;
-    cluster.reserve_ports();
+    cluster.replace_ports()?;
     cluster.start_all()?;
     database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
     let mut command = Command::new(BINARY);

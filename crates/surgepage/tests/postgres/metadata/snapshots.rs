@@ -81,7 +81,7 @@ fn snapshots_share_unchanged_chunks_and_a_restore_copies_them() -> Result<()> {
     command.arg(database.cluster.get_config_path()).arg("--dir").arg(directory.path());
     wait_until("the position is archived", || Ok(run_command(&mut command).is_ok()))?;
     let mut cluster = LocalCluster::open(BINARY.as_ref(), directory.path())?;
-    cluster.reserve_ports();
+    cluster.replace_ports()?;
     cluster.start_all()?;
     database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
     let mut command = Command::new(BINARY);
