@@ -475,7 +475,7 @@ async fn find_catch_up_target(context: &NodeContext, role: Role) -> Result<Posit
 }
 
 /// Repeats a takeover whose call to the log has timed out, for up to [`STALL_TIMEOUT`]. Such a call
-/// may have fenced the previous primary, so an exit would leave the cluster without one.
+/// may have fenced the previous primary, so a failure would leave the cluster without one.
 async fn retry_takeover(context: &NodeContext) -> Result<Position> {
     let start_time = Instant::now();
     loop {

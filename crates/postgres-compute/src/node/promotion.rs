@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use super::directory::DATA_DIRECTORY_NAME;
 use super::promotion_check::prepare_promotion;
-use super::{NodeContext, Role, durable_files, wal_history};
+use super::{NodeContext, Role, durable_files, retry_takeover, wal_history};
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, WithPath, refuse};
 use crate::replication::sender::Feedback;
@@ -81,7 +81,7 @@ impl Promoter {
             Ok(promotion) => promotion,
             Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
         };
-        let log_end = durable_files::take_over(&self.context).await?;
+        let log_end = retry_takeover(&self.context).await?;
         if let Err(error) = self.end_recovery(log_end).await {
             durable_files::abandon_takeover(&self.context).await;
             return Err(error);

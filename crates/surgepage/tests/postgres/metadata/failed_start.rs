@@ -102,3 +102,17 @@ fn start_repeats_a_fence_that_has_timed_out() -> Result<()> {
     assert_eq!(primary.endpoint.run_sql("insert into t values (2); table t")?, "1\n2");
     Ok(())
 }
+
+#[test]
+fn promotion_repeats_a_fence_that_has_timed_out() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let old_primary = database.start_node(&[])?;
+    old_primary.endpoint.run_sql("create table t as select 1")?;
+    let delay = Client::DEFAULT_TIMEOUT * 3 / 2;
+    let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
+    let start_time = Instant::now();
+    promote_node(&database, &node)?;
+    assert!(start_time.elapsed() >= delay);
+    assert_eq!(node.endpoint.run_sql("insert into t values (2); table t")?, "1\n2");
+    Ok(())
+}
