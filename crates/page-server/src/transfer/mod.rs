@@ -9,6 +9,7 @@ mod migrated_store;
 mod page_reconstruction;
 mod page_source;
 mod peer;
+mod recent_position;
 mod reconstruction;
 mod shard_log;
 mod snapshot;

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use surgepage_client::Client;
 use surgepage_format::{FileId, PageId};
-use surgepage_protocol::control::log::{GetSavedPosition, SavedPosition};
+use surgepage_protocol::control::log::SavedPosition;
 use surgepage_protocol::control::page_server::{
     GetFileSize, ListPages, PageList, StartStoreComparison,
 };
@@ -19,6 +18,7 @@ use surgepage_worker::IntervalId;
 
 use super::TransferError;
 use super::legacy_listing::{self, ListSource};
+use super::recent_position::RecentPosition;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -85,15 +85,14 @@ impl Peer {
     }
 
     /// Returns every page of `shard` that may exist at a retained position.
-    pub async fn list_shard(
+    pub(super) async fn list_shard(
         &mut self,
-        client: &Client,
+        recent: &RecentPosition<'_>,
         shard: ShardId,
     ) -> Result<Vec<PageId>, TransferError> {
         let (mut listing, mut page_ids) = (PageListing::default(), Vec::new());
         while let Some(cursor) = listing.get_next_cursor() {
-            let SavedPosition { position, epoch } =
-                client.call_leader(&GetSavedPosition {}).await?;
+            let SavedPosition { position, epoch } = recent.get_position().await?;
             let part = self.list_pages(&ListPages { shard, position, epoch, cursor }).await?;
             page_ids.extend(listing.add_part(part));
         }

@@ -2,7 +2,6 @@
 
 use surgepage_client::Client;
 use surgepage_format::PageId;
-use surgepage_protocol::control::log::GetSavedPosition;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use super::TransferError;
@@ -10,6 +9,7 @@ use super::archive_access::{
     find_verified_end, open_archive, reserve_download_memory, run_on_new_thread,
 };
 use super::peer::{PAGES_PER_READ, Peer};
+use super::recent_position::RecentPosition;
 use crate::server::Server;
 
 /// Fails unless `peer` can read every page of `shard` at the saved position.
@@ -18,8 +18,9 @@ pub(super) async fn verify_peer_shard(
     peer: &mut Peer,
     shard: ShardId,
 ) -> Result<(), TransferError> {
-    for page_ids in peer.list_shard(client, shard).await?.chunks(PAGES_PER_READ) {
-        let saved = client.call_leader(&GetSavedPosition {}).await?;
+    let recent = RecentPosition::new(client);
+    for page_ids in peer.list_shard(&recent, shard).await?.chunks(PAGES_PER_READ) {
+        let saved = recent.get_position().await?;
         peer.read_pages(page_ids, &saved).await?.into_iter().try_for_each(|page| page.map(drop))?;
     }
     Ok(())

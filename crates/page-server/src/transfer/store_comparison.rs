@@ -22,6 +22,7 @@ use super::archive_access::{
 };
 use super::page_source::reconstruct_shards;
 use super::peer::{PAGES_PER_READ, Peer};
+use super::recent_position::RecentPosition;
 use crate::server::Server;
 
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -137,22 +138,25 @@ impl Comparison {
     }
 
     async fn compare_with_peer(&self, peer_id: WorkerId) -> Result<(), TransferError> {
-        let (client, mut shards) = (&self.server.client, self.list_remaining_shards().await);
+        let recent = &RecentPosition::new(&self.server.client);
+        let mut shards = self.list_remaining_shards().await;
         shards.retain(|_, peers| peers.contains(&peer_id));
         let (mut own, mut peer) =
             tokio::try_join!(self.connect(self.worker), self.connect(peer_id))?;
         'shards: for shard in shards.into_keys().take_while(|_| !self.has_verdict()) {
             let stop_page = self.lock_totals().incomparable_pages.get(&(shard, peer_id)).copied();
             if let Some(page_id) = stop_page
-                && self.compare_pages(&mut own, &mut peer, &[page_id]).await?.is_some()
+                && self.compare_pages(&mut own, &mut peer, &[page_id], recent).await?.is_some()
             {
                 continue;
             }
             let (own_ids, peer_ids) =
-                tokio::try_join!(own.list_shard(client, shard), peer.list_shard(client, shard))?;
+                tokio::try_join!(own.list_shard(recent, shard), peer.list_shard(recent, shard))?;
             let page_ids = Vec::from_iter(BTreeSet::from_iter(own_ids.into_iter().chain(peer_ids)));
             for page_ids in page_ids.chunks(PAGES_PER_READ) {
-                if let Some(page_id) = self.compare_pages(&mut own, &mut peer, page_ids).await? {
+                if let Some(page_id) =
+                    self.compare_pages(&mut own, &mut peer, page_ids, recent).await?
+                {
                     tracing::warn!(worker = %self.worker, peer = %peer_id, %page_id, "a damaged or unreadable page leaves a store of release 0.1.0 unconfirmed");
                     self.lock_totals().incomparable_pages.insert((shard, peer_id), page_id);
                     continue 'shards;
@@ -169,8 +173,9 @@ impl Comparison {
         own: &mut Peer,
         peer: &mut Peer,
         page_ids: &[PageId],
+        recent: &RecentPosition<'_>,
     ) -> Result<Option<PageId>, TransferError> {
-        let saved = self.server.client.call_leader(&GetSavedPosition {}).await?;
+        let saved = recent.get_position().await?;
         let (own_pages, peer_pages) = tokio::try_join!(
             self.read_pages(own, page_ids, &saved),
             self.read_pages(peer, page_ids, &saved)
@@ -246,10 +251,10 @@ impl Comparison {
         shards: ShardSet,
         saved: &SavedPosition,
     ) -> Result<(), TransferError> {
-        let mut own = self.connect(self.worker).await?;
+        let (mut own, recent) = (self.connect(self.worker).await?, RecentPosition::new(client));
         'shards: for shard in shards.0.into_iter().take_while(|_| !self.has_verdict()) {
             let is_verified = reconstruction.is_verified(shard);
-            let mut own_ids = BTreeSet::from_iter(own.list_shard(client, shard).await?);
+            let mut own_ids = BTreeSet::from_iter(own.list_shard(&recent, shard).await?);
             let mut next_page = Some(PageId::default());
             while let Some(first_page) = next_page {
                 let pages;
