@@ -7,6 +7,7 @@ use anyhow::{anyhow, bail, ensure};
 use surgepage_archive::{Archive, ArchiveError};
 use surgepage_client::{Client, ClientError, ClusterConfig};
 use surgepage_format::{Position, compute_checksum};
+use surgepage_log::Limits;
 use surgepage_page_server::has_complete_log;
 use surgepage_protocol::control::log::{ComputeLogChecksum, GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::page_server::{
@@ -114,6 +115,13 @@ async fn check_rebuild(
             "there is no archive, and the log is trimmed, or may lack imported pages because \
              is_imported is not false"
         );
+        // The survivor can apply its trim limit whenever it starts a segment, as after a restart.
+        ensure!(
+            survivor.trim_limit.bytes_since(config.start_position)
+                < Limits::default().segment_bytes as u64,
+            "there is no archive, and the log may be trimmed up to position {} at any time",
+            survivor.trim_limit
+        );
         return Ok(());
     };
     let end = archive.find_restorable_range().await?.newest;
@@ -219,4 +227,18 @@ fn has_every_shard(servers: &[ServerStatus], map: &ShardMap, trimmed: Position) 
         )
     };
     map.shards.iter().all(|copies| copies.serving.iter().any(is_complete))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn log_with_a_pending_trim_is_no_source_for_a_rebuild() {
+        let config = ClusterConfig { is_imported: Some(false), ..ClusterConfig::default() };
+        for (trim_limit, is_source) in [(Position(1 << 20), true), (Position(40 << 20), false)] {
+            let survivor = ReplicaStatus { trim_limit, ..ReplicaStatus::default() };
+            assert_eq!(check_rebuild(&config, None, &survivor).await.is_ok(), is_source);
+        }
+    }
 }
