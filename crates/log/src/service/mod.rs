@@ -385,8 +385,10 @@ impl LeaderService {
     fn update_trim_position(&mut self, consensus: &mut Consensus) {
         let has_archive = self.config.archive.is_some();
         let position = self.reports.compute_trim_position(consensus.get_time(), has_archive);
-        // A load can replay the log only if nothing may be trimmed, and this position frees nothing.
+        // A load can replay the log only if nothing may be trimmed, and this position frees nothing,
+        // unless the headers of small batches have filled the log.
         let may_replay = !has_archive
+            && consensus.has_quorum_with_space()
             && !self.reports.loading_workers.is_empty()
             && self.is_in_first_segment(position);
         consensus.trim_position = if may_replay { Position(0) } else { position };

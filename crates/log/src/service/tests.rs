@@ -434,3 +434,22 @@ fn move_holds_only_the_log_that_its_target_needs() {
         assert_eq!(replica.get_trim_position(), expected);
     }
 }
+
+/// Small batches can fill many segments with less than one segment's bytes of records.
+#[test]
+fn deferred_move_holds_a_short_log_only_while_it_has_space() {
+    let (mut replica, workers) = start_leader_with_move();
+    let checkpointed = Position(1 << 20);
+    let report = ReportProgress { is_serving: true, checkpointed, ..Default::default() };
+    let target_report =
+        ReportProgress { loading_shard_count: 1, is_load_deferred: true, ..report.clone() };
+    for (worker, report) in workers.into_iter().zip([report.clone(), report, target_report]) {
+        let request = Request::ReportProgress(ReportProgress { worker, ..report });
+        send_request(&mut replica, request).unwrap();
+    }
+    for (second, has_space, expected) in [(0, true, Position(0)), (1, false, checkpointed)] {
+        replica.set_has_space(has_space);
+        run_timers(&mut replica, Duration::from_secs(second)..Duration::from_secs(second + 1));
+        assert_eq!(replica.get_trim_position(), expected);
+    }
+}
