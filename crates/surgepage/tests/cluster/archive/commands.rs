@@ -90,6 +90,9 @@ async fn archive_commands_need_no_certificates_and_restore_keeps_tls() {
         fs::remove_file(format!("{restored}/certificates/{name}.pem")).unwrap();
     }
     source.run_command(&["restore", "--dir", &restored, "--position", &position]).expect_success();
+    for name in ["admin", "page-server-1"] {
+        assert!(fs::exists(format!("{restored}/certificates/{name}.pem")).unwrap(), "{name}");
+    }
     let restored = start_restored_cluster(&restored).await;
     assert!(restored.get_config().tls.is_some());
     let client = restored.create_client().unwrap().with_timeout(TIMEOUT);
@@ -98,7 +101,7 @@ async fn archive_commands_need_no_certificates_and_restore_keeps_tls() {
 
 async fn start_restored_cluster(directory: &str) -> LocalCluster {
     let mut cluster = LocalCluster::open(BINARY.as_ref(), directory.as_ref()).unwrap();
-    cluster.reserve_ports();
+    cluster.replace_ports().unwrap();
     cluster.start_all().unwrap();
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     cluster
