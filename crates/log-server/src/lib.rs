@@ -150,7 +150,7 @@ async fn serve_replica(
     startup::check_copy_count(&config, &storage, &replica)?;
     let (write_sender, write_receiver) = std::sync::mpsc::channel();
     let handle = LogHandle::new(config, format, disk, storage, replica, write_sender)?;
-    relocation::check_location(&handle);
+    relocation::check_location(&handle).await;
     witness::start_witness(&handle)?;
     archive::require_archive_check(&handle);
     let writer_failure = writer::spawn_writer(handle.clone(), segment_writer, write_receiver)?;

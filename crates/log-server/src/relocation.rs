@@ -8,8 +8,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use surgepage_config::ClusterConfig;
 use surgepage_log::Replica;
-use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::log::GetShardMap;
+use surgepage_protocol::{NodeId, ReplicaId};
 
 use crate::LogHandle;
 use crate::archive::call_peer;
@@ -33,6 +34,9 @@ struct Location {
     /// configuration has none of its page servers.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_unconfirmed: bool,
+    /// Whether a start has found that the directory has left them with most others.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_relocated: bool,
 }
 
 /// Returns whether the replica `id`, and a majority with it, has left the `previous_addresses`.
@@ -52,15 +56,18 @@ pub(crate) fn has_majority_moved(
 
 /// Compares the configuration with the stored location. Call it before the replica's first step,
 /// and before the archive's record is updated.
-pub(crate) fn check_location(handle: &LogHandle) {
+pub(crate) async fn check_location(handle: &LogHandle) {
     let config = handle.get_config();
     let addresses = config.log_replicas.iter().map(|replica| replica.address.clone()).collect();
-    let location = Location { addresses, is_unconfirmed: false };
+    let location = Location { addresses, ..Location::default() };
     handle.0.client.set_own_replica(handle.get_id());
     let is_relocated = match read_previous_location(handle) {
         Ok(previous) if previous == location => return,
         Ok(Location { is_unconfirmed: true, .. }) => false,
-        Ok(previous) if has_majority_moved(config, handle.get_id(), &previous.addresses) => true,
+        Ok(previous) if has_relocated(handle, &previous).await => {
+            store_location(handle, &Location { is_relocated: true, ..previous });
+            true
+        }
         Ok(_) => return store_location(handle, &location),
         Err(error) => {
             tracing::warn!(%error, "the shard map must match cluster.toml before it is used");
@@ -89,6 +96,36 @@ pub(crate) fn check_location(handle: &LogHandle) {
     });
 }
 
+/// Returns whether the replica has left `previous` with most others, and unknown to its peers.
+async fn has_relocated(handle: &LogHandle, previous: &Location) -> bool {
+    let (config, id, client) = (handle.get_config(), handle.get_id(), &handle.0.client);
+    let address =
+        config.find_node(NodeId::LogReplica(id)).expect("the replica is configured").address;
+    if previous.addresses.is_empty() || previous.addresses.iter().any(|other| other == address) {
+        return false;
+    }
+    // `previous` lacks the moves since the last start, which a copy may have reversed.
+    if previous.is_relocated || client.has_discarded_moves() {
+        return true;
+    }
+    if !has_majority_moved(config, id, &previous.addresses) {
+        return false;
+    }
+    let moved_ids = Vec::from_iter(client.list_moved_replicas().iter().map(|replica| replica.id));
+    for (&peer, peer_address) in &handle.0.peer_addresses {
+        // A process at another address than the last known one may be a part of the same copy.
+        let is_known =
+            moved_ids.contains(&peer) || previous.addresses.contains(&peer_address.borrow());
+        if is_known
+            && let Some(view) = call_peer(handle, peer, &GetLogView {}).await
+            && view.moved_replicas.iter().any(|moved| moved.id == id && moved.address == address)
+        {
+            return false;
+        }
+    }
+    true
+}
+
 /// Returns the stored location, or else what the directory's other files show.
 fn read_previous_location(handle: &LogHandle) -> std::io::Result<Location> {
     let directory = &handle.0.disk.directory;
@@ -100,7 +137,7 @@ fn read_previous_location(handle: &LogHandle) -> std::io::Result<Location> {
     if previous.addresses.is_empty() {
         if handle.inspect_replica(Replica::have_all_page_servers_moved) {
             previous =
-                Location { addresses: vec![UNKNOWN_ADDRESS.to_owned()], is_unconfirmed: false };
+                Location { addresses: vec![UNKNOWN_ADDRESS.to_owned()], ..Location::default() };
         } else {
             previous.is_unconfirmed |=
                 handle.inspect_replica(Replica::are_all_page_servers_unknown);

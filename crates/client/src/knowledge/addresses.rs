@@ -1,6 +1,6 @@
 //! The current address of each log replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -22,6 +22,8 @@ pub(crate) struct AddressTable {
     current_addresses: BTreeMap<ReplicaId, watch::Sender<String>>,
     /// The highest version that was stored at the start, even if an edit has discarded its entry.
     stored_version: u64,
+    /// Whether the stored entries were discarded, because they may lead to a copy's original.
+    has_discarded_moves: bool,
     /// The log replica that this process runs, if any.
     own_replica: OnceLock<ReplicaId>,
     /// Where the table is stored. The lock orders the writes.
@@ -34,11 +36,25 @@ struct Entry {
     replica: MovedReplica,
     /// The address in `cluster.toml`. An edit of it discards the stored entry.
     configured_address: String,
+    /// The page servers' addresses in `cluster.toml`. A copy of a cluster may run a replica at a
+    /// retired address, but has other page servers. So an edit of them all discards the entry too.
+    #[serde(default)]
+    server_addresses: BTreeSet<String>,
 }
 
 impl AddressTable {
     pub fn new(config: &ClusterConfig, path: Option<PathBuf>) -> Self {
-        let stored_entries = path.as_deref().map(read_entries).unwrap_or_default();
+        let mut stored_entries = path.as_deref().map(read_entries).unwrap_or_default();
+        let stored_version = stored_entries.iter().map(|entry| entry.replica.version).max();
+        let servers = config.page_servers.iter().filter(|_| path.is_some());
+        let server_addresses = BTreeSet::from_iter(servers.map(|server| server.address.clone()));
+        let has_discarded_moves = !server_addresses.is_empty()
+            && stored_entries.iter().any(|Entry { server_addresses: stored, .. }| {
+                !stored.is_empty() && stored.is_disjoint(&server_addresses)
+            });
+        if has_discarded_moves {
+            stored_entries.clear();
+        }
         let entries = config.log_replicas.iter().map(|replica| {
             let (id, address) = (replica.id, &replica.address);
             let stored_entry = stored_entries.iter().find(|entry| {
@@ -49,22 +65,29 @@ impl AddressTable {
                 || MovedReplica { id, address: address.clone(), version: 0 },
                 |entry| entry.replica.clone(),
             );
-            Entry { replica, configured_address: address.clone() }
+            Entry {
+                replica,
+                configured_address: address.clone(),
+                server_addresses: server_addresses.clone(),
+            }
         });
         let entries: Vec<Entry> = entries.collect();
         let current_addresses = (entries.iter())
             .map(|entry| (entry.replica.id, watch::Sender::new(entry.replica.address.clone())))
             .collect();
-        let is_file_outdated = entries.iter().any(|Entry { replica, configured_address }| {
-            stored_entries.iter().any(|stored| {
-                stored.replica == *replica && stored.configured_address != *configured_address
-            })
-        });
-        let stored_version = stored_entries.iter().map(|entry| entry.replica.version).max();
+        let is_file_outdated =
+            entries.iter().any(|Entry { replica, configured_address, .. }| {
+                stored_entries.iter().any(|stored| {
+                    stored.replica == *replica
+                        && (stored.configured_address != *configured_address
+                            || stored.server_addresses != server_addresses)
+                })
+            });
         let table = Self {
             entries: entries.into(),
             current_addresses,
             stored_version: stored_version.unwrap_or(0),
+            has_discarded_moves,
             own_replica: OnceLock::new(),
             path: path.map(Mutex::new),
         };
@@ -182,6 +205,12 @@ impl Client {
             });
             table.merge_replicas(&Vec::from_iter(replicas))
         }
+    }
+
+    /// Returns whether the state directory had moves of replicas from a configuration with none of
+    /// this one's page servers. The client does not follow those.
+    pub fn has_discarded_moves(&self) -> bool {
+        self.shared.log_service.knowledge.addresses.has_discarded_moves
     }
 
     /// Returns the request that moves `replica` to `address`, after every move that this client knows.

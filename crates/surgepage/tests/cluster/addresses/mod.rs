@@ -2,6 +2,7 @@
 
 mod archive_owner;
 mod epochs;
+mod former_addresses;
 mod page_servers;
 mod proxy;
 mod replacement;

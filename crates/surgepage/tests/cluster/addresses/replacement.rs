@@ -154,7 +154,7 @@ async fn start_with_replacement(port: &PortReservation) -> (TestCluster, String)
     (cluster, retired_address)
 }
 
-async fn wait_for_stored_address(cluster: &TestCluster, port: &PortReservation) {
+pub(super) async fn wait_for_stored_address(cluster: &TestCluster, port: &PortReservation) {
     wait_until("every node has stored the address", async || {
         let is_stored = cluster.get_config().list_nodes().all(|node| {
             let text = std::fs::read_to_string(node.data_directory.join("replica-addresses.json"));

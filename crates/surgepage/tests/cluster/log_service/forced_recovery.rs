@@ -17,6 +17,7 @@ use crate::harness::{TestCluster, encode_write, wait_until};
 
 async fn start_with_archive() -> LogCluster {
     let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        config.shard_count = 16;
         config.archive.as_mut().unwrap().upload_interval = Duration::from_secs(3600)
     })
     .await;
