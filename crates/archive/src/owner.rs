@@ -47,12 +47,14 @@ struct ReplacedLog {
 pub struct Claimant {
     id: ReplicaId,
     addresses: BTreeMap<ReplicaId, String>,
-    /// The host name, path and inode of the data directory, which a copy of it does not share.
+    /// The host name, path and inode of the data directory, which most copies of it do not share.
     directory: String,
     /// The id of the last `archive claim` for this replica's cluster.
     pub claim_id: Option<Uuid>,
     /// Whether a replica of the owner has confirmed that this process is its peer.
     pub is_confirmed: bool,
+    /// Whether most replicas have moved at once. A cloned volume can then have the same `directory`.
+    pub is_relocated: bool,
 }
 
 impl Claimant {
@@ -73,6 +75,7 @@ impl Claimant {
             directory,
             claim_id: None,
             is_confirmed: false,
+            is_relocated: false,
         })
     }
 
@@ -90,7 +93,7 @@ impl Claimant {
         // Two clusters that share only a minority of addresses can both have a leader.
         let shared_addresses = self.addresses.values().filter(|own| owner_addresses.contains(own));
         let is_member = 2 * shared_addresses.count() > self.addresses.len()
-            || owner.directories.get(&self.id) == Some(&self.directory)
+            || !self.is_relocated && owner.directories.get(&self.id) == Some(&self.directory)
             || self.is_confirmed;
         if !is_member || owner.claim_id.is_some_and(|id| self.claim_id != Some(id)) {
             return Err(ArchiveError::OtherReplicas { owner_addresses });

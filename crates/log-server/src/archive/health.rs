@@ -29,6 +29,11 @@ pub(super) struct ArchiveHealth {
 }
 
 impl ArchiveHealth {
+    /// Returns whether most replicas have moved, and neither the archive nor a peer has accepted that.
+    pub fn is_relocation_unconfirmed(&self) -> bool {
+        self.is_relocated && !self.was_verified
+    }
+
     pub fn find_error(&self, now: Duration) -> Option<String> {
         let is_stalled = now.saturating_sub(self.last_step_time) > STALL_TIMEOUT;
         let stall =

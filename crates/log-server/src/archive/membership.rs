@@ -1,7 +1,7 @@
 //! Passes the ownership of the archive on to a replica that moves or is replaced during its outage.
 //!
-//! Membership belongs to a data directory, and not to a copy of it. So the replicas of a cluster that
-//! was copied cannot confirm each other.
+//! Membership belongs to a data directory whose cluster has not moved at once. So the replicas of a
+//! cluster that was copied cannot confirm each other.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ fn find_membership(handle: &LogHandle) -> Option<ArchiveMembership> {
     let (link, record) = (&handle.0.archive, handle.0.archive.record.borrow().clone());
     let is_in_doubt = {
         let health = link.health.borrow();
-        health.conflict.is_some() || health.is_relocated && !health.was_verified
+        health.conflict.is_some() || health.is_relocation_unconfirmed()
     };
     let archive_id = record.inherited_archive_id.or(record.archive_id)?;
     (record.member_directory.is_some() && !is_in_doubt)

@@ -39,7 +39,11 @@ pub(super) async fn create_claimant(
     let (replica, record) = (handle.get_id(), handle.0.archive.record.borrow().clone());
     let mut claimant = create_own_claimant(handle)?;
     claimant.claim_id = record.claim_id;
-    claimant.is_confirmed = record.inherited_archive_id == Some(archive.get_id());
+    // The only replica has no peer that could confirm its move.
+    claimant.is_relocated = !handle.0.peer_addresses.is_empty()
+        && handle.0.archive.health.borrow().is_relocation_unconfirmed();
+    claimant.is_confirmed =
+        !claimant.is_relocated && record.inherited_archive_id == Some(archive.get_id());
     let incarnation = handle.get_replica_status().incarnation;
     let request = ConfirmArchiveOwner { replica, incarnation, archive_id: archive.get_id() };
     let mut result = archive.check_owner(&claimant, &get_lineage(handle)).await;

@@ -36,7 +36,15 @@ pub(super) struct OwnershipRecord {
 impl OwnershipRecord {
     /// Returns whether the directory last owned the archive as part of a cluster elsewhere.
     pub fn is_relocated(&self, handle: &LogHandle) -> bool {
+        let (replicas, moves) =
+            (&handle.get_config().log_replicas, handle.0.client.list_moved_replicas());
+        // A replica that has stayed must not vouch for peers whose old processes can still form a majority.
+        let unannounced_moves = replicas.iter().filter(|replica| {
+            !self.addresses.contains(&replica.address)
+                && moves.iter().all(|moved| moved.id != replica.id)
+        });
         has_majority_moved(handle.get_config(), handle.get_id(), &self.addresses)
+            || !self.addresses.is_empty() && 2 * unannounced_moves.count() > replicas.len()
     }
 }
 

@@ -106,3 +106,41 @@ async fn claim_fails_if_an_old_replica_that_refuses_connections_holds_more_log()
     })
     .await;
 }
+
+/// Gives `moved_count` replicas new addresses at once. Their directories keep host, path and inode,
+/// as those of cloned volumes do.
+async fn check_unannounced_majority(moved_count: usize) {
+    let ports = [(); 3].map(|()| PortReservation::acquire().unwrap());
+    let mut cluster =
+        TestCluster::start_with(ClusterLayout::default(), super::shorten_intervals).await;
+    wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
+    cluster.kill_all();
+    for (node, port) in cluster.list_nodes().into_iter().zip(&ports[..moved_count]) {
+        cluster.set_address(node, &port.get_address(), None);
+    }
+    let path = cluster.directory.path().join("archive");
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    cluster.start_all().unwrap();
+    let wait_for_problem = async |kind: &str| {
+        for id in (0..3).map(ReplicaId) {
+            wait_for_status(&cluster, id, kind, |status| {
+                status.archive.as_ref().is_some_and(|archive| archive.error.is_some())
+                    && status.problems.iter().any(|problem| problem.kind == kind)
+            })
+            .await;
+        }
+    };
+    wait_for_problem("archive_unverified").await;
+    fs::rename(path.with_extension("unmounted"), &path).unwrap();
+    wait_for_problem("archive_diverged").await;
+}
+
+#[tokio::test]
+async fn equal_directories_at_new_addresses_do_not_own_the_archive() {
+    check_unannounced_majority(3).await;
+}
+
+#[tokio::test]
+async fn replica_that_stays_does_not_confirm_a_majority_that_has_moved_at_once() {
+    check_unannounced_majority(2).await;
+}
