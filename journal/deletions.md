@@ -44,6 +44,7 @@ were taken from their call sites and comments.
 | Deletes snapshots and segments | `retention.rs` | Every shard has a newer snapshot before the retention, the horizon and all pins. Its blocks were read back first. An unverified snapshot supersedes no verified base. |
 | Deletes packs and staged files | `retention.rs` | They have had no manifest for 24 hours, and a writer gives up after 12. |
 | Deletes a failed snapshot's packs | `snapshot.rs` | Their writer has not sent their manifest, and never will. |
+| Deletes generations of the index of named objects | `object_index.rs` | A later generation has been read back and synced. |
 | Deletes the log sorted by shard | `shard_log` | It duplicates the segments. |
 | Overwrites a segment | `log-server`: `archive/verify.rs` | It fails its checksum, and the replica has the same range. |
 | Overwrites pins, ages, the log's start, `export`'s progress and metadata files | several | One atomic put or rename replaces them. |
