@@ -19,6 +19,10 @@ pub(super) const MAX_INDEX_BYTES_PER_LOG_BYTE: u64 = 32;
 
 const RECENT_STRIPE_COUNT: usize = 1 << 18;
 
+/// The stripes that an estimate in the replica's step tracks. Tracking all 800,000 of a sparse batch
+/// takes longer than the election timeout.
+pub(super) const MAX_TRACKED_STRIPE_COUNT: usize = 1 << 15;
+
 /// Two samples of the total, other than the last, differ by at least this.
 const MIN_SAMPLE_DISTANCE_BYTES: u64 = 64 << 10;
 
@@ -32,6 +36,7 @@ pub struct PeakIndexEstimator<F> {
     is_indexed: F,
     /// The pages that no truncation has removed, by their stripe's file and first block.
     page_masks: BTreeMap<(FileId, u32), u32>,
+    max_stripe_count: usize,
     index_bytes: u64,
     peak_bytes: u64,
 }
@@ -39,7 +44,14 @@ pub struct PeakIndexEstimator<F> {
 impl<F: Fn(PageId) -> bool> PeakIndexEstimator<F> {
     /// Creates an estimator to which a page adds nothing if it `is_indexed`.
     pub fn new(is_indexed: F) -> Self {
-        Self { is_indexed, page_masks: BTreeMap::new(), index_bytes: 0, peak_bytes: 0 }
+        Self::with_stripe_limit(is_indexed, usize::MAX)
+    }
+
+    /// Like [`Self::new`], but the result is only an upper bound once it tracks `max_stripe_count`
+    /// stripes: each further record counts as a new stripe, which no truncation removes.
+    pub(super) fn with_stripe_limit(is_indexed: F, max_stripe_count: usize) -> Self {
+        let page_masks = BTreeMap::new();
+        Self { is_indexed, page_masks, max_stripe_count, index_bytes: 0, peak_bytes: 0 }
     }
 
     /// Returns the peak over the records so far.
@@ -53,10 +65,16 @@ impl<F: Fn(PageId) -> bool> RecordSink for PeakIndexEstimator<F> {
         if (self.is_indexed)(PageId { file, block }) {
             return;
         }
-        let page_mask = self.page_masks.entry((file, block - block % STRIPE_PAGES)).or_default();
-        self.index_bytes -= estimate_stripe_bytes(*page_mask);
-        *page_mask |= 1 << (block % STRIPE_PAGES);
-        self.index_bytes += estimate_stripe_bytes(*page_mask);
+        if self.page_masks.len() < self.max_stripe_count {
+            let page_mask =
+                self.page_masks.entry((file, block - block % STRIPE_PAGES)).or_default();
+            self.index_bytes -= estimate_stripe_bytes(*page_mask);
+            *page_mask |= 1 << (block % STRIPE_PAGES);
+            self.index_bytes += estimate_stripe_bytes(*page_mask);
+        } else {
+            // No record adds more than the first page of a stripe.
+            self.index_bytes += STRIPE_BYTES_BY_PAGE_COUNT[1];
+        }
         self.peak_bytes = self.peak_bytes.max(self.index_bytes);
     }
 
@@ -160,5 +178,36 @@ impl RecordSink for IndexGrowth {
 
     fn push_truncation(&mut self, _: Position, _: Truncation) {
         self.truncation_count += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn estimate_with_a_stripe_limit_is_an_upper_bound_and_tracks_no_further_stripes() {
+        for max_stripe_count in 0..12 {
+            let mut exact = PeakIndexEstimator::new(|_| false);
+            let mut bounded = PeakIndexEstimator::with_stripe_limit(|_| false, max_stripe_count);
+            for random in (0..1000).map(mix_bits) {
+                let page_id = PageId::new(u128::from(random % 10), (random >> 8) as u32 % 3);
+                if (random >> 40) % 8 == 0 {
+                    let (first_file, last_file) = (page_id.file, page_id.file);
+                    let truncation = Truncation { first_file, last_file, block_count: 0 };
+                    exact.push_truncation(Position(0), truncation);
+                    bounded.push_truncation(Position(0), truncation);
+                } else {
+                    exact.push_record(page_id, Position(0), &[]);
+                    bounded.push_record(page_id, Position(0), &[]);
+                }
+                assert!(bounded.page_masks.len() <= max_stripe_count);
+                assert!(bounded.index_bytes >= exact.index_bytes);
+            }
+            assert!(bounded.get_peak_bytes() >= exact.get_peak_bytes());
+            if max_stripe_count > 10 {
+                assert_eq!(bounded.get_peak_bytes(), exact.get_peak_bytes());
+            }
+        }
     }
 }

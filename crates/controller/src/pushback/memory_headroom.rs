@@ -13,7 +13,9 @@ use surgepage_protocol::control::progress::{
 };
 
 use super::WriteLimiter;
-use super::index_growth::{IndexGrowth, MAX_INDEX_BYTES_PER_LOG_BYTE, PeakIndexEstimator};
+use super::index_growth::{
+    IndexGrowth, MAX_INDEX_BYTES_PER_LOG_BYTE, MAX_TRACKED_STRIPE_COUNT, PeakIndexEstimator,
+};
 
 /// A batch that adds this much to the index fits in the memory that a worker keeps free.
 const SMALL_BATCH_INDEX_BYTES: u64 = 1 << 20;
@@ -141,9 +143,10 @@ impl MemoryHeadrooms {
 }
 
 impl<T> WriteLimiter<T> {
-    /// Returns the sink that measures a [`BatchSize::index_bytes`].
+    /// Returns the sink that measures a [`BatchSize::index_bytes`], or an upper bound of it.
     pub fn create_index_estimator(&self) -> PeakIndexEstimator<impl Fn(PageId) -> bool> {
-        PeakIndexEstimator::new(|page_id| self.workers.memory.growth.has_recent_page(page_id))
+        let is_indexed = |page_id| self.workers.memory.growth.has_recent_page(page_id);
+        PeakIndexEstimator::with_stripe_limit(is_indexed, MAX_TRACKED_STRIPE_COUNT)
     }
 
     /// Returns the largest [`BatchSize::index_bytes`] that is admitted.
