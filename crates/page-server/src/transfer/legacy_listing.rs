@@ -3,8 +3,11 @@
 //! A reload of the shard renumbers that table, so a list that spans one can skip pages. A reload
 //! follows a restart, which ends the connection, or a move, which changes the worker's shard map.
 
+use surgepage_format::Position;
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::{ListPages, PageList};
 use surgepage_protocol::page_listing::PageListing;
+use surgepage_transport::TransportError;
 
 use super::TransferError;
 
@@ -20,24 +23,36 @@ pub(super) trait ListSource {
 }
 
 /// Returns the part of `request`, or the whole list if the next cursor would be a stripe index.
+/// If that list outlasts the retention of `request.position`, it continues at `get_saved_position`.
 pub(super) async fn list_pages(
     source: &mut impl ListSource,
     request: &ListPages,
+    get_saved_position: impl AsyncFn() -> Result<Position, TransferError>,
 ) -> Result<PageList, TransferError> {
     let part = source.request_part(request).await?;
     if part.next_cursor.is_none_or(|cursor| cursor >= MIN_STABLE_CURSOR) {
         return Ok(part);
     }
+    let mut request = *request;
     loop {
-        let map_version = source.request_map_version(request).await?;
+        let map_version = source.request_map_version(&request).await?;
         let (mut listing, mut list) = (PageListing::default(), PageList::default());
         while let Some(cursor) = listing.get_next_cursor() {
-            let part = source.request_part(&ListPages { cursor, ..*request }).await?;
+            request.cursor = cursor;
+            let part = match source.request_part(&request).await {
+                Err(TransferError::Peer(TransportError::Service(ServiceError::TooOld {
+                    ..
+                }))) => {
+                    request.position = get_saved_position().await?;
+                    source.request_part(&request).await?
+                }
+                result => result?,
+            };
             list.stripes.extend(&part.stripes);
             list.oldest_readable = list.oldest_readable.max(part.oldest_readable);
             listing.add_part(part);
         }
-        if source.request_map_version(request).await? == map_version {
+        if source.request_map_version(&request).await? == map_version {
             return Ok(list);
         }
     }
@@ -45,8 +60,11 @@ pub(super) async fn list_pages(
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::collections::BTreeSet;
+
     use futures_util::FutureExt;
-    use surgepage_format::{PageId, Position};
+    use surgepage_format::PageId;
     use surgepage_protocol::control::page_server::StripePages;
     use surgepage_protocol::shard::ShardId;
 
@@ -74,6 +92,43 @@ mod tests {
         }
     }
 
+    /// A worker with the files 0 to 9, and one stripe in each part. Each request advances the log.
+    struct ExpiringSource<'a> {
+        log_end: &'a Cell<u64>,
+    }
+
+    impl ListSource for ExpiringSource<'_> {
+        async fn request_part(&mut self, request: &ListPages) -> Result<PageList, TransferError> {
+            self.log_end.set(self.log_end.get() + 1);
+            let oldest_readable = Position(self.log_end.get().saturating_sub(3));
+            if request.position < oldest_readable {
+                let error = ServiceError::TooOld { requested: request.position, oldest_readable };
+                return Err(TransferError::Peer(error.into()));
+            }
+            let first_page = PageId::new(u128::from(request.cursor), 0);
+            let stripes = vec![StripePages { first_page, page_mask: 1 }];
+            let next_cursor = (request.cursor < 9).then_some(request.cursor + 1);
+            Ok(PageList { stripes, next_cursor, oldest_readable })
+        }
+
+        async fn request_map_version(&mut self, _: &ListPages) -> Result<u64, TransferError> {
+            Ok(1)
+        }
+    }
+
+    #[test]
+    fn list_continues_after_its_position_has_expired() {
+        let log_end = &Cell::new(0);
+        let request = ListPages { shard: ShardId(0), position: Position(0), epoch: 0, cursor: 0 };
+        let get_saved_position = async || Ok(Position(log_end.get()));
+        let result = list_pages(&mut ExpiringSource { log_end }, &request, get_saved_position)
+            .now_or_never();
+        let list = result.unwrap().unwrap();
+        let expected_ids = BTreeSet::from_iter((0..10).map(|file| PageId::new(file, 0)));
+        assert_eq!(BTreeSet::from_iter(list.iter_pages()), expected_ids);
+        assert_eq!(list.oldest_readable, Position(log_end.get() - 3));
+    }
+
     #[test]
     fn list_is_complete_however_often_the_source_reloads_the_shard() {
         for remaining_move_count in 0..6 {
@@ -82,7 +137,10 @@ mod tests {
             while let Some(cursor) = listing.get_next_cursor() {
                 let request =
                     ListPages { shard: ShardId(0), position: Position(0), epoch: 0, cursor };
-                let part = list_pages(&mut source, &request).now_or_never().unwrap().unwrap();
+                let part = list_pages(&mut source, &request, async || unreachable!())
+                    .now_or_never()
+                    .unwrap()
+                    .unwrap();
                 page_ids.extend(listing.add_part(part));
             }
             assert_eq!(page_ids, [1, 2].map(|file| PageId::new(file, 0)));

@@ -80,8 +80,13 @@ impl Peer {
         }
     }
 
-    pub async fn list_pages(&mut self, request: &ListPages) -> Result<PageList, TransferError> {
-        legacy_listing::list_pages(self, request).await
+    pub(super) async fn list_pages(
+        &mut self,
+        recent: &RecentPosition<'_>,
+        request: &ListPages,
+    ) -> Result<PageList, TransferError> {
+        let get_saved_position = async || Ok(recent.get_position().await?.position);
+        legacy_listing::list_pages(self, request, get_saved_position).await
     }
 
     /// Returns every page of `shard` that may exist at a retained position.
@@ -93,7 +98,8 @@ impl Peer {
         let (mut listing, mut page_ids) = (PageListing::default(), Vec::new());
         while let Some(cursor) = listing.get_next_cursor() {
             let SavedPosition { position, epoch } = recent.get_position().await?;
-            let part = self.list_pages(&ListPages { shard, position, epoch, cursor }).await?;
+            let part =
+                self.list_pages(recent, &ListPages { shard, position, epoch, cursor }).await?;
             page_ids.extend(listing.add_part(part));
         }
         Ok(page_ids)
