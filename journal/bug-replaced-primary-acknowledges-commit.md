@@ -8,8 +8,8 @@
 `synchronous_commit = off`, or if the transaction changed only unlogged or temporary tables.
 
 **Fix.** Such a commit confirms the lease first, if its transaction has an id. That includes the implicit commit of a long statement.
-A transaction without an id has changed no table, and each of its statements confirmed the lease. Its `NOTIFY` can still reach the
-replaced node's own sessions.
+A transaction with only `NOTIFY` or `pg_notify` gets its id after the commit hook, so those two mark it for the same check.
+Any other transaction without an id has changed no table, and each of its statements confirmed the lease.
 
 **Test.** `replaced_primary::replaced_primary_acknowledges_no_commit_of_an_open_transaction`.
 

@@ -10,6 +10,7 @@ use std::io::{self, Read, Write};
 use std::mem::ManuallyDrop;
 use std::os::unix::net::UnixStream;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::agent::send_request;
@@ -34,6 +35,8 @@ unsafe extern "C" {
 }
 
 static PREVIOUS_HOOK: OnceLock<Option<PermissionHook>> = OnceLock::new();
+/// Whether the transaction may send a notification. It then gets its id only after the commit hook.
+static MAY_NOTIFY: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// This process's unanswered renewal, and when it began.
@@ -64,7 +67,8 @@ extern "C" fn check_commit(event: c_int, _argument: Opaque) {
     // SAFETY: the variables are private to this single-threaded process.
     let skips_flush =
         unsafe { synchronous_commit == SYNCHRONOUS_COMMIT_OFF || XactLastRecEnd == 0 };
-    if event == postgres::XACT_EVENT_PRE_COMMIT && skips_flush && GetTopTransactionIdIfAny() != 0 {
+    let has_effect = MAY_NOTIFY.swap(false, SeqCst) || GetTopTransactionIdIfAny() != 0;
+    if event == postgres::XACT_EVENT_PRE_COMMIT && skips_flush && has_effect {
         wait_for_lease();
     }
 }
@@ -84,13 +88,17 @@ pub fn wait_for_lease() {
 pub fn check_utility_statement(tag: c_int) {
     /// `VariableSetStmt`, `VariableShowStmt` and `TransactionStmt`.
     const EXEMPT_TAGS: [c_int; 3] = [158, 159, 225];
+    const NOTIFY_TAG: c_int = 222;
+    MAY_NOTIFY.fetch_or(tag == NOTIFY_TAG, SeqCst);
     if !EXEMPT_TAGS.contains(&tag) {
         wait_for_lease();
     }
 }
 
 /// Runs before a function. A fast-path call has no statement.
-pub fn check_function_call() {
+pub fn check_function_call(function_id: u32) {
+    const PG_NOTIFY_ID: u32 = 3036;
+    MAY_NOTIFY.fetch_or(function_id == PG_NOTIFY_ID, SeqCst);
     // SAFETY: the variable is private to this single-threaded process.
     if unsafe { debug_query_string }.is_null() {
         wait_for_lease();

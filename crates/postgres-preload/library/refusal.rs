@@ -100,7 +100,7 @@ unsafe extern "C" fn check_object_access(
         page_images::record_database_creation(object_id);
     }
     if access == OAT_FUNCTION_EXECUTE {
-        primary_lease::check_function_call();
+        primary_lease::check_function_call(object_id);
     }
     if let Some(Some(next_hook)) = NEXT_ACCESS_HOOK.get() {
         // SAFETY: the arguments are forwarded unchanged.

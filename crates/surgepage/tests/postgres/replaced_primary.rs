@@ -49,9 +49,11 @@ fn replaced_primary_reads_no_table_through_a_function() -> Result<()> {
 /// None of these commits waits for the log, which has fenced the node.
 #[test]
 fn replaced_primary_acknowledges_no_commit_of_an_open_transaction() -> Result<()> {
-    const TRANSACTIONS: [&str; 2] = [
+    const TRANSACTIONS: [&str; 4] = [
         "begin; set local synchronous_commit = off; insert into logged values (1)",
         "begin; insert into unlogged values (1)",
+        "begin; notify channel",
+        "begin; select pg_notify('channel', '')",
     ];
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let mut primary = database.start_node(&["-clog_statement=all", "-cautovacuum=off"])?;
