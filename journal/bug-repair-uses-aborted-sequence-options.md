@@ -7,10 +7,9 @@
 **Cause.** The repair matched an uncommitted row of `pg_class` with any uncommitted row of `pg_sequence`, here one with `increment -1`.
 
 **Fix.** It ignores the options of aborted transactions, and uses the committed ones for any file that a committed row names.
+A transaction that a crash interrupted has no abort record, so uncommitted options count only if their transaction's update of `pg_class` led to the file's row.
 
-**Test.** `stream_end::repair_of_a_prepared_sequence_ignores_an_aborted_alter_sequence`.
+**Test.** `stream_end::repair_of_a_prepared_sequence_ignores_an_aborted_alter_sequence` and
+`repair_of_a_prepared_sequence_ignores_an_alter_sequence_that_a_crash_interrupted`.
 
 **Cost.** None.
-
-**Limit.** An `ALTER SEQUENCE` that a crash of the stock server interrupted has no abort record. Its options can still be taken for those of a later
-transaction that rewrites the sequence and is prepared at the takeover.

@@ -2,6 +2,7 @@
 //!
 //! The lists have every version of each row, and reading them sets no hint bit.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -70,7 +71,9 @@ pub struct SequenceOptions {
 pub struct Catalog {
     pub sequences: Vec<Relation>,
     pub brin_indexes: Vec<Relation>,
-    sequence_options: std::collections::BTreeMap<u32, Vec<SequenceOptions>>,
+    sequence_options: BTreeMap<u32, Vec<SequenceOptions>>,
+    /// The rows in `pg_class` of each sequence, including unlogged ones.
+    sequence_versions: BTreeMap<u32, Vec<RowVersion>>,
 }
 
 impl Catalog {
@@ -85,6 +88,9 @@ impl Catalog {
             let tablespace = if tablespace == 0 { default_tablespace } else { tablespace };
             let locator = Locator([tablespace, database, file_number]);
             let relation = Relation { oid, locator, version };
+            if row[119] == b'S' {
+                catalog.sequence_versions.entry(oid).or_default().push(version);
+            }
             // `relpersistence` and `relkind`.
             match &row[118..120] {
                 b"pS" => catalog.sequences.push(relation),
@@ -114,7 +120,10 @@ impl Catalog {
             versions => {
                 let is_file_committed = (self.sequences.iter())
                     .any(|row| row.locator.0 == sequence.locator.0 && row.version.is_committed());
-                let rows = versions.iter().copied();
+                // A transaction that a crash interrupted has no abort record.
+                let xids = self.list_preceding_xids(sequence);
+                let rows = (versions.iter().copied())
+                    .filter(|row| row.version.is_committed() || xids.contains(&row.version.xmin));
                 rows.filter(|row| !row.version.is_deleted() && !row.version.is_aborted())
                     .max_by_key(|row| {
                         let is_match = row.version.is_committed() == is_file_committed;
@@ -122,6 +131,19 @@ impl Catalog {
                     })
             }
         }
+    }
+
+    /// Returns the transactions whose updates of `pg_class` led to the row `sequence`. A change of a
+    /// sequence's increment or bounds gives it a new file, so it is such an update.
+    fn list_preceding_xids(&self, sequence: Relation) -> Vec<u32> {
+        let (versions, mut xids) =
+            (&self.sequence_versions[&sequence.oid], vec![sequence.version.xmin]);
+        while let Some(version) =
+            versions.iter().find(|row| xids.contains(&row.xmax) && !xids.contains(&row.xmin))
+        {
+            xids.push(version.xmin);
+        }
+        xids
     }
 }
 

@@ -9,7 +9,8 @@ use nix::unistd::Pid;
 use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer, run_command};
 
 use crate::harness::{
-    ChildGuard, TestDatabase, WITHOUT_CACHE, assert_error_contains, wait_until, wait_until_true,
+    ChildGuard, Session, TestDatabase, WITHOUT_CACHE, assert_error_contains, wait_until,
+    wait_until_true,
 };
 use crate::incomplete_wal::{COPY_QUERY, COPY_RESULT, COPY_SCRIPT};
 use crate::metadata::check_restored_primary;
@@ -177,6 +178,77 @@ fn repair_of_a_prepared_sequence_ignores_an_aborted_alter_sequence() -> Result<(
     end_stream(&database, "--accept-loss")?;
     let script = "commit prepared 'p'; select nextval('s') > max(n) from used";
     assert_eq!(database.start_node(&[])?.endpoint.run_sql(script)?, "t");
+    Ok(())
+}
+
+#[test]
+fn repair_of_a_prepared_sequence_ignores_an_alter_sequence_that_a_crash_interrupted() -> Result<()>
+{
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let settings = ["fsync = off", "autovacuum = off", "max_prepared_transactions = 2"];
+    let mut server = TemporaryServer::start_new(&installation, &settings)?;
+    server.endpoint.run_sql(
+        "create unlogged sequence s; create unlogged sequence altered; create table used (n int)",
+    )?;
+    let mut session = Session::connect(&server.endpoint)?;
+    session.run_sql("begin; alter sequence s increment -1; checkpoint")?;
+    server.stop_immediately()?;
+    server.start()?;
+    server.stop()?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    let stream = start_stream(&database, &mut server)?;
+    server.endpoint.run_sql(
+        "select nextval('s'); begin; alter sequence s set logged;
+         insert into used select nextval('s') from generate_series(1, 20);
+         savepoint first; alter sequence altered increment -1 minvalue -1000;
+         select nextval('altered');
+         savepoint second; alter sequence altered set logged;
+         insert into used select nextval('altered') from generate_series(1, 20);
+         prepare transaction 'p'",
+    )?;
+    server.stop()?;
+    drop(stream);
+    end_stream(&database, "--accept-loss")?;
+    let script =
+        "commit prepared 'p'; select nextval('s') > max(n), nextval('altered') < min(n) from used";
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(script)?, "t|t");
+    Ok(())
+}
+
+#[test]
+fn repair_accepts_an_orphaned_database_directory_that_is_older_than_pg_xact() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server =
+        TemporaryServer::start_new(&installation, &["fsync = off", "autovacuum = off"])?;
+    // A crash during `CREATE DATABASE` also leaves a directory without a row in `pg_database`.
+    server.endpoint.run_sql(
+        "create database orphan;
+         \\connect orphan
+         create sequence s; select nextval('s'); begin; alter sequence s increment 2; rollback;
+         \\connect postgres
+         delete from pg_database where datname = 'orphan'",
+    )?;
+    server.stop()?;
+    let mut command = installation.create_command("pg_resetwal");
+    run_command(command.arg("--next-transaction-id=0x100000").arg(&server.data_directory))?;
+    server.start()?;
+    server.endpoint.run_sql(
+        "alter database template0 allow_connections true; vacuum freeze;
+         \\connect template0
+         vacuum freeze;
+         \\connect template1
+         vacuum freeze",
+    )?;
+    server.stop()?;
+    assert!(!server.data_directory.join("pg_xact/0000").exists());
+    let database = TestDatabase::import(&server, |_| {})?;
+    let stream = start_stream(&database, &mut server)?;
+    server.stop()?;
+    drop(stream);
+    end_stream(&database, "--accept-loss")?;
+    let primary = database.start_node(&[])?;
+    assert!(primary.read_log().contains("\"pg_xact/0000\" doesn't exist, reading as zeroes"));
+    primary.endpoint.run_sql("create table t ()")?;
     Ok(())
 }
 
