@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, Notify};
 use super::NodeContext;
 use super::polling::poll_after_activity;
 use super::primary_lease::wait_for_previous_lease;
+use super::progress::STALL_TIMEOUT;
 use crate::error::{ComputeError, Result, refuse};
 use crate::shipper::WalShipper;
 use crate::wal_directory::WalDirectory;
@@ -44,7 +45,10 @@ impl WalFlusher {
     /// Fences the previous writer. Returns the end of its WAL, where recovery must end, and the
     /// new writer's id.
     pub async fn open_writer(&self, context: &NodeContext) -> Result<(Position, u64)> {
-        let shipper = WalShipper::open(&context.client, &context.store, context.identity).await?;
+        // One call resends the same request for as long as a takeover may last. A second call would
+        // request another session, which a delayed copy of the first request could fence.
+        let client = context.client.with_timeout(STALL_TIMEOUT);
+        let shipper = WalShipper::open(&client, &context.store, context.identity).await?;
         let (log_end, writer_id) = (shipper.get_initial_log_end(), shipper.get_writer_id());
         let directory = WalDirectory::open_for_writing(&context.data_directory, context.identity);
         let segment_bytes = context.identity.segment_bytes.into();

@@ -1,6 +1,7 @@
 //! A TCP proxy between one compute node and the log replicas, with which a test partitions them.
 
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -31,6 +32,8 @@ pub enum Partition {
 struct FenceDelay {
     duration: Duration,
     end_time: Arc<OnceLock<Instant>>,
+    /// The `request_key` of each of those requests.
+    request_keys: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl FenceDelay {
@@ -38,6 +41,10 @@ impl FenceDelay {
         let method = OpenWriter::METHOD.as_bytes();
         if !self.duration.is_zero() && bytes.windows(method.len()).any(|window| window == method) {
             self.end_time.get_or_init(|| Instant::now() + self.duration);
+            for suffix in String::from_utf8_lossy(bytes).split("\"request_key\":").skip(1) {
+                let key = suffix.chars().take_while(char::is_ascii_digit).collect();
+                self.request_keys.lock().unwrap().insert(key);
+            }
         }
         if let Some(&end_time) = self.end_time.get() {
             sleep_until(end_time).await;
@@ -49,6 +56,7 @@ impl FenceDelay {
 pub struct ProxiedNode {
     pub process: NodeProcess,
     partition: watch::Sender<Partition>,
+    delay: FenceDelay,
     _listeners: JoinSet<Result<()>>,
 }
 
@@ -62,7 +70,7 @@ impl ProxiedNode {
         options: &[&str],
         duration: Duration,
     ) -> Result<Self> {
-        let delay = FenceDelay { duration, end_time: Arc::default() };
+        let delay = FenceDelay { duration, end_time: Arc::default(), request_keys: Arc::default() };
         let mut config = database.cluster.get_config().clone();
         let (partition, mut listeners) = (watch::Sender::new(Partition::None), JoinSet::new());
         for replica in &mut config.log_replicas {
@@ -79,7 +87,12 @@ impl ProxiedNode {
         command.args(["postgres", "start", "--cluster"]).arg(config_path).args(options);
         command.env(BIN_DIRECTORY_VARIABLE, &database.installation.bin_directory);
         let process = NodeProcess::start(command, &database.installation)?;
-        Ok(Self { process, partition, _listeners: listeners })
+        Ok(Self { process, partition, delay, _listeners: listeners })
+    }
+
+    /// Returns how many distinct sessions a node with a fence delay has requested.
+    pub fn count_requested_sessions(&self) -> usize {
+        self.delay.request_keys.lock().unwrap().len()
     }
 
     pub fn set_partition(&self, partition: Partition) {

@@ -99,6 +99,8 @@ fn start_repeats_a_fence_that_has_timed_out() -> Result<()> {
     let (delay, start_time) = (Client::DEFAULT_TIMEOUT * 3 / 2, Instant::now());
     let primary = ProxiedNode::start_with_fence_delay(&database, &[], delay)?;
     assert!(start_time.elapsed() >= delay);
+    // The delayed request for another session could fence the node's own.
+    assert_eq!(primary.count_requested_sessions(), 1);
     assert_eq!(primary.endpoint.run_sql("insert into t values (2); table t")?, "1\n2");
     Ok(())
 }
