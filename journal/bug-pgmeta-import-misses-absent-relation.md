@@ -12,4 +12,4 @@ Found by a model reading the import's checks.
 
 **Cost.** One more read of those catalogs.
 
-**Limit.** A [later fix](bug-import-accepts-emptied-file.md) finds most emptied files. A base backup without a manifest is not checked if its WAL changes a relation map.
+**Limit.** A [later fix](bug-import-accepts-emptied-file.md) finds most emptied files.

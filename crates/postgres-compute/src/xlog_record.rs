@@ -15,8 +15,8 @@ pub struct WalSummary {
     /// The highest value to which each capacity setting changes, in the control file's order.
     pub capacity_changes: [u32; 5],
     pub prepared_xids: BTreeSet<u32>,
-    /// Whether an existing catalog in a relation map gets a new file, or a database a new map.
-    pub moves_catalogs: bool,
+    /// The last contents of each relation map that changes, by tablespace and database.
+    pub relation_maps: BTreeMap<(u32, u32), Vec<u8>>,
     /// The tablespace, the database, the file number and the fork number of each created fork.
     pub created_files: BTreeSet<[u32; 4]>,
     /// The database and the tablespace of each copy without WAL that has not been dropped.
@@ -73,7 +73,12 @@ impl WalSummary {
                     *capacity = value.max(*capacity);
                 }
             }
-            RecordType::UPDATE_RELATION_MAP => self.moves_catalogs = true,
+            RecordType::UPDATE_RELATION_MAP => {
+                if let [database, tablespace, _length, ref words @ ..] = list_words(record)[..] {
+                    let map = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+                    self.relation_maps.insert((tablespace, database), map);
+                }
+            }
             RecordType::PREPARE_TRANSACTION => _ = self.prepared_xids.insert(xid),
             RecordType::COPY_DATABASE_FILES => {
                 if let [database, tablespace, ..] = list_words(record)[..] {

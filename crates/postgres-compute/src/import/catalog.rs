@@ -58,7 +58,7 @@ pub struct CatalogReader<'a> {
     transaction_statuses: HashMap<u32, Vec<u8>>,
 }
 
-/// Checks a stopped server, or a base backup whose WAL changes no relation map.
+/// Checks a stopped server, or a base backup at the end of its WAL.
 pub fn check_relations(
     source: &SourceDirectory,
     backup: Option<(&BackupPages, &WalSummary)>,
@@ -139,7 +139,9 @@ impl CatalogReader<'_> {
             DEFAULT_TABLESPACE => format!("base/{database}"),
             _ => format!("pg_tblspc/{tablespace}/{TABLESPACE_VERSION_DIRECTORY}/{database}"),
         });
-        if !directory.try_exists().with_path(&directory)? {
+        let logged_map =
+            self.backup.and_then(|(_, wal)| wal.relation_maps.get(&(tablespace, database)));
+        if logged_map.is_none() && !directory.try_exists().with_path(&directory)? {
             refuse!(
                 "{} has no files of {name}, in tablespace {tablespace}: the copy is incomplete, or \
                  a link in pg_tblspc is missing",
@@ -147,7 +149,7 @@ impl CatalogReader<'_> {
             );
         }
         let path = directory.join("pg_filenode.map");
-        let map = std::fs::read(&path).with_path(&path)?;
+        let map = logged_map.cloned().map_or_else(|| std::fs::read(&path), Ok).with_path(&path)?;
         if map.len() < 8 {
             refuse!("{} is incomplete", path.display());
         }

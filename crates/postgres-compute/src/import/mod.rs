@@ -95,10 +95,7 @@ impl Backup {
             );
         }
         pages.finish_replay(end)?;
-        if !is_stopped_server
-            && !summary.moves_catalogs
-            && !directory.join("backup_manifest").exists()
-        {
+        if !is_stopped_server && !directory.join("backup_manifest").exists() {
             catalog::check_relations(&source, Some((&pages, &summary)))?;
         }
         let files = exclude_incomplete_prepared_transactions(

@@ -153,3 +153,29 @@ fn import_checks_the_catalog_pages_that_the_wal_of_a_backup_changes() -> Result<
     assert_error_contains(Backup::open(&backup.data_directory), "relation kept of database");
     Ok(())
 }
+
+#[test]
+fn import_checks_a_backup_whose_wal_changes_relation_maps() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let settings = ["fsync = off", "autovacuum = off", "wal_keep_size = 1GB"];
+    let mut server = TemporaryServer::start_new(&installation, &settings)?;
+    let kept_path = server.endpoint.run_sql(
+        "create table kept (); select pg_relation_filepath('kept');
+         \\connect template1
+         create unlogged table copied (n serial primary key, t text)",
+    )?;
+    let backup = server.endpoint.take_base_backup(&["--no-manifest"])?;
+    // The result equals a backup that copied `base` and `global` before these statements.
+    server.endpoint.run_sql(
+        "create database created; vacuum full pg_class; vacuum full pg_database; checkpoint",
+    )?;
+    server.stop_immediately()?;
+    for name in ["pg_wal", "pg_xact"] {
+        fs::remove_dir_all(backup.data_directory.join(name))?;
+        fs::rename(server.data_directory.join(name), backup.data_directory.join(name))?;
+    }
+    Backup::open(&backup.data_directory)?;
+    fs::remove_file(backup.data_directory.join(kept_path))?;
+    assert_error_contains(Backup::open(&backup.data_directory), "relation kept of database");
+    Ok(())
+}
