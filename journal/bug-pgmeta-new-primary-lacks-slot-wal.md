@@ -11,3 +11,6 @@ Found by a model reading the compute node's code.
 **Test.** `metadata::new_archive::primary_has_the_wal_of_its_slots_once_it_is_ready`.
 
 **Cost.** `start` and `promote` report later if slots retain WAL. PostgreSQL accepts connections as early as before.
+
+**Limit.** With more than 1 GiB, the copy completes only after that report. Waiting for all of it would let `start --timeout` shut down a primary that
+already accepts commits. No test covers this, because it needs over 1 GiB of WAL.

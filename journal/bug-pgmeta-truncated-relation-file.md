@@ -13,4 +13,6 @@ then. It stops instead of publishing a shorter one, and the next start restores 
 
 **Cost.** One more `stat` of every file for each snapshot.
 
-**Limit.** A cut that removes only pages added since the last check, at most 30 s earlier, is not detected.
+**Limit.** A cut that removes only pages added since the last check, at most 30 s earlier, is not detected
+(`relation_file_that_loses_its_newest_pages_stops_the_node`). A line in the file journal for each extension would show it. That was not built: on a full disk,
+those lines would use up the space that is reserved for removals, and a lost removal stops the node.

@@ -23,3 +23,7 @@ needs `is_imported = true` for its first batch.
 
 **Regression.** A model testing the fix found that the log refused valid WAL if a crash had cut the first record after a segment switch. The check now takes
 the position of the abandoned record (`first_record_after_a_segment_switch_can_be_abandoned`).
+
+**Limit.** Zeros at the start of that first batch are saved (`zeroed_wal_page_is_refused_after_an_import`). Refusing them would stop a log that truly ends
+in padding, and the batch cannot hold the proof, which is the next segment's first record. A fix needs the state from elsewhere: an import or a restore could
+store it as a fixed setting, and after an upgrade or a forced recovery the leader would have to read back to the last record, which may be trimmed. Neither was built.

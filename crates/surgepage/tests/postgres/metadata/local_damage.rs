@@ -71,6 +71,32 @@ fn truncated_relation_file_stops_the_node_unless_postgres_truncated_it() -> Resu
 }
 
 #[test]
+#[should_panic(expected = "known issue: a primary publishes a file that has lost its newest pages")]
+fn relation_file_that_loses_its_newest_pages_stops_the_node() {
+    let run_scenario = || {
+        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(true) };
+        let primary = database.start_node(&["-cautovacuum=off"])?;
+        primary.endpoint.run_sql("create extension pg_buffercache; create table t as select 0")?;
+        publish_snapshot(&primary)?;
+        // A checkpoint would write buffered pages back to the file.
+        let path = primary.endpoint.run_sql(
+            "insert into t select generate_series(1, 999);
+             select pg_relation_filepath('t') from pg_buffercache_evict_relation('t')",
+        )?;
+        let path = primary.get_data_directory().join(path);
+        fs::File::options().write(true).open(path)?.set_len(8192)?;
+        attempt_snapshot(&primary)?;
+        drop(primary);
+        anyhow::Ok(database.start_node(&[])?.endpoint.run_sql("select count(*) from t")? == "1000")
+    };
+    // The node's periodic check can see the length between the insertion and the truncation.
+    assert!(
+        (0..5).all(|_| run_scenario().unwrap()),
+        "known issue: a primary publishes a file that has lost its newest pages"
+    );
+}
+
+#[test]
 fn damaged_prepared_transaction_is_refused_by_an_import_and_outlasts_a_primary() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let flip_bit = |data_directory: &Path| {
