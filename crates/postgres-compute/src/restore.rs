@@ -40,6 +40,14 @@ impl RestoredDatabase {
                 Err(error)
                     if is_damage(&error)
                         && !source.list_consistent_positions().await?.starts_with(&positions) => {}
+                // No older snapshot has the files of this shutdown.
+                Err(error) if is_damage(&error) && snapshot.shutdown.is_none() => {
+                    tracing::warn!(%error, "trying an older metadata snapshot");
+                    let older =
+                        Self::download_older_snapshot(&source, &objects, &snapshot, position)
+                            .await?;
+                    break older.ok_or(error)?;
+                }
                 result => break result.map(|()| snapshot)?,
             }
         };
@@ -52,6 +60,30 @@ impl RestoredDatabase {
             refuse!("position {position} is inside a WAL record: use {end} (LSN {})", Lsn(end));
         }
         Ok(Some(Self { source, snapshot, chunk_directory }))
+    }
+
+    /// Downloads the newest intact snapshot for `position`. It gets the user's files of
+    /// `damaged`, because WAL does not update those.
+    async fn download_older_snapshot(
+        source: &MetadataStore,
+        objects: &LocalObjects,
+        damaged: &Snapshot,
+        position: Position,
+    ) -> Result<Option<Snapshot>> {
+        let positions = source.list_consistent_positions().await?;
+        for consistent in positions.into_iter().rev().filter(|consistent| *consistent <= position) {
+            let result = async {
+                let mut snapshot = source.load_snapshot(consistent).await?;
+                snapshot.user_files = damaged.user_files.clone();
+                (snapshot.state_version, snapshot.shutdown) = (None, None);
+                objects.download_chunks(source, &snapshot.list_file_sets()).await.map(|()| snapshot)
+            };
+            match result.await {
+                Err(error) if is_damage(&error) => {}
+                result => return result.map(Some),
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the first position from `start` on that [`Self::prepare`] accepts, if it is archived.

@@ -7,7 +7,10 @@ use anyhow::Result;
 use nix::sys::signal::Signal;
 use surgepage_local_postgres::NodeProcess;
 
-use super::{list_objects, promote_node, publish_snapshot, shut_down_node};
+use super::{
+    check_restored_primary, list_objects, promote_node, publish_snapshot, save_record_after,
+    shut_down_node,
+};
 use crate::harness::{TestDatabase, wait_until, wait_until_true};
 
 const MEMBERS_DIRECTORY: &str = "pg_multixact/members";
@@ -197,4 +200,20 @@ fn lost_old_segment_fails_a_start_before_it_fences_the_primary() -> Result<()> {
     check_node_failure(&database, &[])?;
     primary.endpoint.run_sql("insert into t values (2)")?;
     Ok(())
+}
+
+#[test]
+fn restore_uses_an_older_snapshot_if_a_segment_is_lost() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let (primary, expected) = create_multixacts(&database)?;
+    primary.endpoint.run_sql("alter system set work_mem = '9MB'")?;
+    let chunks = isolate_first_chunk(&database, &primary)?;
+    let position = save_record_after(&primary, "insert into t values (2)")?;
+    drop(primary);
+    chunks.iter().try_for_each(fs::remove_file)?;
+    check_restored_primary(&database, position, |node| {
+        assert_eq!(node.endpoint.run_sql(MEMBERS_QUERY)?, expected);
+        assert_eq!(node.endpoint.run_sql("table t; show work_mem")?, "1\n2\n9MB");
+        Ok(())
+    })
 }
