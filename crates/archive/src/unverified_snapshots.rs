@@ -1,6 +1,7 @@
 //! Snapshots of earlier releases may lack pages, so they are used only where nothing else has the shard.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use surgepage_format::{PageId, Position};
@@ -34,15 +35,15 @@ impl Archive {
         Ok(shards.0.into_iter().filter(needs_snapshot).collect())
     }
 
-    /// Reads what a rebuild of every shard at `position` would, and fails if a part of that is
+    /// Reads what a rebuild of every shard over `positions` would, and fails if a part of that is
     /// damaged, missing or unverified.
     pub async fn verify_all_shards(
         &self,
-        position: Position,
+        positions: RangeInclusive<Position>,
         options: ReconstructOptions,
     ) -> Result<(), ArchiveError> {
         let shards = self.list_shards();
-        let reconstruction = Arc::new(self.reconstruct_pages(&shards, position, options).await?);
+        let reconstruction = Arc::new(self.reconstruct_history(&shards, positions, options).await?);
         if let Some(shard) = shards.0.iter().find(|shard| !reconstruction.is_verified(**shard)) {
             return Err(ArchiveError::Invalid(format!(
                 "shard {} has only a snapshot of an earlier release, which may lack pages",

@@ -21,7 +21,7 @@ use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, ComputeLogChecksum, ConfirmAppend, FetchEntry, ForceTrust,
     GetLineage, GetMinimumLeaseTag, GetReplicaStatus, GetSavedPosition, GetShardMap,
     GetShardMapVersion, JoinRecovery, OfferShardMap, OpenWriter, ProbeReplicaMove, ReleaseLease,
-    SetReplicaAddress, Subscribe, Unsubscribe,
+    SetReplicaAddress, Subscribe, Unsubscribe, VerifyEntries,
 };
 use surgepage_protocol::control::multiplexing::{AcknowledgeFrames, EnableMultiplexing};
 use surgepage_protocol::control::node::InjectFault;
@@ -340,6 +340,11 @@ impl Session {
                         replica.get_log().compute_batch_checksum(start, end)
                     }))
                 })
+            }
+            VerifyEntries::METHOD => {
+                let VerifyEntries { after_index } = call.parse_params()?;
+                let result = crate::repair::verify_entries(handle, after_index).await;
+                self.answer_call(request_id, call, |_: VerifyEntries| Ok(result?))
             }
             JoinRecovery::METHOD => {
                 self.answer_call(request_id, call, |JoinRecovery { highest_term, last_term }| {

@@ -35,6 +35,15 @@ pub(crate) async fn fetch_local_entries(
     }
 }
 
+/// Answers `VerifyEntries`.
+pub(crate) async fn verify_entries(handle: &LogHandle, after_index: u64) -> Result<u64, ReadError> {
+    match fetch_local_entries(handle, after_index.saturating_add(1)).await {
+        Ok(entries) => Ok(entries.last().map_or(after_index, |entry| entry.end.index)),
+        Err(ReadError::Trimmed { log_start }) => Ok(log_start.index),
+        Err(error) => Err(error),
+    }
+}
+
 /// Reads every header, and every committed entry that is not being written, again and again.
 pub(crate) async fn run_scrub(handle: LogHandle) {
     sleep(SCRUB_START_DELAY).await;

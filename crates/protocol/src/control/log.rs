@@ -145,6 +145,15 @@ pub struct ComputeLogChecksum {
 }
 define_method!(ComputeLogChecksum, "compute_log_checksum", Admin, Option<u32>);
 
+/// Asks any replica to read about 1 MiB of its committed entries. The reply is the last index that
+/// it has read or trimmed, which is `after_index` once no entry remains. A damaged entry is an error.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VerifyEntries {
+    /// The Raft index before the first entry.
+    pub after_index: u64,
+}
+define_method!(VerifyEntries, "verify_entries", Admin, u64);
+
 /// Keeps a position and every later one readable.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AcquireLease {

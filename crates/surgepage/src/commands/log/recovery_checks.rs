@@ -9,7 +9,9 @@ use surgepage_client::{Client, ClientError, ClusterConfig};
 use surgepage_format::{Position, compute_checksum};
 use surgepage_log::Limits;
 use surgepage_page_server::has_complete_log;
-use surgepage_protocol::control::log::{ComputeLogChecksum, GetReplicaStatus, ReplicaStatus};
+use surgepage_protocol::control::log::{
+    ComputeLogChecksum, GetReplicaStatus, ReplicaStatus, VerifyEntries,
+};
 use surgepage_protocol::control::page_server::{
     GetServerStatus, GetStoredShardMap, ServerStatus, UNVERIFIED_PROBLEM,
 };
@@ -124,10 +126,45 @@ async fn check_rebuild(
         );
         return Ok(());
     };
-    let end = archive.find_restorable_range().await?.newest;
+    let range = archive.find_restorable_range().await?;
+    let end = range.newest;
     ensure!(end >= survivor.trimmed, "the archive ends at {end}, before the log's start");
-    let options = build_reconstruct_options(config, &std::env::temp_dir())?;
-    Ok(archive.verify_all_shards(end, options).await?)
+    let build_options = || build_reconstruct_options(config, &std::env::temp_dir());
+    archive.verify_all_shards(end..=end, build_options()?).await?;
+    // A rebuild starts at the horizon. The survivor's may be outdated, and so may have expired.
+    let mut oldest = range.oldest.unwrap_or(end);
+    if archive.get_first_archived().is_none() {
+        oldest = oldest.min(archive.find_retention_start().await?);
+    }
+    let start = survivor.horizon.max(oldest).max(config.start_position);
+    if start < end
+        && let Err(error) = archive.verify_all_shards(start..=end, build_options()?).await
+    {
+        bail!(
+            "the archive has the newest pages, but a rebuild fails until the horizon, now {start}, \
+             has passed a later snapshot: {error}"
+        );
+    }
+    Ok(())
+}
+
+/// Reads the retained log of `survivor`, which the other replicas and every rebuild must copy.
+async fn verify_surviving_log(client: &Client, survivor: &ReplicaStatus) -> anyhow::Result<()> {
+    let (id, mut after_index) = (survivor.id, 0);
+    loop {
+        match client.call_replica(id, &VerifyEntries { after_index }).await {
+            Ok(last_index) if last_index > after_index => after_index = last_index,
+            Ok(_) => return Ok(()),
+            Err(ClientError::Service(ServiceError::Invalid { reason })) => bail!(
+                "log replica {id} cannot verify its log ({reason}); restart it with this \
+                 release's binary, and run the command again"
+            ),
+            Err(error) => bail!(
+                "log replica {id} cannot read its log after entry {after_index} ({error}); keep \
+                 the page servers' files, which may be the last copies, and put back a lost log disk"
+            ),
+        }
+    }
 }
 
 /// Checks every page server, and returns the newest shard map that one of them has followed.
@@ -187,6 +224,9 @@ pub async fn check_page_servers(
              the archive"
         );
     }
+    verify_surviving_log(client, survivor)
+        .await
+        .map_err(|error| anyhow!("{conflict}, and {error}"))?;
     bail!("{conflict}; restart it on an empty data directory first")
 }
 

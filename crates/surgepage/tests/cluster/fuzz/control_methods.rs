@@ -54,6 +54,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
             json!({"replica": 1, "incarnation": 1, "archive_id": uuid::Uuid::nil()})
         }
         "fetch_entry" => json!({"index": 1}),
+        "verify_entries" => json!({"after_index": 0}),
         "compute_log_checksum" => json!({"start": 0, "end": 1}),
         "confirm_append" => json!({"position": 1, "epoch": epoch}),
         "join_recovery" => json!({"highest_term": 1}),

@@ -162,7 +162,7 @@ async fn full_disk_pushes_back_until_two_copies_allow_trimming() {
 }
 
 /// Flips one bit inside the stored copy of `batch`.
-fn damage_batch(directory: &Path, batch: &SavedBatch) {
+pub fn damage_batch(directory: &Path, batch: &SavedBatch) {
     for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
         let contents = fs::read(entry.path()).unwrap();
         if let Some(offset) = contents.windows(32).position(|bytes| bytes == &batch.records[..32]) {

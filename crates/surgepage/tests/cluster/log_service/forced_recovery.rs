@@ -11,6 +11,7 @@ use surgepage_protocol::shard::ShardId;
 use surgepage_protocol::{ReplicaId, ServerId};
 
 use super::commands::{append_uncommitted_batch, force_recovery};
+use super::disks::damage_batch;
 use super::membership::append_text;
 use super::{LogCluster, append_megabytes};
 use crate::harness::{TestCluster, encode_write, wait_until};
@@ -113,6 +114,47 @@ async fn operator_is_not_told_to_erase_pages_that_the_archive_has_lost() {
     force_recovery(&cluster, end).await.expect_error(1, "restart it on an empty data directory");
     fs::remove_dir_all(cluster.directory.path().join("archive/packs")).unwrap();
     force_recovery(&cluster, end).await.expect_error(1, "keep the page servers' files");
+}
+
+#[tokio::test]
+async fn operator_is_not_told_to_erase_pages_of_a_damaged_log_entry() {
+    // With one copy, the log is never trimmed.
+    let cluster = LogCluster::start_with(3, |config| config.copies = 1).await;
+    cluster.start_and_wait().await;
+    let batches = append_megabytes(&cluster.client.open_writer().await.unwrap(), 70).await;
+    let [.., survivor] = cluster.find_roles::<3>().await;
+    cluster.assert_replica_holds(survivor, &batches[69..]).await;
+    let end = lose_received_batch(&cluster, survivor).await;
+    force_recovery(&cluster, end).await.expect_error(1, "restart it on an empty data directory");
+    damage_batch(&cluster.get_data_directory(survivor), &batches[1]);
+    force_recovery(&cluster, end).await.expect_error(1, "cannot read its log");
+}
+
+#[tokio::test]
+async fn operator_is_not_told_to_erase_pages_whose_history_the_archive_has_lost() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        (config.shard_count, config.history) = (1, Duration::from_secs(3600));
+        config.archive.as_mut().unwrap().upload_interval = Duration::from_secs(3600)
+    })
+    .await;
+    let cluster = LogCluster { client: cluster.connect(), cluster };
+    let saved = append_text(&cluster, b"saved").await.end;
+    cluster.wait_for_all_replicas().await;
+    let [.., survivor] = cluster.find_roles::<3>().await;
+    cluster.wait_for_status(survivor, "has the batch", |status| status.saved == saved).await;
+    let end = lose_received_batch(&cluster, survivor).await;
+    archive_batch(&cluster, Position(0), b"saved").await;
+    let archive = Archive::open(cluster.get_config()).await.unwrap();
+    let pages = [StoredPage { page_id: PageId::new(2, 0), image: Some(Box::new([1; 8192])) }];
+    // Only the older snapshot has a pack.
+    for (position, pages) in [(Position(0), &pages[..]), (end, &[])] {
+        let mut snapshot = SnapshotWriter::new(archive.clone(), position);
+        snapshot.write_pages(ShardId(0), position, pages).await.unwrap();
+        snapshot.publish(position).await.unwrap();
+    }
+    force_recovery(&cluster, end).await.expect_error(1, "restart it on an empty data directory");
+    fs::remove_dir_all(cluster.directory.path().join("archive/packs")).unwrap();
+    force_recovery(&cluster, end).await.expect_error(1, "a rebuild fails until the horizon");
 }
 
 #[tokio::test]
