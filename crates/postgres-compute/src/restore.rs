@@ -10,6 +10,9 @@ use crate::error::{ComputeError, Result, refuse};
 use crate::log_reader::{LogReader, find_last_record_end};
 use crate::snapshot::{LocalObjects, MetadataStore, Snapshot, is_damage};
 
+/// The largest object into which a restore joins batches of WAL.
+const MAX_JOINED_BYTES: usize = 16 << 20;
+
 /// What a compute node needs to start on a restored cluster.
 pub struct RestoredDatabase {
     source: MetadataStore,
@@ -155,16 +158,35 @@ impl RestoredDatabase {
         if let Some(prefix) = log.read_range(redo_start).await? {
             store.store_initial_wal(segment_start, prefix.into()).await?;
         }
-        let mut log = LogReader::new(None, &self.source, redo_start);
-        while let Some((start, wal)) =
-            log.read_records_until(position, self.snapshot.identity).await?
-        {
-            store.store_initial_wal(start, wal).await?;
-        }
+        self.upload_wal(&store, position).await?;
         store.delete_inherited_objects().await?;
         let objects = LocalObjects { directory: self.chunk_directory.path().to_owned() };
         objects.upload_chunks(&store, &self.snapshot.list_file_sets()).await?;
         store.record_restore().await?;
         store.publish_initial_snapshot(self.snapshot).await
+    }
+
+    /// Writes the WAL from the snapshot to `end`. Batches of whole records share an object, and each
+    /// part of a large record keeps its own.
+    async fn upload_wal(&self, store: &MetadataStore, end: Position) -> Result<()> {
+        let mut log = LogReader::new(None, &self.source, self.snapshot.redo_start);
+        let (mut object_start, mut object) = (self.snapshot.redo_start, Vec::new());
+        let (mut starts_at_record, mut is_joinable) = (true, true);
+        while let Some((start, wal)) = log.read_records_until(end, self.snapshot.identity).await? {
+            let ends_at_record = log.get_record_end() == start + wal.len() as u64;
+            let has_whole_records = starts_at_record && ends_at_record;
+            let can_join =
+                is_joinable && has_whole_records && object.len() + wal.len() <= MAX_JOINED_BYTES;
+            if !can_join && !object.is_empty() {
+                store.store_initial_wal(object_start, std::mem::take(&mut object).into()).await?;
+                object_start = start;
+            }
+            object.extend_from_slice(&wal);
+            (starts_at_record, is_joinable) = (ends_at_record, has_whole_records);
+        }
+        if !object.is_empty() {
+            store.store_initial_wal(object_start, object.into()).await?;
+        }
+        Ok(())
     }
 }

@@ -5,6 +5,7 @@ use std::fs;
 use anyhow::{Context, Result};
 use surgepage_archive::Archive;
 use surgepage_config::ClusterConfig;
+use surgepage_format::Position;
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_compute::RestoredDatabase;
 
@@ -53,14 +54,43 @@ fn restore_completes_after_the_source_has_deleted_its_snapshot() -> Result<()> {
     write_random_file(&primary, "pg_multixact/members/1000", 200_000)?;
     replace_recent_snapshots(&primary)?;
 
-    let directory = tempfile::tempdir()?;
+    let names = upload_to_new_archive(&database, restored, position)?;
+    // The third copy is in the mirror.
+    assert_eq!(names.iter().filter(|name| name.contains("/chunks/")).count(), 3);
+    Ok(())
+}
+
+#[test]
+fn restore_joins_the_wal_of_small_commits_into_one_object() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create table t (n int)")?;
+    publish_snapshot(&primary)?;
+    let position = save_record_after(&primary, &"insert into t values (1);\n".repeat(200))?;
+    wait_until_restorable(&database, position)?;
+    let source = database.cluster.get_config();
+    let restored = database.runtime.block_on(RestoredDatabase::prepare(source, position))?;
+    let names = upload_to_new_archive(&database, restored, position)?;
+    // That object and the prefix of its segment have three copies each.
+    let object_count = names.iter().filter(|name| name.contains("/initial-wal/")).count();
+    assert!(object_count <= 6, "{object_count}");
+    check_restored_primary(&database, position, |node| {
+        assert_eq!(node.endpoint.run_sql("select count(*) from t")?, "200");
+        Ok(())
+    })
+}
+
+/// Returns the names of the objects that `restored` writes to an empty archive.
+fn upload_to_new_archive(
+    database: &TestDatabase,
+    restored: Option<RestoredDatabase>,
+    position: Position,
+) -> Result<Vec<String>> {
+    let (source, directory) = (database.cluster.get_config(), tempfile::tempdir()?);
     let mut target =
         ClusterConfig { start_position: position, is_imported: Some(false), ..source.clone() };
     target.archive.as_mut().unwrap().url = format!("file://{}", directory.path().display());
     let archive = database.runtime.block_on(Archive::open_or_create(&target))?;
     database.runtime.block_on(restored.context("the source is PostgreSQL")?.upload(&target))?;
-    let names = database.runtime.block_on(archive.list_objects("postgres"))?;
-    // The third copy is in the mirror.
-    assert_eq!(names.iter().filter(|name| name.contains("/chunks/")).count(), 3);
-    Ok(())
+    Ok(database.runtime.block_on(archive.list_objects("postgres"))?)
 }
