@@ -33,11 +33,21 @@ struct Reporter {
     slow_server: Option<ServerId>,
     /// The fraction of its read cap that the last division gave it.
     read_share: Option<f64>,
+    /// The rate that the reply to its last report allowed.
+    allowed_pages_per_second: Option<f64>,
 }
 
 impl Reporter {
     fn compute_rate(&self, count: u64) -> f64 {
         count as f64 * 1e6 / self.report.interval_micros.max(1) as f64
+    }
+
+    /// Returns whether it completed reads, but at under half of its allowed rate. Such a sender may
+    /// have waited briefly, because a client saves little of its unused rate.
+    fn is_light_reader(&self) -> bool {
+        let pages_per_second = self.compute_rate(self.report.counters.pages_read);
+        pages_per_second > 0.0
+            && self.allowed_pages_per_second.is_some_and(|allowed| pages_per_second < allowed / 2.0)
     }
 }
 
@@ -119,13 +129,18 @@ impl ClientReports {
             reporter.slow_reads.add_second(&report.counters.read_latency, READ_LATENCY_TARGET);
             reporter.slow_server = report.slow_server.or(reporter.slow_server);
             (reporter.report, reporter.report_time) = (report, now);
+            reporter.report.is_read_limited &= !reporter.is_light_reader();
             if reporter.read_share.is_none() && cap.is_some() {
                 self.update_shares(now, annotations);
             }
         }
-        let share = self.reporters.get(&reporter_id).and_then(|reporter| reporter.read_share);
+        let reporter = self.reporters.get_mut(&reporter_id);
+        let share = reporter.as_ref().and_then(|reporter| reporter.read_share);
         let pages_per_second =
             cap.map(|(_, rate)| rate * share.unwrap_or(1.0 / MAX_REPORTERS as f64));
+        if let Some(reporter) = reporter {
+            reporter.allowed_pages_per_second = pages_per_second;
+        }
         Ok(ReadAllowance { pages_per_second })
     }
 

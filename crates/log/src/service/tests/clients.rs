@@ -335,3 +335,31 @@ fn clients_with_small_first_reads_do_not_each_get_most_of_a_read_cap() {
     assert!(send_reports(1, false) < harmonic_sum + 1.0);
     assert_eq!(send_reports(0, true), 1024.0);
 }
+
+#[test]
+fn briefly_delayed_readers_leave_their_unused_shares_to_a_waiting_reader() {
+    let (mut replica, _) = start_leader();
+    send_request(&mut replica, build_limit("reader@host", 0, 1024)).unwrap();
+    let mut allowance = None;
+    for second in 1..=3 {
+        for reporter_id in 0..=16 {
+            let report = ReportClient {
+                name: "reader@host".to_owned(),
+                reporter_id,
+                interval_micros: 1_000_000,
+                // The last sender's large read waits for the whole interval.
+                counters: ClientCounters {
+                    pages_read: if reporter_id == 16 { 0 } else { 8 },
+                    ..ClientCounters::default()
+                },
+                is_read_limited: true,
+                ..ReportClient::default()
+            };
+            allowance = Some(send_request(&mut replica, Request::ReportClient(report.into())));
+        }
+        replica.advance_time(START_TIME + Duration::from_secs(second));
+        replica.handle_tick();
+    }
+    let Some(Ok(Response::ReadAllowance(allowance))) = allowance else { panic!("{allowance:?}") };
+    assert_eq!(allowance.pages_per_second, Some(896.0));
+}
