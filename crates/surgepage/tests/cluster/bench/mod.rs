@@ -100,7 +100,7 @@ fn send_signal(name: &str, pid: u32) {
 fn assert_answers_are_right(report: &Value) {
     assert_eq!((&report["wrong_pages"], &report["lost_records"]), (&0.into(), &0.into()));
     assert_eq!(report["node_failures"], serde_json::json!([]));
-    assert!(report["reads_checked"].as_u64() > Some(6000));
+    assert!(report["reads_checked"].as_u64() > Some(6000), "{}", report["phases"]);
     assert!(report["records_checked"].as_u64() > Some(3000));
 }
 

@@ -25,10 +25,21 @@ async fn assert_leader_is_replaced(fault: InjectedFault) {
     let cluster = TestCluster::start().await;
     let NodeId::LogReplica(leader) = cluster.find_leader().await else { unreachable!() };
     let (client, follower) = (cluster.connect(), ReplicaId((leader.0 + 1) % 3));
+    // Writers that cannot reach the leader report it for only 0.4 s, and then append through a
+    // follower. A leader that is short of CPU during that time stays, so new writers report it again.
+    let writer_lifetime = match fault {
+        InjectedFault::PartitionFrom(PeerKind::Clients) => Duration::from_secs(5),
+        _ => Duration::MAX,
+    };
     let request = InjectFault { fault, duration: 10 * TIMEOUT };
     // A partition also holds back the reply.
     let injection = client.call_replica(leader, &request);
-    let load = join_all([cluster.connect(), cluster.connect()].map(append_forever));
+    let load = async {
+        loop {
+            let writers = join_all([cluster.connect(), cluster.connect()].map(append_forever));
+            tokio::time::timeout(writer_lifetime, writers).await.unwrap_err();
+        }
+    };
     let replacement = wait_until("another replica leads", async || {
         let status = client.call_replica(follower, &GetReplicaStatus {}).await.unwrap();
         status.leader.filter(|id| *id != leader)
