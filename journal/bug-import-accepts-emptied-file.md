@@ -23,6 +23,10 @@ That should also end the refusal of a backup that overlaps a `CREATE DATABASE`, 
 
 **Cost.** One more read of `pg_index` and of most relations' first page. An empty table with restored or outdated statistics needs `ANALYZE` first.
 
+**Regressions.** A model testing the fix found two false refusals: of an empty TOAST table with outdated statistics, which `ANALYZE` skips, and of a backup
+during which every row of `pg_database` changed. A TOAST table is now checked only by its B-tree, and a catalog needs any row version, not a certain one
+(`import_accepts_outdated_toast_statistics_and_an_update_of_every_database`).
+
 **Still open.** A table with neither statistics nor a B-tree (`import_refuses_an_emptied_table_without_statistics_or_an_index`). Its emptied file and its
 catalog rows equal those of a table that never had a row, so no check can tell them apart. A file that is shortened but not empty passes too: `relpages`
 exceeds the length of many intact tables whose statistics were restored. The free space map is no evidence, since it can name pages that a crash has lost.

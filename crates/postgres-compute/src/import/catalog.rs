@@ -15,7 +15,7 @@ use surgepage_archive::PageSource;
 use surgepage_format::{PAGE_SIZE, Page};
 use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
 
-use super::empty_files::{KIND_OFFSET, Relation, check_empty_files};
+use super::empty_files::{KIND_OFFSET, Relation, check_empty_files, has_matching_page};
 use super::pages::BackupPages;
 use super::source::SourceDirectory;
 use crate::control_file::TABLESPACE_VERSION_DIRECTORY;
@@ -160,7 +160,8 @@ impl CatalogReader<'_> {
             self.check_file(file, &format!("the catalog {id} of {name}"))?;
             if id == catalog {
                 rows = self.read_rows(file)?;
-                if rows.is_empty() {
+                // No row may be certain, because a backup's `pg_xact` precedes the end of its WAL.
+                if !has_matching_page(self, file, |page| list_tuples(page).next().is_some())? {
                     refuse!(
                         "{} is empty, but it is the catalog {id} of {name}: the copy is incomplete, \
                          or is a compute node's directory, which only pg_basebackup can copy",

@@ -89,7 +89,9 @@ pub fn check_empty_files(
             return refuse_relation(relation, "it is a sequence: the copy is incomplete");
         }
         // Statistics are no proof: they can be restored, or outlast an interrupted VACUUM.
+        // ANALYZE does not correct those of a TOAST table, whose B-tree has been checked.
         if relation.get_access_method() == HEAP
+            && relation.row[KIND_OFFSET] != b't'
             && relation.has_rows_in_statistics()
             && is_empty(relation)?
         {
@@ -103,7 +105,7 @@ pub fn check_empty_files(
     Ok(())
 }
 
-fn has_matching_page(
+pub fn has_matching_page(
     reader: &CatalogReader,
     file: RelationFile,
     is_match: fn(&Page) -> bool,

@@ -179,3 +179,26 @@ fn import_checks_a_backup_whose_wal_changes_relation_maps() -> Result<()> {
     assert_error_contains(Backup::open(&backup.data_directory), "relation kept of database");
     Ok(())
 }
+
+#[test]
+fn import_accepts_outdated_toast_statistics_and_an_update_of_every_database() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let settings = ["fsync = off", "autovacuum = off", "wal_keep_size = 1GB"];
+    let mut server = TemporaryServer::start_new(&installation, &settings)?;
+    // A crash after VACUUM's truncation leaves such statistics.
+    server.endpoint.run_sql(
+        "create table t (body text); update pg_class set relpages = 9, reltuples = 9
+         where oid = (select reltoastrelid from pg_class where relname = 't')",
+    )?;
+    let backup = server.endpoint.take_base_backup(&["--no-manifest"])?;
+    Backup::open(&backup.data_directory)?;
+    // The result equals a backup that copied every file before this statement.
+    server.endpoint.run_sql(
+        "revoke connect on database postgres, template0, template1 from public; checkpoint",
+    )?;
+    server.stop_immediately()?;
+    fs::remove_dir_all(backup.data_directory.join("pg_wal"))?;
+    fs::rename(server.data_directory.join("pg_wal"), backup.data_directory.join("pg_wal"))?;
+    Backup::open(&backup.data_directory)?;
+    Ok(())
+}
