@@ -8,6 +8,7 @@
 
 **Fix.** It ignores the options of aborted transactions, and uses the committed ones for any file that a committed row names.
 A transaction that a crash interrupted has no abort record, so uncommitted options count only if their transaction's update of `pg_class` led to the file's row.
+Options that one of those transactions has replaced do not count. A model testing the first fix found that case.
 
 **Test.** `stream_end::repair_of_a_prepared_sequence_ignores_an_aborted_alter_sequence` and
 `repair_of_a_prepared_sequence_ignores_an_alter_sequence_that_a_crash_interrupted`.

@@ -39,12 +39,21 @@ impl RowVersion {
                 || postgres::TransactionIdDidAbort(self.xmin))
     }
 
-    fn is_deleted(self) -> bool {
+    /// Returns whether a transaction, which may be uncommitted, has updated or deleted the row.
+    fn has_updater(self) -> bool {
         const HEAP_XMAX_LOCK_ONLY: u16 = 0x0080;
-        const HEAP_XMAX_COMMITTED: u16 = 0x0400;
         const HEAP_XMAX_INVALID: u16 = 0x0800;
         const HEAP_XMAX_IS_MULTI: u16 = 0x1000;
         self.infomask & (HEAP_XMAX_LOCK_ONLY | HEAP_XMAX_INVALID | HEAP_XMAX_IS_MULTI) == 0
+    }
+
+    fn is_replaced_by(self, xids: &[u32]) -> bool {
+        self.has_updater() && xids.contains(&self.xmax)
+    }
+
+    fn is_deleted(self) -> bool {
+        const HEAP_XMAX_COMMITTED: u16 = 0x0400;
+        self.has_updater()
             && (self.infomask & HEAP_XMAX_COMMITTED != 0
                 || postgres::TransactionIdDidCommit(self.xmax))
     }
@@ -123,7 +132,8 @@ impl Catalog {
                 // A transaction that a crash interrupted has no abort record.
                 let xids = self.list_preceding_xids(sequence);
                 let rows = (versions.iter().copied())
-                    .filter(|row| row.version.is_committed() || xids.contains(&row.version.xmin));
+                    .filter(|row| row.version.is_committed() || xids.contains(&row.version.xmin))
+                    .filter(|row| is_file_committed || !row.version.is_replaced_by(&xids));
                 rows.filter(|row| !row.version.is_deleted() && !row.version.is_aborted())
                     .max_by_key(|row| {
                         let is_match = row.version.is_committed() == is_file_committed;

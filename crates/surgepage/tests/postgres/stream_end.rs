@@ -200,7 +200,8 @@ fn repair_of_a_prepared_sequence_ignores_an_alter_sequence_that_a_crash_interrup
     server.endpoint.run_sql(
         "select nextval('s'); begin; alter sequence s set logged;
          insert into used select nextval('s') from generate_series(1, 20);
-         savepoint first; alter sequence altered increment -1 minvalue -1000;
+         savepoint first; alter sequence altered increment 5;
+         alter sequence altered increment -1 minvalue -1000;
          select nextval('altered');
          savepoint second; alter sequence altered set logged;
          insert into used select nextval('altered') from generate_series(1, 20);
