@@ -14,7 +14,7 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use crate::harness::{BINARY, TestDatabase};
 
@@ -32,6 +32,7 @@ pub enum Partition {
 struct FenceDelay {
     duration: Duration,
     end_time: Arc<OnceLock<Instant>>,
+    is_ended: watch::Sender<bool>,
     /// The `request_key` of each of those requests.
     request_keys: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -47,7 +48,8 @@ impl FenceDelay {
             }
         }
         if let Some(&end_time) = self.end_time.get() {
-            sleep_until(end_time).await;
+            let _ = timeout_at(end_time, self.is_ended.subscribe().wait_for(|is_ended| *is_ended))
+                .await;
         }
     }
 }
@@ -70,7 +72,12 @@ impl ProxiedNode {
         options: &[&str],
         duration: Duration,
     ) -> Result<Self> {
-        let delay = FenceDelay { duration, end_time: Arc::default(), request_keys: Arc::default() };
+        let delay = FenceDelay {
+            duration,
+            end_time: Arc::default(),
+            is_ended: watch::Sender::new(false),
+            request_keys: Arc::default(),
+        };
         let mut config = database.cluster.get_config().clone();
         let (partition, mut listeners) = (watch::Sender::new(Partition::None), JoinSet::new());
         for replica in &mut config.log_replicas {
@@ -88,6 +95,10 @@ impl ProxiedNode {
         command.env(BIN_DIRECTORY_VARIABLE, &database.installation.bin_directory);
         let process = NodeProcess::start(command, &database.installation)?;
         Ok(Self { process, partition, delay, _listeners: listeners })
+    }
+
+    pub fn end_fence_delay(&self) {
+        self.delay.is_ended.send_replace(true);
     }
 
     /// Returns how many distinct sessions a node with a fence delay has requested.

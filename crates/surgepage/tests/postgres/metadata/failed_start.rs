@@ -118,3 +118,26 @@ fn promotion_repeats_a_fence_that_has_timed_out() -> Result<()> {
     assert_eq!(node.endpoint.run_sql("insert into t values (2); table t")?, "1\n2");
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: a stalled promotion leaves no primary")]
+fn stalled_promotion_fences_no_primary_that_it_cannot_replace() {
+    let run_scenario = || {
+        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
+        let _old_primary = database.start_node(&[])?;
+        let delay = std::time::Duration::from_secs(3600);
+        let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
+        let directory = node.endpoint.socket_directory.clone();
+        let promotion = database.runtime.spawn(async move {
+            surgepage_postgres_compute::request_promotion(&directory).await.is_ok()
+        });
+        crate::harness::wait_until("the fence is requested", || {
+            Ok(node.count_requested_sessions() > 0)
+        })?;
+        let primary = database.start_node(&["-cmax_connections=200"])?;
+        node.end_fence_delay();
+        let is_promoted = database.runtime.block_on(promotion)?;
+        anyhow::Ok(is_promoted || primary.endpoint.run_sql("create table t ()").is_ok())
+    };
+    assert!(run_scenario().unwrap(), "known issue: a stalled promotion leaves no primary");
+}
