@@ -35,8 +35,8 @@ The cluster tests that are new since 092edbd ran repeatedly on four cores of an 
 
 - Two tests compared a migrated store of 4,096 shards, at several round trips for each. That took 25 s, and exceeded the timeout in
   7 of 20 runs. They use 16 shards now. A real upgrade pays the same cost for each shard, also for an empty one.
-- `batch_that_takes_seconds_to_replicate_is_saved` failed once at a load of 270 on 32 cores, while handshakes between the replicas timed out for half a minute.
-  No race was found, and the test is unchanged.
+- `batch_that_takes_seconds_to_replicate_is_saved` failed twice at a load of about 250 on 32 cores, once while handshakes between the replicas timed out for half a minute.
+  No race was found, and the test is unchanged. It takes 8 s on one core (33 runs), and 26 to 39 s when eight runs share one.
 - `leader_that_clients_cannot_reach_hands_over` failed in 5 of 36 loaded runs. Writers report a partition for 0.4 s and then append through a follower,
   so a leader that misses those reports rightly stays. The test now replaces its writers every 5 s. It no longer requires that the first reports cause the handover.
 - `read_back_waits_for_the_rebuild_of_a_destroyed_only_copy` once checked 6,000 reads or fewer. Another run checked 6,609, after 249 had failed in its fault, so
