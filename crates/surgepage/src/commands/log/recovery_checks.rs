@@ -24,6 +24,9 @@ use crate::transfer::build_reconstruct_options;
 /// A running replica reports a missing archive within this time.
 const ARCHIVE_REPORT_TIMEOUT: Duration = Duration::from_secs(12);
 
+/// The start of the message of [`ArchiveError::NotCreated`], which is all that a status has of it.
+const MISSING_ARCHIVE_TEXT: &str = "there is no archive at";
+
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Refuses to reuse positions that hold other records in the archive. Returns the archive, unless
@@ -81,7 +84,7 @@ pub async fn check_archive(
     Ok(Some(archive))
 }
 
-/// Fails if `survivor` can read the archive that this process does not find at `url`.
+/// Fails unless `survivor` also finds no archive. Any other error of its archive proves no loss.
 async fn confirm_missing_archive(
     client: &Client,
     survivor: &ReplicaStatus,
@@ -91,12 +94,14 @@ async fn confirm_missing_archive(
     // A log that never had a writer waits for its archive without an error.
     while survivor.log_end > client.get_config().start_position {
         let status = client.call_replica(survivor.id, &GetReplicaStatus {}).await?;
-        if status.archive.is_none_or(|archive| archive.error.is_some()) {
+        let Some(archive) = status.archive else { break };
+        if archive.error.as_ref().is_some_and(|error| error.contains(MISSING_ARCHIVE_TEXT)) {
             break;
         }
+        let finding = archive.error.map_or("does".to_owned(), |error| format!("reports: {error}"));
         ensure!(
             start_time.elapsed() < ARCHIVE_REPORT_TIMEOUT,
-            "this command finds no archive at {url}, but log replica {} does; run it where the \
+            "this command finds no archive at {url}, but log replica {} {finding}; run it where the \
              archive is mounted",
             survivor.id
         );

@@ -171,6 +171,23 @@ async fn archive_that_only_the_command_cannot_find_is_not_taken_for_lost() {
 }
 
 #[tokio::test]
+async fn archive_that_the_survivor_cannot_read_is_not_taken_for_lost() {
+    let mut cluster = start_with_archive().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    let survivor = lose_two_disks(&cluster).await;
+    fs::write(cluster.directory.path().join("archive/identity"), "damaged").unwrap();
+    cluster.start_replica(survivor);
+    let has_error = |status: &ReplicaStatus| {
+        status.archive.as_ref().is_some_and(|archive| archive.error.is_some())
+    };
+    cluster.wait_for_status(survivor, "reports an archive error", has_error).await;
+    let edit_url =
+        |config: &mut ClusterConfig| config.archive.as_mut().unwrap().url += "-unmounted";
+    cluster.cluster.update_config(edit_url).unwrap();
+    force_recovery(&cluster, end).await.expect_error(1, "where the archive is mounted");
+}
+
+#[tokio::test]
 async fn operator_is_not_told_to_erase_a_copy_for_an_unconfirmed_store() {
     let mut cluster = LogCluster::start().await;
     cluster.start_and_wait().await;
