@@ -1,5 +1,6 @@
 //! A node opens before it has its old SLRU segments, and nothing in it can observe that.
 
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{fs, thread};
 
@@ -47,11 +48,11 @@ fn read_segments(data_directory: &Path) -> Result<Vec<(std::ffi::OsString, Vec<u
 fn isolate_first_chunk(database: &TestDatabase, primary: &NodeProcess) -> Result<Vec<PathBuf>> {
     let previous_chunks = list_objects(database, "chunks")?;
     let path = primary.get_data_directory().join(MEMBERS_DIRECTORY).join("0000");
-    let mut bytes = fs::read(&path)?;
-    // The last 12 bytes of a page of members are unused.
-    bytes[8191] = 1;
-    fs::write(&path, bytes)?;
-    fs::File::open(&path)?.set_modified(std::time::UNIX_EPOCH)?;
+    // The last 12 bytes of a page of members are unused. A rewrite of the whole file would let a
+    // concurrent snapshot copy it while it is truncated.
+    let file = fs::File::options().write(true).open(path)?;
+    file.write_all_at(&[1], 8191)?;
+    file.set_modified(std::time::UNIX_EPOCH)?;
     publish_snapshot(primary)?;
     let mut chunks = list_objects(database, "chunks")?;
     chunks.retain(|path| !previous_chunks.contains(path));
