@@ -36,6 +36,13 @@ Models that wrote none of the fixes each read a part of them, and tested it on r
 | PostgreSQL, d740e0c | WAL continuity, takeover repairs, subtransactions, root's files, and six upgrades with 11,500 commits. | The VACUUM repair, the TLS checks, the import's catalog check | 4, of which 3 were regressions |
 | Archive and copies, d740e0c | Delays, retention, exports, copies and moves. 856,000 reads and 130 exports were checked. | Syncs, directory modes, certificates, most of ef3f8ac | 5, of which 2 were regressions |
 | Log, clients and pushback, bbd6f7f | Eight records of requests with 119,000 batches, upgrades from three releases with a lease, eight restores, and one PostgreSQL upgrade. | Five leads from reading | 3, all regressions |
-| Migrated stores, copies and root's files, 80e7cd7 | Copies of earlier releases' directories, and stray files on compute nodes. | Not recorded | At least 2, of which 1 was a regression |
+| Migrated stores, copies and root's files, 80e7cd7 | Copies of earlier releases' directories, stray files on compute nodes, and upgrades from three releases with 20,843 batches and 185,256 pages. | 79f42e0, 8c64009, 2fe1baa and moves of replicas | 2, of which 1 was a regression |
+| Core, 158bcf0 | 952 faults with shard and replica moves, relays, bit rot and low memory. 3.9 million pages were checked. | 2fe1baa, 80e7cd7, 92e4b31, 644b474; subscribers | 1 |
+| Clients, 158bcf0 | Ten records of requests with 98 moves of replicas, 49 changes of caps, 217,843 batches and 1.6 million pages. | The role checks | 4 |
+| Operator's tools, 158bcf0 (two models) | Runbooks and upgrades with 4.2 million reads; 375 database drops under faults, 48 chained restores, and S3 behind a faulty proxy. | Log objects by shard on S3 | 10, of which 2 lost data |
+| PostgreSQL, 158bcf0 (two models) | 42 partitions with 15,068 commits, restores inside DDL, all access methods, and 9,846 pages against a stock standby. | Incremental backups, `pg_upgrade` | 3, of which 1 gave wrong answers in plain use |
+| Log and forced recovery, 742b0dd | 40 moves, archive outages and upgrades from three releases, with 79,335 batches. | 43d18ef, delayed requests, the reports of a claim | 4, of which 3 lost data |
+| Store and caps, 742b0dd | Large batches, loads, migrated stores, and six fault runs with 717,000 pages. | c4a1d77, accc6f2 with a lagging copy | 3, of which 2 were regressions |
+| PostgreSQL, 742b0dd and 89f8705 | 92 imports under DDL, and partitions with 6,166 commits. | The races of 6e07228 and cc37f5f; 1b9f355 | 4, of which 2 were regressions |
 
 **No such attempt has been made on a fix that is newer than its part's last commit here.**

@@ -16,6 +16,7 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | Zeros after an import | See bug-wal-continuity-across-batches.md. | The WAL's state as a fixed setting. |
 | A foreign store of 0.1.0 | See bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
 | A stream without retention | See bug-t8ops-stream-disables-retention.md. | A PostgreSQL that replays the stream. |
+| A stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
 | The README's other rows with a test | The README gives it. | No fix was attempted. |
 | A file that changes often | `postgres-compute/src/node/history_limiter.rs` bounds the versions that are archived. | Unbounded space in the archive. |
 | An index that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
@@ -45,9 +46,10 @@ Most come from reading the fixes, and none has an expected-failure test.
 - After all replicas return to their former addresses, a page server that stayed needs its `replica-addresses.json` deleted.
 - A persistent writer's batch that fits in no index waits without a limit. One small in-sync copy is enough for that.
 - `archive position` can refuse the 1 to 2 s after a follower's pause.
-- Just after a change of primary, `archive create` can omit the WAL of slots that retain over 1 GiB.
 - Under `no_archive`, a forced recovery behind the page servers is refused until a lost log disk returns.
-- `log force-recover` needs an upgraded survivor.
+- `log force-recover` needs an upgraded survivor, and does not read the snapshots between the horizon's and the newest.
+- A damaged pin stops retention until its holder sets it again. An I/O error on a shard's newest manifest stops its snapshots until the manifest is moved out.
+- A takeover's request that is delayed by over a minute can fence a later command's session.
 - A foreign snapshot of 0.1.0 passes if it has the same `cluster_id`.
 - A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
 - Nodes of earlier releases state no fixed settings, so theirs are not compared.
@@ -80,6 +82,7 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - A batch's whole index size is compared with one worker's headroom, so on many workers a batch that would fit may be fenced. Each new term restarts its 60 s.
 - Seen: under a write cap, a small writer waited 51 s behind four large ones.
 - Seen: at a load of 270 on 32 cores, the replicas' handshakes timed out for half a minute in `batch_that_takes_seconds_to_replicate_is_saved`.
+- Seen: on an overloaded host, `read_back_waits_for_the_rebuild_of_a_destroyed_only_copy` once checked fewer than its 6,000 reads. Its margin is about 10%.
 
 ### Page servers
 
