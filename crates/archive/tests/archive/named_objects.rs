@@ -78,3 +78,21 @@ async fn restore_fails_with_a_part_of_the_object_index_and_needs_none() -> Resul
     assert_eq!(restore_objects(&fixture).await?, ["engine/a"]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a restore omits an unlisted object without an index entry")]
+async fn restore_copies_an_unlisted_object_of_an_earlier_release_or_fails() {
+    let fixture = create_fixture(&["a", "b"]).await.unwrap();
+    // An archive of an earlier release has no index.
+    fixture.list_files("object-index").iter().for_each(|path| fs::remove_file(path).unwrap());
+    // Without its file, the directory's listing is valid and omits the object.
+    fs::remove_file(&fixture.list_files("objects")[1]).unwrap();
+    if let Ok(names) = restore_objects(&fixture).await {
+        assert_eq!(names[0], "a");
+        assert_eq!(
+            names,
+            ["a", "b"],
+            "known issue: a restore omits an unlisted object without an index entry"
+        );
+    }
+}

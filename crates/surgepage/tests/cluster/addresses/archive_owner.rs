@@ -107,6 +107,78 @@ async fn claim_fails_if_an_old_replica_that_refuses_connections_holds_more_log()
     .await;
 }
 
+/// Returns a stopped cluster with one log replica, and the end of its log, which is archived.
+async fn create_archived_single_replica_cluster() -> (TestCluster, Position) {
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let cluster = TestCluster::start_with(layout, super::shorten_intervals).await;
+    let end = append_batch(&cluster).await;
+    wait_until_archived(&cluster.connect(), end).await;
+    cluster.kill_all();
+    (cluster, end)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a claim drops the unarchived log of a stopped replica")]
+async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
+    let (original, archived_end) = create_archived_single_replica_cluster().await;
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let copy = TestCluster::create(layout, |config| {
+        super::shorten_intervals(config);
+        config.cluster_id = original.get_config().cluster_id;
+        config.archive.clone_from(&original.get_config().archive);
+    });
+    let [source, target] =
+        [&original, &copy].map(|cluster| &cluster.get_config().log_replicas[0].data_directory);
+    copy_path(source, target);
+
+    // The archive is unmounted, so that the original cannot upload its second batch.
+    let path = original.directory.path().join("archive");
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    original.start_all().unwrap();
+    append_batch(&original).await;
+    original.kill_all();
+    fs::rename(path.with_extension("unmounted"), &path).unwrap();
+
+    let id = ReplicaId(0);
+    copy.start(NodeId::LogReplica(id)).unwrap();
+    wait_for_status(&copy, id, "the copy leads and refuses the archive", |status| {
+        (status.leader, status.saved) == (Some(id), archived_end) && has_archive_conflict(status)
+    })
+    .await;
+    let output = wait_until("the claim succeeds or names the old replica", async || {
+        let output = copy.run_command(&["archive", "claim"]);
+        (output.exit_code == Some(0) || output.stderr.contains("old log replica")).then_some(output)
+    })
+    .await;
+    assert_ne!(
+        output.exit_code,
+        Some(0),
+        "known issue: a claim drops the unarchived log of a stopped replica"
+    );
+}
+
+/// The directory keeps host, path and inode, as that of a cloned volume does. Unlike a move, the
+/// new address is not published with `log replace-replica`.
+#[tokio::test]
+#[should_panic(expected = "known issue: a clone of the only replica owns the archive")]
+async fn clone_of_the_only_replica_does_not_own_the_archive() {
+    let (mut cluster, _) = create_archived_single_replica_cluster().await;
+    let (id, port) = (ReplicaId(0), PortReservation::acquire().unwrap());
+    cluster.set_address(NodeId::LogReplica(id), &port.get_address(), None);
+    cluster.start(NodeId::LogReplica(id)).unwrap();
+    let is_owner = wait_until("the clone has checked the archive's owner", async || {
+        let status = cluster.connect().call_replica(id, &GetReplicaStatus {}).await.ok()?;
+        let is_owner = status.archive.as_ref()?.archive_id.is_some();
+        (is_owner || has_archive_conflict(&status)).then_some(is_owner)
+    })
+    .await;
+    assert!(!is_owner, "known issue: a clone of the only replica owns the archive");
+}
+
+fn has_archive_conflict(status: &ReplicaStatus) -> bool {
+    status.problems.iter().any(|problem| problem.kind == "archive_diverged")
+}
+
 /// Gives `moved_count` replicas new addresses at once. Their directories keep host, path and inode,
 /// as those of cloned volumes do.
 async fn check_unannounced_majority(moved_count: usize) {

@@ -1,5 +1,7 @@
 //! Log replicas that have moved one at a time, while no other node has restarted.
 
+use std::time::Duration;
+
 use surgepage_client::{ClusterConfig, PageId, Position};
 use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
 use surgepage_protocol::ReplicaId;
@@ -72,4 +74,31 @@ async fn second_announced_move_is_no_relocation() {
     move_replica(&mut cluster, ReplicaId(1), &ports[1]).await;
     let get_map = async || cluster.connect().call_replica(ReplicaId(1), &GetShardMap {}).await.ok();
     wait_until("the replica gives out the shard map", get_map).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the page servers keep the replicas' abandoned addresses")]
+async fn page_servers_follow_replicas_that_return_to_their_former_addresses() {
+    let ports = [(); 3].map(|()| PortReservation::acquire().unwrap());
+    let mut cluster = TestCluster::start_with(ClusterLayout::default(), configure_cluster).await;
+    let former_config = cluster.get_config().clone();
+    for (id, port) in (0..).map(ReplicaId).zip(&ports) {
+        move_replica(&mut cluster, id, port).await;
+    }
+    cluster.kill_all();
+    cluster.update_config(|config| *config = former_config).unwrap();
+    // A replica would also keep the moves that followed its last start.
+    for replica in &cluster.get_config().log_replicas {
+        std::fs::remove_file(replica.data_directory.join("replica-addresses.json")).unwrap();
+    }
+    let nodes = cluster.list_nodes();
+    let (replicas, servers) = nodes.split_at(3);
+    replicas.iter().for_each(|node| cluster.start(*node).unwrap());
+    let end = append_text(&cluster, b"returned").await;
+
+    servers.iter().for_each(|node| cluster.start(*node).unwrap());
+    let result = cluster.connect().with_timeout(Duration::from_secs(10)).get_page(PAGE, end).await;
+    let page =
+        result.expect("known issue: the page servers keep the replicas' abandoned addresses");
+    assert!(page.unwrap().starts_with(b"returned"));
 }

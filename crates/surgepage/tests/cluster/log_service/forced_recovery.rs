@@ -250,6 +250,27 @@ async fn log_recovers_without_its_lost_archive() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: an unmounted archive counts as lost")]
+async fn archive_that_is_unmounted_on_the_survivor_is_not_taken_for_lost() {
+    let cluster = start_with_archive().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    lose_two_disks(&cluster).await;
+    cluster.kill_all();
+    archive_batch(&cluster, end, b"only archived").await;
+    let path = cluster.directory.path().join("archive");
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    fs::create_dir(path).unwrap();
+    // The command also refuses while the survivor has not yet tried to open the archive.
+    let output = wait_until("the survivor has reported the missing archive", async || {
+        let output = force_recovery(&cluster, end).await;
+        (!output.stderr.contains("where the archive is mounted")).then_some(output)
+    })
+    .await;
+    assert_ne!(output.exit_code, Some(0), "known issue: an unmounted archive counts as lost");
+    output.expect_error(1, "archive");
+}
+
+#[tokio::test]
 async fn delayed_copy_of_a_forced_recovery_begins_no_further_epoch() {
     let cluster = LogCluster::start().await;
     let end = append_text(&cluster, b"saved").await.end;
