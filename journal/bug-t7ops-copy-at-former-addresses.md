@@ -10,4 +10,4 @@
 - **Cost:** up to 2 s for each silent peer at the start of a replica that may be relocated. A `cluster.toml` in which every page server has changed needs the
   current address of a replica or of a page server.
 - **Remaining:** the directory must have run this release before it was copied. If the replicas return to their former addresses at once and the page servers stay,
-  a page server that has not restarted since the moves keeps them. Delete its `replica-addresses.json`: by itself, it cannot tell a return from a copy.
+  a page server or replica that has not restarted since a move keeps it. Delete its `replica-addresses.json`: by itself, it cannot tell a return from a copy.

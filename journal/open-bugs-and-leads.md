@@ -43,7 +43,6 @@ Most come from reading the fixes, and none has an expected-failure test.
 
 - A shard copy from a server that is not upgraded can skip pages if that server is rebuilt twice behind a trimmed log, without a restart, during one listing.
 - A server of 0.1.0 that was killed just after a load from the archive reports a false `store_diverged` after its upgrade (bug-upgrade-refuses-store-with-old-lineage.md).
-- After all replicas return to their former addresses, a page server that stayed needs its `replica-addresses.json` deleted.
 - A persistent writer's batch that fits in no index waits without a limit. One small in-sync copy is enough for that.
 - `archive position` can refuse the 1 to 2 s after a follower's pause.
 - Under `no_archive`, a forced recovery behind the page servers is refused until a lost log disk returns.
