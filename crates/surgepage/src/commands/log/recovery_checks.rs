@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, bail, ensure};
 use surgepage_archive::{Archive, ArchiveError};
 use surgepage_client::{Client, ClientError, ClusterConfig};
+use surgepage_config::PageServerConfig;
 use surgepage_format::{Position, compute_checksum};
 use surgepage_log::Limits;
 use surgepage_page_server::has_complete_log;
@@ -18,6 +19,8 @@ use surgepage_protocol::control::page_server::{
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{NodeId, ServiceError, WorkerId};
+use surgepage_transport::{Connector, Endpoint};
+use tokio::time::timeout;
 
 use crate::transfer::build_reconstruct_options;
 
@@ -186,9 +189,8 @@ pub async fn check_page_servers(
     let (mut maps, mut failures) = (Vec::new(), Vec::new());
     let (mut conflicts, mut matching_servers) = (Vec::new(), Vec::new());
     for server in &client.get_config().page_servers {
-        let worker = WorkerId { server: server.id, index: 0 };
-        match client.call_worker(worker, &GetServerStatus {}).await {
-            Ok(status) => {
+        match query_page_server(client, server).await? {
+            Ok((status, map)) => {
                 match find_conflict(&status, survivor.log_end, lineage) {
                     Some(conflict) => conflicts.push(conflict),
                     None if status
@@ -204,7 +206,7 @@ pub async fn check_page_servers(
                     }
                     None => matching_servers.push(status),
                 }
-                maps.extend(client.call_worker(worker, &GetStoredShardMap {}).await?);
+                maps.extend(map);
             }
             Err(error) => failures.push((server.id, error)),
         }
@@ -233,6 +235,41 @@ pub async fn check_page_servers(
         .await
         .map_err(|error| anyhow!("{conflict}, and {error}"))?;
     bail!("{conflict}; restart it on an empty data directory first")
+}
+
+/// Returns the status and the stored shard map of `server`. The inner error means that it gave no status.
+///
+/// The client routes by the shard map, which cannot change without a leader. So if no process answers
+/// at the map's address, this queries the configured one, where a replacement may run.
+async fn query_page_server(
+    client: &Client,
+    server: &PageServerConfig,
+) -> anyhow::Result<anyhow::Result<(ServerStatus, Option<ShardMap>)>> {
+    let worker = WorkerId { server: server.id, index: 0 };
+    let routing_error = match client.call_worker(worker, &GetServerStatus {}).await {
+        Ok(status) => {
+            return Ok(Ok((status, client.call_worker(worker, &GetStoredShardMap {}).await?)));
+        }
+        Err(error @ (ClientError::Connection { .. } | ClientError::Timeout { .. })) => error,
+        Err(error) => return Ok(Err(error.into())),
+    };
+    let connector = Connector::new(client.get_config())?;
+    let get_status = async {
+        let mut connection = connector.connect(&server.address, Endpoint::Worker(worker)).await?;
+        anyhow::Ok((connection.call(&GetServerStatus {}).await?, connection))
+    };
+    let reply = timeout(client.get_timeout(), get_status).await;
+    match reply.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        Ok((status, mut connection)) => {
+            let map =
+                timeout(client.get_timeout(), connection.call(&GetStoredShardMap {})).await??;
+            Ok(Ok((status, map)))
+        }
+        Err(error) => Ok(Err(anyhow!(
+            "{routing_error}; at its configured address {}: {error}",
+            server.address
+        ))),
+    }
 }
 
 /// Describes the records of a page server that the log with `lineage`, which ends at `log_end`, lacks.

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use surgepage_archive::{Archive, SegmentBuilder, SnapshotWriter, StoredPage};
 use surgepage_client::{ClusterConfig, PageId, Position};
-use surgepage_local_cluster::{ClusterLayout, NodeId};
+use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
 use surgepage_protocol::control::log::{ForceTrust, GetSavedPosition, JoinRecovery, ReplicaStatus};
+use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::shard::ShardId;
-use surgepage_protocol::{ReplicaId, ServerId};
+use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
+use surgepage_transport::{Connector, Endpoint};
 
 use super::commands::{append_uncommitted_batch, force_recovery};
 use super::disks::damage_batch;
@@ -288,4 +290,39 @@ async fn delayed_copy_of_a_forced_recovery_begins_no_further_epoch() {
     ] {
         assert!(reply.unwrap_err().to_string().contains("the log has continued"));
     }
+}
+
+/// Starts every node, and waits until each answers at its configured address.
+async fn start_at_configured_addresses(cluster: &LogCluster) {
+    cluster.start_all().unwrap();
+    for id in cluster.list_replicas() {
+        cluster.wait_for_status(id, "answers", |_| true).await;
+    }
+    let connector = Connector::new(cluster.get_config()).unwrap();
+    for server in &cluster.get_config().page_servers {
+        let endpoint = Endpoint::Worker(WorkerId { server: server.id, index: 0 });
+        wait_until("every page server answers", async || {
+            let mut connection = connector.connect(&server.address, endpoint).await.ok()?;
+            connection.call(&GetServerStatus {}).await.ok()
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn log_recovers_with_a_replaced_page_server_at_a_new_address() {
+    let mut cluster = LogCluster::start().await;
+    cluster.start_and_wait().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    lose_two_disks(&cluster).await;
+    cluster.wipe(NodeId::PageServer(ServerId(0))).unwrap();
+    let port = PortReservation::acquire().unwrap();
+    let set_address =
+        |config: &mut ClusterConfig| config.page_servers[0].address = port.get_address();
+    cluster.cluster.update_config(set_address).unwrap();
+    start_at_configured_addresses(&cluster).await;
+    let arguments = ["log", "force-recover", "--accept-loss-after", &end.to_string()];
+    cluster.run_command(&arguments).expect_success();
+    let page = cluster.connect().get_page(PageId::new(1, 0), end).await.unwrap();
+    assert!(page.unwrap().starts_with(b"saved"));
 }

@@ -1,0 +1,17 @@
+# No forced recovery was possible if a page server's replacement had a new address
+
+**Found by** a model testing the log service. 092edbd has it too.
+
+**Symptom.** Two of three machines, each with a log replica and a page server, were replaced at new addresses. `log force-recover` said
+"page server 0 must be running" with the lost machine's address, and `servers add` needs a leader.
+
+**Cause.** `check_page_servers` lists the servers of `cluster.toml`, but `Client::call_worker` connects to the address in the shard map.
+
+**Fix.** If the connection to the map's address fails or times out, the command queries the configured address. A process that answers at the
+map's address is still the one that is checked, and its refusal of a handshake or request still stops the command.
+
+**Test.** `log_recovers_with_a_replaced_page_server_at_a_new_address`. One run on real processes, which CI does not repeat, had an empty
+replacement and an old process that was ahead of the log. The command refused.
+
+**Cost.** A silent address delays the command by its timeout. An old process that is paused or cut off counts as lost once its replacement
+answers, so the runbook says to stop it. While an old process answers, the one at the configured address is not checked, as before.
