@@ -203,18 +203,24 @@ impl MetadataStore {
         self.store_manifest(&format_name("initial-wal", &[start.0]), wal).await
     }
 
-    /// Returns the object from [`Self::store_initial_wal`] that starts last at or before `position`.
+    /// Returns the object from [`Self::store_initial_wal`] that has `position`, or else the last one
+    /// before it. The objects of an interrupted restore and of its repetition can overlap.
     pub async fn load_initial_wal(&self, position: Position) -> Result<Batch> {
         if let Some(bytes) = self.load_manifest(&format_name("initial-wal", &[position.0])).await? {
             return Ok(Batch { start: position, bytes });
         }
         let names = self.list_names("initial-wal").await?;
-        if let Some([start]) = names.into_iter().rfind(|&[start]| start < position.0)
-            && let Some(bytes) = self.load_manifest(&format_name("initial-wal", &[start])).await?
-        {
-            return Ok(Batch { start: Position(start), bytes });
+        let mut last_batch = None;
+        for [start] in names.into_iter().rev().filter(|&[start]| start < position.0) {
+            let name = format_name("initial-wal", &[start]);
+            let Some(bytes) = self.load_manifest(&name).await? else { break };
+            let batch = Batch { start: Position(start), bytes };
+            if batch.get_end() > position {
+                return Ok(batch);
+            }
+            last_batch.get_or_insert(batch);
         }
-        Err(ArchiveError::Expired { requested: position }.into())
+        last_batch.ok_or_else(|| ArchiveError::Expired { requested: position }.into())
     }
 
     /// Returns the id of the next chunk that this process uploads.
@@ -239,5 +245,36 @@ impl MetadataStore {
             unix_seconds,
         };
         Ok(self.list_names("snapshots").await?.into_iter().map(create_name).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_config::ArchiveConfig;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn short_object_of_an_interrupted_restore_hides_no_wal() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let url = format!("file://{}", directory.path().display());
+        let config = ClusterConfig {
+            cluster_id: uuid::Uuid::new_v4(),
+            record_format: "postgres".to_owned(),
+            archive: Some(ArchiveConfig { url, ..ArchiveConfig::default() }),
+            ..ClusterConfig::default()
+        };
+        Archive::open_or_create(&config).await?;
+        let store = MetadataStore::open(&config).await?;
+        store.store_initial_wal(Position(120), vec![1; 10].into()).await?;
+        store.store_initial_wal(Position(100), vec![1; 100].into()).await?;
+        for (position, expected_start) in
+            [(119, 100), (129, 120), (130, 100), (199, 100), (200, 120)]
+        {
+            let batch = store.load_initial_wal(Position(position)).await?;
+            assert_eq!(batch.start, Position(expected_start), "{position}");
+        }
+        assert!(store.load_initial_wal(Position(99)).await.is_err());
+        Ok(())
     }
 }
