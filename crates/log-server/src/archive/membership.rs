@@ -58,6 +58,7 @@ pub(super) async fn acquire_membership(handle: &LogHandle) {
             let _ = update_record(handle, |record| {
                 record.member_directory = Some(claimant.get_directory().to_owned());
                 record.inherited_archive_id = Some(membership.archive_id);
+                record.was_relocated = false;
                 record.claim_id = record.claim_id.or(membership.claim_id);
                 record.addresses = replicas.map(|replica| replica.address.clone()).collect();
             });

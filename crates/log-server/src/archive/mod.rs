@@ -51,7 +51,7 @@ pub(crate) fn require_archive_check(handle: &LogHandle) {
     let record = ownership_record::load_record(handle);
     if handle.get_config().archive.is_some() {
         update_health(handle, |health| {
-            (health.is_relocated, health.conflict) = (record.is_relocated(handle), record.conflict)
+            (health.is_relocated, health.conflict) = (record.was_relocated, record.conflict)
         });
     }
 }

@@ -39,9 +39,11 @@ pub(super) async fn create_claimant(
     let (replica, record) = (handle.get_id(), handle.0.archive.record.borrow().clone());
     let mut claimant = create_own_claimant(handle)?;
     claimant.claim_id = record.claim_id;
-    // The only replica has no peer that could confirm its move.
+    // The only replica has no peer that could confirm its move. Without `record.addresses`, as in an
+    // empty directory, a move cannot be ruled out.
     claimant.is_relocated = !handle.0.peer_addresses.is_empty()
-        && handle.0.archive.health.borrow().is_relocation_unconfirmed();
+        && (record.addresses.is_empty()
+            || handle.0.archive.health.borrow().is_relocation_unconfirmed());
     claimant.is_confirmed =
         !claimant.is_relocated && record.inherited_archive_id == Some(archive.get_id());
     let incarnation = handle.get_replica_status().incarnation;
@@ -113,7 +115,7 @@ pub(super) fn record_ownership(handle: &LogHandle, archive: &Archive, claimant: 
         (record.is_new, record.conflict) = (false, None);
         (record.archive_id, record.claim_id) = (Some(archive.get_id()), claimant.claim_id);
         record.member_directory = Some(claimant.get_directory().to_owned());
-        record.inherited_archive_id = None;
+        (record.inherited_archive_id, record.was_relocated) = (None, false);
         record.addresses = replicas.map(|replica| replica.address.clone()).collect();
     });
     update_health(handle, |health| (health.was_verified, health.conflict) = (true, None));

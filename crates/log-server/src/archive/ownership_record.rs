@@ -22,6 +22,8 @@ pub(super) struct OwnershipRecord {
     pub archive_id: Option<Uuid>,
     /// The replicas' configured addresses at that time.
     pub addresses: Vec<String>,
+    /// Whether the last start found that most replicas had left `addresses` at once.
+    pub was_relocated: bool,
     /// The directory that the archive or a peer has confirmed as a part of the owner. A start
     /// discards it unless it is this one.
     pub member_directory: Option<String>,
@@ -35,13 +37,14 @@ pub(super) struct OwnershipRecord {
 
 impl OwnershipRecord {
     /// Returns whether the directory last owned the archive as part of a cluster elsewhere.
-    pub fn is_relocated(&self, handle: &LogHandle) -> bool {
+    fn is_relocated(&self, handle: &LogHandle) -> bool {
         let (replicas, moves) =
             (&handle.get_config().log_replicas, handle.0.client.list_moved_replicas());
         // A replica that has stayed must not vouch for peers whose old processes can still form a majority.
+        // After `was_relocated`, `moves` can hold the addresses that those peers published themselves.
         let unannounced_moves = replicas.iter().filter(|replica| {
             !self.addresses.contains(&replica.address)
-                && moves.iter().all(|moved| moved.id != replica.id)
+                && (self.was_relocated || moves.iter().all(|moved| moved.id != replica.id))
         });
         has_majority_moved(handle.get_config(), handle.get_id(), &self.addresses)
             || !self.addresses.is_empty() && 2 * unannounced_moves.count() > replicas.len()
@@ -69,6 +72,7 @@ pub(super) fn load_record(handle: &LogHandle) -> OwnershipRecord {
         if record.url != url {
             (record.url, record.addresses, record.conflict) = (url, Vec::new(), None);
         }
+        record.was_relocated = record.is_relocated(handle);
     });
     handle.0.archive.record.borrow().clone()
 }

@@ -109,7 +109,8 @@ impl<'a> OwnedArchive<'a> {
 
     async fn claim_ownership(&mut self) -> Result<(), UploadError> {
         self.archive.claim_ownership(&self.claimant, &get_lineage(self.handle)).await?;
-        self.has_claimed = true;
+        // The owner now has this process's directory, which stays valid when its peers move.
+        (self.has_claimed, self.claimant.is_relocated) = (true, false);
         Ok(())
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use surgepage_client::{PageId, Position};
 use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
 use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::discovery::MovedReplica;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 
 use super::replacement::publish_address;
@@ -166,12 +167,7 @@ async fn clone_of_the_only_replica_does_not_own_the_archive() {
     let (id, port) = (ReplicaId(0), PortReservation::acquire().unwrap());
     cluster.set_address(NodeId::LogReplica(id), &port.get_address(), None);
     cluster.start(NodeId::LogReplica(id)).unwrap();
-    let is_owner = wait_until("the clone has checked the archive's owner", async || {
-        let status = cluster.connect().call_replica(id, &GetReplicaStatus {}).await.ok()?;
-        let is_owner = status.archive.as_ref()?.archive_id.is_some();
-        (is_owner || has_archive_conflict(&status)).then_some(is_owner)
-    })
-    .await;
+    let is_owner = wait_for_owner_check(&cluster, id).await;
     assert!(!is_owner, "known issue: a clone of the only replica owns the archive");
 }
 
@@ -179,13 +175,28 @@ fn has_archive_conflict(status: &ReplicaStatus) -> bool {
     status.problems.iter().any(|problem| problem.kind == "archive_diverged")
 }
 
+/// Waits until each replica has failed to use the archive, and reports a problem of this `kind`.
+async fn wait_for_archive_problem(cluster: &TestCluster, kind: &str) {
+    for id in (0..3).map(ReplicaId) {
+        wait_for_status(cluster, id, kind, |status| {
+            status.archive.as_ref().is_some_and(|archive| archive.error.is_some())
+                && status.problems.iter().any(|problem| problem.kind == kind)
+        })
+        .await;
+    }
+}
+
 /// Gives `moved_count` replicas new addresses at once. Their directories keep host, path and inode,
-/// as those of cloned volumes do.
-async fn check_unannounced_majority(moved_count: usize) {
+/// as those of cloned volumes do. Returns the cluster, which refuses the archive, and its new ports.
+async fn check_unannounced_majority(moved_count: usize) -> (TestCluster, [PortReservation; 3]) {
     let ports = [(); 3].map(|()| PortReservation::acquire().unwrap());
     let mut cluster =
         TestCluster::start_with(ClusterLayout::default(), super::shorten_intervals).await;
     wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
+    // Each replica then has its record, and the archive has its directory.
+    for id in (0..3).map(ReplicaId) {
+        assert!(wait_for_owner_check(&cluster, id).await);
+    }
     cluster.kill_all();
     for (node, port) in cluster.list_nodes().into_iter().zip(&ports[..moved_count]) {
         cluster.set_address(node, &port.get_address(), None);
@@ -193,18 +204,10 @@ async fn check_unannounced_majority(moved_count: usize) {
     let path = cluster.directory.path().join("archive");
     fs::rename(&path, path.with_extension("unmounted")).unwrap();
     cluster.start_all().unwrap();
-    let wait_for_problem = async |kind: &str| {
-        for id in (0..3).map(ReplicaId) {
-            wait_for_status(&cluster, id, kind, |status| {
-                status.archive.as_ref().is_some_and(|archive| archive.error.is_some())
-                    && status.problems.iter().any(|problem| problem.kind == kind)
-            })
-            .await;
-        }
-    };
-    wait_for_problem("archive_unverified").await;
+    wait_for_archive_problem(&cluster, "archive_unverified").await;
     fs::rename(path.with_extension("unmounted"), &path).unwrap();
-    wait_for_problem("archive_diverged").await;
+    wait_for_archive_problem(&cluster, "archive_diverged").await;
+    (cluster, ports)
 }
 
 #[tokio::test]
@@ -215,4 +218,108 @@ async fn equal_directories_at_new_addresses_do_not_own_the_archive() {
 #[tokio::test]
 async fn replica_that_stays_does_not_confirm_a_majority_that_has_moved_at_once() {
     check_unannounced_majority(2).await;
+}
+
+/// Waits for the result of the owner check of the replica `id`, and returns whether it passed.
+async fn wait_for_owner_check(cluster: &TestCluster, id: ReplicaId) -> bool {
+    wait_until("the replica has checked the archive's owner", async || {
+        let status = cluster.connect().call_replica(id, &GetReplicaStatus {}).await.ok()?;
+        let is_owner = status.archive.as_ref()?.archive_id.is_some();
+        (is_owner || has_archive_conflict(&status)).then_some(is_owner)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn empty_directory_of_a_clone_does_not_own_the_archive() {
+    let id = ReplicaId(2);
+    let (cluster, _ports) = check_unannounced_majority(3).await;
+    cluster.kill(NodeId::LogReplica(id));
+    // The directory keeps its inode, as the root of a new volume does.
+    for entry in fs::read_dir(&cluster.get_config().log_replicas[2].data_directory).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }.unwrap();
+    }
+    cluster.start(NodeId::LogReplica(id)).unwrap();
+    assert!(!wait_for_owner_check(&cluster, id).await, "the empty replica owns the archive");
+}
+
+/// Waits until the replica `id` has stored a published move to `address`.
+async fn wait_for_stored_move(cluster: &TestCluster, id: usize, address: &str) {
+    let path = cluster.get_config().log_replicas[id].data_directory.join("replica-addresses.json");
+    wait_until("the replica has stored the move", async || {
+        let moves: Vec<MovedReplica> = serde_json::from_slice(&fs::read(&path).ok()?).unwrap();
+        moves.iter().any(|moved| moved.address == address && moved.version > 0).then_some(())
+    })
+    .await;
+}
+
+/// Moves replica 2 with `log replace-replica`, and then the others at once while the archive is
+/// unmounted. Returns once replica 2 has stored their addresses. With `should_restart`, it has
+/// restarted with the new configuration.
+async fn move_majority_after_announced_move(
+    should_restart: bool,
+) -> (TestCluster, [PortReservation; 3]) {
+    let ports = [(); 3].map(|()| PortReservation::acquire().unwrap());
+    let addresses = ports.each_ref().map(PortReservation::get_address);
+    let mut cluster =
+        TestCluster::start_with(ClusterLayout::default(), super::shorten_intervals).await;
+    wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
+    for id in (0..3).map(ReplicaId) {
+        assert!(wait_for_owner_check(&cluster, id).await);
+    }
+    let (id, node) = (ReplicaId(2), NodeId::LogReplica(ReplicaId(2)));
+    cluster.kill(node);
+    cluster.set_address(node, &addresses[2], None);
+    publish_address(&cluster, node);
+    cluster.start(node).unwrap();
+    assert!(wait_for_owner_check(&cluster, id).await);
+    for peer in 0..2 {
+        wait_for_stored_move(&cluster, peer, &addresses[2]).await;
+    }
+
+    let stopped_nodes = cluster.list_nodes().into_iter();
+    stopped_nodes
+        .filter(|&other| should_restart || other != node)
+        .for_each(|node| cluster.kill(node));
+    for (peer, address) in (0..2).map(ReplicaId).zip(&addresses) {
+        cluster.set_address(NodeId::LogReplica(peer), address, None);
+    }
+    let path = cluster.directory.path().join("archive");
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    cluster.start_all().unwrap();
+    for address in &addresses[..2] {
+        wait_for_stored_move(&cluster, 2, address).await;
+    }
+    (cluster, ports)
+}
+
+fn mount_archive(cluster: &TestCluster) {
+    let path = cluster.directory.path().join("archive");
+    fs::rename(path.with_extension("unmounted"), &path).unwrap();
+}
+
+#[tokio::test]
+async fn restart_does_not_confirm_a_majority_that_has_moved_after_an_announced_move() {
+    let (cluster, _ports) = move_majority_after_announced_move(true).await;
+    let (id, node) = (ReplicaId(2), NodeId::LogReplica(ReplicaId(2)));
+    cluster.kill(node);
+    mount_archive(&cluster);
+    cluster.start(node).unwrap();
+    assert!(!wait_for_owner_check(&cluster, id).await, "the restarted replica owns the archive");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a running replica confirms a moved majority")]
+async fn running_replica_does_not_confirm_a_majority_that_has_moved_after_an_announced_move() {
+    let (cluster, _ports) = move_majority_after_announced_move(false).await;
+    mount_archive(&cluster);
+    // A refused replica repeats its check, so only the timeout shows that no peer confirms it.
+    let wait_for_ownership = async {
+        while !wait_for_owner_check(&cluster, ReplicaId(0)).await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(60), wait_for_ownership).await;
+    assert!(result.is_err(), "known issue: a running replica confirms a moved majority");
 }
