@@ -14,3 +14,6 @@ Options that one of those transactions has replaced do not count. A model testin
 `repair_of_a_prepared_sequence_ignores_an_alter_sequence_that_a_crash_interrupted`.
 
 **Cost.** None.
+
+**Open.** A model testing the second fix found that `OWNED BY` in a savepoint updates `pg_sequence` but not `pg_class`, so the row that it replaced still counts.
+`repair_of_a_prepared_sequence_ignores_options_that_a_savepoint_replaced` is expected to fail. No fix was attempted.
