@@ -44,5 +44,7 @@ Models that wrote none of the fixes each read a part of them, and tested it on r
 | Log and forced recovery, 742b0dd | 40 moves, archive outages and upgrades from three releases, with 79,335 batches. | 43d18ef, delayed requests, the reports of a claim | 4, of which 3 lost data |
 | Store and caps, 742b0dd | Large batches, loads, migrated stores, and six fault runs with 717,000 pages. | c4a1d77, accc6f2 with a lagging copy | 3, of which 2 were regressions |
 | PostgreSQL, 742b0dd and 89f8705 | 92 imports under DDL, and partitions with 6,166 commits. | The races of 6e07228 and cc37f5f; 1b9f355 | 4, of which 2 were regressions |
+| Moves, copies and damaged objects, 89f8705 | Runbooks, claims and forced recoveries, with 1 million reads. | The triggers of 106a562, 4d2c7a8, 43d18ef and 1066793; S3 | 5, of which 2 lost data and 2 were regressions |
+| PostgreSQL restores and sequences, 0bb5ae1 | Interrupted restores, and the repair of sequences. | | 2, of which 1 was a regression |
 
 **No such attempt has been made on a fix that is newer than its part's last commit here.**

@@ -17,6 +17,7 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A foreign store of 0.1.0 | See bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
 | A stream without retention | See bug-t8ops-stream-disables-retention.md. | A PostgreSQL that replays the stream. |
 | A stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
+| A moved majority after an announced move | See bug-t9log-majority-moves-without-claim.md. | A field in `MovedReplica` that tells an announced move from a published one. |
 | The README's other rows with a test | The README gives it. | No fix was attempted. |
 | A file that changes often | `postgres-compute/src/node/history_limiter.rs` bounds the versions that are archived. | Unbounded space in the archive. |
 | An index that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
@@ -49,6 +50,7 @@ Most come from reading the fixes, and none has an expected-failure test.
 - `log force-recover` needs an upgraded survivor, and does not read the snapshots between the horizon's and the newest.
 - A damaged pin stops retention until its holder sets it again. An I/O error on a shard's newest manifest stops its snapshots until the manifest is moved out.
 - A takeover's request that is delayed by over a minute can fence a later command's session.
+- In a forced recovery, a page server's paused or cut-off old process counts as lost once its replacement answers at a new address.
 - A foreign snapshot of 0.1.0 passes if it has the same `cluster_id`.
 - A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
 - Nodes of earlier releases state no fixed settings, so theirs are not compared.
@@ -76,10 +78,10 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - After a forced recovery, a lagging replica may store a conflict with the archive, which an archive outage then prolongs.
 - 4,096 sessions add about 3 MB to the log's snapshot, which was not tried on a full log.
 - An empty replica of a copy can lead during an outage of the archive. With five replicas, two empty ones may confirm each other's shard map.
-- After an announced move, a replica that stays may take the addresses of a later, unannounced move of the majority for announced at its next restart.
 - `EIO` from opening a segment loses its number in `DiskFile::open_with`, so that replica refuses to start instead of copying the log.
 - A batch's whole index size is compared with one worker's headroom, so on many workers a batch that would fit may be fenced. Each new term restarts its 60 s.
 - Seen: under a write cap, a small writer waited 51 s behind four large ones.
+- Seen twice: after a forced recovery, emptied replicas copied a prefix of the leader's log, and the next `log force-recover` refused "logs of different epochs".
 - Seen: at a load of 270 on 32 cores, the replicas' handshakes timed out for half a minute in `batch_that_takes_seconds_to_replicate_is_saved`.
 - Seen: on an overloaded host, `read_back_waits_for_the_rebuild_of_a_destroyed_only_copy` once checked fewer than its 6,000 reads. Its margin is about 10%.
 
@@ -98,6 +100,8 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 - Two stalls together could apply `synchronous_standby_names` only after a promoted node's first commits (postgres-promotion-leads.md).
 - An unlogged `bloom` index logs no init fork, so it is probably broken on a promoted node, as on a stock standby.
+- `PreCommit_Notify` can wait for a lock after the commit has confirmed the lease.
+- A backend that drops temporary tables at its exit, with `synchronous_commit = off`, waits for the lease without handling interrupts.
 - Seen: 5 rows of a logical slot were not delivered in 1,760 calls with 262 timeouts. An error after the slot's save allows that; the cause was not confirmed.
 - Seen: one query on a node under promotion lacked 69 commits. It probably began in recovery, which allows that.
 - Seen: four PostgreSQL processes outlived their nodes in fault runs, before the postmaster got a signal at its agent's end.
