@@ -42,7 +42,7 @@ The cluster tests that are new since 092edbd ran repeatedly on four cores of an 
 - `read_back_waits_for_the_rebuild_of_a_destroyed_only_copy` once checked 6,000 reads or fewer. Another run checked 6,609, after 249 had failed in its fault, so
   about a second of further failures is enough. That cause is not confirmed, and the limit is unchanged.
 - Forced races that changed no outcome: an append before, at and after the first check of `archive claim`, and a page server that lacks the batch in a forced recovery.
-- `nodes_restart_with_a_configuration_that_has_no_current_replica_address` failed in 1 of 24 loaded runs. Its last replacement was killed before it owned the
-  archive, and after the restart asked peers that had not checked the archive yet. It then reports `archive_diverged` until its next check, and the test
-  sampled `status` once. It now waits for that state, so it no longer shows the brief false report, which is an open bug. A fix could let a peer delay its
-  answer until its own check has ended; that was not tried.
+- `nodes_restart_with_a_configuration_that_has_no_current_replica_address` failed in 1 of 24 loaded runs. A replica whose configuration has no peer's current
+  address restarts as relocated, and reports `archive_diverged` if it checks the archive before a peer has confirmed it. The test sampled `status` once.
+  **It is weaker now:** it waits for that one report to end, so it no longer shows this open bug. No fix was tried. A first guess, that the replica was killed
+  before it owned the archive, was wrong, as a second model saw in the log.
