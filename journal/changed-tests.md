@@ -46,3 +46,5 @@ The cluster tests that are new since 092edbd ran repeatedly on four cores of an 
   address restarts as relocated, and reports `archive_diverged` if it checks the archive before a peer has confirmed it. The test sampled `status` once.
   **It is weaker now:** it waits for that one report to end, so it no longer shows this open bug. No fix was tried. A first guess, that the replica was killed
   before it owned the archive, was wrong, as a second model saw in the log.
+- Two tests of migrated stores got `fenced` in one loaded run. They build two logs from one backup, which give out the same session id, and the first log's
+  dropped writer was still repeating its close. They now close it first. That cause comes from reading: 40 loaded runs did not repeat the failure.

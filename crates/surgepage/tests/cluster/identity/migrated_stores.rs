@@ -65,6 +65,8 @@ async fn create_with_foreign_store(record_format: &str) -> (TestCluster, Positio
         writer.append(batch).await.unwrap();
         let batch = encode_text(record_format, PageId::new(1, 0), b"end");
         let position = writer.append(batch).await.unwrap().end;
+        // A dropped writer repeats its close in the background, and both logs use one session id.
+        writer.close().await.unwrap();
         cluster.stop(SERVERS[1]).await.unwrap();
         assert_text(&cluster.connect(), position, b"end").await;
         cluster.stop_all().await.unwrap();
