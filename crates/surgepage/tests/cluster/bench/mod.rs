@@ -104,7 +104,7 @@ fn assert_answers_are_right(report: &Value) {
     assert!(report["records_checked"].as_u64() > Some(3000));
 }
 
-fn assert_faults_are_survived(faults: &[(u32, &str, &str)], options: &[&str]) {
+fn assert_faults_are_survived(faults: &[(u32, &str, &str)], options: &[&str]) -> Value {
     let directory = BenchDirectory::new();
     let schedule = directory.write_faults(faults);
     let report = directory.run_bench(&[&["--faults", &schedule], options].concat()).expect_json();
@@ -113,6 +113,7 @@ fn assert_faults_are_survived(faults: &[(u32, &str, &str)], options: &[&str]) {
     for fault in report["faults"].as_array().unwrap() {
         assert_eq!(fault["recovery_seconds"].is_null(), fault["action"] == "destroy", "{fault}");
     }
+    report
 }
 
 #[test]
@@ -199,7 +200,16 @@ fn destroyed_zone_and_older_disk_lose_nothing() {
 
 #[test]
 fn read_back_waits_for_the_rebuild_of_a_destroyed_only_copy() {
-    assert_faults_are_survived(&[(7, "destroy", "page-server:0")], &["--copies", "1"]);
+    // Twice the pages give one copy as many reads at the end as two copies have in the other tests.
+    let options = ["--copies=1", "--data-scale=2"];
+    let report = assert_faults_are_survived(&[(7, "destroy", "page-server:0")], &options);
+    let phases = report["phases"].as_array().unwrap();
+    let sum_counts =
+        |key: &str| phases.iter().map(|phase| phase[key].as_u64().unwrap()).sum::<u64>();
+    let answered_count = sum_counts("reads") - sum_counts("read_failures");
+    assert!(answered_count > 0, "{}", report["read_errors"]);
+    let checked_count = report["reads_checked"].as_u64().unwrap();
+    assert!(checked_count >= 6000 + answered_count, "{checked_count} of 6000 + {answered_count}");
 }
 
 #[test]
