@@ -9,6 +9,7 @@ use surgepage_local_cluster::{ClusterLayout, NodeId};
 use surgepage_postgres::encode_import_record;
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::control::node::{InjectFault, InjectedFault};
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::lineage::ANY_EPOCH;
@@ -17,7 +18,7 @@ use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
 
 use super::{REFUSED_CALL_TIMEOUT, REPLICAS, SERVERS, append_text, assert_text};
-use crate::harness::{TestCluster, encode_write, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
 use crate::monitoring::fetch_path;
 
 /// A cluster of release 0.1.0 whose page (1, 0) starts with "own". Its page-server-0/worker-0 is
@@ -302,6 +303,32 @@ async fn server_is_not_ready_until_its_migrated_store_is_confirmed() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn comparison_of_a_migrated_store_does_not_wait_for_a_commit_for_each_shard() {
+    const SHARD_COUNT: u32 = 256;
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let mut cluster = TestCluster::start_with(layout, |config| {
+        (config.no_archive, config.shard_count) = (true, SHARD_COUNT)
+    })
+    .await;
+    let client = cluster.connect();
+    append_text(&client, b"own").await;
+    cluster.stop(SERVERS[0]).await.unwrap();
+    // Imported pages are in no log, so only the peer can confirm the store.
+    cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+    let marker_path = get_store_path(&cluster).with_extension("unverified");
+    fs::write(&marker_path, "").unwrap();
+    // A commit for each shard would take twice the timeout.
+    let delay_micros = (2 * TIMEOUT / SHARD_COUNT).as_micros() as u64;
+    let fault = InjectedFault::SlowDisk { delay_micros };
+    client
+        .call_replica(ReplicaId(0), &InjectFault { fault, duration: 10 * TIMEOUT })
+        .await
+        .unwrap();
+    cluster.start(SERVERS[0]).unwrap();
+    wait_until("the store is confirmed", async || (!marker_path.exists()).then_some(())).await;
 }
 
 #[tokio::test]
