@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::BIN_DIRECTORY_VARIABLE;
 use surgepage_protocol::control::ControlRequest;
-use surgepage_protocol::control::log::OpenWriter;
+use surgepage_protocol::control::log::{GetSavedPosition, OpenWriter};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -27,9 +27,19 @@ pub enum Partition {
     Both,
 }
 
-/// Holds all bytes back for `duration`, from the node's first request to open a writer on.
+/// What a [`FenceDelay`] applies to.
+#[derive(Clone, Copy, PartialEq)]
+enum FenceFault {
+    /// All bytes are held back.
+    HoldBytes,
+    /// Each request for the saved position ends its connection. The delay starts with the first.
+    DropSavedPosition,
+}
+
+/// Applies `fault` for `duration`, from the node's first request to open a writer on.
 #[derive(Clone)]
 struct FenceDelay {
+    fault: FenceFault,
     duration: Duration,
     end_time: Arc<OnceLock<Instant>>,
     is_ended: watch::Sender<bool>,
@@ -38,19 +48,35 @@ struct FenceDelay {
 }
 
 impl FenceDelay {
-    async fn delay_bytes(&self, bytes: &[u8]) {
-        let method = OpenWriter::METHOD.as_bytes();
-        if !self.duration.is_zero() && bytes.windows(method.len()).any(|window| window == method) {
-            self.end_time.get_or_init(|| Instant::now() + self.duration);
-            for suffix in String::from_utf8_lossy(bytes).split("\"request_key\":").skip(1) {
+    /// Fails if the connection of `bytes` must end.
+    async fn delay_bytes(&self, bytes: &[u8]) -> Result<()> {
+        if self.duration.is_zero() {
+            return Ok(());
+        }
+        let text = String::from_utf8_lossy(bytes);
+        if text.contains(OpenWriter::METHOD) {
+            for suffix in text.split("\"request_key\":").skip(1) {
                 let key = suffix.chars().take_while(char::is_ascii_digit).collect();
                 self.request_keys.lock().unwrap().insert(key);
             }
         }
-        if let Some(&end_time) = self.end_time.get() {
-            let _ = timeout_at(end_time, self.is_ended.subscribe().wait_for(|is_ended| *is_ended))
-                .await;
+        if self.request_keys.lock().unwrap().is_empty()
+            || (self.fault == FenceFault::DropSavedPosition
+                && !text.contains(GetSavedPosition::METHOD))
+        {
+            return Ok(());
         }
+        let end_time = *self.end_time.get_or_init(|| Instant::now() + self.duration);
+        let mut is_ended = self.is_ended.subscribe();
+        match self.fault {
+            FenceFault::HoldBytes => {
+                let _ = timeout_at(end_time, is_ended.wait_for(|is_ended| *is_ended)).await;
+            }
+            FenceFault::DropSavedPosition => {
+                ensure!(*is_ended.borrow() || Instant::now() >= end_time, "the request is dropped")
+            }
+        }
+        Ok(())
     }
 }
 
@@ -72,7 +98,26 @@ impl ProxiedNode {
         options: &[&str],
         duration: Duration,
     ) -> Result<Self> {
+        Self::start_with_fault(database, options, FenceFault::HoldBytes, duration)
+    }
+
+    /// Starts a node that cannot get the saved position for `duration` after its first fence.
+    pub fn start_with_outage_after_fence(
+        database: &TestDatabase,
+        options: &[&str],
+        duration: Duration,
+    ) -> Result<Self> {
+        Self::start_with_fault(database, options, FenceFault::DropSavedPosition, duration)
+    }
+
+    fn start_with_fault(
+        database: &TestDatabase,
+        options: &[&str],
+        fault: FenceFault,
+        duration: Duration,
+    ) -> Result<Self> {
         let delay = FenceDelay {
+            fault,
             duration,
             end_time: Arc::default(),
             is_ended: watch::Sender::new(false),
@@ -150,7 +195,7 @@ async fn forward_bytes(
 ) -> Result<()> {
     let mut buffer = Vec::with_capacity(64 << 10);
     while source.read_buf(&mut buffer).await? > 0 {
-        delay.delay_bytes(&buffer).await;
+        delay.delay_bytes(&buffer).await?;
         partition.wait_for(|&partition| partition < blocking_partition).await?;
         destination.write_all(&buffer).await?;
         buffer.clear();

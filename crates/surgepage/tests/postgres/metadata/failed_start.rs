@@ -120,6 +120,38 @@ fn promotion_repeats_a_fence_that_has_timed_out() -> Result<()> {
 }
 
 #[test]
+fn start_repeats_a_takeover_that_fails_after_its_fence() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let old_primary = database.start_node(&[])?;
+    old_primary.endpoint.run_sql("create table t as select 1")?;
+    let duration = Client::DEFAULT_TIMEOUT * 3 / 2;
+    let primary = ProxiedNode::start_with_outage_after_fence(&database, &[], duration)?;
+    assert_eq!(primary.count_requested_sessions(), 2, "{}", primary.read_log());
+    assert_eq!(primary.endpoint.run_sql("insert into t values (2); table t")?, "1\n2");
+    Ok(())
+}
+
+#[test]
+fn promotion_repeats_a_takeover_that_fails_after_its_fence() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let old_primary = database.start_node(&[])?;
+    old_primary.endpoint.run_sql("create table t as select 1")?;
+    let node =
+        ProxiedNode::start_with_outage_after_fence(&database, &["--read-node"], 10 * TIMEOUT)?;
+    std::thread::scope(|scope| {
+        let promotion = scope.spawn(|| promote_node(&database, &node));
+        let result = crate::harness::wait_until("the takeover is repeated", || {
+            Ok(promotion.is_finished() || node.read_log().contains("previous primary; retrying"))
+        });
+        node.end_fence_delay();
+        promotion.join().unwrap().and(result)
+    })?;
+    assert!(node.count_requested_sessions() >= 2, "{}", node.read_log());
+    assert_eq!(node.endpoint.run_sql("insert into t values (2); table t")?, "1\n2");
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "known issue: a stalled promotion leaves no primary")]
 fn stalled_promotion_fences_no_primary_that_it_cannot_replace() {
     let run_scenario = || {
