@@ -110,6 +110,13 @@ fn faulty_leader_hands_over_within_a_second() {
 }
 
 #[test]
+fn reports_before_the_writers_change_their_route_cause_a_handover() {
+    // A writer's four reports span 300 ms.
+    let handovers = list_handovers(WRITER_PARTITION, 300);
+    assert!(matches!(handovers[..], [(_, HandoverCause::WriterPartition)]), "{handovers:?}");
+}
+
+#[test]
 fn leader_stays_through_overload_and_the_faults_of_others() {
     for fault in [
         Conditions { reporters: &[Writer(1)], ..WRITER_PARTITION },
