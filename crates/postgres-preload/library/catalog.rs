@@ -143,13 +143,18 @@ impl Catalog {
         }
     }
 
-    /// Returns the transactions whose updates of `pg_class` led to the row `sequence`. A change of a
-    /// sequence's increment or bounds gives it a new file, so it is such an update.
+    /// Returns the transactions whose updates led to the file of `sequence`. A change of a sequence's
+    /// increment or bounds gives it a new file, so it updates `pg_class`. `OWNED BY` updates only
+    /// `pg_sequence`.
     fn list_preceding_xids(&self, sequence: Relation) -> Vec<u32> {
-        let (versions, mut xids) =
-            (&self.sequence_versions[&sequence.oid], vec![sequence.version.xmin]);
+        let option_versions = self.sequence_options[&sequence.oid].iter().map(|row| &row.version);
+        let versions = self.sequence_versions[&sequence.oid].iter().chain(option_versions);
+        let mut xids: Vec<_> = (self.sequences.iter())
+            .filter(|row| row.locator.0 == sequence.locator.0 && !row.version.is_aborted())
+            .map(|row| row.version.xmin)
+            .collect();
         while let Some(version) =
-            versions.iter().find(|row| xids.contains(&row.xmax) && !xids.contains(&row.xmin))
+            versions.clone().find(|row| xids.contains(&row.xmax) && !xids.contains(&row.xmin))
         {
             xids.push(version.xmin);
         }

@@ -217,30 +217,25 @@ fn repair_of_a_prepared_sequence_ignores_an_alter_sequence_that_a_crash_interrup
 }
 
 #[test]
-#[should_panic(expected = "known issue: the sequence repeats a value")]
-fn repair_of_a_prepared_sequence_ignores_options_that_a_savepoint_replaced() {
-    let run_scenario = || -> Result<Option<String>> {
-        let Some(installation) = Installation::find_for_test() else { return Ok(None) };
-        let settings = ["max_prepared_transactions = 1"];
-        let (mut server, database) = import_server(&installation, &settings)?;
-        let stream = start_stream(&database, &mut server)?;
-        server.endpoint.run_sql(
-            "create unlogged sequence s start 1000 minvalue -100000; create table used (n int);
-             begin; alter sequence s increment -5;
-             savepoint a; alter sequence s owned by none; release a;
-             savepoint b; alter sequence s increment 1; release b;
-             select nextval('s'); alter sequence s set logged;
-             insert into used select nextval('s') from generate_series(1, 20);
-             prepare transaction 'p'",
-        )?;
-        server.stop()?;
-        drop(stream);
-        end_stream(&database, "--accept-loss")?;
-        let script = "commit prepared 'p'; select nextval('s') > max(n) from used";
-        Ok(Some(database.start_node(&[])?.endpoint.run_sql(script)?))
-    };
-    let is_new_value = run_scenario().unwrap();
-    assert_eq!(is_new_value.as_deref(), Some("t"), "known issue: the sequence repeats a value");
+fn repair_of_a_prepared_sequence_ignores_options_that_a_savepoint_replaced() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = import_server(&installation, &["max_prepared_transactions = 1"])?;
+    let stream = start_stream(&database, &mut server)?;
+    server.endpoint.run_sql(
+        "create unlogged sequence s start 1000 minvalue -100000; create table used (n int);
+         begin; alter sequence s increment -5;
+         savepoint a; alter sequence s owned by none; release a;
+         savepoint b; alter sequence s increment 1; release b;
+         select nextval('s'); alter sequence s set logged;
+         insert into used select nextval('s') from generate_series(1, 20);
+         prepare transaction 'p'",
+    )?;
+    server.stop()?;
+    drop(stream);
+    end_stream(&database, "--accept-loss")?;
+    let script = "commit prepared 'p'; select nextval('s') > max(n) from used";
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(script)?, "t");
+    Ok(())
 }
 
 #[test]
