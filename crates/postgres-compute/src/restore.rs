@@ -9,6 +9,7 @@ use tempfile::TempDir;
 use crate::error::{ComputeError, Result, refuse};
 use crate::log_reader::{LogReader, find_last_record_end};
 use crate::snapshot::{LocalObjects, MetadataStore, Snapshot, is_damage};
+use crate::xlog_record::WalSummary;
 
 /// The largest object into which a restore joins batches of WAL.
 const MAX_JOINED_BYTES: usize = 16 << 20;
@@ -31,9 +32,11 @@ impl RestoredDatabase {
         let source = MetadataStore::open(source).await?;
         let chunk_directory = TempDir::new_in(std::env::temp_dir().canonicalize()?)?;
         let objects = LocalObjects { directory: chunk_directory.path().to_owned() };
+        let mut follows_stock_snapshot;
         let snapshot = loop {
             let positions = source.list_consistent_positions().await?;
             let mut snapshot = source.load_snapshot(position).await?;
+            follows_stock_snapshot = !source.is_compute_snapshot(&snapshot);
             source.update_user_files(&mut snapshot, position).await?;
             // The state and the shutdown files of a compute node belong to the source's primary.
             // Those of a streamed server have sequences and BRIN range maps that its WAL lacks.
@@ -57,10 +60,25 @@ impl RestoredDatabase {
         // A forced recovery can lie between the snapshot and `position`.
         source.timeline.get_or_init(|| snapshot.identity.timeline);
         let mut log = LogReader::new(None, &source, snapshot.redo_start);
-        while log.read_records_until(position, snapshot.identity).await?.is_some() {}
+        let mut summary = WalSummary::default();
+        while let Some((start, wal)) = log.read_records_until(position, snapshot.identity).await? {
+            summary.add_batch(start, &wal);
+        }
         let end = log.get_record_end();
         if end != position {
             refuse!("position {position} is inside a WAL record: use {end} (LSN {})", Lsn(end));
+        }
+        if follows_stock_snapshot
+            && snapshot.shutdown.is_none()
+            && let Some(start) = summary.final_shutdown
+        {
+            match source.check_shutdown_manifest(start..position).await {
+                Err(error) if is_damage(&error) => refuse!(
+                    "cannot restore the unlogged tables: {error}. An earlier position, before the \
+                     shutdown checkpoint at {start}, needs none of that shutdown's files"
+                ),
+                result => result?,
+            }
         }
         Ok(Some(Self { source, snapshot, chunk_directory }))
     }

@@ -74,7 +74,9 @@ use self::user_files::UserFiles;
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, refuse};
 use crate::replication::sender::Feedback;
-use crate::snapshot::{MetadataStore, create_relation_files, run_blocking};
+use crate::snapshot::{
+    MetadataStore, ShutdownFiles, create_relation_files, is_damage, run_blocking,
+};
 
 /// How long a start that has timed out may take to shut PostgreSQL down cleanly.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(60);
@@ -301,11 +303,15 @@ impl ComputeNode {
         let target = find_catch_up_target(&context, options.role).await?;
         if options.role == Role::Primary {
             let newest_snapshot = context.store.load_snapshot(target).await?;
-            if may_repeat
-                && newest_snapshot.shutdown.is_some()
+            if let Some(files) = newest_snapshot.shutdown
                 && newest_snapshot.redo_start > snapshot.redo_start
             {
-                return Ok(None);
+                if may_repeat {
+                    return Ok(None);
+                }
+                if files.log_end == target {
+                    ShutdownFiles::refuse_start("the last shutdown's snapshot is unusable")?;
+                }
             }
             if let Some(files) = snapshot.shutdown {
                 files.restore(&context.store, &context.data_directory, target).await?;
@@ -320,6 +326,12 @@ impl ComputeNode {
         let start_position = download.download_wal(target, target).await?;
         if options.role == Role::Primary {
             download.summary.check_completeness()?;
+            if !has_shutdown_files && let Some(start) = download.summary.final_shutdown {
+                match context.store.check_shutdown_manifest(start..target).await {
+                    Err(error) if is_damage(&error) => ShutdownFiles::refuse_start(error)?,
+                    result => result?,
+                }
+            }
         }
         // The takeover has merged the previous primary's last edits.
         if options.role == Role::Primary {

@@ -5,8 +5,10 @@
 //! saves a WAL record before it accepts a connection, so they are restored at most once.
 
 use std::collections::HashSet;
+use std::fmt::Display;
 use std::fs::File;
 use std::io::Read;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -17,9 +19,9 @@ use surgepage_postgres_preload::retention::{PAGE_BYTES, is_brin_metapage, is_seq
 
 use super::file_set::{Contents, FileSet};
 use super::listing::{FileKind, ListedFile, list_files};
-use super::store::is_damage;
+use super::store::{format_name, is_damage};
 use super::upload::read_piece;
-use super::{MetadataStore, get_fork, run_blocking};
+use super::{MetadataStore, Snapshot, get_fork, run_blocking};
 use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
 use crate::error::{Result, WithPath, refuse};
 
@@ -81,12 +83,34 @@ impl ShutdownFiles {
             return Ok(());
         }
         match store.download_files(data_directory, &self.files).await {
-            Err(error) if is_damage(&error) => refuse!(
-                "cannot restore the unlogged tables: {error}. To continue with empty ones, start \
-                 a read node and promote it"
-            ),
+            Err(error) if is_damage(&error) => Self::refuse_start(error),
             result => result,
         }
+    }
+
+    /// Fails the start of a primary that lacks the files of the last shutdown for `reason`.
+    pub fn refuse_start(reason: impl Display) -> Result<()> {
+        refuse!(
+            "cannot restore the unlogged tables: {reason}. To continue with empty ones, start a read \
+             node and promote it"
+        )
+    }
+}
+
+impl MetadataStore {
+    /// Returns a damage error if the snapshot of the shutdown whose checkpoint record occupies
+    /// `checkpoint` has a manifest without a usable copy. An older snapshot cannot replace that one.
+    pub async fn check_shutdown_manifest(&self, checkpoint: Range<Position>) -> Result<()> {
+        let mut names = self.list_snapshots().await?;
+        names.retain(|name| (name.redo_start..name.consistent) == checkpoint);
+        if names.is_empty() && self.has_archived_stream_end(checkpoint.end).await? {
+            let prefix = format_name("snapshots", &[checkpoint.end.0, checkpoint.start.0]);
+            return Err(self.create_missing_error(&format!("{prefix}-*")));
+        }
+        for name in names {
+            self.load_listed_manifest::<Snapshot>(&name.to_object_name()).await?;
+        }
+        Ok(())
     }
 }
 

@@ -38,6 +38,12 @@ impl MetadataStore {
         self.store_manifest(OBJECT_NAME, StreamState { last_primary, end }).await
     }
 
+    /// Returns whether the last stream ended at `position`, with a snapshot of the stopped server.
+    pub(super) async fn has_archived_stream_end(&self, position: Position) -> Result<bool> {
+        let end = self.load_manifest::<StreamState>(OBJECT_NAME).await?.and_then(|state| state.end);
+        Ok(end.is_some_and(|end| end.position == position && end.data_directory.is_some()))
+    }
+
     /// Returns whether a compute node took `snapshot`. Those of format version 1 have no durable
     /// state, and unlike one from the end of a stream, no files of a shutdown.
     pub fn is_compute_snapshot(&self, snapshot: &Snapshot) -> bool {

@@ -4,9 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use surgepage_local_postgres::NodeProcess;
+use surgepage_postgres_process::{Installation, TemporaryServer};
 
-use super::{list_objects, publish_snapshot, shut_down_node};
+use super::restored_stock_files::stream_until_shutdown;
+use super::{check_restored_primary, list_objects, promote_node, publish_snapshot, shut_down_node};
 use crate::harness::{TestDatabase, assert_error_contains};
+use crate::stream_end::end_stream;
 
 const FOREIGN_OBJECT: &[u8] =
     include_bytes!("../../../../postgres-compute/src/snapshot/version_1.snapshot");
@@ -113,4 +117,52 @@ fn irreplaceable_object_without_a_good_copy_is_named_in_a_refusal() -> Result<()
     }
     assert_eq!(database.start_node(&[])?.endpoint.run_sql("select count(*) from t")?, row_count);
     Ok(())
+}
+
+#[test]
+fn lost_snapshot_of_a_stream_end_fails_a_start_and_a_restore() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::start_new(&installation, &["fsync = off"])?;
+    server.stop()?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    stream_until_shutdown(&database, &mut server, "create unlogged table t as select 7")?;
+    let position =
+        database.runtime.block_on(database.cluster.create_client()?.get_saved_position())?;
+    for damage in [Damage::FlippedBit, Damage::Missing] {
+        for path in list_newest_copies(&database, "snapshots")? {
+            damage_object(&path, damage, &[])?;
+        }
+        let result = check_restored_primary(&database, position, |_| Ok(()));
+        assert_error_contains(result, "cannot restore the unlogged tables");
+        assert_error_contains(database.start_node(&[]), "cannot restore the unlogged tables");
+        if matches!(damage, Damage::FlippedBit) {
+            list_newest_copies(&database, "snapshots")?.iter().try_for_each(fs::remove_file)?;
+        }
+        end_stream(&database, &server.data_directory)?;
+    }
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
+    Ok(())
+}
+
+#[test]
+fn damaged_snapshot_of_a_shutdown_fails_only_a_start_of_a_primary() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create unlogged table t as select 7; create table u as table t")?;
+    publish_snapshot(&primary)?;
+    shut_down_node(&mut primary)?;
+    let copies = list_newest_copies(&database, "snapshots")?;
+    copies.iter().try_for_each(|path| damage_object(path, Damage::FlippedBit, &[]))?;
+    assert_error_contains(database.start_node(&[]), "cannot restore the unlogged tables");
+    // Neither a restore nor a promotion uses the files of a compute node's shutdown.
+    let check_rows = |node: &NodeProcess| {
+        assert_eq!(node.endpoint.run_sql("table t; table u")?, "7");
+        Ok(())
+    };
+    let position =
+        database.runtime.block_on(database.cluster.create_client()?.get_saved_position())?;
+    check_restored_primary(&database, position, check_rows)?;
+    let read_node = database.start_node(&["--read-node"])?;
+    promote_node(&database, &read_node)?;
+    check_rows(&read_node)
 }

@@ -1,0 +1,20 @@
+# The loss of a shutdown's snapshot emptied unlogged tables without an error
+
+**Found by** a model reading the fix of [a lost chunk](bug-restore-fails-on-lost-chunk.md).
+
+**Symptom.** Both copies of the manifest that `end-stream` had written were damaged or missing. A restore at that LSN succeeded without the
+unlogged rows. A `start` did the same after damage to the manifest of a compute primary's shutdown.
+
+**Cause.** Both fell back to an older snapshot, which is right for everything that WAL describes. Only a lost chunk of the shutdown's own files was refused.
+
+**Fix.** If the WAL ends with a shutdown checkpoint and the node or the restore has no files of it, the manifests of that checkpoint must be readable.
+If none is listed, the stream's recorded end must not name one. A start also refuses if it could not use an intact manifest, as after the loss of a chunk of `pg_xact`.
+A restore after a compute node's snapshot is not checked, because it never uses a compute node's shutdown files.
+
+**Test.** In `metadata::damage`: `lost_snapshot_of_a_stream_end_fails_a_start_and_a_restore` and
+`damaged_snapshot_of_a_shutdown_fails_only_a_start_of_a_primary`.
+
+**Cost.** One listing for a start whose log ends with a shutdown checkpoint that has no files. Under that damage, a promotion replaces the `start`.
+
+**Limit.** If both copies of a compute primary's last manifest are deleted, the archive is exactly as after a crash just before their upload, and a start
+discards unlogged tables as after that crash. The same holds for a restore at the end of a stream that was later resumed, since only the last end is recorded.
