@@ -42,14 +42,15 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
             && flags & libc::O_CREAT != 0
         {
             unlogged::record_creation(&segment);
+            if !postgres::RecoveryInProgress() {
+                record_file_creation(path);
+            }
         }
         if let Some(OpenFile::Relation(segment)) = file
             && flags & libc::O_CREAT != 0
         {
             overlay::exclude_removed_pages();
-            if !postgres::RecoveryInProgress() {
-                record_file_creation(path);
-            } else if unlogged::is_unlogged(path) {
+            if postgres::RecoveryInProgress() && unlogged::is_unlogged(path) {
                 file = Some(OpenFile::InitForkCopy(segment));
             }
         }

@@ -5,6 +5,7 @@
 //! - `CREATE DATABASE` omits the space between `pd_lower` and `pd_upper`, where a visibility map and
 //!   a BRIN range map have their contents.
 //! - A copied or rewritten sequence keeps its `log_cnt`, and gives out that many values without WAL.
+//! - The init fork of an unlogged `bloom` index has no WAL, because generic WAL skips such relations.
 //!
 //! The transaction logs an image of each such page before it commits.
 
@@ -21,10 +22,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use crate::buffers::{LockedBuffer, count_permanent_blocks};
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
-use crate::postgres::{BufferTag, Opaque, RegisterXactCallback, XACT_EVENT_PRE_COMMIT};
+use crate::postgres::{BufferTag, INIT_FORK, Opaque, RegisterXactCallback, XACT_EVENT_PRE_COMMIT};
 use crate::redo::find_buffer;
 use crate::report::raise_error;
-use crate::retention::{PAGE_BYTES, Page, clear_sequence_reserve, has_contents_in_hole};
+use crate::retention::{
+    PAGE_BYTES, Page, clear_sequence_reserve, get_page_lsn, has_contents_in_hole, is_page_new,
+};
 use crate::shared::get_shared_state;
 use crate::unlogged::is_segment_unlogged;
 
@@ -102,9 +105,16 @@ fn find_created_pages() -> Result<(), String> {
     Ok(())
 }
 
-/// A page that needs an image is retained, or else a sequence's in shared buffers.
+/// A page that needs an image is retained, or else a sequence's in shared buffers. That of an init
+/// fork is logged at once.
 fn find_pages_in_file(path: &str, segment: Segment) -> io::Result<()> {
     let has_one_page = std::fs::metadata(path)?.len() == PAGE_BYTES as u64;
+    if has_one_page && segment.first_page.fork == INIT_FORK {
+        let mut buffer = LockedBuffer::read(segment.first_page);
+        buffer.log_change(|page| get_page_lsn(page) == 0 && !is_page_new(page));
+        buffer.release();
+        return Ok(());
+    }
     if !(has_one_page || CREATED_DATABASE.get().is_some()) || is_segment_unlogged(&segment)? {
         return Ok(());
     }

@@ -78,3 +78,24 @@ fn init_fork_survives_a_checkpoint_between_its_records() -> Result<()> {
     assert_eq!(read_node.endpoint.run_sql(script)?, "100");
     Ok(())
 }
+
+/// PostgreSQL writes no WAL for the init fork of this index.
+#[test]
+fn unlogged_bloom_index_survives_a_crash_and_a_promotion() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-ccheckpoint_timeout=1h"])?;
+    let read_node = database.start_node(&["--read-node"])?;
+    primary.endpoint.run_sql(
+        "create extension bloom; create unlogged table t (n int); create index on t using bloom (n);
+         begin; savepoint a; create index on t using bloom (n); rollback to a;
+         create index dropped on t using bloom (n); drop index dropped;
+         create index on t using bloom (n); commit",
+    )?;
+    drop(primary);
+    let script = "insert into t select generate_series(1, 100); set enable_seqscan = off;
+         select n from t where n = 7";
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql(script)?, "7");
+    crate::takeover::promote_node(&database, &read_node)?;
+    assert_eq!(read_node.endpoint.run_sql(script)?, "7");
+    Ok(())
+}
