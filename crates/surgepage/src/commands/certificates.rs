@@ -8,6 +8,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_protocol::control::Role;
 use surgepage_protocol::duration::parse_duration;
 
+use super::init::update_host_files;
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::exit_status::UsageError;
 use crate::table::format_table;
@@ -51,6 +52,8 @@ enum Action {
         common: CommonArguments,
     },
     /// Create the authority if there is none, and a credential for each node that has none
+    ///
+    /// It also adds new and moved nodes to the hosts directory of `init`.
     #[command(after_help = format_example("create"))]
     Create(CommonArguments),
     /// Create one more credential
@@ -97,11 +100,14 @@ pub fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     | Action::Renew { common, .. }
     | Action::AddAuthority(common)
     | Action::RemoveOldAuthorities(common)) = &action;
-    let authority =
-        apply_action(&action, &common.cluster.load_config()?).map_err(|error| match error {
-            CertificateError::Invalid(reason) => anyhow::Error::new(UsageError(reason)),
-            error => error.into(),
-        })?;
+    let config = common.cluster.load_config()?;
+    let authority = apply_action(&action, &config).map_err(|error| match error {
+        CertificateError::Invalid(reason) => anyhow::Error::new(UsageError(reason)),
+        error => error.into(),
+    })?;
+    if let Action::Create(_) = action {
+        update_host_files(&common.cluster.path, config)?;
+    }
     let credentials = authority.list_credentials()?;
     let rows = credentials.iter().map(|credential| CredentialRow {
         name: credential.name.clone(),

@@ -208,6 +208,23 @@ fn link_host_files(directory: &Path, config: &ClusterConfig) -> std::io::Result<
     })
 }
 
+/// Adds new and moved nodes to the `hosts` directory, if `init` has written one beside `config_path`.
+pub fn update_host_files(config_path: &Path, mut config: ClusterConfig) -> anyhow::Result<()> {
+    let directory = std::path::absolute(config_path)?.with_file_name("");
+    // The links repeat the layout of `init`.
+    let Some(tls) = &mut config.tls else { return Ok(()) };
+    let default_directory = TlsConfig::default().directory;
+    if config_path.ends_with("cluster.toml")
+        && tls.directory == config_path.with_file_name(&default_directory)
+        && directory.join("hosts").is_dir()
+    {
+        tls.directory = default_directory;
+        link_host_files(&directory, &config)
+            .with_context(|| format!("cannot write to {}", directory.join("hosts").display()))?;
+    }
+    Ok(())
+}
+
 /// Links what a process with `credential` needs into `hosts/HOST`.
 pub fn link_credential_files(
     directory: &Path,

@@ -29,7 +29,8 @@ pub struct Arguments {
     /// The position to restore
     #[arg(long)]
     position: Position,
-    /// The configuration of a cluster that has never started; its start_position is rewritten
+    /// The configuration of a cluster that has never started. Its start_position and is_imported are
+    /// rewritten, and its shard_count becomes the source's
     #[arg(long, value_name = "FILE", required_unless_present = "dir", conflicts_with = "dir")]
     target: Option<PathBuf>,
     /// Create a local cluster in this directory instead, for `dev up`

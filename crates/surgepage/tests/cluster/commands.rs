@@ -94,6 +94,33 @@ async fn records_file_gives_the_same_page_however_it_was_saved() {
         .expect_error(1, "not yet received");
 }
 
+#[test]
+fn certificates_create_links_the_files_of_added_and_moved_nodes() {
+    let directory = create_directory();
+    let nodes = ["--log-replicas=127.0.0.1", "--page-servers=127.0.0.2", "--no-archive"];
+    let arguments = ["init", "--dir", directory.path().to_str().unwrap()];
+    run_command(&[&arguments[..], &nodes].concat()).expect_success();
+    let config_path = directory.path().join("cluster.toml");
+    let mut config = surgepage_config::ClusterConfig::load(&config_path).unwrap();
+    config.log_replicas[0].address = "127.0.0.3:7400".to_owned();
+    let mut server = config.page_servers[0].clone();
+    (server.id.0, server.address, server.metrics_address) = (1, "127.0.0.4:7500".to_owned(), None);
+    config.page_servers.push(server);
+    config.save(&config_path).unwrap();
+    run_command(&["certificates", "create", "--cluster", config_path.to_str().unwrap()])
+        .expect_success();
+    for (host, node) in [("127.0.0.3", "log-replica-0"), ("127.0.0.4", "page-server-1")] {
+        let host_directory = directory.path().join("hosts").join(host);
+        assert_eq!(fs::read_dir(host_directory.join("certificates")).unwrap().count(), 2);
+        for file in
+            ["cluster.toml", "certificates/authority.pem", &format!("certificates/{node}.pem")]
+        {
+            let expected = fs::read(directory.path().join(file)).unwrap();
+            assert_eq!(fs::read(host_directory.join(file)).unwrap(), expected, "{file}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn init_writes_a_working_cluster_with_private_keys_for_each_host() {
     let directory = create_directory();
