@@ -10,7 +10,7 @@
 - **The same mistake elsewhere:** a damaged `import-complete` kept the archive from opening, although only its existence matters. A damaged `object-index/head` stopped
   `put_object` and `restore`. A damaged segment failed a read although another uploader's segment held its records, or although a snapshot at the log's end needed none of them.
   `ages`, `log-start`, `delays/`, the log sorted by shard, older owners and PostgreSQL's snapshots were already tolerated.
-- **Unchanged:** a damaged pin stops retention until its holder sets it again, since its position is unknown. An I/O error on a manifest that may be a shard's newest
-  cannot be told from an outage, and stops that shard's snapshots until the manifest is moved out.
+- **Unchanged:** a damaged pin stops retention until its holder sets it again, since its position is unknown. For an I/O error on a manifest, see
+  bug-unreadable-manifest-stops-snapshots.md.
 - **Test:** `damaged_objects.rs` in the archive's tests, and `damaged_head_of_the_object_index_stops_no_write_or_restore`.
 - **Cost:** one more listing in the check of an export's or restore's position.

@@ -48,7 +48,7 @@ impl Archive {
         &self,
         shards: &ShardSet,
     ) -> Result<BTreeMap<ShardId, Position>, ArchiveError> {
-        let snapshots = self.find_readable_snapshots(shards, Position::MAX).await?;
+        let snapshots = self.select_readable_snapshots(shards, |_| true).await?;
         Ok(snapshots.into_iter().map(|(shard, snapshot)| (shard, snapshot.name.start)).collect())
     }
 
@@ -110,6 +110,34 @@ impl Archive {
         Ok(self.select_snapshots(shards, &names, |_| true).await?.snapshots)
     }
 
+    /// Selects the newest snapshots, to decide which are due. A manifest that is damaged, or whose read
+    /// fails while the archive answers, holds no shard, which at worst causes one more snapshot.
+    pub(crate) async fn select_readable_snapshots(
+        &self,
+        shards: &ShardSet,
+        predicate: fn(&ShardSnapshot) -> bool,
+    ) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
+        let mut names = self.list_snapshots(Position::MAX).await?;
+        loop {
+            match self.read_manifests(shards, &names, predicate).await {
+                Ok(selection) => return Ok(selection.snapshots),
+                Err((failed_name, _)) => names.retain(|name| *name != failed_name),
+            }
+            self.check_identity().await?;
+        }
+    }
+
+    /// Reads every snapshot that ends after `position`, and fails if one is damaged.
+    pub async fn verify_snapshots_after(&self, position: Position) -> Result<(), ArchiveError> {
+        let archive = self.clone().with_long_retries();
+        let names = archive.list_snapshots(Position::MAX).await?;
+        for name in names.into_iter().filter(|name| name.end > position) {
+            let shards = archive.find_manifest(name).await?.unwrap_or_default().shards;
+            archive.verify_blocks(name, shards.into_values().flatten().collect()).await?;
+        }
+        Ok(())
+    }
+
     /// In an archive that replaced a lost one, a late manifest of the lost one holds no shard.
     async fn find_manifest(&self, name: SnapshotName) -> Result<Option<Manifest>, ArchiveError> {
         match self.find_json(&name.to_path()).await {
@@ -128,6 +156,16 @@ impl Archive {
         names: &[SnapshotName],
         predicate: fn(&ShardSnapshot) -> bool,
     ) -> Result<SnapshotSelection, ArchiveError> {
+        self.read_manifests(shards, names, predicate).await.map_err(|(_, error)| error)
+    }
+
+    /// Like [`Self::select_snapshots`], and names the manifest whose read has failed.
+    async fn read_manifests(
+        &self,
+        shards: &ShardSet,
+        names: &[SnapshotName],
+        predicate: fn(&ShardSnapshot) -> bool,
+    ) -> Result<SnapshotSelection, (SnapshotName, ArchiveError)> {
         let mut names = names.iter().copied().rev();
         let (mut missing_shards, mut selection) = (shards.0.clone(), SnapshotSelection::default());
         loop {
@@ -157,7 +195,7 @@ impl Archive {
                         selection.damaged_manifests.push((error, shards));
                         continue;
                     }
-                    Err(error) => return Err(error),
+                    Err(error) => return Err((name, error)),
                 };
                 // An import does not list the pages of a page server.
                 let is_verified = manifest.is_verified

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
-use crate::catalog::{ShardSnapshot, SnapshotSelection};
+use crate::catalog::ShardSnapshot;
 use crate::shard_tasks::run_shard_tasks;
 use crate::{Archive, ArchiveError, ReconstructOptions};
 
@@ -24,9 +24,10 @@ impl Archive {
         &self,
         shards: &ShardSet,
     ) -> Result<Vec<ShardId>, ArchiveError> {
-        let newest = self.find_readable_snapshots(shards, Position::MAX).await?;
+        let newest = self.select_readable_snapshots(shards, |_| true).await?;
         let shards = filter_unverified_shards(&newest);
-        let verified = self.select_verified_snapshots(&shards, Position::MAX).await?.snapshots;
+        let verified =
+            self.select_readable_snapshots(&shards, |snapshot| snapshot.is_verified).await?;
         let needs_snapshot = |shard: &ShardId| {
             verified
                 .get(shard)
@@ -74,8 +75,9 @@ impl Archive {
         if shards.0.is_empty() {
             return Ok(());
         }
-        let mut verified =
-            self.select_verified_snapshots(&shards, position).await?.into_newest()?;
+        let names = self.list_snapshots(position).await?;
+        let selection = self.select_snapshots(&shards, &names, |snapshot| snapshot.is_verified);
+        let mut verified = selection.await?.into_newest()?;
         let log_start = self.find_contiguous_log_start(position).await?;
         for shard in shards.0 {
             let snapshot = verified.remove(&shard);
@@ -87,15 +89,6 @@ impl Archive {
             }
         }
         Ok(())
-    }
-
-    async fn select_verified_snapshots(
-        &self,
-        shards: &ShardSet,
-        position: Position,
-    ) -> Result<SnapshotSelection, ArchiveError> {
-        let names = self.list_snapshots(position).await?;
-        self.select_snapshots(shards, &names, |snapshot| snapshot.is_verified).await
     }
 
     /// Returns the oldest position from which the archived log has no gap up to `position`.

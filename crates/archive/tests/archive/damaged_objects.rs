@@ -1,6 +1,7 @@
 //! Damaged objects whose contents are superseded or redundant.
 
 use std::fs;
+use std::os::unix::net::UnixListener;
 use std::path::Path;
 
 use anyhow::Result;
@@ -43,6 +44,30 @@ async fn damaged_newest_manifest_keeps_older_snapshots_until_it_is_superseded() 
     flip_last_bit(&fixture.list_files("manifests")[1])?;
     assert_error(expire_log(archive, Position::MAX).await, "manifests/");
     fixture.assert_pages_match(RECORD_COUNT).await?;
+    let starts = archive.find_replay_starts(&shards).await?;
+    assert_eq!(Vec::from_iter(starts.into_values()), [fixture.get_position(200); 8]);
+
+    fixture.write_snapshot(0..SHARD_COUNT, 1500..1600).await?;
+    expire_log(archive, Position::MAX).await?;
+    assert_eq!(fixture.list_files("manifests").len(), 1);
+    fixture.assert_pages_match(RECORD_COUNT).await
+}
+
+#[tokio::test]
+async fn read_error_of_the_newest_manifest_stops_no_snapshot() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    let (archive, shards) = (&fixture.archive, ShardSet((0..SHARD_COUNT).map(ShardId).collect()));
+    fixture.upload_log(0..RECORD_COUNT, 100).await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 200..300).await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 1000..1100).await?;
+    // A socket is listed as an object, and no user can open it.
+    let socket_path = fixture.directory.path().join("socket");
+    UnixListener::bind(&socket_path)?;
+    fs::rename(socket_path, &fixture.list_files("manifests")[1])?;
+    let expected_files = fixture.list_files("log");
+    assert!(expire_log(archive, Position::MAX).await.is_err());
+    assert_eq!(fixture.list_files("log"), expected_files);
+    assert!(archive.list_unverified_shards(&shards).await?.is_empty());
     let starts = archive.find_replay_starts(&shards).await?;
     assert_eq!(Vec::from_iter(starts.into_values()), [fixture.get_position(200); 8]);
 

@@ -45,6 +45,21 @@ async fn lost_pin_keeps_its_log_until_it_is_set_again() -> Result<()> {
 }
 
 #[tokio::test]
+async fn damaged_pin_keeps_the_log_of_a_position_that_no_pass_has_seen() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fill_archive(&fixture).await?;
+    fixture.archive.set_log_pin("engine", Position::MAX).await?;
+    fixture.archive.delete_expired(&mut UnrecordedTime::default(), Position::MAX).await?;
+    fixture.archive.set_log_pin("engine", fixture.get_position(800)).await?;
+    fs::write(&fixture.list_files("pins")[0], "damaged")?;
+    assert_error(expire_log(&fixture.archive, Position::MAX).await, "pins/engine");
+    fixture.assert_pages_match(800).await?;
+    fixture.archive.set_log_pin("engine", fixture.get_position(800)).await?;
+    expire_log(&fixture.archive, Position::MAX).await?;
+    fixture.assert_pages_match(800).await
+}
+
+#[tokio::test]
 async fn time_of_a_pass_whose_reply_was_lost_counts_once() -> Result<()> {
     let fixture = Fixture::create().await?;
     fill_archive(&fixture).await?;
