@@ -8,5 +8,5 @@ A model reading the command found both, and the tests reproduced them.
 | A fenced leader saved an append that had waited, so its page servers could be ahead of the claiming log. | The fence refused only new requests and acknowledgements. | A fenced leader seals its open entry at once, and admits nothing. | `waiting_append_is_not_saved_while_the_archive_has_another_owner` |
 
 - **Cost:** a replica whose archive has another owner reads that owner once more each second.
-- **Remaining:** the command waits 12 s for such a report, so it misses a replica that is stopped, or whose archive is slow. The unarchived log of that replica stays
-  on its disk. Requiring `--old-replicas-are-stopped` for a refused connection would break the released procedure, and would not show that log either.
+- **Remaining:** the command waits 12 s for such a report, so it misses a replica that is stopped, or whose archive is slow. The operator must now accept
+  the loss of such log (bug-claim-drops-log-of-stopped-replicas.md).

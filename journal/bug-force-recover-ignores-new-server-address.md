@@ -13,5 +13,5 @@ map's address is still the one that is checked, and its refusal of a handshake o
 **Test.** `log_recovers_with_a_replaced_page_server_at_a_new_address`. One run on real processes, which CI does not repeat, had an empty
 replacement and an old process that was ahead of the log. The command refused.
 
-**Cost.** A silent address delays the command by its timeout. An old process that is paused or cut off counts as lost once its replacement
-answers, so the runbook says to stop it. While an old process answers, the one at the configured address is not checked, as before.
+**Cost.** A silent address delays the command by its timeout. An old process that does not answer needs the operator's confirmation
+(bug-force-recover-takes-absence-for-loss.md). While an old process answers, the one at the configured address is not checked, as before.

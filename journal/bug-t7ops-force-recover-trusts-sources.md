@@ -9,5 +9,4 @@ A model testing the operator's tools found the first two, and a model reading th
 | On a machine without the archive's mount, it skipped the comparison with the archive. | It took a missing archive for a lost one. | The surviving replica must miss it too. | `archive_that_only_the_command_cannot_find_is_not_taken_for_lost` |
 
 - **Cost:** one read of the whole database from the archive in each run that names a page server to empty, unless the other servers have every shard.
-- **Remaining:** an archive that is unmounted on the survivor too equals a lost one. The operator then accepts the loss of log that the archive still holds, and
-  the replicas refuse requests once it returns. Only a further mandatory option could tell the two apart, and the released runbook has none.
+- **Later:** an archive that is unmounted on the survivor too no longer counts as lost (bug-force-recover-takes-absence-for-loss.md).

@@ -48,7 +48,7 @@ def test_claim_fences_a_stopped_replica_that_cannot_reach_the_archive() -> None:
         copy_address = f"{cluster.host}:31450"
         cluster.config_path.write_text(copy_text.replace(replica.address, copy_address))
         replica.start_process()
-        arguments = ["archive", "claim", "--old-replicas-are-stopped"]
+        arguments = ["archive", "claim", "--old-replicas-are-stopped", "--accept-loss-after=0"]
         wait_until(
             "the copy has claimed the archive",
             lambda: cluster.run_command(*arguments, check=False).returncode == 0,

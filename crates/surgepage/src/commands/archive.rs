@@ -7,6 +7,7 @@ use surgepage_postgres_compute::RestoredDatabase;
 use surgepage_protocol::control::log::ReplicaStatus;
 
 use super::archive_claim::claim_archive;
+use super::log::find_surviving_log_start;
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::transfer::has_atomic_batches;
 
@@ -34,6 +35,8 @@ enum Action {
         common: CommonArguments,
     },
     /// Start a new archive with the log that a running cluster still holds
+    ///
+    /// It needs a leader, unless the log needs `log force-recover`.
     #[command(after_help = "Example:\n  surgepage archive create --cluster cluster.toml")]
     Create(CommonArguments),
     /// Give the archive to a running cluster after a majority of its log replicas moved at once
@@ -44,6 +47,9 @@ enum Action {
         /// Confirm that each old replica that does not answer is stopped for good
         #[arg(long = "old-replicas-are-stopped")]
         are_old_replicas_stopped: bool,
+        /// The end of this log. Accept the loss of any later log of old replicas that do not answer
+        #[arg(long, value_name = "POSITION")]
+        accept_loss_after: Option<Position>,
         #[command(flatten)]
         common: CommonArguments,
     },
@@ -93,10 +99,12 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             let position = RestoredDatabase::find_newest_position(config, position).await?;
             common.output.print(&position, ToString::to_string)
         }
-        Action::Claim { are_old_replicas_stopped, .. } => {
+        Action::Claim { are_old_replicas_stopped, accept_loss_after, .. } => {
             let client = common.client.create_client()?;
             let leader = find_leader(&client).await?.id;
-            let archived = claim_archive(config, &client, leader, are_old_replicas_stopped).await?;
+            let archived =
+                claim_archive(config, &client, leader, are_old_replicas_stopped, accept_loss_after)
+                    .await?;
             common.output.print(&archived, |archived| {
                 format!("this cluster continues the archive from position {archived}")
             })
@@ -147,7 +155,10 @@ async fn find_leader(client: &Client) -> anyhow::Result<ReplicaStatus> {
 /// an archive, and a page server that is down may need all of it.
 async fn find_retained_log_start(client: &Client) -> anyhow::Result<Position> {
     let status = client.get_cluster_status().await;
-    let leader = status.find_leader().context("the log service has no leader")?;
+    let Some(leader) = status.find_leader() else {
+        let start = find_surviving_log_start(client, &status).await;
+        return start.context("the log service has no leader");
+    };
     let replicas = status.log_replicas.iter().filter_map(|node| node.status.as_ref());
     let current_replicas = replicas.filter(|replica| replica.is_current && !replica.is_recovering);
     Ok(current_replicas.map(|replica| replica.trimmed).fold(leader.trimmed, Position::min))

@@ -1,5 +1,6 @@
 //! `surgepage archive claim`, which returns only once the previous owner has stopped serving.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
@@ -9,8 +10,9 @@ use surgepage_archive::Archive;
 use surgepage_client::{Client, ClientError};
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
+use surgepage_log::has_quorum;
 use surgepage_protocol::control::archive::{AnnounceArchiveClaim, OWNER_CHECK_INTERVAL};
-use surgepage_protocol::control::log::{GetLineage, GetReplicaStatus};
+use surgepage_protocol::control::log::{DiskTrust, GetLineage, GetReplicaStatus};
 use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::{Connector, Endpoint, TransportError};
 use tokio::time::{sleep, timeout};
@@ -25,13 +27,22 @@ const OWNER_READ_TIME: Duration = Duration::from_secs(2);
 /// What is known about a replica of the previous owner.
 enum OldReplica {
     /// No such process listens at its address. One that starts reads the owner before it serves.
+    /// Its disk may hold log that is not archived.
     Absent,
     /// It has acknowledged nothing past `log_end`.
     Running {
         log_end: Position,
         is_fenced: bool,
+        disk_trust: DiskTrust,
     },
     Unreachable(TransportError),
+}
+
+impl OldReplica {
+    fn get_disk_trust(&self) -> Option<DiskTrust> {
+        let Self::Running { disk_trust, .. } = self else { return None };
+        Some(*disk_trust)
+    }
 }
 
 /// Gives the archive to the cluster that `leader` leads. Returns the end of the archived log.
@@ -40,6 +51,7 @@ pub async fn claim_archive(
     client: &Client,
     leader: ReplicaId,
     are_old_replicas_stopped: bool,
+    accept_loss_after: Option<Position>,
 ) -> anyhow::Result<Position> {
     let archive = Archive::open(config).await?;
     let (_, saved) = check_archive_end(&archive, client, leader).await?;
@@ -58,7 +70,21 @@ pub async fn claim_archive(
         });
         join_all(calls).await.into_iter().collect::<anyhow::Result<Vec<_>>>()
     };
-    check_old_log_ends(&contact_old_replicas(None).await?, saved)?;
+    // Every saved record is on a replica of any quorum.
+    let check_quorum = |trust_levels: Vec<DiskTrust>| {
+        ensure!(
+            old_addresses.is_empty()
+                || has_quorum(trust_levels, config.log_replicas.len(), false)
+                || accept_loss_after.is_some_and(|position| position <= saved),
+            "too few old log replicas answer with a current disk, so they may hold saved log that is \
+             not archived; start them, or add --accept-loss-after {saved} if their logs end there, or \
+             to drop the rest"
+        );
+        Ok(())
+    };
+    let states = contact_old_replicas(None).await?;
+    check_old_log_ends(&states, saved)?;
+    check_quorum(states.iter().filter_map(|(_, state)| state.get_disk_trust()).collect())?;
 
     let claim_id = Uuid::new_v4();
     archive.move_ownership(config, &lineage, claim_id).await?;
@@ -70,6 +96,7 @@ pub async fn claim_archive(
     let incomplete = "the claim is incomplete; run this command again";
     let stopped = "the old replicas accepted log during the claim, and now neither cluster serves; \
                    to keep that log, run this command with the old cluster's file";
+    let mut fenced_replicas = BTreeMap::new();
     loop {
         // By the deadline, a replica that this command cannot see has read the new owner.
         let is_overdue = Instant::now() >= deadline;
@@ -77,12 +104,15 @@ pub async fn claim_archive(
         let states = contact_old_replicas(Some(&fence)).await.context(incomplete)?;
         check_old_log_ends(&states, saved).context(stopped)?;
         for (address, state) in states {
-            let OldReplica::Running { is_fenced, .. } = state else { continue };
+            let OldReplica::Running { is_fenced, disk_trust, .. } = state else { continue };
             ensure!(
                 is_fenced || !is_overdue,
                 "the replica at {address} still serves, so {incomplete}"
             );
-            fenced_count += usize::from(is_fenced);
+            if is_fenced {
+                fenced_count += 1;
+                fenced_replicas.insert(address, disk_trust);
+            }
         }
         if is_overdue || fenced_count == config.log_replicas.len() {
             break;
@@ -94,10 +124,10 @@ pub async fn claim_archive(
         if let Some(log_end) =
             archive.find_replaced_log_end(id, claim_id).await.context(incomplete)?
         {
-            let state = OldReplica::Running { log_end, is_fenced: true };
-            check_old_log_ends(&[(address, state)], saved).context(stopped)?;
+            check_old_log_end(address, log_end, saved).context(stopped)?;
         }
     }
+    check_quorum(fenced_replicas.into_values().collect()).context(incomplete)?;
     let (archived, _) = check_archive_end(&archive, client, leader).await.context(incomplete)?;
 
     // A replica that misses this learns the id from its peers. Earlier releases need none.
@@ -131,13 +161,18 @@ async fn check_archive_end(
 fn check_old_log_ends(states: &[(&String, OldReplica)], saved: Position) -> anyhow::Result<()> {
     for (address, state) in states {
         if let OldReplica::Running { log_end, .. } = state {
-            ensure!(
-                *log_end <= saved,
-                "the old log replica at {address} holds log up to position {log_end}, but this \
-                 log ends at {saved}"
-            );
+            check_old_log_end(address, *log_end, saved)?;
         }
     }
+    Ok(())
+}
+
+fn check_old_log_end(address: &str, log_end: Position, saved: Position) -> anyhow::Result<()> {
+    ensure!(
+        log_end <= saved,
+        "the old log replica at {address} holds log up to position {log_end}, but this log ends at \
+         {saved}"
+    );
     Ok(())
 }
 
@@ -169,7 +204,11 @@ async fn contact_old_replica(
         }
         let status = connection.call(&GetReplicaStatus {}).await?;
         is_fenced |= status.problems.iter().any(|problem| problem.kind == "archive_diverged");
-        Ok(OldReplica::Running { log_end: status.log_end, is_fenced })
+        Ok(OldReplica::Running {
+            log_end: status.log_end,
+            is_fenced,
+            disk_trust: status.disk_trust,
+        })
     };
     let result = timeout(CALL_TIMEOUT, call).await;
     (result.unwrap_or_else(|error| Err(io::Error::from(error).into())))

@@ -2,14 +2,14 @@
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use surgepage_client::{ClientError, ClusterStatus, NodeStatus};
+use surgepage_client::{Client, ClientError, ClusterStatus, NodeStatus};
 use surgepage_format::Position;
 use surgepage_log::has_quorum;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::{
     DiskTrust, ForceTrust, GetLineage, JoinRecovery, OfferShardMap, ReplicaStatus,
 };
-use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 
 use super::recovery_checks::{check_archive, check_page_servers};
 use crate::arguments::{ClientArguments, OutputArguments};
@@ -19,7 +19,8 @@ use crate::arguments::{ClientArguments, OutputArguments};
 /// Saved records that the survivors never received are gone for good. Every log replica and page
 /// server must be running, on an empty directory if its disk is lost. The command is refused if the
 /// log can recover unaided, or if a page server or the archive holds log that the survivors lack. It
-/// asks you to empty such a page server only if its shards can be rebuilt.
+/// asks you to empty such a page server only if its shards can be rebuilt. If the archive is lost,
+/// run `archive create` first.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage log force-recover --cluster cluster.toml \
                         --accept-loss-after 52428800")]
@@ -29,6 +30,9 @@ pub struct Arguments {
     /// The end of the surviving log. Without it, the command only checks, and names that position
     #[arg(long, value_name = "POSITION")]
     accept_loss_after: Option<Position>,
+    /// Confirm that each page server with a new address has stopped for good at its old one
+    #[arg(long = "old-page-servers-are-stopped")]
+    are_old_page_servers_stopped: bool,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -36,25 +40,23 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.client.create_client()?;
     let status = client.get_cluster_status().await;
-    let replicas = rank_replicas(&status)?;
+    let (replicas, lineage) = check_replicas(&client, &status).await?;
     let &ReplicaStatus { id: survivor, log_end, .. } = replicas[0];
-    let lineage = client.call_replica(survivor, &GetLineage {}).await?;
-    for replica in &replicas[1..] {
-        let epoch = client.call_replica(replica.id, &GetLineage {}).await?.get_epoch();
-        ensure!(
-            [ANY_EPOCH, lineage.get_epoch()].contains(&epoch),
-            "log replicas {survivor} and {} hold logs of different epochs, which end at {log_end} \
-             and {}; restart the one whose log is obsolete on an empty data directory first",
-            replica.id,
-            replica.log_end
-        );
-    }
-    ensure!(
-        !has_quorum(replicas.iter().map(|replica| replica.disk_trust), replicas.len(), false),
-        "enough log disks have survived: the log service needs no forced recovery"
-    );
     let archive = check_archive(&client, replicas[0]).await?;
-    let newest_map = check_page_servers(&client, replicas[0], &lineage, archive.as_ref()).await?;
+    let newest_map = check_page_servers(
+        &client,
+        replicas[0],
+        &lineage,
+        archive.as_ref(),
+        status.shard_map.as_ref(),
+        arguments.are_old_page_servers_stopped,
+    )
+    .await?;
+    ensure!(
+        archive.is_some() || client.get_config().archive.is_none(),
+        "the archive is missing, and may hold log after the surviving log's end {log_end}; mount it, \
+         or if it is lost, run `surgepage archive create` first"
+    );
     ensure!(
         arguments.accept_loss_after == Some(log_end),
         "log replica {survivor} has the longest log, and any record saved after its end is lost; to \
@@ -88,6 +90,47 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.output.print(&json!({"survivor": survivor, "saved": saved}), |_| {
         format!("The log continues from replica {survivor}, and is saved up to position {saved}.")
     })
+}
+
+/// Returns the start of the log that a forced recovery would continue, for a new archive. It fails if
+/// the log needs no forced recovery, or if only this process misses the archive.
+pub async fn find_surviving_log_start(
+    client: &Client,
+    status: &ClusterStatus,
+) -> anyhow::Result<Position> {
+    let (replicas, _) = check_replicas(client, status).await?;
+    check_archive(client, replicas[0]).await?;
+    Ok(replicas[0].trimmed)
+}
+
+/// Fails unless the replicas hold one log, which needs a forced recovery. Returns the result of
+/// [`rank_replicas`], and the lineage of the first.
+async fn check_replicas<'a>(
+    client: &Client,
+    status: &'a ClusterStatus,
+) -> anyhow::Result<(Vec<&'a ReplicaStatus>, Lineage)> {
+    let replicas = rank_replicas(status)?;
+    let &ReplicaStatus { id: survivor, log_end, .. } = replicas[0];
+    let lineage = client.call_replica(survivor, &GetLineage {}).await?;
+    for &&ReplicaStatus { id, log_end: other_end, .. } in &replicas[1..] {
+        let epoch = client.call_replica(id, &GetLineage {}).await?.get_epoch();
+        // An emptied replica has an ended epoch until it has copied the start of the current one.
+        let obsolete_replica = if lineage.includes_epoch(epoch) {
+            format!("log replica {id}, whose epoch has ended,")
+        } else {
+            "the one whose log is obsolete".to_owned()
+        };
+        ensure!(
+            [ANY_EPOCH, lineage.get_epoch()].contains(&epoch),
+            "log replicas {survivor} and {id} hold logs of different epochs, which end at {log_end} \
+             and {other_end}; restart {obsolete_replica} on an empty data directory first"
+        );
+    }
+    ensure!(
+        !has_quorum(replicas.iter().map(|replica| replica.disk_trust), replicas.len(), false),
+        "enough log disks have survived: the log service needs no forced recovery"
+    );
+    Ok((replicas, lineage))
 }
 
 /// Returns the replicas by their logs, the most up-to-date first.

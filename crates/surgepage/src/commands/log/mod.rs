@@ -5,6 +5,8 @@ mod force_recover;
 mod recovery_checks;
 mod replace_replica;
 
+pub use force_recover::find_surviving_log_start;
+
 /// Print the log, or replace lost log replicas
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage log dump --cluster cluster.toml")]

@@ -17,9 +17,9 @@ use surgepage_protocol::control::page_server::{
     GetServerStatus, GetStoredShardMap, ServerStatus, UNVERIFIED_PROBLEM,
 };
 use surgepage_protocol::lineage::Lineage;
-use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{NodeId, ServiceError, WorkerId};
-use surgepage_transport::{Connector, Endpoint};
+use surgepage_protocol::shard::{ServerEntry, ShardMap};
+use surgepage_protocol::{NodeId, ServerId, ServiceError, WorkerId};
+use surgepage_transport::{Connection, Connector, Endpoint};
 use tokio::time::timeout;
 
 use crate::transfer::build_reconstruct_options;
@@ -33,7 +33,7 @@ const MISSING_ARCHIVE_TEXT: &str = "there is no archive at";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Refuses to reuse positions that hold other records in the archive. Returns the archive, unless
-/// the cluster has none or has lost it.
+/// the cluster has none, or neither this process nor `survivor` finds it.
 pub async fn check_archive(
     client: &Client,
     survivor: &ReplicaStatus,
@@ -45,10 +45,6 @@ pub async fn check_archive(
     let archive = match Archive::open(config).await {
         Err(ArchiveError::NotCreated { url }) => {
             confirm_missing_archive(client, survivor, &url).await?;
-            eprintln!(
-                "there is no archive to compare with the surviving log; if it is only unmounted, \
-                 mount it first, and if it is lost, run `archive create` after the recovery"
-            );
             return Ok(None);
         }
         result => result?,
@@ -153,7 +149,13 @@ async fn check_rebuild(
              has passed a later snapshot: {error}"
         );
     }
-    Ok(())
+    // The horizon passes each later snapshot, which is then the base of a rebuild.
+    archive.verify_snapshots_after(start).await.map_err(|error| {
+        anyhow!(
+            "the archive has the newest pages, but a rebuild can fail until you move the manifest \
+             of a damaged snapshot out of it: {error}"
+        )
+    })
 }
 
 /// Reads the retained log of `survivor`, which the other replicas and every rebuild must copy.
@@ -176,7 +178,7 @@ async fn verify_surviving_log(client: &Client, survivor: &ReplicaStatus) -> anyh
 }
 
 /// Checks every page server, and returns the newest shard map that one of them has followed.
-/// `archive` is the result of [`check_archive`].
+/// `archive` is the result of [`check_archive`], and `logged_map` the map that a log replica serves.
 ///
 /// It asks the servers of `cluster.toml`, since the surviving log may not name the newest ones. Only
 /// a server that is not in that map may be down.
@@ -185,6 +187,8 @@ pub async fn check_page_servers(
     survivor: &ReplicaStatus,
     lineage: &Lineage,
     archive: Option<&Archive>,
+    logged_map: Option<&ShardMap>,
+    are_old_servers_stopped: bool,
 ) -> anyhow::Result<Option<ShardMap>> {
     let (mut maps, mut failures) = (Vec::new(), Vec::new());
     let (mut conflicts, mut matching_servers) = (Vec::new(), Vec::new());
@@ -221,6 +225,11 @@ pub async fn check_page_servers(
         let node = client.get_config().find_node(NodeId::PageServer(server.id));
         node.map_err(|error| anyhow!("{error}, which is in the shard map"))?;
     }
+    if !are_old_servers_stopped
+        && let Some(map) = newest_map.iter().chain(logged_map).max_by_key(|map| map.version)
+    {
+        conflicts.extend(find_old_process_conflicts(client, map, survivor.log_end, lineage).await?);
+    }
     let Some(conflict) = conflicts.first() else { return Ok(newest_map) };
     if !newest_map.is_some_and(|map| has_every_shard(&matching_servers, &map, survivor.trimmed))
         && let Err(error) = check_rebuild(client.get_config(), archive, survivor).await
@@ -253,13 +262,7 @@ async fn query_page_server(
         Err(error @ (ClientError::Connection { .. } | ClientError::Timeout { .. })) => error,
         Err(error) => return Ok(Err(error.into())),
     };
-    let connector = Connector::new(client.get_config())?;
-    let get_status = async {
-        let mut connection = connector.connect(&server.address, Endpoint::Worker(worker)).await?;
-        anyhow::Ok((connection.call(&GetServerStatus {}).await?, connection))
-    };
-    let reply = timeout(client.get_timeout(), get_status).await;
-    match reply.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+    match query_status_at(client, server.id, &server.address).await {
         Ok((status, mut connection)) => {
             let map =
                 timeout(client.get_timeout(), connection.call(&GetStoredShardMap {})).await??;
@@ -270,6 +273,46 @@ async fn query_page_server(
             server.address
         ))),
     }
+}
+
+async fn query_status_at(
+    client: &Client,
+    server: ServerId,
+    address: &str,
+) -> anyhow::Result<(ServerStatus, Connection)> {
+    let connector = Connector::new(client.get_config())?;
+    let get_status = async {
+        let endpoint = Endpoint::Worker(WorkerId { server, index: 0 });
+        let mut connection = connector.connect(address, endpoint).await?;
+        anyhow::Ok((connection.call(&GetServerStatus {}).await?, connection))
+    };
+    timeout(client.get_timeout(), get_status).await?
+}
+
+/// Returns the conflicts of the processes at those addresses of `map` that `cluster.toml` has replaced.
+/// It fails if one does not answer, since that may be paused or cut off.
+async fn find_old_process_conflicts(
+    client: &Client,
+    map: &ShardMap,
+    log_end: Position,
+    lineage: &Lineage,
+) -> anyhow::Result<Vec<String>> {
+    let mut conflicts = Vec::new();
+    for ServerEntry { id, address, .. } in &map.servers {
+        let node = client.get_config().find_node(NodeId::PageServer(*id));
+        if node.is_ok_and(|node| node.address != address) {
+            let (status, _) = query_status_at(client, *id, address).await.map_err(|error| {
+                anyhow!(
+                    "the old process of page server {id} at {address} may hold later records: \
+                     {error}; make it reachable, or stop it for good and add \
+                     --old-page-servers-are-stopped"
+                )
+            })?;
+            let conflict = find_conflict(&status, log_end, lineage);
+            conflicts.extend(conflict.map(|conflict| format!("at {address}, {conflict}")));
+        }
+    }
+    Ok(conflicts)
 }
 
 /// Describes the records of a page server that the log with `lineage`, which ends at `log_end`, lacks.

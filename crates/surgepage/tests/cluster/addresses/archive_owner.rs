@@ -102,7 +102,7 @@ async fn claim_fails_if_an_old_replica_that_refuses_connections_holds_more_log()
 
     // The command waits only for a limited time, so a busy machine can need another one.
     wait_until("the claim fails", async || {
-        let output = copy.run_command(&["archive", "claim"]);
+        let output = copy.run_command(&["archive", "claim", "--accept-loss-after=0"]);
         output.stderr.contains("but this log ends at").then_some(())
     })
     .await;
@@ -119,7 +119,6 @@ async fn create_archived_single_replica_cluster() -> (TestCluster, Position) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a claim drops the unarchived log of a stopped replica")]
 async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
     let (original, archived_end) = create_archived_single_replica_cluster().await;
     let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
@@ -146,16 +145,22 @@ async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
         (status.leader, status.saved) == (Some(id), archived_end) && has_archive_conflict(status)
     })
     .await;
-    let output = wait_until("the claim succeeds or names the old replica", async || {
-        let output = copy.run_command(&["archive", "claim"]);
-        (output.exit_code == Some(0) || output.stderr.contains("old log replica")).then_some(output)
-    })
-    .await;
-    assert_ne!(
-        output.exit_code,
-        Some(0),
-        "known issue: a claim drops the unarchived log of a stopped replica"
-    );
+    let advice = format!("add --accept-loss-after {archived_end} ");
+    let later_position = (archived_end + 1).to_string();
+    for options in
+        [&[][..], &["--old-replicas-are-stopped"], &["--accept-loss-after", &later_position]]
+    {
+        let output = wait_until("the command finds the leader", async || {
+            let output = copy.run_command(&[&["archive", "claim"], options].concat());
+            (!output.stderr.contains("has no leader")).then_some(output)
+        })
+        .await;
+        output.expect_error(1, &advice);
+    }
+
+    // The refusals have left the archive to the original.
+    original.start_all().unwrap();
+    wait_until_archived(&original.connect(), append_batch(&original).await).await;
 }
 
 /// The directory keeps host, path and inode, as that of a cloned volume does. Unlike a move, the

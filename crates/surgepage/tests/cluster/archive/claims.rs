@@ -121,7 +121,8 @@ async fn old_replicas_are_refused_whatever_addresses_they_share_with_the_claiman
         } else {
             start_as_owner(&copy).await;
         }
-        copy.run_command(&["archive", "claim"]).expect_success();
+        let end = history.end.to_string();
+        copy.run_command(&["archive", "claim", "--accept-loss-after", &end]).expect_success();
         start_as_owner(&copy).await;
         // An empty replica learns the claim's id from its peers.
         copy.wipe(copy.list_nodes()[2]).unwrap();

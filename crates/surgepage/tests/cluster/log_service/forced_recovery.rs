@@ -16,6 +16,8 @@ use super::commands::{append_uncommitted_batch, force_recovery};
 use super::disks::damage_batch;
 use super::membership::append_text;
 use super::{LogCluster, append_megabytes};
+use crate::archive::wait_until_archived;
+use crate::damage::backup::copy_path;
 use crate::harness::{TestCluster, encode_write, wait_until};
 
 async fn start_with_archive() -> LogCluster {
@@ -134,6 +136,16 @@ async fn operator_is_not_told_to_erase_pages_of_a_damaged_log_entry() {
 
 #[tokio::test]
 async fn operator_is_not_told_to_erase_pages_whose_history_the_archive_has_lost() {
+    check_lost_pack(Position(0), "a rebuild fails until the horizon").await;
+}
+
+#[tokio::test]
+async fn operator_is_not_told_to_erase_pages_while_a_snapshot_after_the_horizon_is_damaged() {
+    check_lost_pack(Position(1), "move the manifest of a damaged snapshot").await;
+}
+
+/// Checks the refusal after the snapshot at `pack_position`, which is not the newest, lost its pack.
+async fn check_lost_pack(pack_position: Position, expected_error: &str) {
     let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
         (config.shard_count, config.history) = (1, Duration::from_secs(3600));
         config.archive.as_mut().unwrap().upload_interval = Duration::from_secs(3600)
@@ -148,15 +160,16 @@ async fn operator_is_not_told_to_erase_pages_whose_history_the_archive_has_lost(
     archive_batch(&cluster, Position(0), b"saved").await;
     let archive = Archive::open(cluster.get_config()).await.unwrap();
     let pages = [StoredPage { page_id: PageId::new(2, 0), image: Some(Box::new([1; 8192])) }];
-    // Only the older snapshot has a pack.
-    for (position, pages) in [(Position(0), &pages[..]), (end, &[])] {
+    // Only the snapshot at `pack_position` has a pack.
+    for position in [Position(0), Position(1), end] {
+        let pages = if position == pack_position { &pages[..] } else { &[] };
         let mut snapshot = SnapshotWriter::new(archive.clone(), position);
         snapshot.write_pages(ShardId(0), position, pages).await.unwrap();
         snapshot.publish(position).await.unwrap();
     }
     force_recovery(&cluster, end).await.expect_error(1, "restart it on an empty data directory");
     fs::remove_dir_all(cluster.directory.path().join("archive/packs")).unwrap();
-    force_recovery(&cluster, end).await.expect_error(1, "a rebuild fails until the horizon");
+    force_recovery(&cluster, end).await.expect_error(1, expected_error);
 }
 
 #[tokio::test]
@@ -170,6 +183,7 @@ async fn archive_that_only_the_command_cannot_find_is_not_taken_for_lost() {
         |config: &mut ClusterConfig| config.archive.as_mut().unwrap().url += "-unmounted";
     cluster.cluster.update_config(edit_url).unwrap();
     force_recovery(&cluster, end).await.expect_error(1, "where the archive is mounted");
+    cluster.run_command(&["archive", "create"]).expect_error(1, "where the archive is mounted");
 }
 
 #[tokio::test]
@@ -236,40 +250,68 @@ async fn archived_log_after_an_upload_gap_is_refused() {
     force_recovery(&cluster, end).await.expect_error(1, "use `surgepage restore` instead");
 }
 
+/// Starts every node, and waits until `survivor` reports that there is no archive.
+async fn wait_for_missing_archive(cluster: &LogCluster, survivor: ReplicaId) {
+    start_at_configured_addresses(cluster).await;
+    let has_error = |status: &ReplicaStatus| {
+        let error = status.archive.as_ref().and_then(|archive| archive.error.as_ref());
+        error.is_some_and(|error| error.contains("there is no archive at"))
+    };
+    cluster.wait_for_status(survivor, "reports the missing archive", has_error).await;
+}
+
 #[tokio::test]
 async fn log_recovers_without_its_lost_archive() {
-    let cluster = start_with_archive().await;
+    let cluster = TestCluster::start().await;
+    let cluster = LogCluster { client: cluster.connect(), cluster };
     let end = append_text(&cluster, b"saved").await.end;
-    lose_two_disks(&cluster).await;
+    let survivor = lose_two_disks(&cluster).await;
     cluster.kill_all();
     let directory = cluster.directory.path().join("archive");
     fs::remove_dir_all(&directory).unwrap();
     fs::create_dir(directory).unwrap();
-    force_recovery(&cluster, end).await.expect_success();
+    wait_for_missing_archive(&cluster, survivor).await;
     cluster.run_command(&["archive", "create"]).expect_success();
+    force_recovery(&cluster, end).await.expect_success();
+    wait_until_archived(&cluster.connect(), end).await;
     let page = cluster.connect().get_page(PageId::new(1, 0), end).await.unwrap();
     assert!(page.unwrap().starts_with(b"saved"));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an unmounted archive counts as lost")]
 async fn archive_that_is_unmounted_on_the_survivor_is_not_taken_for_lost() {
     let cluster = start_with_archive().await;
     let end = append_text(&cluster, b"saved").await.end;
-    lose_two_disks(&cluster).await;
+    let survivor = lose_two_disks(&cluster).await;
     cluster.kill_all();
     archive_batch(&cluster, end, b"only archived").await;
     let path = cluster.directory.path().join("archive");
     fs::rename(&path, path.with_extension("unmounted")).unwrap();
-    fs::create_dir(path).unwrap();
-    // The command also refuses while the survivor has not yet tried to open the archive.
-    let output = wait_until("the survivor has reported the missing archive", async || {
-        let output = force_recovery(&cluster, end).await;
-        (!output.stderr.contains("where the archive is mounted")).then_some(output)
-    })
-    .await;
-    assert_ne!(output.exit_code, Some(0), "known issue: an unmounted archive counts as lost");
-    output.expect_error(1, "archive");
+    fs::create_dir(&path).unwrap();
+    wait_for_missing_archive(&cluster, survivor).await;
+    force_recovery(&cluster, end).await.expect_error(1, "run `surgepage archive create` first");
+    fs::rename(path.with_extension("unmounted"), path).unwrap();
+    force_recovery(&cluster, end).await.expect_error(1, "use `surgepage restore` instead");
+}
+
+#[tokio::test]
+async fn replica_of_an_ended_epoch_is_named() {
+    let cluster = LogCluster::start().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    let survivor = lose_two_disks(&cluster).await;
+    let directory = cluster.get_data_directory(survivor);
+    copy_path(&directory, &directory.with_extension("prefix"));
+    force_recovery(&cluster, end).await.expect_success();
+    cluster.wait_for_all_replicas().await;
+    cluster.kill_all();
+    let mut others = cluster.list_replicas().into_iter().filter(|id| *id != survivor);
+    let (outdated, survivor) = (survivor, others.next().unwrap());
+    wipe_other_replicas(&cluster, survivor);
+    fs::rename(directory.with_extension("prefix"), directory).unwrap();
+    let advice = format!("restart log replica {outdated}, whose epoch has ended");
+    force_recovery(&cluster, end).await.expect_error(1, &advice);
+    cluster.wipe_replica(outdated);
+    force_recovery(&cluster, end).await.expect_success();
 }
 
 #[tokio::test]
@@ -311,10 +353,23 @@ async fn start_at_configured_addresses(cluster: &LogCluster) {
 
 #[tokio::test]
 async fn log_recovers_with_a_replaced_page_server_at_a_new_address() {
+    check_replaced_page_server(false).await;
+}
+
+/// A rebooted survivor serves no shard map, so only the other page server knows the old address.
+#[tokio::test]
+async fn old_page_server_is_not_taken_for_lost_after_a_reboot_of_the_survivor() {
+    check_replaced_page_server(true).await;
+}
+
+async fn check_replaced_page_server(is_survivor_rebooted: bool) {
     let mut cluster = LogCluster::start().await;
     cluster.start_and_wait().await;
     let end = append_text(&cluster, b"saved").await.end;
-    lose_two_disks(&cluster).await;
+    let survivor = lose_two_disks(&cluster).await;
+    if is_survivor_rebooted {
+        cluster.remove_mark(survivor);
+    }
     cluster.wipe(NodeId::PageServer(ServerId(0))).unwrap();
     let port = PortReservation::acquire().unwrap();
     let set_address =
@@ -322,7 +377,11 @@ async fn log_recovers_with_a_replaced_page_server_at_a_new_address() {
     cluster.cluster.update_config(set_address).unwrap();
     start_at_configured_addresses(&cluster).await;
     let arguments = ["log", "force-recover", "--accept-loss-after", &end.to_string()];
-    cluster.run_command(&arguments).expect_success();
+    // A firewall also refuses connections, to a process that runs.
+    cluster.run_command(&arguments).expect_error(1, "may hold later records");
+    cluster
+        .run_command(&[&arguments[..], &["--old-page-servers-are-stopped"]].concat())
+        .expect_success();
     let page = cluster.connect().get_page(PageId::new(1, 0), end).await.unwrap();
     assert!(page.unwrap().starts_with(b"saved"));
 }
