@@ -142,19 +142,19 @@ pub async fn wait_until<T>(condition: &str, mut poll: impl AsyncFnMut() -> Optio
     }
 }
 
-/// Like [`wait_until`], for a condition that a finite load causes. [`TIMEOUT`] counts from the
-/// last saved append, so the test assumes no write rate.
+/// Like [`wait_until`], for a condition that a finite load causes. [`TIMEOUT`] applies to each
+/// 4 MiB of saved log, so a slow machine passes, and a writer that is almost stopped does not.
 pub async fn wait_during_appends<T>(
     client: &Client,
     condition: &str,
     check: impl Fn(&ClusterStatus) -> Option<T>,
 ) -> T {
-    let mut previous_saved = None;
+    let mut previous_step = None;
     loop {
         let value = wait_until(condition, async || {
             let status = client.get_cluster_status().await;
-            let saved = status.find_leader().map(|leader| leader.saved).max(previous_saved);
-            let has_advanced = std::mem::replace(&mut previous_saved, saved) < saved;
+            let step = status.find_leader().map(|leader| leader.saved.0 >> 22).max(previous_step);
+            let has_advanced = std::mem::replace(&mut previous_step, step) < step;
             Some(check(&status)).filter(|value| has_advanced || value.is_some())
         });
         if let Some(value) = value.await {
