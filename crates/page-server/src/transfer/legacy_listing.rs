@@ -92,6 +92,19 @@ mod tests {
         }
     }
 
+    /// A worker that reloads the shard behind a trimmed log, which changes no shard map.
+    struct RebuiltSource(MovingSource);
+
+    impl ListSource for RebuiltSource {
+        async fn request_part(&mut self, request: &ListPages) -> Result<PageList, TransferError> {
+            self.0.request_part(request).await
+        }
+
+        async fn request_map_version(&mut self, _: &ListPages) -> Result<u64, TransferError> {
+            Ok(1)
+        }
+    }
+
     /// A worker with the files 0 to 9, and one stripe in each part. Each request advances the log.
     struct ExpiringSource<'a> {
         log_end: &'a Cell<u64>,
@@ -127,6 +140,20 @@ mod tests {
         let expected_ids = BTreeSet::from_iter((0..10).map(|file| PageId::new(file, 0)));
         assert_eq!(BTreeSet::from_iter(list.iter_pages()), expected_ids);
         assert_eq!(list.oldest_readable, Position(log_end.get() - 3));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a list that spans two rebuilds skips pages")]
+    fn list_is_complete_although_the_source_is_rebuilt_twice_without_a_restart() {
+        let mut source = RebuiltSource(MovingSource { remaining_move_count: 2 });
+        let request = ListPages { shard: ShardId(0), position: Position(0), epoch: 0, cursor: 0 };
+        let result = list_pages(&mut source, &request, async || unreachable!()).now_or_never();
+        let page_ids = BTreeSet::from_iter(result.unwrap().unwrap().iter_pages());
+        assert!(page_ids.contains(&PageId::new(1, 0)));
+        assert!(
+            page_ids.contains(&PageId::new(2, 0)),
+            "known issue: a list that spans two rebuilds skips pages"
+        );
     }
 
     #[test]
