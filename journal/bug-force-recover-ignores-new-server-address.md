@@ -8,7 +8,10 @@
 **Cause.** `check_page_servers` lists the servers of `cluster.toml`, but `Client::call_worker` connects to the address in the shard map.
 
 **Fix.** If the connection to the map's address fails or times out, the command queries the configured address. A process that answers at the
-map's address is still the one that is checked, and its refusal of a handshake or request still stops the command.
+map's address is still the one that is checked.
+
+A later tester found that the command still refused if another node had taken the map's address, since a refused handshake stopped it. Any error there now leads to the
+configured address, and the operator confirms that the old process has stopped (`log_recovers_if_page_servers_have_taken_each_others_addresses`).
 
 **Test.** `log_recovers_with_a_replaced_page_server_at_a_new_address`. One run on real processes, which CI does not repeat, had an empty
 replacement and an old process that was ahead of the log. The command refused.

@@ -5,8 +5,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use surgepage_archive::{Archive, ReconstructOptions, SEGMENT_BYTES};
+use surgepage_client::Client;
 use surgepage_format::Position;
-use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::log::{GetReplicaStatus, GetSavedPosition};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::shard::ShardMap;
 use tokio::runtime::Builder;
@@ -67,6 +69,14 @@ pub(super) async fn wait_until_archived(
 ) -> Result<(), TransferError> {
     while find_verified_end(server, archive).await? < position {
         sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Fails unless the log is still in `epoch`. A later epoch has other records at the same positions.
+pub(super) async fn check_log_epoch(client: &Client, epoch: u64) -> Result<(), TransferError> {
+    if client.call_leader(&GetSavedPosition {}).await?.epoch != epoch {
+        return Err(ServiceError::unavailable(format!("log epoch {epoch} has ended")).into());
     }
     Ok(())
 }

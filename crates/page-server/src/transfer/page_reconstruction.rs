@@ -9,14 +9,14 @@ use surgepage_archive::SelectedPages;
 use surgepage_client::Subscription;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::control::log::{GetReplicaStatus, GetSavedPosition};
+use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::records::decode_entry;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use surgepage_worker::{ReconstructedPages, has_complete_log};
 
 use super::TransferError;
 use super::archive_access::{
-    find_archive_range, open_archive, reserve_download_memory, run_on_new_thread,
+    check_log_epoch, find_archive_range, open_archive, reserve_download_memory, run_on_new_thread,
 };
 use super::page_source::reconstruct_shards;
 use crate::server::Server;
@@ -64,9 +64,7 @@ pub(super) async fn reconstruct_pages(
         let mut pages = reconstruction.read_selected_pages(shard_pages).await?;
         let subscription = client.subscribe_to_shards(end, shards);
         let end = follow_log(subscription, end, &worker, &page_ids, &mut pages).await?;
-        if client.call_leader(&GetSavedPosition {}).await?.epoch != epoch {
-            return Err(ServiceError::unavailable(format!("log epoch {epoch} has ended")).into());
-        }
+        check_log_epoch(&client, epoch).await?;
         Ok(ReconstructedPages { end, pages: pages.into_histories() })
     })
     .await

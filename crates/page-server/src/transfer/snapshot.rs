@@ -17,7 +17,8 @@ use tokio::time::{sleep, timeout};
 
 use super::TransferError;
 use super::archive_access::{
-    is_large_cluster, open_archive, report_result, report_stall, wait_until_archived,
+    check_log_epoch, is_large_cluster, open_archive, report_result, report_stall,
+    wait_until_archived,
 };
 use crate::server::Server;
 use crate::worker::WorkerHandle;
@@ -172,6 +173,7 @@ impl Snapshotter {
             map.shards.iter().filter(|copies| copies.serving.first() == Some(&self.worker.id));
         let log_share = first_copies.count() as f64 / map.shards.len() as f64;
         while shards.peek().is_some() {
+            let epoch = self.worker.get_log_epoch().await;
             let start = self.worker.get_received_position().await;
             let mut writer = SnapshotWriter::new(archive.clone(), start);
             let mut written_shards = Vec::new();
@@ -181,8 +183,11 @@ impl Snapshotter {
                     written_shards.push(shard);
                 }
                 let end = self.worker.get_received_position().await;
-                // A visible snapshot never holds a record that the archived log lacks.
-                wait_until_archived(&self.server, archive, end).await.map(|()| end)
+                tracing::info!(worker = self.worker.id.index, %end, "a snapshot waits for the archived log");
+                // A visible snapshot never holds a record that the archived log lacks. No later epoch
+                // can drop what `epoch` has archived.
+                wait_until_archived(&self.server, archive, end).await?;
+                check_log_epoch(&self.server.client, epoch).await.map(|()| end)
             };
             let end = match write_shards.await {
                 Ok(end) => end,

@@ -20,6 +20,7 @@ pub(super) enum Message {
     SetShards(AssignedShards, oneshot::Sender<()>),
     GetStatus(oneshot::Sender<WorkerStatus>),
     GetReceivedPosition(oneshot::Sender<Position>),
+    GetLogEpoch(oneshot::Sender<u64>),
     ReserveRepairEnd(BTreeSet<PageId>, oneshot::Sender<Position>),
     CanRunSnapshot(oneshot::Sender<bool>),
     ComputeSnapshotPause(u32, oneshot::Sender<Duration>),
@@ -74,6 +75,10 @@ impl WorkerHandle {
 
     pub async fn get_received_position(&self) -> Position {
         self.send_query(Message::GetReceivedPosition).await
+    }
+
+    pub async fn get_log_epoch(&self) -> u64 {
+        self.send_query(Message::GetLogEpoch).await
     }
 
     pub async fn reserve_repair_end(&self, page_ids: BTreeSet<PageId>) -> Position {

@@ -41,6 +41,7 @@ fn handle_message(cell: &Rc<WorkerCell>, message: Message, now: Instant) {
         Message::GetReceivedPosition(reply) => {
             send_reply(reply, cell.borrow_worker().get_store().get_positions().received)
         }
+        Message::GetLogEpoch(reply) => send_reply(reply, cell.borrow_worker().get_log_epoch()),
         Message::ReserveRepairEnd(page_ids, reply) => {
             send_reply(reply, cell.borrow_for_input().reserve_repair_end(page_ids))
         }

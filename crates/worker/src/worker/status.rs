@@ -21,6 +21,11 @@ impl<H: Host> Worker<H> {
         &self.state.store
     }
 
+    /// Returns the epoch of the log that has last accepted the store's records as its prefix.
+    pub fn get_log_epoch(&self) -> u64 {
+        self.state.log.lineage.get_epoch()
+    }
+
     /// Returns the position up to which a running reconstruction of `page_ids` must read the log.
     /// Their later records are kept until it has been installed, or has failed.
     pub fn reserve_repair_end(&mut self, page_ids: BTreeSet<PageId>) -> Position {

@@ -112,9 +112,14 @@ async fn check_replicas<'a>(
     let replicas = rank_replicas(status)?;
     let &ReplicaStatus { id: survivor, log_end, .. } = replicas[0];
     let lineage = client.call_replica(survivor, &GetLineage {}).await?;
-    for &&ReplicaStatus { id, log_end: other_end, .. } in &replicas[1..] {
-        let epoch = client.call_replica(id, &GetLineage {}).await?.get_epoch();
+    for replica in &replicas[1..] {
+        let &&ReplicaStatus { id, log_end: other_end, .. } = replica;
+        let other_lineage = client.call_replica(id, &GetLineage {}).await?;
         // An emptied replica has an ended epoch until it has copied the start of the current one.
+        if other_end < log_end && is_partial_copy(replica, &other_lineage, &lineage) {
+            continue;
+        }
+        let epoch = other_lineage.get_epoch();
         let obsolete_replica = if lineage.includes_epoch(epoch) {
             format!("log replica {id}, whose epoch has ended,")
         } else {
@@ -133,6 +138,15 @@ async fn check_replicas<'a>(
     Ok((replicas, lineage))
 }
 
+/// Returns whether `replica`, which has `own_lineage`, is known to have copied a prefix of a longer log
+/// with `lineage`: the leader of its last entry has also written the next record there.
+fn is_partial_copy(replica: &ReplicaStatus, own_lineage: &Lineage, lineage: &Lineage) -> bool {
+    let next_origin = lineage.find_origin(replica.log_end + 1);
+    // A trusted disk would count towards a quorum, although it ignores replicas of a later epoch.
+    replica.disk_trust == DiskTrust::Stale
+        && next_origin.is_some_and(|origin| own_lineage.get_newest_origin() == Some(origin))
+}
+
 /// Returns the replicas by their logs, the most up-to-date first.
 fn rank_replicas(status: &ClusterStatus) -> anyhow::Result<Vec<&ReplicaStatus>> {
     let replicas = status.log_replicas.iter().map(|NodeStatus { id, status, error, .. }| {
@@ -142,4 +156,32 @@ fn rank_replicas(status: &ClusterStatus) -> anyhow::Result<Vec<&ReplicaStatus>> 
     let mut replicas = replicas.collect::<anyhow::Result<Vec<_>>>()?;
     replicas.sort_by_key(|replica| std::cmp::Reverse((replica.last_term, replica.last_index)));
     Ok(replicas)
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_protocol::lineage::Origin;
+
+    use super::*;
+
+    #[test]
+    fn log_of_an_ended_epoch_is_a_partial_copy_only_inside_its_last_term() {
+        let mut old_lineage = Lineage::default();
+        old_lineage.start_term(Position(0), Origin { epoch: 7, term: 1 });
+        let (mut lineage, mut lost_lineage) = (old_lineage.clone(), old_lineage.clone());
+        lineage.start_term(Position(100), Origin { epoch: 8, term: 1_000_001 });
+        lost_lineage.start_term(Position(50), Origin { epoch: 7, term: 2 });
+        for (own_lineage, log_end, disk_trust, expected) in [
+            (&old_lineage, 99, DiskTrust::Stale, true),
+            (&old_lineage, 99, DiskTrust::Proven, false),
+            // Entries without records may follow the last one that the recovery kept.
+            (&old_lineage, 100, DiskTrust::Stale, false),
+            (&old_lineage, 150, DiskTrust::Stale, false),
+            (&lost_lineage, 50, DiskTrust::Stale, false),
+        ] {
+            let log_end = Position(log_end);
+            let replica = ReplicaStatus { log_end, disk_trust, ..ReplicaStatus::default() };
+            assert_eq!(is_partial_copy(&replica, own_lineage, &lineage), expected, "{log_end}");
+        }
+    }
 }

@@ -248,8 +248,8 @@ pub async fn check_page_servers(
 
 /// Returns the status and the stored shard map of `server`. The inner error means that it gave no status.
 ///
-/// The client routes by the shard map, which cannot change without a leader. So if no process answers
-/// at the map's address, this queries the configured one, where a replacement may run.
+/// The client routes by the shard map, which cannot change without a leader. So if `server` does not
+/// answer at the map's address, this queries the configured one, where a replacement may run.
 async fn query_page_server(
     client: &Client,
     server: &PageServerConfig,
@@ -259,8 +259,7 @@ async fn query_page_server(
         Ok(status) => {
             return Ok(Ok((status, client.call_worker(worker, &GetStoredShardMap {}).await?)));
         }
-        Err(error @ (ClientError::Connection { .. } | ClientError::Timeout { .. })) => error,
-        Err(error) => return Ok(Err(error.into())),
+        Err(error) => error,
     };
     match query_status_at(client, server.id, &server.address).await {
         Ok((status, mut connection)) => {

@@ -29,7 +29,7 @@ async fn start_with_archive() -> LogCluster {
     LogCluster { client: cluster.connect(), cluster }
 }
 
-fn wipe_other_replicas(cluster: &LogCluster, survivor: ReplicaId) {
+pub(super) fn wipe_other_replicas(cluster: &LogCluster, survivor: ReplicaId) {
     cluster.list_replicas().into_iter().for_each(|id| cluster.kill_replica(id));
     let others = cluster.list_replicas().into_iter().filter(|id| *id != survivor);
     others.for_each(|id| cluster.wipe_replica(id));
@@ -360,6 +360,25 @@ async fn log_recovers_with_a_replaced_page_server_at_a_new_address() {
 #[tokio::test]
 async fn old_page_server_is_not_taken_for_lost_after_a_reboot_of_the_survivor() {
     check_replaced_page_server(true).await;
+}
+
+#[tokio::test]
+async fn log_recovers_if_page_servers_have_taken_each_others_addresses() {
+    let mut cluster = LogCluster::start().await;
+    cluster.start_and_wait().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    lose_two_disks(&cluster).await;
+    cluster.kill_all();
+    let exchange_addresses = |config: &mut ClusterConfig| {
+        let [first, second] = &mut config.page_servers[..] else { unreachable!() };
+        std::mem::swap(&mut first.address, &mut second.address);
+    };
+    cluster.cluster.update_config(exchange_addresses).unwrap();
+    start_at_configured_addresses(&cluster).await;
+    let arguments = ["log", "force-recover", "--accept-loss-after", &end.to_string()];
+    cluster.run_command(&arguments).expect_error(1, "--old-page-servers-are-stopped");
+    let arguments = [&arguments[..], &["--old-page-servers-are-stopped"]].concat();
+    cluster.run_command(&arguments).expect_success();
 }
 
 async fn check_replaced_page_server(is_survivor_rebooted: bool) {

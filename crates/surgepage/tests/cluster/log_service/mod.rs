@@ -12,6 +12,7 @@ mod full_log;
 mod handover;
 mod holders;
 mod lag_bound;
+mod lost_snapshots;
 mod membership;
 mod multiplexing;
 mod problems;
