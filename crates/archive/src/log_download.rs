@@ -95,13 +95,17 @@ pub async fn download_segments(
     Ok(())
 }
 
-/// Fails if consecutive segments disagree, which only uploads of two different logs can cause.
-fn check_overlap(previous: &[Batch], next: &[Batch]) -> Result<(), ArchiveError> {
+/// Fails if two segments disagree, which only uploads of two different logs can cause.
+pub(crate) fn check_overlap(previous: &[Batch], next: &[Batch]) -> Result<(), ArchiveError> {
     let mut pairs = (previous.iter())
         .skip_while(|batch| batch.get_end() <= next[0].start)
         .zip(next.iter().skip_while(|batch| batch.get_end() <= previous[0].start));
     pairs.find(|(left, right)| left != right).map_or(Ok(()), |(batch, _)| {
-        let object = format!("under log/ at position {}", batch.start);
-        Err(ArchiveError::corrupt(object, "another segment holds different records there"))
+        let [previous_path, next_path] = [previous, next].map(|batches| {
+            SegmentRange { start: batches[0].start, end: batches[batches.len() - 1].get_end() }
+                .to_path()
+        });
+        let reason = format!("{next_path} holds different records at position {}", batch.start);
+        Err(ArchiveError::corrupt(previous_path, reason))
     })
 }

@@ -1,9 +1,10 @@
 //! The archived log: immutable segments of whole batches.
 //!
 //! A segment's body is its `u64` start, then a `u32` length and the bytes of each batch. Only saved
-//! log is archived, so segments of different uploaders may overlap but never disagree. Uploads run
-//! in parallel, so a crash can leave a gap. The archived log ends at the first gap, and no segment
-//! ends more than [`MAX_UPLOAD_SPAN_BYTES`] past it.
+//! log is archived, so segments of different uploaders may overlap. They disagree only if a request
+//! of a replaced log arrives late, and readers then refuse both. Uploads run in parallel, so a crash
+//! can leave a gap. The archived log ends at the first gap, and no segment ends more than
+//! [`MAX_UPLOAD_SPAN_BYTES`] past it.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -11,13 +12,15 @@ use bytes::{Buf, BufMut, Bytes};
 use object_store::PutMode;
 use object_store::path::Path;
 use surgepage_format::Position;
+use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::message::MAX_BATCH_BYTES;
 use tokio::task::JoinHandle;
 
 use crate::archive::parse_name_fields;
 use crate::backend::MAX_WRITES_IN_FLIGHT;
+use crate::log_download::check_overlap;
 use crate::paths::LOG_DIRECTORY;
-use crate::{Archive, ArchiveError, envelope};
+use crate::{Archive, ArchiveError, Claimant, envelope};
 
 /// The log bytes at which a segment is full.
 pub const SEGMENT_BYTES: u64 = 8 << 20;
@@ -117,6 +120,7 @@ impl SegmentBuilder {
 pub struct LogUploader {
     archive: Archive,
     archived: Position,
+    owner: Option<(Claimant, Lineage)>,
     /// The end of each segment in flight, in log order.
     uploads: VecDeque<(Position, JoinHandle<Result<(), ArchiveError>>)>,
 }
@@ -124,7 +128,13 @@ pub struct LogUploader {
 impl LogUploader {
     /// Creates an uploader that continues from `archived`, a result of [`Archive::find_log_end`].
     pub fn new(archive: Archive, archived: Position) -> Self {
-        Self { archive, archived, uploads: VecDeque::new() }
+        Self { archive, archived, owner: None, uploads: VecDeque::new() }
+    }
+
+    /// Makes each attempt to upload fail unless the log of `claimant`, which has `lineage`, still
+    /// owns the archive. A forced recovery or a claim can end that during a pause or an outage.
+    pub fn require_owner(self, claimant: Claimant, lineage: Lineage) -> Self {
+        Self { owner: Some((claimant, lineage)), ..self }
     }
 
     /// Returns the position up to which every upload has finished.
@@ -139,10 +149,10 @@ impl LogUploader {
 
     /// Starts the upload of `segment`, after waiting for earlier uploads if too many are in flight.
     pub async fn submit_segment(&mut self, segment: SegmentBuilder) -> Result<(), ArchiveError> {
-        let (range, archive) = (segment.range, self.archive.clone());
+        let (range, archive, owner) = (segment.range, self.archive.clone(), self.owner.clone());
         assert!(range.start == self.get_submitted_end() && range.end > range.start);
         self.wait_for_uploads(self.archive.backend.get_max_writes_in_flight() - 1).await?;
-        let upload = async move { archive.write_segment(segment, PutMode::Create).await };
+        let upload = async move { archive.write_segment(segment, PutMode::Create, owner).await };
         self.uploads.push_back((range.end, tokio::spawn(upload)));
         Ok(())
     }
@@ -171,18 +181,26 @@ impl LogUploader {
 impl Archive {
     /// Replaces a damaged segment.
     pub async fn replace_segment(&self, segment: SegmentBuilder) -> Result<(), ArchiveError> {
-        self.write_segment(segment, PutMode::Overwrite).await
+        self.write_segment(segment, PutMode::Overwrite, None).await
     }
 
     async fn write_segment(
         &self,
         SegmentBuilder { range, mut bytes }: SegmentBuilder,
         mode: PutMode,
+        owner: Option<(Claimant, Lineage)>,
     ) -> Result<(), ArchiveError> {
         let path = range.to_path();
+        let check_owner = || async {
+            let Some((claimant, lineage)) = &owner else { return Ok(()) };
+            // `lineage` may be outdated, so this is no proof of a conflict. Nor is it retried again.
+            self.check_owner(claimant, lineage).await.map(drop).map_err(|error| {
+                ArchiveError::Invalid(format!("cannot confirm the owner to upload {path}: {error}"))
+            })
+        };
         self.get_envelope(&path).write_header(&mut bytes, &path);
         let header = bytes[..envelope::HEADER_BYTES].to_vec();
-        if self.backend.put(&path, bytes, mode).await?
+        if self.backend.put_checked(&path, bytes, mode, check_owner).await?
             || self.backend.get(&path, Some(0..header.len() as u64)).await? == header
         {
             return Ok(());
@@ -272,15 +290,22 @@ impl Archive {
         let mut segments = self.list_next_segments(after).await?;
         // The segments of different uploaders may overlap.
         segments.retain(|segment| segment.range.start <= after);
-        for (index, segment) in segments.iter().enumerate() {
-            let mut batches = match self.read_segment(segment.range).await {
-                Err(ArchiveError::Corrupt { .. }) if index + 1 < segments.len() => continue,
-                result => result?,
-            };
-            batches.retain(|batch| batch.get_end() > after);
-            return Ok(batches);
+        let (mut first_batches, mut damage) = (None::<Vec<Batch>>, None);
+        for segment in segments {
+            match (self.read_segment(segment.range).await, &first_batches) {
+                (Err(error @ ArchiveError::Corrupt { .. }), _) => damage = Some(error),
+                (result, Some(first_batches)) => check_overlap(first_batches, &result?)?,
+                (result, None) => first_batches = Some(result?),
+            }
         }
-        Err(self.explain_missing_log(after, after + 1).await)
+        match (first_batches, damage) {
+            (Some(mut batches), _) => {
+                batches.retain(|batch| batch.get_end() > after);
+                Ok(batches)
+            }
+            (None, Some(error)) => Err(error),
+            (None, None) => Err(self.explain_missing_log(after, after + 1).await),
+        }
     }
 
     /// Returns the error for a read up to `requested` that finds no segment after `gap_start`.
@@ -342,8 +367,10 @@ impl Archive {
             let offset = Some(&offset).filter(|offset| offset.prefix_matches(&directory));
             for object in self.backend.list_objects(&directory, offset).await? {
                 let chain_end = chain.last().map_or(after, |last| last.range.end);
+                // A segment that ends with the chain adds no log, but may contradict it.
                 if let Some(range) = SegmentRange::from_path(&object.location)
-                    && (range.start..range.end).contains(&chain_end)
+                    && range.end > after
+                    && (range.start..=range.end).contains(&chain_end)
                 {
                     chain.push(StoredSegment { range, object_bytes: object.size });
                 }

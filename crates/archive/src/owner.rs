@@ -44,6 +44,7 @@ struct ReplacedLog {
 }
 
 /// A log replica that claims an archive for its log.
+#[derive(Clone)]
 pub struct Claimant {
     id: ReplicaId,
     addresses: BTreeMap<ReplicaId, String>,

@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use surgepage_archive::{Archive, Claimant, LogChecksums, LogUploader};
+use surgepage_archive::{Archive, ArchiveError, Claimant, LogChecksums, LogUploader};
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::Position;
 use surgepage_protocol::ReplicaId;
@@ -115,6 +115,66 @@ async fn segments_of_two_logs_are_never_combined() -> Result<()> {
     fixture.assert_pages_match(100).await?;
     upload_other_log(end.bytes_since(start) + 1).await?;
     assert_error(fixture.read_pages(&fixture.archive, end).await, "holds different records");
+    assert_error(fixture.archive.read_batches(start).await, "holds different records");
+    Ok(())
+}
+
+/// Uploads one segment with a batch of 10 equal bytes for each of `values`.
+async fn upload_batches(
+    mut uploader: LogUploader,
+    values: &[u8],
+) -> Result<Position, ArchiveError> {
+    let mut segment = uploader.start_segment();
+    values.iter().for_each(|&value| segment.push_batch(&[value; 10]));
+    uploader.submit_segment(segment).await?;
+    uploader.finish().await
+}
+
+#[tokio::test]
+async fn late_segment_of_another_log_is_refused_whatever_its_end() -> Result<()> {
+    for late_values in [&[1, 9][..], &[1, 9, 9], &[1, 9, 9, 9]] {
+        let fixture = Fixture::create().await?;
+        let create_uploader = |start| LogUploader::new(fixture.archive.clone(), start);
+        let start = fixture.get_position(0);
+        upload_batches(create_uploader(start), &[1]).await?;
+        upload_batches(create_uploader(start + 10), &[2, 3]).await?;
+        upload_batches(create_uploader(start), late_values).await?;
+        assert_error(fixture.archive.read_batches(start + 10).await, "holds different records");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a late segment makes the owner's log unreadable")]
+async fn owner_log_is_readable_beside_a_late_segment_of_another_log() {
+    let fixture = Fixture::create().await.unwrap();
+    let start = fixture.get_position(0);
+    for values in [&[1, 2, 3][..], &[1, 9]] {
+        upload_batches(LogUploader::new(fixture.archive.clone(), start), values).await.unwrap();
+    }
+    let batches = match fixture.archive.read_batches(start + 10).await {
+        Err(error) if error.to_string().contains("holds different records") => {
+            panic!("known issue: a late segment makes the owner's log unreadable")
+        }
+        result => result.unwrap(),
+    };
+    assert_eq!(batches[0].bytes[..], [2; 10]);
+}
+
+#[tokio::test]
+async fn replaced_log_uploads_no_segment() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    let (archive, claimant) = (&fixture.archive, build_claimant(&fixture, &["a"], 0));
+    let create_uploader = |start| {
+        LogUploader::new(archive.clone(), start)
+            .require_owner(claimant.clone(), build_lineage(&[7]))
+    };
+    archive.claim_ownership(&claimant, &build_lineage(&[7])).await?;
+    let end = upload_batches(create_uploader(fixture.get_position(0)), &[1]).await?;
+    let uploader = create_uploader(end);
+    archive.claim_ownership(&claimant, &build_lineage(&[7, 8])).await?;
+    assert_error(upload_batches(uploader, &[2]).await, "belongs to another log");
+    assert_eq!(archive.find_last_segment_end().await?, end);
     Ok(())
 }
 

@@ -106,16 +106,26 @@ impl Client {
     }
 
     /// Runs `read` at [`Self::get_saved_position`]. It starts again if a new epoch has begun
-    /// meanwhile, in whose log that position may be inside a batch.
+    /// meanwhile, in whose log that position may be inside a batch, or if the position has become
+    /// too old within the client's timeout.
     pub async fn read_at_saved_position<T, Call: Future<Output = Result<T, ClientError>>>(
         &self,
         read: impl Fn(Position) -> Call,
     ) -> Result<T, ClientError> {
-        let log_service = &self.shared.log_service;
+        let (log_service, start_time) = (&self.shared.log_service, Instant::now());
+        let mut expired_position = None;
         loop {
             let saved = self.call_leader(&GetSavedPosition {}).await?;
             log_service.observe_epoch(saved.epoch)?;
-            let output = read(saved.position).await?;
+            let output = match read(saved.position).await {
+                Err(ClientError::Service(ServiceError::TooOld { .. }))
+                    if expired_position.replace(saved.position) != Some(saved.position)
+                        && start_time.elapsed() < self.timeout =>
+                {
+                    continue;
+                }
+                result => result?,
+            };
             if log_service.knowledge.epoch.get_epoch() == saved.epoch {
                 return Ok(output);
             }

@@ -75,6 +75,22 @@ async fn each_page_comes_from_the_copy_on_which_it_is_intact() {
 }
 
 #[tokio::test]
+async fn read_at_the_saved_position_starts_again_if_that_position_has_become_too_old() {
+    for (failure_count, is_success) in [(1, true), (usize::MAX, false)] {
+        let mut cluster = MockCluster::start().await;
+        let (client, call_count) = (cluster.client.clone(), std::cell::Cell::new(0));
+        let read = client.read_at_saved_position(|requested| {
+            let has_expired = call_count.replace(call_count.get() + 1) < failure_count;
+            let error = ServiceError::TooOld { requested, oldest_readable: requested + 1 };
+            async move { if has_expired { Err(error.into()) } else { Ok(()) } }
+        });
+        assert_eq!(cluster.run_with(read, |_| {}).await.is_ok(), is_success);
+        // The mock's saved position stays the same, so a third call could not succeed.
+        assert_eq!(call_count.get(), 2);
+    }
+}
+
+#[tokio::test]
 async fn permanent_error_is_returned_only_if_every_copy_gives_one() {
     let too_old = ServiceError::TooOld { requested: POSITION, oldest_readable: POSITION + 1 };
     for error in [too_old, create_corrupt_error()] {

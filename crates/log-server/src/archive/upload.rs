@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use surgepage_archive::{Archive, ArchiveError, LogUploader, SEGMENT_BYTES};
+use surgepage_archive::{ArchiveError, LogUploader, SEGMENT_BYTES};
 use surgepage_format::Position;
 use surgepage_log::Replica;
 use tokio::runtime::Handle;
@@ -19,7 +19,7 @@ use super::ownership::{
     apply_claim, record_conflict, record_ownership, report_log_end, wait_for_conflict,
 };
 use super::update_health;
-use super::verify::{OwnedArchive, UploadError, fill_segment};
+use super::verify::{OwnedArchive, UploadError, fill_segment, get_lineage};
 use crate::LogHandle;
 use crate::import_record::record_import;
 
@@ -110,7 +110,7 @@ async fn upload_until_error(
             is_uploader = owned.archived == archived
                 && (is_uploader || stall_time >= TAKEOVER_DELAY * get_upload_rank(handle));
             if is_uploader {
-                owned.archived = upload_backlog(handle, &owned.archive, archived).await?;
+                owned.archived = upload_backlog(handle, &owned).await?;
             }
         }
         if owned.archived > archived {
@@ -133,14 +133,15 @@ fn get_upload_rank(handle: &LogHandle) -> u32 {
     replicas.filter(|other| compute_order(other.id) < compute_order(handle.get_id())).count() as u32
 }
 
-/// Uploads the saved log after `archived`, until less than a full segment remains.
+/// Uploads the saved log after `owned.archived`, until less than a full segment remains.
 async fn upload_backlog(
     handle: &LogHandle,
-    archive: &Archive,
-    archived: Position,
+    owned: &OwnedArchive<'_>,
 ) -> Result<Position, UploadError> {
+    let (archive, archived) = (&owned.archive, owned.archived);
     record_backlog_delay(handle, archive, archived).await?;
-    let mut uploader = LogUploader::new(archive.clone(), archived);
+    let mut uploader = LogUploader::new(archive.clone(), archived)
+        .require_owner(owned.claimant.clone(), get_lineage(handle));
     loop {
         let mut segment = uploader.start_segment();
         fill_segment(handle, &mut segment, Position::MAX).await?;

@@ -1,0 +1,13 @@
+# A replaced log replica uploaded a segment of lost records after a forced recovery
+
+- **Found by:** a model testing the operator's tools.
+- **Symptom:** two replicas were paused during an upload to S3, and replaced in a forced recovery. When they continued, one repeated its request. A subscription and a page
+  server that caught up from the archive then got the lost batch in place of the saved one. Exports and rebuilds failed.
+- **Cause:** a replica checked the archive's owner once before its whole backlog, and not before a repeated request. `read_batches` returned the first of the overlapping
+  segments without a comparison. No reader saw a segment that ended exactly where another did.
+- **Fix:** the owner is checked before each attempt of each upload. Every reader compares the segments that overlap, and its error names both objects.
+- **Test:** `replaced_log_uploads_no_segment` and `late_segment_of_another_log_is_refused_whatever_its_end`. Only the tester's script, which CI does not run, reaches a repeated request.
+- **Cost:** a listing and two reads of `owners/` for each segment. A subscription from the archive reads each of the overlapping segments.
+- **Remaining:** a request that is already sent can still arrive late. Readers then refuse that range until the operator moves the object out
+  (`owner_log_is_readable_beside_a_late_segment_of_another_log`, which is expected to fail). To choose between the two, they would need an epoch in each segment, which changes the format.
+  A subscription does not compare two segments whose ends are in different GiB of the log.
