@@ -6,11 +6,13 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::future::select_all;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::holders::{CancelOpenWriter, RenewWriter};
 use surgepage_protocol::control::leader_health::{ReportWorkerPartition, ReportWriterPartition};
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, GetSavedPosition, GetShardMapVersion, OpenWriter, ReleaseLease,
+    AcquireLease, CloseWriter, GetReplicaStatus, GetSavedPosition, GetShardMapVersion, OpenWriter,
+    ReleaseLease,
 };
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_transport::Endpoint;
@@ -71,23 +73,25 @@ impl PartitionDetector {
     }
 
     /// Reports the leader for as long as it answers no probe. Pushback and slow commits delay
-    /// appends but not probes, so they cause no report.
+    /// appends but not probes, so they cause no report. Neither does a queue on this host's own
+    /// link: the reports start only once a later request on another channel has overtaken the probe.
     pub async fn watch_leader(&self, leader_index: usize, caller: Caller) -> Infallible {
         if caller == Caller::Other || self.replicas.len() == 1 {
             return std::future::pending().await;
         }
         loop {
             sleep(REPORT_INTERVAL).await;
+            let channel = match caller {
+                Caller::Writer | Caller::Client => self.routes[leader_index].get_channel(),
+                _ => &self.replicas[leader_index],
+            };
             let send_reports = async {
                 sleep(PROBE_TIMEOUT).await;
+                self.wait_for_other_reply(channel).await;
                 loop {
                     self.send_report(leader_index, caller);
                     sleep(REPORT_INTERVAL).await;
                 }
-            };
-            let channel = match caller {
-                Caller::Writer | Caller::Client => self.routes[leader_index].get_channel(),
-                _ => &self.replicas[leader_index],
             };
             tokio::select! {
                 biased;
@@ -95,6 +99,19 @@ impl PartitionDetector {
                 never = send_reports => return never,
             }
         }
+    }
+
+    /// Returns once a replica has answered on a channel other than `silent_channel`.
+    async fn wait_for_other_reply(&self, silent_channel: &Arc<Channel>) {
+        let channels = self.replicas.iter().filter(|channel| !Arc::ptr_eq(channel, silent_channel));
+        let calls = channels.map(|channel| {
+            Box::pin(async move {
+                while channel.call(&GetReplicaStatus {}).await.is_err() {
+                    sleep(REPORT_INTERVAL).await;
+                }
+            })
+        });
+        select_all(calls).await;
     }
 
     /// Reports the leader if connections to it keep failing at once, as behind a firewall's reject.

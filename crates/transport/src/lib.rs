@@ -42,4 +42,5 @@ pub use https::HttpsAcceptor;
 pub use listener::Listener;
 pub use preamble::Endpoint;
 pub use reader::FrameReader;
+pub use segment_counts::UploadState;
 pub use sender::FrameSender;

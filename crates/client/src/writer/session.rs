@@ -12,7 +12,7 @@ use surgepage_protocol::control::log::{CloseWriter, ConfirmAppend, SavedPosition
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::message::Appended;
 use surgepage_protocol::{ServiceError, WriterId};
-use surgepage_transport::{Connection, TransportError};
+use surgepage_transport::{Connection, FrameReader, TransportError, UploadState};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
@@ -46,8 +46,9 @@ impl OutcomeSink for OutcomeSender {
     }
 }
 
-/// How long appends may stay unanswered before the connection is replaced. It doubles with each
-/// replacement that gets no answer either, so that a large batch passes a slow link.
+/// How long appends may stay unanswered before the connection is replaced, unless its upload
+/// advances. It doubles with each replacement that gets no answer either, so that a large batch
+/// also passes a slow link behind a proxy.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(200);
 
@@ -177,6 +178,9 @@ impl Session {
 
     /// Sends batches to one replica until the writer is finished, another replica leads, the route
     /// changes, or the connection is silent.
+    ///
+    /// A new connection sends every unanswered batch from its first byte. So an upload that advances
+    /// outlasts a route change, until it stalls or gets a reply.
     async fn exchange_with_replica(
         &mut self,
         log_service: &LogService,
@@ -184,11 +188,15 @@ impl Session {
     ) -> Result<(), ClientError> {
         let routes = log_service.get_routes(replica_index);
         let channel = routes.get_channel();
-        let (target, mut route_change) = (&channel.target, pin!(routes.wait_for_change(channel)));
+        let (target, mut route_change) =
+            (&channel.target, pin!(routes.wait_for_change(channel).fuse()));
         let Connection { mut reader, sender, .. } = tokio::select! {
             connection = target.connect() => connection?,
             () = log_service.wait_for_other_leader(replica_index, Caller::Writer) => return Ok(()),
             () = &mut route_change => return Ok(()),
+        };
+        let get_upload_state = |reader: &FrameReader| {
+            reader.get_upload_state().map_err(|error| target.convert_error(error))
         };
         // One timer runs for each interval, not for each batch.
         let mut silence_timer = pin!(sleep(LEADER_CHECK_INTERVAL));
@@ -215,6 +223,9 @@ impl Session {
                     self.silence_timeout = MIN_SILENCE_TIMEOUT;
                     let result = frame.and_then(|frame| self.handle_frame(&frame));
                     result.map_err(|error| target.convert_error(error))?;
+                    if route_change.is_terminated() {
+                        break;
+                    }
                 }
                 submission = self.submissions.recv(), if is_open => match submission {
                     Some(submission) => self.window.push_submission(submission),
@@ -222,11 +233,23 @@ impl Session {
                 },
                 result = &mut other_leader => {
                     if let Err(Elapsed { .. }) = result {
+                        if get_upload_state(&reader)? == UploadState::Advancing {
+                            continue;
+                        }
                         self.silence_timeout = MAX_SILENCE_TIMEOUT.min(2 * self.silence_timeout);
                     }
                     break;
                 }
-                () = &mut route_change => break,
+                () = &mut route_change => {
+                    if get_upload_state(&reader)? != UploadState::Advancing {
+                        break;
+                    }
+                }
+                () = async { sleep(LEADER_CHECK_INTERVAL).await }, if route_change.is_terminated() => {
+                    if get_upload_state(&reader)? == UploadState::Stalled {
+                        break;
+                    }
+                }
                 () = &mut silence_timer, if is_timed => {
                     silence_timer.as_mut().reset(Instant::now() + LEADER_CHECK_INTERVAL);
                     let leader_change = log_service.wait_for_other_leader(replica_index, Caller::Writer);

@@ -7,6 +7,7 @@ mod page_servers;
 mod proxy;
 mod replacement;
 mod slow_links;
+mod slow_uplinks;
 
 use std::time::Duration;
 
