@@ -43,6 +43,12 @@ pub trait RecordFormat: Send + Sync {
         self.split_new_batch(start, batch, sink).map(|()| None)
     }
 
+    /// Returns whether a batch may have fewer than 13 bytes for each page that it changes. If so,
+    /// the log leader splits every batch once more, to check that its pages fit in the indexes.
+    fn has_compact_records(&self) -> bool {
+        true
+    }
+
     /// Describes a `payload` from [`Self::split_batch`]. It runs for every indexed record.
     fn describe_record(&self, payload: &[u8]) -> RecordTraits;
 

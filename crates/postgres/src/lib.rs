@@ -74,6 +74,10 @@ impl RecordFormat for PostgresFormat {
         Ok(Some(continuity.encode_state()))
     }
 
+    fn has_compact_records(&self) -> bool {
+        false
+    }
+
     fn describe_record(&self, payload: &[u8]) -> RecordTraits {
         payload::describe_payload(payload)
     }

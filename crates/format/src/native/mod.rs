@@ -106,6 +106,10 @@ impl RecordFormat for NativeFormat {
         Ok(())
     }
 
+    fn has_compact_records(&self) -> bool {
+        false
+    }
+
     fn describe_record(&self, payload: &[u8]) -> RecordTraits {
         let operation = Operation::decode(payload);
         RecordTraits {

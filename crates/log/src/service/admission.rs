@@ -161,7 +161,10 @@ impl AppendAdmission {
             }
         }
         let (token, append) = self.shares.release_append(&held);
-        if held.is_bulk && !self.limiter.may_fill_index(held.byte_count) {
+        if held.is_bulk
+            && !self.limiter.may_fill_index(held.byte_count)
+            && !self.is_oversized(self.measure_batch(&append, log_end))
+        {
             proposer.group_commit.record_append(now, held.writer);
             self.decide_append(now, token, &append, proposer);
         } else {
@@ -262,7 +265,8 @@ impl AppendAdmission {
             (append.batch.len() as u64, self.limiter.create_index_estimator());
         let start = get_split_start(append, log_end);
         // An invalid batch never enters the log.
-        let is_measured = self.limiter.may_fill_index(byte_count)
+        let is_measured = (self.format.has_compact_records()
+            || self.limiter.may_fill_index(byte_count))
             && self.format.split_batch(start, &append.batch, &mut estimator).is_ok();
         let peak_bytes = if is_measured { estimator.get_peak_bytes() } else { 0 };
         let measured_bytes = self.oversized_batches.find_index_bytes(append);

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_format::native::{NativeFormat, Operation, encode_record};
-use surgepage_format::{PageId, Position};
+use surgepage_format::{PageId, Position, RecordFormat};
 use surgepage_protocol::control::holders::{CancelOpenWriter, Holder, WithHolder};
 use surgepage_protocol::control::log::AcquireLease;
 use surgepage_protocol::message::{Append, MAX_BATCH_BYTES};
@@ -31,6 +31,15 @@ fn recover_replica(
     replica_count: u32,
     edit_log: impl FnOnce(&mut RecoveredLog),
 ) -> Replica {
+    recover_replica_with_format(id, replica_count, Arc::new(NativeFormat::default()), edit_log)
+}
+
+fn recover_replica_with_format(
+    id: u32,
+    replica_count: u32,
+    format: Arc<dyn RecordFormat>,
+    edit_log: impl FnOnce(&mut RecoveredLog),
+) -> Replica {
     let create_config = |id| LogReplicaConfig { id: ReplicaId(id), ..Default::default() };
     let config = ClusterConfig {
         log_replicas: (0..replica_count).map(create_config).collect(),
@@ -48,7 +57,6 @@ fn recover_replica(
         segment_start: None,
     };
     edit_log(&mut recovered);
-    let format = Arc::new(NativeFormat::default());
     Replica::new(config.into(), ReplicaId(id), format, Limits::default(), recovered, 1 + id as u64)
 }
 
@@ -63,7 +71,11 @@ fn create_append(reply: Reply) -> Append {
 
 /// Returns a leader, and the first append of an open session.
 fn start_leader() -> (Replica, Append) {
-    let mut replica = create_replica(0, 1);
+    elect_leader(create_replica(0, 1))
+}
+
+/// Like [`start_leader`], for the only `replica` of a log.
+fn elect_leader(mut replica: Replica) -> (Replica, Append) {
     replica.advance_time(Duration::from_secs(1));
     replica.advance_time(START_TIME);
     replica.handle_tick();

@@ -1,5 +1,6 @@
 //! Batches with more pages than a worker could index if they were new.
 
+use surgepage_format::{Page, RecordError, RecordSink, RecordTraits, RedoError};
 use surgepage_protocol::control::log::OpenWriter;
 use surgepage_protocol::control::progress::MemoryHeadroom;
 
@@ -95,4 +96,46 @@ fn queued_batch_is_measured_again_after_a_truncation() {
     report_memory(&mut replica, 1 << 30);
     let reply = find_reply(&mut replica);
     assert!(matches!(reply, Some(Err(ServiceError::Pushback { .. }))), "{reply:?}");
+}
+
+/// Each byte changes one page of a file of its own.
+struct CompactFormat;
+
+impl RecordFormat for CompactFormat {
+    fn split_batch(
+        &self,
+        start: Position,
+        batch: &[u8],
+        sink: &mut dyn RecordSink,
+    ) -> Result<(), RecordError> {
+        for offset in 1..=batch.len() as u64 {
+            sink.push_record(PageId::new(offset.into(), 0), start + offset, &[&[1]]);
+        }
+        Ok(())
+    }
+
+    fn describe_record(&self, _payload: &[u8]) -> RecordTraits {
+        RecordTraits { initializes_page: false, cost_nanos: 1 }
+    }
+
+    fn apply_record(
+        &self,
+        _: PageId,
+        _: Position,
+        _: &[u8],
+        _: &mut Page,
+    ) -> Result<(), RedoError> {
+        Ok(())
+    }
+}
+
+#[test]
+fn short_batch_of_a_compact_format_is_saved_only_if_it_fits() {
+    for (page_count, is_saved) in [(2000, true), (3000, false)] {
+        let replica = recover_replica_with_format(0, 1, Arc::new(CompactFormat), |_| {});
+        let (mut replica, append) = elect_leader(replica);
+        let append = Append { batch: vec![0; page_count].into(), ..append };
+        let (_, reply) = resend_append(&mut replica, &append, Some(1_200_000)).unwrap();
+        assert_eq!(reply.is_ok(), is_saved, "{page_count} pages: {reply:?}");
+    }
 }
