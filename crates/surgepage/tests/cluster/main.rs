@@ -13,6 +13,7 @@ mod crate_layers;
 mod credentials;
 mod damage;
 mod descriptor_limit;
+mod engine_binary;
 mod fuzz;
 mod harness;
 mod help;

@@ -22,6 +22,7 @@ use surgepage_protocol::{NodeId, ServerId, ServiceError, WorkerId};
 use surgepage_transport::{Connection, Connector, Endpoint};
 use tokio::time::timeout;
 
+use crate::record_format::create_record_format;
 use crate::transfer::build_reconstruct_options;
 
 /// A running replica reports a missing archive within this time.
@@ -231,14 +232,22 @@ pub async fn check_page_servers(
         conflicts.extend(find_old_process_conflicts(client, map, survivor.log_end, lineage).await?);
     }
     let Some(conflict) = conflicts.first() else { return Ok(newest_map) };
-    if !newest_map.is_some_and(|map| has_every_shard(&matching_servers, &map, survivor.trimmed))
-        && let Err(error) = check_rebuild(client.get_config(), archive, survivor).await
-    {
-        bail!(
-            "{conflict}, and no archive, log or other copy can rebuild every shard ({error}); keep \
-             the page servers' files, which are the last copies, and put back a lost log disk or \
-             the archive"
-        );
+    if !newest_map.is_some_and(|map| has_every_shard(&matching_servers, &map, survivor.trimmed)) {
+        if archive.is_some()
+            && let Err(error) = create_record_format(client.get_config())
+        {
+            bail!(
+                "{conflict}, and this binary cannot check that the archive can rebuild every \
+                 shard: {error}"
+            );
+        }
+        if let Err(error) = check_rebuild(client.get_config(), archive, survivor).await {
+            bail!(
+                "{conflict}, and no archive, log or other copy can rebuild every shard ({error}); \
+                 keep the page servers' files, which are the last copies, and put back a lost log \
+                 disk or the archive"
+            );
+        }
     }
     verify_surviving_log(client, survivor)
         .await
