@@ -28,20 +28,23 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl MetadataStore {
-    /// Mirrors the snapshot at the start of the log, which refers to `chunks`.
-    pub(super) async fn mirror_initial_objects(&self, chunks: BTreeSet<ChunkId>) -> Result<()> {
+    /// Mirrors the object `snapshot_name`, which refers to `chunks`. An interrupted import or restore
+    /// can have left other snapshots at the start of the log.
+    pub(super) async fn mirror_initial_objects(
+        &self,
+        snapshot_name: String,
+        chunks: BTreeSet<ChunkId>,
+    ) -> Result<()> {
         let mut names: BTreeSet<_> = chunks.into_iter().map(format_chunk_name).collect();
         for directory in [EPOCH_DIRECTORY, "initial-wal"] {
             names.extend(self.list_relative_names(directory).await?);
         }
-        let snapshots = self.list_snapshots().await?.into_iter();
-        let snapshot = snapshots.rev().find(|name| name.consistent == self.log_start);
         let copy_object = async |name: String| {
             let bytes = self.load_listed_bytes(&name).await?;
             let mirror_name = self.add_prefix(&format!("{MIRROR_DIRECTORY}/{name}"));
             Ok(self.get_archive().put_object(&mirror_name, bytes).await?)
         };
-        copy_objects(names, snapshot.map(|name| name.to_object_name()), copy_object).await
+        copy_objects(names, snapshot_name, copy_object).await
     }
 
     /// Publishes the mirrored metadata if the archive has no snapshot. Once the log has WAL, a
@@ -78,7 +81,7 @@ impl MetadataStore {
             let bytes = self.load_listed_bytes(&name).await?;
             self.store_copies(&name[MIRROR_DIRECTORY.len() + 1..], bytes).await
         };
-        copy_objects(names, Some(snapshot), copy_object).await?;
+        copy_objects(names, snapshot, copy_object).await?;
         tracing::info!("gave the archive the metadata that the log replicas had kept");
         Ok(())
     }
@@ -99,13 +102,50 @@ impl MetadataStore {
 /// Copies `names`, and then the `snapshot` that needs them.
 async fn copy_objects(
     names: BTreeSet<String>,
-    snapshot: Option<String>,
+    snapshot: String,
     copy_object: impl AsyncFn(String) -> Result<()>,
 ) -> Result<()> {
     let copies = stream::iter(names).map(|name| copy_object(name));
     copies.buffer_unordered(CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
-    match snapshot {
-        Some(name) => copy_object(name).await,
-        None => Ok(()),
+    copy_object(snapshot).await
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_archive::Archive;
+    use surgepage_config::{ArchiveConfig, ClusterConfig};
+    use surgepage_format::Position;
+    use surgepage_postgres::WalIdentity;
+
+    use super::*;
+    use crate::snapshot::{FileSet, Snapshot};
+
+    #[tokio::test]
+    async fn repeated_restore_mirrors_its_own_snapshot() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let url = format!("file://{}", directory.path().display());
+        let config = ClusterConfig {
+            cluster_id: uuid::Uuid::new_v4(),
+            record_format: "postgres".to_owned(),
+            archive: Some(ArchiveConfig { url, ..ArchiveConfig::default() }),
+            ..ClusterConfig::default()
+        };
+        Archive::open_or_create(&config).await?;
+        let store = MetadataStore::open(&config).await?;
+        let create_snapshot = |redo_start| Snapshot {
+            identity: WalIdentity { system_id: 5, timeline: 1, segment_bytes: 16 << 20 },
+            redo_start: Position(redo_start),
+            wal_headers: Vec::new(),
+            files: FileSet::new(),
+            user_files: FileSet::new(),
+            state_version: None,
+            shutdown: None,
+        };
+        // The interrupted restore's snapshot sorts last, and the mirror has none of its chunks.
+        store.publish_snapshot(create_snapshot(200), store.log_start).await?;
+        store.publish_initial_snapshot(create_snapshot(100)).await?;
+        let names = store.list_names::<3>("mirror/snapshots").await?;
+        assert_eq!(Vec::from_iter(names.iter().map(|[_, redo_start, _]| *redo_start)), [100]);
+        Ok(())
     }
 }

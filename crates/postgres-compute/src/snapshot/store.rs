@@ -54,6 +54,11 @@ pub(super) struct SnapshotName {
 }
 
 impl SnapshotName {
+    fn new(snapshot: &Snapshot, consistent: Position) -> Self {
+        let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        Self { consistent, redo_start: snapshot.redo_start, unix_seconds }
+    }
+
     pub fn to_object_name(self) -> String {
         format!(
             "snapshots/{:016x}-{:016x}-{:x}",
@@ -170,8 +175,7 @@ impl MetadataStore {
 
     /// Stores `snapshot`, for which the WAL up to `consistent` is saved.
     pub async fn publish_snapshot(&self, snapshot: Snapshot, consistent: Position) -> Result<()> {
-        let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let name = SnapshotName { consistent, redo_start: snapshot.redo_start, unix_seconds };
+        let name = SnapshotName::new(&snapshot, consistent);
         self.store_manifest(&name.to_object_name(), snapshot).await
     }
 
@@ -179,8 +183,9 @@ impl MetadataStore {
     pub async fn publish_initial_snapshot(&self, snapshot: Snapshot) -> Result<()> {
         self.pin_snapshot_wal(snapshot.identity.get_segment_start(snapshot.redo_start)).await?;
         let chunks = snapshot.list_file_sets().into_iter().flat_map(list_chunks).collect();
-        self.publish_snapshot(snapshot, self.log_start).await?;
-        self.mirror_initial_objects(chunks).await
+        let name = SnapshotName::new(&snapshot, self.log_start).to_object_name();
+        self.store_manifest(&name, snapshot).await?;
+        self.mirror_initial_objects(name, chunks).await
     }
 
     /// Archives the free space maps among `files`, and returns them.
