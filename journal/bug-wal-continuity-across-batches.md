@@ -24,6 +24,14 @@ needs `is_imported = true` for its first batch.
 **Regression.** A model testing the fix found that the log refused valid WAL if a crash had cut the first record after a segment switch. The check now takes
 the position of the abandoned record (`first_record_after_a_segment_switch_can_be_abandoned`).
 
-**Limit.** Zeros at the start of that first batch are saved (`zeroed_wal_page_is_refused_after_an_import`). Refusing them would stop a log that truly ends
-in padding, and the batch cannot hold the proof, which is the next segment's first record. A fix needs the state from elsewhere: an import or a restore could
-store it as a fixed setting, and after an upgrade or a forced recovery the leader would have to read back to the last record, which may be trimmed. Neither was built.
+**The stream.** It saved a zeroed first page after an import that ended at a page boundary, because it assumed padding there as the log does. It already reads
+the log's last records to compare them with the primary's, and now takes that state from them (`stream_refuses_a_zeroed_first_page_after_an_import`).
+
+**Limit.** The log still saves zeros that another writer puts at the start of that first batch (`zeroed_wal_page_is_refused_after_an_import`).
+
+**Failed attempt.** The log was changed to accept those zeros only together with the next record, whose `xl_prev` proves that they replace nothing. It then refused valid
+batches of padding in `cuts_valid_batches_from_any_chunks_and_resumes_after_each`. Writers cannot avoid those: padding can have 1 GiB, and a batch 20 MiB.
+
+No check of the batch can succeed, since the same bytes at the same position are valid after a segment switch. The state must come from elsewhere. An import or a
+restore could store it as a fixed setting, which earlier releases would refuse as an unknown key. After an upgrade or a forced recovery, the last record may be trimmed.
+That setting was not built.

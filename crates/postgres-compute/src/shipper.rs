@@ -87,6 +87,14 @@ impl WalShipper {
         self.saved.identifying_record
     }
 
+    /// Refuses zeros as the next WAL if `saved_wal`, which has cut the log's last records, shows that
+    /// they are no padding. The log cannot know that if it lacks the previous batch.
+    pub fn inherit_padding_state(&mut self, saved_wal: &WalCutter) {
+        if saved_wal.get_position() == self.cutter.get_position() && !saved_wal.allows_padding() {
+            self.cutter.forbid_padding();
+        }
+    }
+
     fn get_submitted_prefix(&self) -> WalPrefix {
         let identifying_record = self.cutter.get_last_identifying_record();
         WalPrefix { record_end: self.cutter.get_position(), identifying_record }

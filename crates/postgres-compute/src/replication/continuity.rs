@@ -35,15 +35,15 @@ pub struct SavedWal {
 
 impl SavedWal {
     /// Connects to the primary, and refuses it unless its WAL continues the log at `log_end`.
-    /// Also returns the start of the last identifying record before `log_end`.
+    /// Also returns the results of [`Self::find_identifying_record`].
     pub async fn connect_to_primary(
         &self,
         options: &StreamOptions,
         log_end: Position,
-    ) -> Result<(PrimaryConnection, Position)> {
+    ) -> Result<(PrimaryConnection, Position, WalCutter)> {
         let mut connection = PrimaryConnection::connect(options).await?;
         check_identity(&mut connection, self.identity, log_end).await?;
-        let record_start = self.find_identifying_record(log_end).await?;
+        let (record_start, cutter) = self.find_identifying_record(log_end).await?;
         let start = self.identity.get_segment_start(record_start).max(self.start);
         match self.compare_wal(&mut connection, start..log_end).await {
             Err(ComputeError::Primary { code, .. }) if code == UNDEFINED_FILE => refuse!(
@@ -52,12 +52,13 @@ impl SavedWal {
                  slot and then import a new base backup that does not use it",
                 Lsn(start)
             ),
-            result => result.map(|()| (connection, record_start)),
+            result => result.map(|()| (connection, record_start, cutter)),
         }
     }
 
-    /// Returns the start of the last identifying record before `log_end`, or else `self.start`.
-    async fn find_identifying_record(&self, log_end: Position) -> Result<Position> {
+    /// Returns the start of the last identifying record before `log_end`, or else `self.start`,
+    /// and a cutter that has cut the WAL from there on.
+    async fn find_identifying_record(&self, log_end: Position) -> Result<(Position, WalCutter)> {
         let mut search_bytes = INITIAL_SEARCH_BYTES;
         loop {
             let start = self.find_record_end(Position(log_end.0.saturating_sub(search_bytes)));
@@ -69,8 +70,8 @@ impl SavedWal {
                 wal.advance(cutter.cut_batch(&wal, usize::MAX)?);
             }
             match cutter.get_last_identifying_record() {
-                Some(record_start) => return Ok(record_start),
-                None if start == self.start => return Ok(start),
+                Some(record_start) => return Ok((record_start, cutter)),
+                None if start == self.start => return Ok((start, cutter)),
                 None => search_bytes *= 4,
             }
         }

@@ -47,7 +47,7 @@ pub async fn stream_wal(
     let saved_wal =
         SavedWal { client, store, identity: snapshot.identity, start: snapshot.redo_start };
     // A wrong primary is refused before the current writer is fenced.
-    let (connection, _) = saved_wal.connect_to_primary(options, log_end).await?;
+    let (connection, ..) = saved_wal.connect_to_primary(options, log_end).await?;
     if let Some(path) = find_local_directory(connection, saved_wal.identity).await {
         local_directory.get_or_init(|| path);
     }
@@ -119,7 +119,9 @@ async fn follow_primary(
     }
     let (start, identity) = (shipper.get_submitted_position(), saved_wal.identity);
     let log_end = start.max(shipper.get_initial_log_end());
-    let (mut connection, initial_record) = saved_wal.connect_to_primary(options, log_end).await?;
+    let (mut connection, initial_record, cutter) =
+        saved_wal.connect_to_primary(options, log_end).await?;
+    shipper.inherit_padding_state(&cutter);
     start_replication(&mut connection, &options.slot, start, identity.timeline).await?;
     let mut wal = BytesMut::new();
     let mut status_timer = interval(STATUS_INTERVAL);

@@ -56,6 +56,17 @@ impl WalCutter {
         self.state.last_unsupported_record
     }
 
+    /// Returns whether zeros at [`Self::get_position`] may be padding. Until it has cut a record, a
+    /// cutter assumes that at every page boundary.
+    pub fn allows_padding(&self) -> bool {
+        self.state.allows_padding
+    }
+
+    /// Makes zeros at [`Self::get_position`] an error.
+    pub fn forbid_padding(&mut self) {
+        self.state.allows_padding = false;
+    }
+
     /// Frees the buffer that joins records, which has the size of the largest one so far.
     pub fn free_record_buffer(&mut self) {
         self.scratch = Vec::new();

@@ -2,10 +2,14 @@
 //!
 //! A base backup that starts without a signal file keeps the system id and the timeline.
 
+use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 
 use anyhow::Result;
+use surgepage_config::ClusterConfig;
 use surgepage_postgres::Lsn;
+use surgepage_postgres::wal::WAL_PAGE_BYTES;
+use surgepage_postgres_compute::Backup;
 use surgepage_postgres_process::{Endpoint, Installation, TemporaryServer};
 
 use crate::harness::{ChildGuard, TestDatabase, wait_until, wait_until_true};
@@ -150,4 +154,51 @@ fn slot_retains_the_wal_that_the_next_connection_compares() -> Result<()> {
 
     let _stream = ChildGuard::spawn(&mut create_stream_command(&database, &primary.endpoint))?;
     run_and_wait_until_saved(&primary.endpoint, "drop table t")
+}
+
+/// Stops `server` so that its WAL ends at a page boundary inside a segment.
+fn stop_at_page_boundary(server: &mut TemporaryServer) -> Result<()> {
+    // A segment's header has 40 bytes, this message 55 and its text, and the checkpoint 120.
+    let script = "select pg_switch_wal();
+         select pg_logical_emit_message(false, '', repeat('x', 8192 - 40 - 55 - 120), true)";
+    wait_until("no other record has followed the segment switch", || {
+        server.endpoint.run_sql(script)?;
+        server.stop()?;
+        let mut config = ClusterConfig::default();
+        Backup::open(&server.data_directory)?.configure_cluster(&mut config);
+        let is_aligned = config.start_position.0.is_multiple_of(WAL_PAGE_BYTES);
+        if !is_aligned {
+            server.start()?;
+        }
+        Ok(is_aligned)
+    })
+}
+
+/// The log cannot tell these zeros from padding, because it lacks the imported WAL.
+#[test]
+fn stream_refuses_a_zeroed_first_page_after_an_import() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut primary = start_primary(&installation)?;
+    stop_at_page_boundary(&mut primary)?;
+    let database = TestDatabase::import(&primary, |_| {})?;
+    let log_end = database.cluster.get_config().start_position;
+    primary.start()?;
+    let location = primary.endpoint.run_sql(&format!(
+        "create table t as select generate_series(1, 1000);
+         select * from pg_walfile_name_offset('{}')",
+        Lsn(log_end)
+    ))?;
+    primary.stop()?;
+    let (name, offset) = location.split_once('|').unwrap();
+    let path = primary.data_directory.join("pg_wal").join(name);
+    let segment = std::fs::File::options().write(true).open(path)?;
+    segment.write_all_at(&[0; WAL_PAGE_BYTES as usize], offset.parse()?)?;
+    primary.start()?;
+    let mut stream = start_stream(&database, &primary.endpoint)?;
+    wait_until("the stream exits", || Ok(stream.0.try_wait()?.is_some()))?;
+    let message = std::io::read_to_string(stream.0.stderr.take().unwrap())?;
+    assert!(message.contains("zeros instead of a record"), "{message}");
+    let client = database.cluster.create_client()?;
+    assert_eq!(database.runtime.block_on(client.get_saved_position())?, log_end);
+    Ok(())
 }
