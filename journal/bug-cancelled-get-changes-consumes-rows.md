@@ -11,3 +11,6 @@
 **Test.** `call_that_is_cancelled_during_a_slow_save_consumes_no_changes`.
 
 **Cost.** A second save. As on a stock server, an error later in the statement still consumes the rows.
+
+**Comparison.** With a random `statement_timeout` of 1 to 40 ms, a compute node consumed the rows of 13 failed calls among 2,428, and stock PostgreSQL 18.6 those of
+103 among 5,000. On neither did a successful call omit a row.

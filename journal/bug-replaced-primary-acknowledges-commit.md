@@ -14,3 +14,7 @@ Any other transaction without an id has changed no table, and each of its statem
 **Test.** `replaced_primary::replaced_primary_acknowledges_no_commit_of_an_open_transaction`.
 
 **Cost.** Such a commit waits, and can be cancelled, while neither the log nor the archive answers.
+
+**No bug.** By the source, `PreCommit_Notify` can wait for a lock after that check. The check shows that the `COMMIT` had arrived before any new primary opened, and no
+later query on the node can see its rows. So clients observe a commit without a flush just before the takeover, whose reply was slow, and a takeover may lose those.
+Taking that lock before the check would hold it during the commits of `postgres_fdw`, which can wait for the same lock in another session.
