@@ -16,6 +16,11 @@ use crate::shared::get_shared_state;
 const SIGNAL: c_int = 50;
 
 unsafe extern "C" {
+    static MaxConnections: c_int;
+    static max_locks_per_xact: c_int;
+    static max_prepared_xacts: c_int;
+    static max_wal_senders: c_int;
+    static max_worker_processes: c_int;
     static mut max_standby_archive_delay: c_int;
     static mut max_standby_streaming_delay: c_int;
     static mut recovery_min_apply_delay: c_int;
@@ -46,6 +51,25 @@ pub fn apply_pending_promotion() {
     let process_id = shared.startup_process_id.load(SeqCst);
     if (is_pending || was_pending) && process_id != 0 {
         libc::kill(process_id.cast_signed(), SIGNAL);
+    }
+}
+
+/// Lowers the `settings` of a parameter change to this server's, once a promotion has caught up.
+/// Its fence cannot be withdrawn, and PostgreSQL would pause at a higher value and then exit. It
+/// still exits if the WAL has more transactions or locks than it can hold.
+pub fn limit_capacity_settings(settings: &mut [c_int; 5]) {
+    if std::fs::metadata(PENDING_PROMOTION_PATH).is_ok_and(|metadata| metadata.len() > 0) {
+        // SAFETY: the variables are constant after the postmaster has started.
+        let limits = unsafe {
+            [
+                MaxConnections,
+                max_worker_processes,
+                max_wal_senders,
+                max_prepared_xacts,
+                max_locks_per_xact,
+            ]
+        };
+        settings.iter_mut().zip(limits).for_each(|(value, limit)| *value = limit.min(*value));
     }
 }
 

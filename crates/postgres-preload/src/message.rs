@@ -23,7 +23,8 @@ pub const WAL_START_PATH: &str = "surgepage/wal-start";
 /// in it can come from that server's WAL.
 pub const REPAIR_START_PATH: &str = "surgepage/repair-start";
 
-/// A file that exists while a read node prepares to fence the primary.
+/// A file that exists while a read node prepares to fence the primary. It is empty until the node
+/// has caught up.
 pub const PENDING_PROMOTION_PATH: &str = "surgepage/pending-promotion";
 
 /// The file to which the library appends a line for each file that PostgreSQL creates (`+PATH`),

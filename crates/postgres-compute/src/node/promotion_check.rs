@@ -52,6 +52,8 @@ pub async fn prepare_promotion(
         }
         target = find_replay_target(context).await?;
     }
+    // The fence can arrive after the start of a primary with higher settings than this check sees.
+    std::fs::write(&promotion.0, "caught up").with_path(&promotion.0)?;
     check_server(&context.data_directory, capacity_settings)?;
     check_databases(&context.data_directory)?;
     if context.store.check_stream_end(context.client.get_saved_position().await?).await? {

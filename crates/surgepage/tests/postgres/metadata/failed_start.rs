@@ -12,7 +12,7 @@ use surgepage_protocol::NodeId;
 use super::restored_stock_files::stream_until_shutdown;
 use super::{get_archive_directory, list_objects, promote_node, shut_down_node};
 use crate::epochs::force_recovery;
-use crate::harness::{ChildGuard, TIMEOUT, TestDatabase, assert_error_contains};
+use crate::harness::{ChildGuard, TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 use crate::log_proxy::ProxiedNode;
 
 /// Starts a primary that registers, and then cannot use the history of the user's files.
@@ -152,24 +152,22 @@ fn promotion_repeats_a_takeover_that_fails_after_its_fence() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stalled promotion leaves no primary")]
-fn stalled_promotion_fences_no_primary_that_it_cannot_replace() {
-    let run_scenario = || {
-        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
-        let _old_primary = database.start_node(&[])?;
-        let delay = std::time::Duration::from_secs(3600);
-        let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
-        let directory = node.endpoint.socket_directory.clone();
-        let promotion = database.runtime.spawn(async move {
-            surgepage_postgres_compute::request_promotion(&directory).await.is_ok()
-        });
-        crate::harness::wait_until("the fence is requested", || {
-            Ok(node.count_requested_sessions() > 0)
-        })?;
-        let primary = database.start_node(&["-cmax_connections=200"])?;
-        node.end_fence_delay();
-        let is_promoted = database.runtime.block_on(promotion)?;
-        anyhow::Ok(is_promoted || primary.endpoint.run_sql("create table t ()").is_ok())
-    };
-    assert!(run_scenario().unwrap(), "known issue: a stalled promotion leaves no primary");
+fn stalled_promotion_replaces_a_primary_with_higher_capacity_settings() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let _old_primary = database.start_node(&[])?;
+    let delay = std::time::Duration::from_secs(3600);
+    let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
+    let directory = node.endpoint.socket_directory.clone();
+    let promotion = database
+        .runtime
+        .spawn(async move { surgepage_postgres_compute::request_promotion(&directory).await });
+    wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0))?;
+    let primary =
+        database.start_node(&["-cmax_connections=200", "-cmax_locks_per_transaction=99"])?;
+    primary.endpoint.run_sql("create table t as select 1")?;
+    node.end_fence_delay();
+    database.runtime.block_on(promotion)??;
+    node.endpoint.run_sql("insert into t values (2)")?;
+    assert_eq!(database.start_node(&["--read-node"])?.endpoint.run_sql("table t")?, "1\n2");
+    Ok(())
 }
