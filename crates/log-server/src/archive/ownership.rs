@@ -35,15 +35,15 @@ pub(super) fn create_own_claimant(handle: &LogHandle) -> Result<Claimant, Archiv
 pub(super) async fn create_claimant(
     handle: &LogHandle,
     archive: &Archive,
-) -> Result<Claimant, ArchiveError> {
+) -> Result<Claimant, UploadError> {
     let (replica, record) = (handle.get_id(), handle.0.archive.record.borrow().clone());
     let mut claimant = create_own_claimant(handle)?;
     claimant.claim_id = record.claim_id;
+    let is_blocked = handle.0.archive.health.borrow().is_relocation_unconfirmed();
     // The only replica has no peer that could confirm its move. Without `record.addresses`, as in an
     // empty directory, a move cannot be ruled out.
-    claimant.is_relocated = !handle.0.peer_addresses.is_empty()
-        && (record.addresses.is_empty()
-            || handle.0.archive.health.borrow().is_relocation_unconfirmed());
+    claimant.is_relocated =
+        !handle.0.peer_addresses.is_empty() && (record.addresses.is_empty() || is_blocked);
     claimant.is_confirmed =
         !claimant.is_relocated && record.inherited_archive_id == Some(archive.get_id());
     let incarnation = handle.get_replica_status().incarnation;
@@ -58,7 +58,26 @@ pub(super) async fn create_claimant(
             result = archive.check_owner(&claimant, &get_lineage(handle)).await;
         }
     }
-    result.map(|_| claimant)
+    match result {
+        // With `is_blocked`, the replica serves nothing without a conflict either, also after a restart.
+        Err(error @ ArchiveError::OtherReplicas { .. })
+            if is_blocked && !is_majority_refused(handle).await =>
+        {
+            Err(UploadError::Unconfirmed(error))
+        }
+        result => Ok(result.map(|_| claimant)?),
+    }
+}
+
+/// Returns whether a majority has failed its check of the archive, given that this replica has.
+async fn is_majority_refused(handle: &LogHandle) -> bool {
+    let mut refused_count = 1;
+    for &peer in handle.0.peer_addresses.keys() {
+        let status = call_peer(handle, peer, &GetReplicaStatus {}).await;
+        let archive = status.and_then(|status| status.archive).unwrap_or_default();
+        refused_count += usize::from(archive.archive_id.is_none() && archive.error.is_some());
+    }
+    2 * refused_count > handle.get_config().log_replicas.len()
 }
 
 pub(crate) async fn call_peer<Request: ControlRequest>(
@@ -146,7 +165,7 @@ pub(super) async fn wait_for_conflict(handle: &LogHandle) -> UploadError {
         sleep(OWNER_CHECK_INTERVAL).await;
         let verified = handle.0.archive.verified.borrow().clone();
         if let Some((archive, _)) = verified
-            && let Err(error) = create_claimant(handle, &archive).await.map_err(UploadError::from)
+            && let Err(error) = create_claimant(handle, &archive).await
             && error.is_conflict()
         {
             return error;

@@ -53,6 +53,8 @@ pub(super) async fn run_uploads(handle: &LogHandle, upload_interval: Duration) {
             // The next attempt repeats a failed write.
             let _ = record_conflict(handle, error.to_string());
             let _ = timeout(REPORT_TIMEOUT, report_log_end(handle)).await;
+        } else if matches!(error, UploadError::Unconfirmed(_)) {
+            let _ = timeout(REPORT_TIMEOUT, report_log_end(handle)).await;
         } else if matches!(
             error,
             UploadError::LostLog(_) | UploadError::Archive(ArchiveError::NotCreated { .. })

@@ -47,6 +47,9 @@ pub(super) enum UploadError {
          empty directory, or configure this log's own archive"
     )]
     LateImport,
+    /// The archive does not know this replica, but a node that has not answered yet may confirm it.
+    #[error("no other node has confirmed this replica yet, and {0}")]
+    Unconfirmed(ArchiveError),
 }
 
 impl UploadError {

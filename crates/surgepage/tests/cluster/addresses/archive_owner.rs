@@ -235,6 +235,33 @@ async fn wait_for_owner_check(cluster: &TestCluster, id: ReplicaId) -> bool {
     .await
 }
 
+/// Waits until the archive has refused the replica `id`, and asserts that it reports no conflict.
+async fn assert_owner_is_unconfirmed(cluster: &TestCluster, id: ReplicaId) {
+    let status = wait_until("the archive refuses the replica", async || {
+        let status = cluster.connect().call_replica(id, &GetReplicaStatus {}).await.ok()?;
+        let mut causes = status.problems.iter().map(|problem| &problem.cause);
+        causes.any(|cause| cause.contains("belongs to the log replicas at")).then_some(status)
+    })
+    .await;
+    let mut kinds = status.problems.iter().map(|problem| &problem.kind);
+    assert!(kinds.any(|kind| kind == "archive_unverified"), "{:?}", status.problems);
+}
+
+#[tokio::test]
+async fn replica_that_reaches_no_peer_reports_no_conflict() {
+    let (id, ports) = (ReplicaId(2), [(); 2].map(|()| PortReservation::acquire().unwrap()));
+    let mut cluster =
+        TestCluster::start_with(ClusterLayout::default(), super::shorten_intervals).await;
+    wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
+    assert!(wait_for_owner_check(&cluster, id).await);
+    cluster.kill_all();
+    for (node, port) in cluster.list_nodes().into_iter().zip(&ports) {
+        cluster.set_address(node, &port.get_address(), None);
+    }
+    cluster.start(NodeId::LogReplica(id)).unwrap();
+    assert_owner_is_unconfirmed(&cluster, id).await;
+}
+
 #[tokio::test]
 async fn empty_directory_of_a_clone_does_not_own_the_archive() {
     let id = ReplicaId(2);

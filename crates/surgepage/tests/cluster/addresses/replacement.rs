@@ -100,12 +100,7 @@ async fn nodes_restart_with_a_configuration_that_has_no_current_replica_address(
     let append = writer.append(encode_write(PageId::new(1, 0), 0, b"x"));
     let position = tokio::time::timeout(TIMEOUT, append).await.unwrap().unwrap().end;
     assert!(client.get_page(PageId::new(1, 0), position).await.unwrap().is_some());
-    // A replica with outdated addresses of its peers reports a conflict until one of them confirms it.
-    let status = wait_until("no replica reports a conflict", async || {
-        let output = cluster.run_command(&["status", "--json"]);
-        (!output.stderr.contains("(archive_diverged)")).then(|| output.expect_json())
-    })
-    .await;
+    let status = cluster.run_command(&["status", "--json"]).expect_json();
     assert_eq!(status["log_replicas"][0]["address"], ports[0].get_address());
 }
 
