@@ -8,6 +8,6 @@
   `log replace-replica`. Such a replica serves and confirms nobody until the archive, a claim or an unaffected peer accepts it.
 - **Test:** `equal_directories_at_new_addresses_do_not_own_the_archive` and `replica_that_stays_does_not_confirm_a_majority_that_has_moved_at_once`.
 - **Cost:** `archive claim` is now needed also if most of several replicas change their addresses and keep their machines.
-- **Remaining:** in a cluster with an earlier announced move, a replica that keeps running confirms the moved ones (bug-t10log-two-moved-replicas-after-earlier-move.md).
+- **Later:** a cluster with an earlier announced move needed more (bug-t10log-two-moved-replicas-after-earlier-move.md).
 - **Failed attempt:** applying the rule to a cluster's only replica broke its documented move (`only_replica_moves_with_its_disk`), which equals such a clone
   in every file. A clone of an only replica therefore still takes the archive.

@@ -140,7 +140,7 @@ async fn serve_replica(
     let limits = Limits::default();
     let (writer_seed, replica_seed) = Uuid::new_v4().as_u64_pair();
     let (storage, recovered, segment_writer) =
-        startup::open_log(&config, &disk, accepted_start, writer_seed).await?;
+        startup::open_log(&config, id, &disk, accepted_start, writer_seed).await?;
     let damage = recovered.damage;
     let listener = Listener::bind(&config, NodeId::LogReplica(id)).await?;
     let (log_end, disk_trust) = (recovered.get_end().position.0, recovered.vote.trust);

@@ -14,6 +14,7 @@ use surgepage_log::storage::{
     LogDamage, LogStorage, RecoveredLog, SegmentWriter, StorageError, UnreadableLog, is_media_error,
 };
 use surgepage_log::{Limits, Replica, TICK_INTERVAL};
+use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::GetSavedPosition;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::lineage::ANY_EPOCH;
@@ -32,6 +33,7 @@ const DAMAGE_PROBLEM: &str = "log_file_damaged";
 /// Recovers the log on `disk`. See [`crate::run_accepting_loss`] for `accepted_start`.
 pub(crate) async fn open_log(
     config: &ClusterConfig,
+    id: ReplicaId,
     disk: &Arc<FileDisk>,
     accepted_start: Option<Position>,
     writer_seed: u64,
@@ -44,7 +46,7 @@ pub(crate) async fn open_log(
     let result = match open_storage() {
         Err(StorageError::Io(error)) if is_media_error(&error) => {
             let log = UnreadableLog::open(disk.clone(), config, segment_bytes)?;
-            if !can_copy_log(config, disk, log.compute_epoch()).await? {
+            if !can_copy_log(config, id, disk, log.compute_epoch()).await? {
                 return Err(build_refusal(format!(
                     "{error}, and no leader of this log answers; repair the disk, or start the \
                      other replicas and then this one"
@@ -77,7 +79,7 @@ pub(crate) async fn open_log(
             (intact_start.index <= recovered.get_end().index).then_some(intact_start.position);
         if intact_start.is_some() && intact_start == accepted_start {
             tracing::warn!("an operator accepts the loss of the start of this replica's log");
-        } else if can_copy_log(config, disk, recovered.compute_epoch()).await? {
+        } else if can_copy_log(config, id, disk, recovered.compute_epoch()).await? {
             tracing::warn!("discarding the damaged log, to copy it from the leader");
             storage.discard_log(&mut recovered)?;
         } else if let Some(start) = intact_start
@@ -134,6 +136,7 @@ pub(crate) fn check_copy_count(
 /// Returns whether the other replicas have a leader of the log `epoch`.
 async fn can_copy_log(
     config: &ClusterConfig,
+    id: ReplicaId,
     disk: &FileDisk,
     epoch: u64,
 ) -> Result<bool, LogServerError> {
@@ -141,6 +144,7 @@ async fn can_copy_log(
         return Ok(false);
     }
     let client = Client::with_state_directory(config, disk.directory.get_path())?;
+    client.set_own_replica(id);
     let reply = client.with_timeout(LEADER_TIMEOUT).call_leader(&GetSavedPosition {}).await;
     Ok(reply.is_ok_and(|saved| [ANY_EPOCH, saved.epoch].contains(&epoch)))
 }

@@ -40,6 +40,9 @@ struct Entry {
     /// retired address, but has other page servers. So an edit of them all discards the entry too.
     #[serde(default)]
     server_addresses: BTreeSet<String>,
+    /// Whether this process has found `configured_address` edited.
+    #[serde(skip)]
+    is_edited: bool,
 }
 
 impl AddressTable {
@@ -69,6 +72,8 @@ impl AddressTable {
                 replica,
                 configured_address: address.clone(),
                 server_addresses: server_addresses.clone(),
+                is_edited: stored_entry.is_none()
+                    && stored_entries.iter().any(|entry| entry.replica.id == id),
             }
         });
         let entries: Vec<Entry> = entries.collect();
@@ -124,8 +129,36 @@ impl AddressTable {
         replicas.filter(|replica| replica.version > 0).cloned().collect()
     }
 
-    /// Adopts the newer ones of `replicas`, and stores them in the background.
+    /// Adopts the newer ones of `replicas`, which another node has listed. A log replica ignores a
+    /// majority that has moved at once, because their old processes may still form a majority too.
     pub fn merge_replicas(self: &Arc<Self>, replicas: &[MovedReplica]) {
+        let mut replicas = replicas.to_vec();
+        if self.own_replica.get().is_some() {
+            let ids = self.list_unannounced_moves(&replicas);
+            if 2 * ids.len() > self.current_addresses.len() {
+                replicas.retain(|replica| !ids.contains(&replica.id));
+            }
+        }
+        self.adopt_replicas(&replicas)
+    }
+
+    /// Lists the replicas that `replicas` would move without an operator's command or edit. Each
+    /// command has its own version, so a shared one is from [`Client::publish_configured_addresses`].
+    fn list_unannounced_moves(&self, replicas: &[MovedReplica]) -> Vec<ReplicaId> {
+        let entries = self.lock_entries();
+        let moves = replicas.iter().filter(|moved| {
+            replicas.iter().any(|other| other.id != moved.id && other.version == moved.version)
+                && entries.iter().any(|Entry { replica, configured_address, is_edited, .. }| {
+                    replica.id == moved.id
+                        && replica.address != moved.address
+                        && !(*is_edited && *configured_address == moved.address)
+                })
+        });
+        moves.map(|moved| moved.id).collect()
+    }
+
+    /// Adopts the newer ones of `replicas`, and stores them in the background.
+    fn adopt_replicas(self: &Arc<Self>, replicas: &[MovedReplica]) {
         if self.update_entries(replicas) && self.path.is_some() {
             let table = self.clone();
             tokio::task::spawn_blocking(move || {
@@ -193,7 +226,8 @@ impl AddressTable {
 
 impl Client {
     /// Makes the configured addresses supersede the stored moves, which other nodes still list. Call
-    /// it only if the configuration is known to be newer than those.
+    /// it only if the configuration is known to be newer than those. All of them get one version, by
+    /// which a log replica tells them from announced moves.
     pub fn publish_configured_addresses(&self) {
         let table = &self.shared.log_service.knowledge.addresses;
         if table.stored_version > 0 {
@@ -203,7 +237,7 @@ impl Client {
                 address: replica.address.clone(),
                 version,
             });
-            table.merge_replicas(&Vec::from_iter(replicas))
+            table.adopt_replicas(&Vec::from_iter(replicas))
         }
     }
 
@@ -257,5 +291,46 @@ mod tests {
         for (configured, expected) in [("old:1", "new:1"), ("new:1", "new:1"), ("b:1", "b:1")] {
             assert_eq!(*open_table(configured).watch_address(id).unwrap().borrow(), expected);
         }
+    }
+
+    /// Returns the table of the log replica 2, whose configuration has `addresses`.
+    fn open_replica_table(directory: &Path, addresses: [&str; 3]) -> Arc<AddressTable> {
+        let replicas = list_moves(addresses, [0; 3]).into_iter().map(|moved| LogReplicaConfig {
+            id: moved.id,
+            address: moved.address,
+            ..Default::default()
+        });
+        let config = ClusterConfig { log_replicas: replicas.collect(), ..Default::default() };
+        let table = AddressTable::new(&config, Some(directory.join("addresses")));
+        table.own_replica.set(ReplicaId(2)).unwrap();
+        Arc::new(table)
+    }
+
+    fn list_moves(addresses: [&str; 3], versions: [u64; 3]) -> Vec<MovedReplica> {
+        let moves = (0..).map(ReplicaId).zip(addresses).zip(versions);
+        moves
+            .map(|((id, address), version)| MovedReplica { id, address: address.into(), version })
+            .collect()
+    }
+
+    #[tokio::test]
+    async fn log_replica_follows_a_majority_only_after_commands_or_an_edit() {
+        let (first, second, third) = (["a", "b", "c"], ["d", "e", "c"], ["f", "g", "c"]);
+        let directory = tempfile::tempdir().unwrap();
+        let merge_moves = |table: &Arc<AddressTable>, addresses, versions| {
+            table.merge_replicas(&list_moves(addresses, versions));
+            Vec::from_iter(table.current_addresses.values().map(|sender| sender.borrow().clone()))
+        };
+        let table = open_replica_table(directory.path(), first);
+        assert_eq!(merge_moves(&table, second, [1, 2, 0]), second);
+        for published in [first, third] {
+            assert_eq!(merge_moves(&table, published, [3; 3]), second);
+        }
+        table.store_entries().unwrap();
+
+        // After the edit, another node still lists the earlier moves.
+        let table = open_replica_table(directory.path(), third);
+        assert_eq!(merge_moves(&table, second, [1, 2, 0]), second);
+        assert_eq!(merge_moves(&table, third, [3; 3]), third);
     }
 }

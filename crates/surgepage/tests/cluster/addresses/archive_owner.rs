@@ -276,19 +276,24 @@ async fn empty_directory_of_a_clone_does_not_own_the_archive() {
     assert!(!wait_for_owner_check(&cluster, id).await, "the empty replica owns the archive");
 }
 
+/// Returns the address table that the replica `id` has stored, or no entries.
+fn read_stored_moves(cluster: &TestCluster, id: usize) -> Vec<MovedReplica> {
+    let path = cluster.get_config().log_replicas[id].data_directory.join("replica-addresses.json");
+    fs::read(path).map(|bytes| serde_json::from_slice(&bytes).unwrap()).unwrap_or_default()
+}
+
 /// Waits until the replica `id` has stored a published move to `address`.
 async fn wait_for_stored_move(cluster: &TestCluster, id: usize, address: &str) {
-    let path = cluster.get_config().log_replicas[id].data_directory.join("replica-addresses.json");
     wait_until("the replica has stored the move", async || {
-        let moves: Vec<MovedReplica> = serde_json::from_slice(&fs::read(&path).ok()?).unwrap();
+        let moves = read_stored_moves(cluster, id);
         moves.iter().any(|moved| moved.address == address && moved.version > 0).then_some(())
     })
     .await;
 }
 
 /// Moves replica 2 with `log replace-replica`, and then the others at once while the archive is
-/// unmounted. Returns once replica 2 has stored their addresses. With `should_restart`, it has
-/// restarted with the new configuration.
+/// unmounted. Returns once replica 2 has got the addresses that they publish. With `should_restart`,
+/// it has restarted with the new configuration.
 async fn move_majority_after_announced_move(
     should_restart: bool,
 ) -> (TestCluster, [PortReservation; 3]) {
@@ -309,6 +314,7 @@ async fn move_majority_after_announced_move(
     for peer in 0..2 {
         wait_for_stored_move(&cluster, peer, &addresses[2]).await;
     }
+    let announced_version = read_stored_moves(&cluster, 0)[2].version;
 
     let stopped_nodes = cluster.list_nodes().into_iter();
     stopped_nodes
@@ -320,9 +326,10 @@ async fn move_majority_after_announced_move(
     let path = cluster.directory.path().join("archive");
     fs::rename(&path, path.with_extension("unmounted")).unwrap();
     cluster.start_all().unwrap();
-    for address in &addresses[..2] {
-        wait_for_stored_move(&cluster, 2, address).await;
-    }
+    wait_until("replica 2 has stored the published version", async || {
+        (read_stored_moves(&cluster, 2).get(2)?.version > announced_version).then_some(())
+    })
+    .await;
     (cluster, ports)
 }
 
@@ -342,16 +349,22 @@ async fn restart_does_not_confirm_a_majority_that_has_moved_after_an_announced_m
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a running replica confirms a moved majority")]
 async fn running_replica_does_not_confirm_a_majority_that_has_moved_after_an_announced_move() {
-    let (cluster, _ports) = move_majority_after_announced_move(false).await;
+    let (cluster, ports) = move_majority_after_announced_move(false).await;
+    // A replica replicates with, and confirms, only the processes at the addresses in its table.
+    for (moved, port) in read_stored_moves(&cluster, 2).iter().zip(&ports[..2]) {
+        assert_ne!(moved.address, port.get_address(), "the running replica follows the move");
+    }
     mount_archive(&cluster);
-    // A refused replica repeats its check, so only the timeout shows that no peer confirms it.
-    let wait_for_ownership = async {
-        while !wait_for_owner_check(&cluster, ReplicaId(0)).await {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    let result = tokio::time::timeout(Duration::from_secs(60), wait_for_ownership).await;
-    assert!(result.is_err(), "known issue: a running replica confirms a moved majority");
+    for id in (0..2).map(ReplicaId) {
+        assert!(!wait_for_owner_check(&cluster, id).await, "replica {id} owns the archive");
+    }
+
+    wait_until("the claim succeeds", async || {
+        (cluster.run_command(&["archive", "claim"]).exit_code == Some(0)).then_some(())
+    })
+    .await;
+    cluster.kill(NodeId::LogReplica(ReplicaId(2)));
+    cluster.start_and_wait().await;
+    wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
 }
