@@ -10,4 +10,4 @@
 - **Cost:** `archive claim` is now needed also if most of several replicas change their addresses and keep their machines.
 - **Later:** a cluster with an earlier announced move needed more (bug-t10log-two-moved-replicas-after-earlier-move.md).
 - **Failed attempt:** applying the rule to a cluster's only replica broke its documented move (`only_replica_moves_with_its_disk`), which equals such a clone
-  in every file. A clone of an only replica therefore still takes the archive.
+  in every file. bug-clone-of-only-replica-takes-archive.md has the later fix.

@@ -74,8 +74,9 @@ pub(crate) async fn check_location(handle: &LogHandle) {
             true
         }
     };
-    if is_relocated {
-        // No command announces such a move.
+    // No command announces such a move. The only replica publishes once it owns its archive, because
+    // its owner check would take that address for an announced one.
+    if is_relocated && (config.log_replicas.len() > 1 || config.archive.is_none()) {
         handle.0.client.publish_configured_addresses();
     }
     handle.step_replica(|driver| {

@@ -9,9 +9,12 @@ use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::{
     AnnounceArchiveClaim, ConfirmArchiveOwner, OWNER_CHECK_INTERVAL,
 };
+use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::log::GetReplicaStatus;
-use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
+use surgepage_transport::Endpoint;
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
@@ -40,10 +43,11 @@ pub(super) async fn create_claimant(
     let mut claimant = create_own_claimant(handle)?;
     claimant.claim_id = record.claim_id;
     let is_blocked = handle.0.archive.health.borrow().is_relocation_unconfirmed();
-    // The only replica has no peer that could confirm its move. Without `record.addresses`, as in an
-    // empty directory, a move cannot be ruled out.
-    claimant.is_relocated =
-        !handle.0.peer_addresses.is_empty() && (record.addresses.is_empty() || is_blocked);
+    if handle.0.peer_addresses.is_empty() {
+        return check_only_replica(handle, archive, claimant, is_blocked).await;
+    }
+    // Without `record.addresses`, as in an empty directory, a move cannot be ruled out.
+    claimant.is_relocated = record.addresses.is_empty() || is_blocked;
     claimant.is_confirmed =
         !claimant.is_relocated && record.inherited_archive_id == Some(archive.get_id());
     let incarnation = handle.get_replica_status().incarnation;
@@ -67,6 +71,52 @@ pub(super) async fn create_claimant(
         }
         result => Ok(result.map(|_| claimant)?),
     }
+}
+
+/// Like [`create_claimant`], for a replica without peers. At another address than the owner's, its
+/// directory may be a clone, so a page server must know the move from `log replace-replica`.
+async fn check_only_replica(
+    handle: &LogHandle,
+    archive: &Archive,
+    mut claimant: Claimant,
+    is_blocked: bool,
+) -> Result<Claimant, UploadError> {
+    claimant.is_relocated = true;
+    let error = match archive.check_owner(&claimant, &get_lineage(handle)).await {
+        Err(error @ ArchiveError::OtherReplicas { .. }) => error,
+        result => return Ok(result.map(|_| claimant)?),
+    };
+    claimant.is_relocated = false;
+    archive.check_owner(&claimant, &get_lineage(handle)).await?;
+    match is_own_move_announced(handle).await {
+        Some(true) => Ok(claimant),
+        None if is_blocked => Err(UploadError::Unconfirmed(error)),
+        _ => Err(error.into()),
+    }
+}
+
+/// Returns whether a page server lists the only replica as moved to its configured address, or
+/// `None` if that depends on a server that does not answer.
+async fn is_own_move_announced(handle: &LogHandle) -> Option<bool> {
+    let config = handle.get_config();
+    let mut calls = JoinSet::from_iter(config.page_servers.iter().map(|server| {
+        let (handle, address) = (handle.clone(), server.address.clone());
+        let endpoint = Endpoint::Worker(WorkerId { server: server.id, index: 0 });
+        timeout(PEER_TIMEOUT, async move {
+            handle.0.connector.connect(&address, endpoint).await?.call(&GetLogView {}).await
+        })
+    }));
+    let (own_address, mut result) = (&config.log_replicas[0].address, Some(false));
+    while let Some(reply) = calls.join_next().await {
+        let Ok(Ok(Ok(view))) = reply else {
+            result = None;
+            continue;
+        };
+        if view.moved_replicas.iter().any(|moved| moved.address == *own_address) {
+            return Some(true);
+        }
+    }
+    result
 }
 
 /// Returns whether a majority has failed its check of the archive, given that this replica has.
@@ -128,6 +178,9 @@ pub(super) async fn check_import(handle: &LogHandle, archive: &Archive) -> Resul
 
 /// Lets the replica serve, after `claimant` was found to own `archive`.
 pub(super) fn record_ownership(handle: &LogHandle, archive: &Archive, claimant: &Claimant) {
+    if handle.0.peer_addresses.is_empty() && handle.0.archive.record.borrow().was_relocated {
+        handle.0.client.publish_configured_addresses();
+    }
     let replicas = handle.get_config().log_replicas.iter();
     // After a failed write, the next start at worst waits for the archive.
     let _ = update_record(handle, |record| {

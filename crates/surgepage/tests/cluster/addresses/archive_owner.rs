@@ -166,14 +166,38 @@ async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
 /// The directory keeps host, path and inode, as that of a cloned volume does. Unlike a move, the
 /// new address is not published with `log replace-replica`.
 #[tokio::test]
-#[should_panic(expected = "known issue: a clone of the only replica owns the archive")]
 async fn clone_of_the_only_replica_does_not_own_the_archive() {
     let (mut cluster, _) = create_archived_single_replica_cluster().await;
     let (id, port) = (ReplicaId(0), PortReservation::acquire().unwrap());
     cluster.set_address(NodeId::LogReplica(id), &port.get_address(), None);
-    cluster.start(NodeId::LogReplica(id)).unwrap();
-    let is_owner = wait_for_owner_check(&cluster, id).await;
-    assert!(!is_owner, "known issue: a clone of the only replica owns the archive");
+    cluster.start_all().unwrap();
+    assert!(!wait_for_owner_check(&cluster, id).await, "the clone owns the archive");
+
+    // The command declares it to be the moved replica.
+    wait_until("the move is announced", async || {
+        let output = cluster.run_command(&["log", "replace-replica", "--id", "0"]);
+        (output.exit_code == Some(0)).then_some(())
+    })
+    .await;
+    cluster.start_and_wait().await;
+    wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
+}
+
+#[tokio::test]
+async fn moved_only_replica_reports_no_conflict_while_the_page_servers_are_down() {
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let mut cluster = TestCluster::start_with(layout, super::shorten_intervals).await;
+    wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
+    let (id, port) = (ReplicaId(0), PortReservation::acquire().unwrap());
+    let node = NodeId::LogReplica(id);
+    cluster.kill(node);
+    cluster.set_address(node, &port.get_address(), None);
+    publish_address(&cluster, node);
+    cluster.kill_all();
+    cluster.start(node).unwrap();
+    assert_owner_is_unconfirmed(&cluster, id).await;
+    cluster.start_and_wait().await;
+    wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
 }
 
 fn has_archive_conflict(status: &ReplicaStatus) -> bool {
