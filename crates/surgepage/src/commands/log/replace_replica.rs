@@ -24,6 +24,10 @@ pub struct Arguments {
     /// The id of the lost replica
     #[arg(long, value_name = "N")]
     id: u32,
+    /// Confirm that the old process has ended and cannot restart. The only replica of a cluster with
+    /// no_archive needs this, because nothing can fence it
+    #[arg(long = "old-replica-is-stopped")]
+    is_old_replica_stopped: bool,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -32,6 +36,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (client, replica) = (arguments.client.create_client()?, ReplicaId(arguments.id));
     let config = client.get_config();
     let node = config.find_node(NodeId::LogReplica(replica)).map_err(UsageError)?;
+    // Neither silence nor a refused connection shows that the old process has ended.
+    ensure!(
+        config.log_replicas.len() > 1 || !config.no_archive || arguments.is_old_replica_stopped,
+        "log replica {replica} has no peer and no archive that could fence its old process, which \
+         would acknowledge appends beside the new one; make sure that it has ended and cannot \
+         restart, and add --old-replica-is-stopped"
+    );
     client.discover_replicas().await;
     let peers = config.log_replicas.iter().filter(|peer| peer.id != replica);
     let mut endpoints: Vec<_> = peers.map(|peer| Endpoint::LogReplica(peer.id)).collect();

@@ -271,6 +271,29 @@ async fn delayed_copy_of_a_replica_move_does_not_undo_a_later_move() {
 }
 
 #[tokio::test]
+async fn only_replica_without_an_archive_is_replaced_only_if_its_old_process_is_stopped() {
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let mut cluster = TestCluster::start_with(layout, |config| config.no_archive = true).await;
+    let (node, port) = (NodeId::LogReplica(ReplicaId(0)), PortReservation::acquire().unwrap());
+    let (page, client) = (PageId::new(1, 0), cluster.connect());
+    let writer = client.open_writer().await.unwrap();
+    writer.append(encode_write(page, 0, b"one")).await.unwrap();
+    cluster.pause(node);
+    cluster.set_address(node, &port.get_address(), None);
+    let output = cluster.run_command(&["log", "replace-replica", "--id", "0"]);
+    assert_eq!(output.exit_code, Some(1));
+    assert!(output.stderr.contains("add --old-replica-is-stopped"), "{}", output.stderr);
+
+    cluster.kill(node);
+    let arguments = ["log", "replace-replica", "--id", "0", "--old-replica-is-stopped"];
+    cluster.run_command(&arguments).expect_success();
+    cluster.start_and_wait().await;
+    let position = writer.append(encode_write(page, 3, b"two")).await.unwrap().end;
+    assert!(client.get_page(page, position).await.unwrap().is_some());
+}
+
+/// Only `cluster.toml` changes, so `log replace-replica` cannot refuse the move.
+#[tokio::test]
 #[should_panic(expected = "known issue: the replaced process acknowledges appends")]
 async fn old_process_of_a_replaced_only_replica_acknowledges_nothing() {
     let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
@@ -293,7 +316,6 @@ async fn old_process_of_a_replaced_only_replica_acknowledges_nothing() {
                 (directory.with_extension("moved"), None);
         })
         .unwrap();
-    publish_address(&cluster, node);
     // The new host has no mark.
     std::fs::remove_file(surgepage_log_server::get_mark_path(&old_config, ReplicaId(0))).unwrap();
     let mut command = tokio::process::Command::new(BINARY);
