@@ -112,6 +112,9 @@ pub struct ClusterConfig {
     /// Where a log replica records that the log exists. [`Self::load`] sets the file's directory.
     #[serde(skip)]
     pub witness_directory: Option<PathBuf>,
+    /// Where it keeps a copy of that record, in case `witness_directory` is on the data's mount.
+    #[serde(skip)]
+    pub witness_copy_directory: Option<PathBuf>,
 }
 
 impl Default for ClusterConfig {
@@ -143,6 +146,7 @@ impl Default for ClusterConfig {
             page_servers: Vec::new(),
             is_node_process: false,
             witness_directory: None,
+            witness_copy_directory: None,
         }
     }
 }

@@ -28,6 +28,32 @@ pub fn get_witness_path(config: &ClusterConfig, id: ReplicaId) -> Option<PathBuf
     Some(config.witness_directory.as_ref()?.join(name))
 }
 
+/// Returns the path of the copy of the witness at `path`. It is beside the configuration file, so no
+/// replica starts while its mount is missing.
+fn get_copy_path(handle: &LogHandle, path: &Path) -> Option<PathBuf> {
+    Some(handle.get_config().witness_copy_directory.as_ref()?.join(path.file_name()?))
+}
+
+/// Copies the witness at `path`. It blocks. The directory may be read-only, so a failure is only logged.
+fn write_copy(handle: &LogHandle, path: &Path) {
+    let text = describe_log(handle);
+    if let Some(path) = get_copy_path(handle, path)
+        && !std::fs::read(&path).is_ok_and(|contents| contents == text.as_bytes())
+        && let Err(error) = write_text(&path, &text, PUBLIC_MODE)
+    {
+        tracing::info!(?path, %error, "the witness has no copy beside the configuration file");
+    }
+}
+
+fn describe_missing_log(witness_path: &Path) -> String {
+    format!(
+        "{} shows that this cluster has a log, which this replica lacks. Mount the replicas' \
+         disks. If all are lost, run `surgepage restore`, or delete that file on every replica's \
+         host and restart, to begin an empty log",
+        witness_path.display()
+    )
+}
+
 /// Checks the log against the witness, and has it written. Call it before the replica's first step.
 pub(crate) fn start_witness(handle: &LogHandle) -> Result<(), LogServerError> {
     let Some(path) = get_witness_path(handle.get_config(), handle.get_id()) else { return Ok(()) };
@@ -38,13 +64,11 @@ pub(crate) fn start_witness(handle: &LogHandle) -> Result<(), LogServerError> {
     };
     let is_empty = handle.inspect_replica(|replica| replica.get_log().get_end().index == 0);
     let missing_log_cause = match contents {
-        Some(contents) if contents == describe_log(handle).as_bytes() => return Ok(()),
-        Some(_) => Some(format!(
-            "{} shows that this cluster has a log, which this replica lacks. Mount the replicas' \
-             disks. If all are lost, run `surgepage restore`, or delete that file on every \
-             replica's host and restart, to begin an empty log",
-            path.display()
-        )),
+        Some(contents) if contents == describe_log(handle).as_bytes() => {
+            write_copy(handle, &path);
+            return Ok(());
+        }
+        Some(_) => Some(describe_missing_log(&path)),
         // The absence of a witness that could not have been written proves nothing.
         None if is_empty => check_writable(&path).err().map(|error| {
             format!(
@@ -56,6 +80,10 @@ pub(crate) fn start_witness(handle: &LogHandle) -> Result<(), LogServerError> {
         }),
         None => None,
     };
+    let missing_log_cause = missing_log_cause.or_else(|| {
+        let copy_path = get_copy_path(handle, &path).filter(|path| is_empty && path.exists())?;
+        Some(describe_missing_log(&copy_path))
+    });
     if let Some(reason) = missing_log_cause.clone()
         && (!is_empty || handle.get_config().log_replicas.len() == 1)
     {
@@ -118,6 +146,8 @@ async fn write_witness(handle: &LogHandle, path: PathBuf) {
     while handle.inspect_replica(Replica::is_log_unused) {
         sleep(POLL_INTERVAL).await;
     }
+    let (node, target) = (handle.clone(), path.clone());
+    handle.run_blocking(move |_| write_copy(&node, &target)).await;
     loop {
         let (target, text) = (path.clone(), describe_log(handle));
         let result = handle.run_blocking(move |_| write_text(&target, &text, PUBLIC_MODE)).await;

@@ -29,7 +29,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     set_own_kind(PeerKind::LogReplicas);
     let id = ReplicaId(arguments.node.id);
     let mut config = arguments.node.load_config(NodeId::LogReplica(id))?;
-    config.witness_directory = arguments.witness_directory.or(config.witness_directory);
+    if let Some(directory) = arguments.witness_directory {
+        config.witness_copy_directory = config.witness_directory.replace(directory);
+    }
     let format = create_record_format(&config)?;
     surgepage_monitoring::spawn_endpoint(&config, NodeId::LogReplica(id))?;
     Ok(surgepage_log_server::run_accepting_loss(config, id, format, arguments.accept_loss_before)?)

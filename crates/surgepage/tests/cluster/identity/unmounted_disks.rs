@@ -143,8 +143,17 @@ async fn assert_new_map_is_refused(cluster: &TestCluster, survivor: NodeId) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the witness is missing with the data's mount")]
 async fn replica_begins_no_log_if_its_witness_was_on_the_missing_mount() {
+    check_witness_on_missing_mount(true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the witness is missing with the data's mount")]
+async fn replica_begins_no_log_if_it_could_write_only_to_the_missing_mount() {
+    check_witness_on_missing_mount(false).await;
+}
+
+async fn check_witness_on_missing_mount(is_config_directory_writable: bool) {
     let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
     let cluster = TestCluster::create(layout, |config| {
         (config.no_archive, config.log_replicas[0].data_directory) = (true, "mount/data".into());
@@ -159,13 +168,22 @@ async fn replica_begins_no_log_if_its_witness_was_on_the_missing_mount() {
     replica.kill().await.unwrap();
     reboot_machines(&cluster);
 
+    if !is_config_directory_writable {
+        // Permissions do not stop root, so the test deletes what the replica could not have written.
+        let id = cluster.get_config().log_replicas[0].id;
+        fs::remove_file(surgepage_log_server::get_witness_path(cluster.get_config(), id).unwrap())
+            .unwrap();
+    }
     fs::remove_dir_all(&mount_path).unwrap();
     fs::create_dir(&mount_path).unwrap();
-    let (client, mut replica) = (cluster.connect(), command.spawn().unwrap());
+    let client = cluster.connect();
     tokio::select! {
         Ok(saved) = client.get_saved_position() => {
             assert_eq!(saved, position, "known issue: the witness is missing with the data's mount")
         }
-        _ = replica.wait() => {}
+        output = command.output() => {
+            let stderr = String::from_utf8(output.unwrap().stderr).unwrap();
+            assert!(stderr.contains("shows that this cluster has a log"), "{stderr}");
+        }
     }
 }
