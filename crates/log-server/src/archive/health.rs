@@ -19,6 +19,8 @@ pub(super) struct ArchiveHealth {
     pub was_verified: bool,
     /// Whether the data directory may be a copy, whose original still owns the archive.
     pub is_relocated: bool,
+    /// Whether the directory was empty, and no peer that serves has been seen. Its log may be a copy's.
+    pub is_new: bool,
     /// The end of the archived log when the archive was opened.
     pub archive_end: Position,
     /// Why the archive is not this log's. Only a successful check clears it.
@@ -49,6 +51,7 @@ impl ArchiveHealth {
         }
         let is_blocked = !self.was_verified
             && (self.is_relocated
+                || self.is_new
                 || replica.is_log_unused()
                 || replica.get_log().get_end().position < self.archive_end);
         match self.find_error(now) {

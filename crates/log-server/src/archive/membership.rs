@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::archive::{ArchiveMembership, GetArchiveMembership};
+use surgepage_protocol::control::log::GetReplicaStatus;
 use tokio::time::sleep;
 
 use super::ownership::{call_peer, check_caller, create_own_claimant};
@@ -62,7 +63,29 @@ pub(super) async fn acquire_membership(handle: &LogHandle) {
                 record.claim_id = record.claim_id.or(membership.claim_id);
                 record.addresses = replicas.map(|replica| replica.address.clone()).collect();
             });
-            return update_health(handle, |health| health.is_relocated = false);
+            return update_health(handle, |health| {
+                (health.is_relocated, health.is_new) = (false, false)
+            });
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Lets a new directory serve without the archive once a peer does. Unlike [`acquire_membership`], it
+/// also works with peers of earlier releases, and with those that have never reached the archive.
+pub(super) async fn wait_for_serving_peer(handle: &LogHandle) {
+    let is_blocked = || {
+        let health = handle.0.archive.health.borrow();
+        health.is_new && !health.was_verified
+    };
+    for &peer in handle.0.peer_addresses.keys().cycle().take_while(|_| is_blocked()) {
+        if let Some(status) = call_peer(handle, peer, &GetReplicaStatus {}).await
+            && status.last_index > 0
+            && (status.problems.iter()).all(|problem| {
+                !["archive_unverified", "archive_diverged"].contains(&&*problem.kind)
+            })
+        {
+            return update_health(handle, |health| health.is_new = false);
         }
         sleep(RETRY_DELAY).await;
     }

@@ -51,6 +51,8 @@ pub(crate) fn require_archive_check(handle: &LogHandle) {
     let record = ownership_record::load_record(handle);
     if handle.get_config().archive.is_some() {
         update_health(handle, |health| {
+            health.is_new =
+                record.is_new && record.addresses.is_empty() && !handle.0.peer_addresses.is_empty();
             (health.is_relocated, health.conflict) = (record.was_relocated, record.conflict)
         });
     }
@@ -63,6 +65,7 @@ pub(crate) async fn run_archive(handle: &LogHandle, config: &ArchiveConfig) {
         delays::record_delays(handle, config.upload_interval),
         verify::follow_saved_log(handle),
         membership::acquire_membership(handle),
+        membership::wait_for_serving_peer(handle),
         refresh_health(handle),
         run_retention(handle, config.retention),
         estimate_time_left(handle),

@@ -300,6 +300,24 @@ async fn empty_directory_of_a_clone_does_not_own_the_archive() {
     assert!(!wait_for_owner_check(&cluster, id).await, "the empty replica owns the archive");
 }
 
+#[tokio::test]
+async fn empty_replica_of_a_copy_serves_nothing_while_the_archive_is_unreachable() {
+    let id = ReplicaId(2);
+    let (cluster, _ports) = check_unannounced_majority(3).await;
+    cluster.wipe(NodeId::LogReplica(id)).unwrap();
+    let path = cluster.directory.path().join("archive");
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    cluster.start(NodeId::LogReplica(id)).unwrap();
+    let status = wait_until("the replica has the log, and finds no archive", async || {
+        let status = cluster.connect().call_replica(id, &GetReplicaStatus {}).await.ok()?;
+        let mut causes = status.problems.iter().map(|problem| &problem.cause);
+        causes.any(|cause| cause.contains("there is no archive at")).then_some(status)
+    })
+    .await;
+    let mut kinds = status.problems.iter().map(|problem| &problem.kind);
+    assert!(kinds.any(|kind| kind == "archive_unverified"), "{:?}", status.problems);
+}
+
 /// Returns the address table that the replica `id` has stored, or no entries.
 fn read_stored_moves(cluster: &TestCluster, id: usize) -> Vec<MovedReplica> {
     let path = cluster.get_config().log_replicas[id].data_directory.join("replica-addresses.json");

@@ -19,7 +19,14 @@ async fn append_text(cluster: &TestCluster, text: &[u8]) -> Position {
 
 /// Returns a running cluster, and a stopped copy with other addresses and another archive.
 async fn create_copy(no_archive: bool) -> (TestCluster, TestCluster) {
-    let layout = ClusterLayout::default;
+    create_copy_with_replica_count(no_archive, 3).await
+}
+
+async fn create_copy_with_replica_count(
+    no_archive: bool,
+    log_replica_count: u32,
+) -> (TestCluster, TestCluster) {
+    let layout = || ClusterLayout { log_replica_count, ..ClusterLayout::default() };
     let original = TestCluster::start_with(layout(), |config| config.no_archive = no_archive).await;
     append_text(&original, b"in both.").await;
     let copy = TestCluster::create(layout(), |config| {
@@ -92,7 +99,8 @@ async fn check_copy_with_incomplete_configuration(is_from_earlier_release: bool)
 
 /// Starts the replicas, and waits until each withholds the shard map.
 async fn assert_map_withheld(copy: &TestCluster) {
-    copy.list_nodes()[..3].iter().for_each(|node| copy.start(*node).unwrap());
+    let replica_count = copy.get_config().log_replicas.len();
+    copy.list_nodes()[..replica_count].iter().for_each(|node| copy.start(*node).unwrap());
     let client = copy.connect();
     for replica in &copy.get_config().log_replicas {
         wait_until("the replica reports an unconfirmed shard map", async || {
@@ -137,6 +145,15 @@ async fn empty_replica_of_a_copy_gives_out_no_shard_map() {
     // Without their marks, all three disks are needed for the first election.
     assert_map_withheld(&copy).await;
     copy.wipe(copy.list_nodes()[2]).unwrap();
+    assert_map_withheld(&copy).await;
+}
+
+#[tokio::test]
+async fn two_empty_replicas_of_a_copy_do_not_confirm_each_others_shard_map() {
+    let (_original, mut copy) = create_copy_with_replica_count(true, 5).await;
+    change_server_ids(&mut copy);
+    assert_map_withheld(&copy).await;
+    copy.list_nodes()[3..5].iter().for_each(|node| copy.wipe(*node).unwrap());
     assert_map_withheld(&copy).await;
 }
 
