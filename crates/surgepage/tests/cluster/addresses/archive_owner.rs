@@ -9,7 +9,7 @@ use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::discovery::MovedReplica;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 
-use super::replacement::publish_address;
+use super::replacement::{claim_archive, publish_address};
 use crate::archive::wait_until_archived;
 use crate::damage::backup::copy_path;
 use crate::harness::{TestCluster, encode_write, wait_until};
@@ -402,10 +402,7 @@ async fn running_replica_does_not_confirm_a_majority_that_has_moved_after_an_ann
         assert!(!wait_for_owner_check(&cluster, id).await, "replica {id} owns the archive");
     }
 
-    wait_until("the claim succeeds", async || {
-        (cluster.run_command(&["archive", "claim"]).exit_code == Some(0)).then_some(())
-    })
-    .await;
+    claim_archive(&cluster).await;
     cluster.kill(NodeId::LogReplica(ReplicaId(2)));
     cluster.start_and_wait().await;
     wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;

@@ -165,7 +165,7 @@ pub(super) async fn wait_for_stored_address(cluster: &TestCluster, port: &PortRe
     .await;
 }
 
-async fn claim_archive(cluster: &TestCluster) {
+pub(super) async fn claim_archive(cluster: &TestCluster) {
     cluster.start_all().unwrap();
     wait_until("the claim succeeds", async || {
         (cluster.run_command(&["archive", "claim", "--accept-loss-after=0"]).exit_code == Some(0))
