@@ -303,18 +303,49 @@ impl Client {
         &self,
         request: &SetReplicaAddress,
     ) -> Result<(), ServiceError> {
+        self.probe_old_address(request).await.map(drop)
+    }
+
+    /// Like [`Self::check_replica_move`]. It also fails, as unavailable, if the old process may only
+    /// be paused or cut off, and has neither peers nor an archive that would fence it.
+    pub async fn check_old_replica_stopped(
+        &self,
+        request: &SetReplicaAddress,
+    ) -> Result<(), ServiceError> {
+        let config = self.get_config();
+        match self.probe_old_address(request).await? {
+            Some(address) if config.no_archive && config.log_replicas.len() == 1 => {
+                Err(ServiceError::unavailable(format!(
+                    "log replica {} is silent at {address}, and nothing can fence the only replica \
+                     under no_archive; make sure that its old process has ended and cannot \
+                     restart, and add --old-replica-is-stopped",
+                    request.replica
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Implements [`Self::check_replica_move`], and returns the old address if that is silent.
+    async fn probe_old_address(
+        &self,
+        request: &SetReplicaAddress,
+    ) -> Result<Option<String>, ServiceError> {
         let (replica, log_service) = (request.replica, &self.shared.log_service);
         let index = (log_service.find_replica_index(Endpoint::LogReplica(replica)))
             .ok_or_else(|| ServiceError::invalid(format!("no log replica has the id {replica}")))?;
         let target = &log_service.replicas[index].target;
         let old_address = target.get_address();
-        if old_address != request.address
-            && matches!(timeout(OLD_ADDRESS_TIMEOUT, target.connect()).await, Ok(Ok(_)))
-        {
-            return Err(ServiceError::invalid(format!(
-                "log replica {replica} still answers at {old_address}; stop it first"
-            )));
-        }
+        let is_silent = old_address != request.address
+            && match timeout(OLD_ADDRESS_TIMEOUT, target.connect()).await {
+                Ok(Ok(_)) => {
+                    return Err(ServiceError::invalid(format!(
+                        "log replica {replica} still answers at {old_address}; stop it first"
+                    )));
+                }
+                Ok(Err(ClientError::Connection { is_refused, .. })) => !is_refused,
+                _ => true,
+            };
         if let Some(versions) = request.versions
             && let Some(later) = self.list_moved_replicas().into_iter().find(|known| {
                 known.id == replica
@@ -327,7 +358,7 @@ impl Client {
                 later.address
             )));
         }
-        Ok(())
+        Ok(is_silent.then_some(old_address))
     }
 
     /// Applies an operator's `request` on a node, from which the others then learn the address.

@@ -74,7 +74,7 @@ pub(super) async fn answer_control_request(
         }
         ProbeReplicaMove::METHOD => {
             let find_refusal = async |ProbeReplicaMove(request)| {
-                Ok(server.client.check_replica_move(&request).await.err())
+                Ok(server.client.check_old_replica_stopped(&request).await.err())
             };
             responder.respond(find_refusal).await
         }

@@ -25,7 +25,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     id: u32,
     /// Confirm that the old process has ended and cannot restart. The only replica of a cluster with
-    /// no_archive needs this, because nothing can fence it
+    /// no_archive needs this if its old address is silent, because nothing can fence it
     #[arg(long = "old-replica-is-stopped")]
     is_old_replica_stopped: bool,
     #[command(flatten)]
@@ -36,13 +36,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (client, replica) = (arguments.client.create_client()?, ReplicaId(arguments.id));
     let config = client.get_config();
     let node = config.find_node(NodeId::LogReplica(replica)).map_err(UsageError)?;
-    // Neither silence nor a refused connection shows that the old process has ended.
-    ensure!(
-        config.log_replicas.len() > 1 || !config.no_archive || arguments.is_old_replica_stopped,
-        "log replica {replica} has no peer and no archive that could fence its old process, which \
-         would acknowledge appends beside the new one; make sure that it has ended and cannot \
-         restart, and add --old-replica-is-stopped"
-    );
     client.discover_replicas().await;
     let peers = config.log_replicas.iter().filter(|peer| peer.id != replica);
     let mut endpoints: Vec<_> = peers.map(|peer| Endpoint::LogReplica(peer.id)).collect();
@@ -56,7 +49,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let request = client.build_replica_move(replica, node.address.to_owned());
     let mut is_accepted = false;
-    for endpoint in probe_move(&client, endpoints, &request).await? {
+    for endpoint in
+        probe_move(&client, endpoints, &request, arguments.is_old_replica_stopped).await?
+    {
         match client.call_endpoint(endpoint, &request).await {
             Ok(()) => is_accepted = true,
             Err(error) if is_accepted || error.is_retryable() => {
@@ -82,12 +77,17 @@ async fn probe_move(
     client: &Client,
     endpoints: Vec<Endpoint>,
     request: &SetReplicaAddress,
+    is_old_replica_stopped: bool,
 ) -> anyhow::Result<Vec<Endpoint>> {
     let mut reachable_endpoints = Vec::new();
     for endpoint in endpoints {
         let context = format!("{endpoint} refuses the address");
         match client.call_endpoint(endpoint, &ProbeReplicaMove(request.clone())).await {
             Ok(None) => reachable_endpoints.push(endpoint),
+            // Only the probe refuses a silent old address.
+            Ok(Some(ServiceError::Unavailable { .. })) if is_old_replica_stopped => {
+                reachable_endpoints.push(endpoint)
+            }
             Ok(Some(refusal)) => return Err(refusal).context(context),
             // An earlier release checks only when it stores.
             Err(ClientError::Service(ServiceError::Invalid { .. })) => {

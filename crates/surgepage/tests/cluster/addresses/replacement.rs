@@ -106,8 +106,18 @@ async fn nodes_restart_with_a_configuration_that_has_no_current_replica_address(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_replica_moves_with_its_disk() {
+    check_move_of_only_replica(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_replica_without_an_archive_moves_with_its_disk() {
+    check_move_of_only_replica(true).await;
+}
+
+async fn check_move_of_only_replica(no_archive: bool) {
     let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
-    let mut cluster = TestCluster::start_with(layout, |_| {}).await;
+    let mut cluster =
+        TestCluster::start_with(layout, |config| config.no_archive = no_archive).await;
     let load = CheckedLoad::start(cluster.connect());
     load.wait_for_progress().await;
     let (node, port) = (NodeId::LogReplica(ReplicaId(0)), PortReservation::acquire().unwrap());
@@ -281,12 +291,11 @@ async fn only_replica_without_an_archive_is_replaced_only_if_its_old_process_is_
     cluster.pause(node);
     cluster.set_address(node, &port.get_address(), None);
     let output = cluster.run_command(&["log", "replace-replica", "--id", "0"]);
-    assert_eq!(output.exit_code, Some(1));
-    assert!(output.stderr.contains("add --old-replica-is-stopped"), "{}", output.stderr);
+    output.expect_error(1, "add --old-replica-is-stopped");
 
-    cluster.kill(node);
     let arguments = ["log", "replace-replica", "--id", "0", "--old-replica-is-stopped"];
     cluster.run_command(&arguments).expect_success();
+    cluster.kill(node);
     cluster.start_and_wait().await;
     let position = writer.append(encode_write(page, 3, b"two")).await.unwrap().end;
     assert!(client.get_page(page, position).await.unwrap().is_some());
