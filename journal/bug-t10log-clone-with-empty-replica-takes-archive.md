@@ -8,4 +8,4 @@
 - **Fix:** in a cluster of several replicas, a directory without recorded addresses proves nothing. Such a replica needs a majority of the owner's addresses, or a peer's confirmation.
   Once the process has recorded its directory in the archive, that counts again, so later moves of its peers do not affect it.
 - **Test:** `empty_directory_of_a_clone_does_not_own_the_archive`.
-- **Cost:** none measured. A change of the archive's URL also discards the recorded addresses, so a majority that moves at the same time needs `archive claim`, like any other.
+- **Cost:** none measured. A majority that moves together with a change of the archive's URL needs `archive claim`, like any other.

@@ -29,8 +29,9 @@ async fn wait_for_status(
     wait_until(condition, async || get_status().await.filter(&predicate)).await;
 }
 
-/// Moves each replica in turn while the archive is unmounted, and then mounts it.
-async fn check_moves_in_outage(is_replaced: bool) {
+/// Moves each replica in turn while the archive is unmounted, and then mounts it, with
+/// `has_new_url` at another path.
+async fn check_moves_in_outage(is_replaced: bool, has_new_url: bool) {
     let ports = [(); 3].map(|()| PortReservation::acquire().unwrap());
     let mut cluster =
         TestCluster::start_with(ClusterLayout::default(), super::shorten_intervals).await;
@@ -59,19 +60,30 @@ async fn check_moves_in_outage(is_replaced: bool) {
     }
     // Its previous configuration shares a majority of addresses with the owner.
     cluster.kill(cluster.list_nodes()[0]);
+    let mount_path = if has_new_url { path.with_extension("new") } else { path.clone() };
+    if has_new_url {
+        cluster.kill_all();
+        let url = format!("file://{}", mount_path.display());
+        cluster.update_config(|config| config.archive.as_mut().unwrap().url = url).unwrap();
+    }
     cluster.start_all().unwrap();
-    fs::rename(path.with_extension("unmounted"), &path).unwrap();
+    fs::rename(path.with_extension("unmounted"), mount_path).unwrap();
     wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
 }
 
 #[tokio::test]
 async fn replicas_that_move_in_turn_during_an_outage_keep_serving() {
-    check_moves_in_outage(false).await;
+    check_moves_in_outage(false, false).await;
 }
 
 #[tokio::test]
 async fn replicas_that_are_replaced_in_turn_during_an_outage_keep_the_archive() {
-    check_moves_in_outage(true).await;
+    check_moves_in_outage(true, false).await;
+}
+
+#[tokio::test]
+async fn replicas_that_are_replaced_in_turn_keep_an_archive_that_returns_at_another_url() {
+    check_moves_in_outage(true, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
