@@ -46,6 +46,15 @@ const MAX_PREALLOCATION_BYTES: u64 = 64 << 20;
 #[derive(Clone)]
 pub struct DiskFile(Arc<OpenFile>);
 
+/// The payload of the error with which a [`DiskFile`] fails to open.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot open {}: {error}", path.display())]
+pub struct OpenFailure {
+    path: PathBuf,
+    /// The error of the operating system.
+    pub error: io::Error,
+}
+
 struct OpenFile {
     file: File,
     path: PathBuf,
@@ -85,7 +94,7 @@ impl DiskFile {
             Ok(OpenFile { file, path: path.to_owned(), is_direct, allocated_end })
         };
         open_file().map(|file| Self(Arc::new(file))).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display()))
+            io::Error::new(error.kind(), OpenFailure { path: path.to_owned(), error })
         })
     }
 

@@ -40,8 +40,10 @@ static UNLINKED_FILES: LazyLock<mpsc::SyncSender<File>> = LazyLock::new(|| {
 /// Unlinks `path` now, and frees its space in small steps on a background thread. Other open
 /// handles see the file shrink.
 pub fn remove_file_gradually(path: &Path) -> io::Result<()> {
-    let file = crate::wait_for_descriptor(|| File::options().write(true).open(path))?;
+    let file = crate::wait_for_descriptor(|| File::options().write(true).open(path));
     fs::remove_file(path)?;
+    // A damaged file that cannot be opened is freed at once.
+    let Ok(file) = file else { return Ok(()) };
     QUEUED_FILE_COUNT.fetch_add(1, Relaxed);
     if UNLINKED_FILES.try_send(file).is_err() {
         QUEUED_FILE_COUNT.fetch_sub(1, Relaxed);

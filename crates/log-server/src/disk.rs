@@ -10,9 +10,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{BufMut, Bytes};
 use surgepage_config::{ClusterConfig, MIN_LOG_SIZE};
-use surgepage_disk::{AlignedBuffer, DataDirectory, DirectoryError, DiskFile, Identity, Operation};
+use surgepage_disk::{
+    AlignedBuffer, DataDirectory, DirectoryError, DiskFile, Identity, OpenFailure, Operation,
+};
 use surgepage_format::compute_checksum;
-use surgepage_log::storage::{BLOCK_BYTES, LogDisk, LogFile, RECORD_BYTES};
+use surgepage_log::storage::{
+    BLOCK_BYTES, LogDisk, LogFile, MediaError, RECORD_BYTES, is_media_error,
+};
 use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::get_disk_delay;
 
@@ -178,6 +182,16 @@ fn write_parts<'a>(
     Ok(())
 }
 
+/// Makes [`is_media_error`] true for the `error` of a [`DiskFile`] that the device could not open.
+fn mark_media_error(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|payload| payload.downcast_ref::<OpenFailure>()) {
+        Some(failure) if is_media_error(&failure.error) => {
+            io::Error::new(error.kind(), MediaError(error))
+        }
+        _ => error,
+    }
+}
+
 fn apply_injected_delay() {
     if let Some(delay) = get_disk_delay() {
         std::thread::sleep(delay);
@@ -230,7 +244,7 @@ impl LogDisk for FileDisk {
         let mut buffer = AlignedBuffer::new(skipped_bytes + byte_count);
         match DiskFile::open_read_only(&self.get_path(file)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            handle => handle?.run_operation(
+            handle => handle.map_err(mark_media_error)?.run_operation(
                 Operation::Read,
                 (offset - skipped_bytes) as u64,
                 &mut buffer,
@@ -276,5 +290,25 @@ impl LogDisk for FileDisk {
     fn write_mark(&self, mark: &[u8]) -> io::Result<()> {
         let file = self.mark_file.as_ref().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
         write_parts(file, 0, [mark, &self.directory_checksum].into_iter())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn failed_open_is_a_media_error_only_if_the_device_failed() {
+        let path = Path::new("/dev/null/00000000.segment");
+        for (code, expected) in [(Errno::IO, true), (Errno::ACCESS, false)] {
+            let error = DiskFile::open_read_only(path).err().unwrap();
+            let mut failure = error.downcast::<OpenFailure>().unwrap();
+            failure.error = code.into();
+            let error = mark_media_error(io::Error::other(failure));
+            assert_eq!(is_media_error(&error), expected);
+            assert!(error.to_string().contains("00000000.segment"), "{error}");
+        }
     }
 }

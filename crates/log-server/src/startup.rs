@@ -54,8 +54,8 @@ pub(crate) async fn open_log(
             }
             tracing::warn!(%error, "discarding the unreadable log, to copy it from the leader");
             disk.raise_version()?;
-            log.discard_log()?;
-            open_storage()
+            let next_number = log.discard_log()?;
+            open_storage().inspect(|(storage, _)| storage.skip_file_numbers(next_number))
         }
         result => result,
     };

@@ -32,7 +32,7 @@ pub use self::disk::{BLOCK_BYTES, LogDisk, LogFile};
 pub use self::format::{FORMAT_VERSION, LogDamage, RECORD_BYTES, SegmentStart, VoteRecord};
 pub use self::reader::{DamagedEntry, ReadError};
 pub use self::recovery::RecoveredLog;
-pub use self::unreadable::{UnreadableLog, is_media_error};
+pub use self::unreadable::{MediaError, UnreadableLog, is_media_error};
 pub use self::writer::{SegmentWriter, StorageWrite};
 use crate::entry::LogPoint;
 

@@ -64,11 +64,17 @@ impl LogDisk for ZeroFillingDisk {
     }
 }
 
+/// The payload with which a [`LogDisk`] marks a media error that has no error number of its own.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct MediaError(pub io::Error);
+
 /// Returns whether the device failed, as opposed to the permissions or the process's resources.
 pub fn is_media_error(error: &io::Error) -> bool {
     let entry = error.get_ref().and_then(|payload| payload.downcast_ref::<UnreadableEntry>());
-    let code = entry.map_or(error, |entry| &entry.1).raw_os_error();
-    code.is_some_and(|code| MEDIA_ERROR_CODES.contains(&code))
+    let error = entry.map_or(error, |entry| &entry.1);
+    error.raw_os_error().is_some_and(|code| MEDIA_ERROR_CODES.contains(&code))
+        || error.get_ref().is_some_and(|payload| payload.is::<MediaError>())
 }
 
 /// The readable part of a log that [`LogStorage::open`] has refused with a media error.
@@ -95,16 +101,27 @@ impl UnreadableLog {
     }
 
     /// Marks the disk as stale, and removes the segment files so that their blocks are not reused.
-    pub fn discard_log(mut self) -> Result<(), StorageError> {
+    /// Returns the argument for [`LogStorage::skip_file_numbers`].
+    pub fn discard_log(mut self) -> Result<u32, StorageError> {
         let (storage, disk) = (&self.storage, &self.storage.disk);
         let (file, intact_end) = (LogFile::Segment(0), storage.lock_catalog().origin.position);
         self.recovered.damage.get_or_insert(super::LogDamage::MissingEnd { file, intact_end });
         storage.discard_log(&mut self.recovered)?;
+        // The writer would sync these files, and one of them may not open.
+        storage.lock_catalog().spare_files.clear();
         // This writes the vote file. The writer starts no segment, so it needs no random seed.
         storage.start_writer(&self.recovered, 0)?;
         for number in disk.list_segment_files()? {
             disk.remove_file(LogFile::Segment(number))?;
         }
-        Ok(())
+        Ok(storage.lock_catalog().next_file_number)
+    }
+}
+
+impl LogStorage {
+    /// Gives no new segment file a number below `next_number`, because such a path has failed.
+    pub fn skip_file_numbers(&self, next_number: u32) {
+        let mut catalog = self.lock_catalog();
+        catalog.next_file_number = catalog.next_file_number.max(next_number);
     }
 }
