@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use object_store::PutMode;
 use object_store::path::Path;
@@ -68,8 +69,7 @@ impl Claimant {
         let to_error = ArchiveError::for_file(data_directory);
         let path = data_directory.canonicalize().map_err(&to_error)?;
         let inode = path.metadata().map_err(&to_error)?.ino();
-        let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let directory = format!("{host_name}:{}:{inode}", path.display());
+        let directory = format!("{}:{}:{inode}", get_host_name(), path.display());
         Ok(Self {
             id,
             addresses: list_addresses(config),
@@ -104,6 +104,10 @@ impl Claimant {
         owner.directories.insert(self.id, self.directory.clone());
         Ok(owner)
     }
+}
+
+fn get_host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 fn list_addresses(config: &ClusterConfig) -> BTreeMap<ReplicaId, String> {
@@ -147,6 +151,19 @@ impl Archive {
     ) -> Result<BTreeMap<ReplicaId, String>, ArchiveError> {
         let owner = self.read_owner().await?.1.unwrap_or_default();
         Ok(owner.get_replaced_addresses(&list_addresses(config)))
+    }
+
+    /// Returns the path and the inode of each data directory that the owner has on this host.
+    pub async fn list_local_owner_directories(
+        &self,
+    ) -> Result<BTreeMap<ReplicaId, (PathBuf, u64)>, ArchiveError> {
+        let (owner, prefix) =
+            (self.read_owner().await?.1.unwrap_or_default(), get_host_name() + ":");
+        let parse_directory = |(id, directory): (ReplicaId, String)| {
+            let (path, inode) = directory.strip_prefix(&prefix)?.rsplit_once(':')?;
+            Some((id, (path.into(), inode.parse().ok()?)))
+        };
+        Ok(owner.directories.into_iter().filter_map(parse_directory).collect())
     }
 
     /// Fails if the archive has an owner other than the log of `claimant`, which has `lineage`.

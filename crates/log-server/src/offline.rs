@@ -8,6 +8,7 @@ use surgepage_log::Limits;
 use surgepage_log::entry::{Entry, LogPoint};
 use surgepage_log::storage::{LogStorage, ReadError, ReadStart};
 use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::log::DiskTrust;
 
 use crate::LogServerError;
 use crate::disk::FileDisk;
@@ -16,6 +17,7 @@ use crate::disk::FileDisk;
 pub struct OfflineLog {
     storage: Arc<LogStorage>,
     end: LogPoint,
+    disk_trust: DiskTrust,
 }
 
 impl OfflineLog {
@@ -26,7 +28,7 @@ impl OfflineLog {
         if let Some(damage) = recovered.damage {
             tracing::warn!("{damage}");
         }
-        Ok(Self { storage, end: recovered.get_end() })
+        Ok(Self { storage, end: recovered.get_end(), disk_trust: recovered.vote.trust })
     }
 
     /// Returns the position before the first record.
@@ -37,6 +39,11 @@ impl OfflineLog {
     /// Returns the position of the last record.
     pub fn get_end(&self) -> Position {
         self.end.position
+    }
+
+    /// Returns what the replica would know about this disk after a reboot.
+    pub fn get_disk_trust(&self) -> DiskTrust {
+        self.disk_trust
     }
 
     /// Reads about 1 MiB of entries, from the first that ends after `position`.

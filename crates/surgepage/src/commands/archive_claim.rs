@@ -18,6 +18,8 @@ use surgepage_transport::{Connector, Endpoint, TransportError};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
+use super::old_log_directories::find_old_log;
+
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -65,26 +67,50 @@ pub async fn claim_archive(
                     "the old log replica {id} at {address} may still acknowledge appends: {error}; \
                      make it reachable, or stop it for good and add --old-replicas-are-stopped"
                 ),
-                state => Ok((address, state)),
+                state => Ok((id, address, state)),
             }
         });
         join_all(calls).await.into_iter().collect::<anyhow::Result<Vec<_>>>()
     };
+    // The change of the owner discards these.
+    let local_directories = archive.list_local_owner_directories().await?;
     // Every saved record is on a replica of any quorum.
-    let check_quorum = |trust_levels: Vec<DiskTrust>| {
+    let check_quorum = async |mut trust_levels: BTreeMap<ReplicaId, DiskTrust>| {
+        let is_quorum = |trust_levels: &BTreeMap<_, DiskTrust>| {
+            has_quorum(trust_levels.values().copied(), config.log_replicas.len(), false)
+        };
+        if old_addresses.is_empty()
+            || is_quorum(&trust_levels)
+            || accept_loss_after.is_some_and(|position| position <= saved)
+        {
+            return Ok(());
+        }
+        for (&id, (path, inode)) in &local_directories {
+            if let Some(log) = find_old_log(client, id, path, *inode).await {
+                if let Some(end) = log.end.filter(|end| *end > saved) {
+                    anyhow::bail!(
+                        "the old log replica's directory {} holds log up to position {end}, but this \
+                         log ends at {saved}; copy it again, or add --accept-loss-after {saved} to \
+                         drop the rest",
+                        path.display()
+                    );
+                }
+                trust_levels.insert(id, log.disk_trust);
+            }
+        }
         ensure!(
-            old_addresses.is_empty()
-                || has_quorum(trust_levels, config.log_replicas.len(), false)
-                || accept_loss_after.is_some_and(|position| position <= saved),
-            "too few old log replicas answer with a current disk, so they may hold saved log that is \
-             not archived; start them, or add --accept-loss-after {saved} if their logs end there, or \
-             to drop the rest"
+            is_quorum(&trust_levels),
+            "too few old log replicas answer, or have a readable directory on this host, so they may \
+             hold saved log that is not archived; start them, or add --accept-loss-after {saved} if \
+             their logs end there, or to drop the rest"
         );
         Ok(())
     };
     let states = contact_old_replicas(None).await?;
     check_old_log_ends(&states, saved)?;
-    check_quorum(states.iter().filter_map(|(_, state)| state.get_disk_trust()).collect())?;
+    let trust_levels =
+        states.iter().filter_map(|(id, _, state)| Some((*id, state.get_disk_trust()?)));
+    check_quorum(trust_levels.collect()).await?;
 
     let claim_id = Uuid::new_v4();
     archive.move_ownership(config, &lineage, claim_id).await?;
@@ -103,7 +129,7 @@ pub async fn claim_archive(
         let mut fenced_count = 0;
         let states = contact_old_replicas(Some(&fence)).await.context(incomplete)?;
         check_old_log_ends(&states, saved).context(stopped)?;
-        for (address, state) in states {
+        for (id, address, state) in states {
             let OldReplica::Running { is_fenced, disk_trust, .. } = state else { continue };
             ensure!(
                 is_fenced || !is_overdue,
@@ -111,7 +137,7 @@ pub async fn claim_archive(
             );
             if is_fenced {
                 fenced_count += 1;
-                fenced_replicas.insert(address, disk_trust);
+                fenced_replicas.insert(id, disk_trust);
             }
         }
         if is_overdue || fenced_count == config.log_replicas.len() {
@@ -127,7 +153,7 @@ pub async fn claim_archive(
             check_old_log_end(address, log_end, saved).context(stopped)?;
         }
     }
-    check_quorum(fenced_replicas.into_values().collect()).context(incomplete)?;
+    check_quorum(fenced_replicas).await.context(incomplete)?;
     let (archived, _) = check_archive_end(&archive, client, leader).await.context(incomplete)?;
 
     // A replica that misses this learns the id from its peers. Earlier releases need none.
@@ -158,8 +184,11 @@ async fn check_archive_end(
 }
 
 /// Fails if an old replica may have acknowledged log past `saved`.
-fn check_old_log_ends(states: &[(&String, OldReplica)], saved: Position) -> anyhow::Result<()> {
-    for (address, state) in states {
+fn check_old_log_ends(
+    states: &[(ReplicaId, &String, OldReplica)],
+    saved: Position,
+) -> anyhow::Result<()> {
+    for (_, address, state) in states {
         if let OldReplica::Running { log_end, .. } = state {
             check_old_log_end(address, *log_end, saved)?;
         }

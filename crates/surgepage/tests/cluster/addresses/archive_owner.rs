@@ -157,18 +157,25 @@ async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
         (status.leader, status.saved) == (Some(id), archived_end) && has_archive_conflict(status)
     })
     .await;
-    let advice = format!("add --accept-loss-after {archived_end} ");
+    let run_claim = async |options: &[&str]| {
+        wait_until("the command finds the leader", async || {
+            let output = copy.run_command(&[&["archive", "claim"], options].concat());
+            (!output.stderr.contains("has no leader")).then_some(output)
+        })
+        .await
+    };
+    run_claim(&[]).await.expect_error(1, "holds log up to position");
+
+    // The command cannot read a directory on another machine either.
+    fs::rename(source, source.with_extension("unmounted")).unwrap();
+    let advice = format!("start them, or add --accept-loss-after {archived_end} ");
     let later_position = (archived_end + 1).to_string();
     for options in
         [&[][..], &["--old-replicas-are-stopped"], &["--accept-loss-after", &later_position]]
     {
-        let output = wait_until("the command finds the leader", async || {
-            let output = copy.run_command(&[&["archive", "claim"], options].concat());
-            (!output.stderr.contains("has no leader")).then_some(output)
-        })
-        .await;
-        output.expect_error(1, &advice);
+        run_claim(options).await.expect_error(1, &advice);
     }
+    fs::rename(source.with_extension("unmounted"), source).unwrap();
 
     // The refusals have left the archive to the original.
     original.start_all().unwrap();

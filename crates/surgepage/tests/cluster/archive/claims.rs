@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use surgepage_client::PageId;
+use surgepage_client::{ClusterConfig, PageId};
 use surgepage_local_cluster::ClusterLayout;
 
 use super::ownership::{
@@ -121,8 +121,7 @@ async fn old_replicas_are_refused_whatever_addresses_they_share_with_the_claiman
         } else {
             start_as_owner(&copy).await;
         }
-        let end = history.end.to_string();
-        copy.run_command(&["archive", "claim", "--accept-loss-after", &end]).expect_success();
+        copy.run_command(&["archive", "claim"]).expect_success();
         start_as_owner(&copy).await;
         // An empty replica learns the claim's id from its peers.
         copy.wipe(copy.list_nodes()[2]).unwrap();
@@ -135,6 +134,25 @@ async fn old_replicas_are_refused_whatever_addresses_they_share_with_the_claiman
         start_as_owner(&copy).await;
         assert_archive_continues(&copy, &mut history).await;
     }
+}
+
+#[tokio::test]
+async fn replicas_that_keep_or_rename_their_directories_claim_without_accepting_a_loss() {
+    let (original, mut history) = start_with_history(50_000).await;
+    original.kill_all();
+    remove_marks(&original);
+    let mut moved = create_twin(&original);
+    let old_replicas = &original.get_config().log_replicas;
+    let keep_directory = |config: &mut ClusterConfig| {
+        config.log_replicas[0].data_directory.clone_from(&old_replicas[0].data_directory)
+    };
+    moved.update_config(keep_directory).unwrap();
+    for (old, new) in original.get_config().list_nodes().zip(moved.get_config().list_nodes()) {
+        fs::rename(old.data_directory, new.data_directory).unwrap();
+    }
+    assert_refused(&moved, CONFLICT).await;
+    moved.run_command(&["archive", "claim"]).expect_success();
+    assert_archive_continues(&moved, &mut history).await;
 }
 
 #[tokio::test]

@@ -108,8 +108,7 @@ async fn copied_data_directories_are_refused_until_they_claim_the_archive() {
     let copy = create_twin(&original);
     copy_data_directories(&original, &copy);
     assert_refused(&copy, "belongs to the log replicas at").await;
-    let end = history.end.to_string();
-    copy.run_command(&["archive", "claim", "--accept-loss-after", &end]).expect_success();
+    copy.run_command(&["archive", "claim"]).expect_success();
     assert_archive_continues(&copy, &mut history).await;
     copy.kill_all();
     remove_marks(&copy);
