@@ -59,7 +59,7 @@ The cluster tests that are new since 092edbd ran repeatedly on four cores of an 
 - Forced races that changed no outcome: an append before, at and after the first check of `archive claim`, and a page server that lacks the batch in a forced recovery.
 - `nodes_restart_with_a_configuration_that_has_no_current_replica_address` failed in 1 of 24 loaded runs. A replica whose configuration has no peer's current
   address restarts as relocated, and reports `archive_diverged` if it checks the archive before a peer has confirmed it. The test sampled `status` once.
-  **It is weaker now:** it waits for that one report to end, so it no longer shows this open bug. No fix was tried. A first guess, that the replica was killed
+  The bug is fixed (bug-missing-confirmation-taken-for-conflict.md), and the test samples `status` once again. It passed 60 of 60 loaded runs. A first guess, that the replica was killed
   before it owned the archive, was wrong, as a second model saw in the log.
 - Two tests of migrated stores got `fenced` in one loaded run. They build two logs from one backup and its high-water mark, so both have one epoch and term, and give out one session id.
   The first log's writer was dropped after that log had stopped. Each start of a node blocked the test's only thread for 3.5 s, so the writer's close raced with the second log's session. They now close it first.
