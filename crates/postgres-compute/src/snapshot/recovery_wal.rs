@@ -145,7 +145,10 @@ impl MetadataStore {
         };
         let batches: WalBatches =
             self.load_listed_manifest(&format_name(WAL_DIRECTORY, range)).await?;
-        Ok(batches.0.into_iter().map(|(start, bytes)| Batch { start, bytes }).collect())
+        // The last object can extend past `log_start`, with WAL that a forced recovery has lost since.
+        let log_start = self.get_archive().read_log_start().await?;
+        let batches = batches.0.into_iter().filter(|(start, _)| *start < log_start);
+        Ok(batches.map(|(start, bytes)| Batch { start, bytes }).collect())
     }
 
     /// Returns the first position in `range` at which an import's or a primary's WAL objects start.
@@ -166,5 +169,33 @@ impl MetadataStore {
             }
             _ => Ok(Vec::new()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_archive::Archive;
+    use surgepage_config::{ArchiveConfig, ClusterConfig};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn recovery_wal_has_no_batch_after_the_start_of_the_archived_log() -> anyhow::Result<()> {
+        let (archive_directory, copy_directory) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let config = ClusterConfig {
+            cluster_id: uuid::Uuid::new_v4(),
+            record_format: "postgres".to_owned(),
+            archive: Some(ArchiveConfig::for_directory(archive_directory.path())),
+            ..ClusterConfig::default()
+        };
+        Archive::create_at(&config, Position(120)).await?;
+        let store = MetadataStore::open(&config).await?;
+        let create_batch = |start| Batch { start: Position(start), bytes: vec![1; 10].into() };
+        let mut wal =
+            LocalWal::open(LocalObjects { directory: copy_directory.path().to_owned() }).await?;
+        wal.add_batches([100, 110, 120, 130].map(create_batch).into()).await?;
+        wal.publish_before(&store, Position(120)).await?;
+        assert_eq!(store.load_recovery_wal(Position(100)).await?, [100, 110].map(create_batch));
+        Ok(())
     }
 }
