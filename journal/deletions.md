@@ -41,7 +41,7 @@ were taken from their call sites and comments.
 
 | What | Where | Proof |
 |---|---|---|
-| Deletes snapshots and segments | `retention.rs` | Every shard has a newer snapshot before the retention, the horizon and all pins. Its blocks were read back first. An unverified snapshot supersedes no verified base. |
+| Deletes snapshots and segments | `retention.rs` | Every shard has a newer snapshot before the retention, the horizon and all pins, of which that of the slots keeps only segments. Its blocks were read back first. An unverified snapshot supersedes no verified base. |
 | Deletes packs and staged files | `retention.rs` | They have had no manifest for 24 hours, and a writer gives up after 12. |
 | Deletes a failed snapshot's packs | `snapshot.rs` | Their writer has not sent their manifest, and never will. |
 | Deletes generations of the index of named objects | `object_index.rs` | A later generation has been read back and synced. |
@@ -54,7 +54,7 @@ were taken from their call sites and comments.
 | What | Where | Proof |
 |---|---|---|
 | Replaces the data directory | `postgres-compute`: `node/directory.rs` | See [a lost archive](bug-pgfail-lost-archive-loses-database.md). |
-| Deletes snapshots and chunks | `snapshot` | No retained snapshot needs them, and a stock server's snapshot stays until it expires. Or they belong to a restore's source. |
+| Deletes snapshots and chunks | `snapshot` | No retained snapshot needs them, and a stock server's snapshot stays until it expires. Or they belong to a restore's source. Or a later primary took over before their position. |
 | Replaces a user's file | `node/user_files` | It is unedited, or it is moved to `replaced`. |
 | Discards local pages and caches | `postgres-preload`: `overlay.rs` | The page servers have them, and no retention rule applies. |
 | Removes unlogged relations' files; a read node's slots | `unlogged.rs`, `slots.rs` | PostgreSQL resets the former after a crash. The latter belong to the primary. |

@@ -108,7 +108,9 @@ impl MetadataBackup {
         }
         copy.wal.lock().await.publish_before(store, archive_start).await?;
         local.snapshot.state_version = local.snapshot.state_version.min(Some(version));
-        let (position, user_files) = (state.saved_position, state.user_files.clone());
+        // An entry before an earlier primary's snapshot would mark that one as orphaned.
+        let position = state.saved_position.max(local.consistent);
+        let user_files = state.user_files.clone();
         source.publish_state(store, LocalState { version, state }).await?;
         store.record_user_files(position, version, user_files).await?;
         // The snapshot goes last, so that an interrupted call is repeated.

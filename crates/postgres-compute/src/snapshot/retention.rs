@@ -15,7 +15,7 @@ use super::durable_state::PrimaryId;
 use super::file_set::{CONCURRENT_PIECE_COUNT, ChunkId, FileSet, list_chunks};
 use super::objects::{CHUNK_DIRECTORY, Manifest, format_chunk_name};
 use super::store::{FREE_SPACE_NAME, SnapshotName, is_damage};
-use super::user_file_history::HistoryEntry;
+use super::user_file_history::{HistoryEntry, remove_orphaned_entries};
 use super::{MetadataStore, Snapshot};
 use crate::error::{Result, refuse};
 
@@ -30,6 +30,8 @@ struct ManifestSummary {
     chunks: Vec<ChunkId>,
     /// Whether it is a snapshot of a stock server, which has files that no WAL reproduces.
     is_from_stock_server: bool,
+    /// Whether it is a snapshot of WAL that a forced recovery has lost.
+    is_orphaned: bool,
 }
 
 /// The chunks that a primary's durable state needs.
@@ -64,6 +66,12 @@ impl MetadataStore {
             refuse!("two listings of the metadata snapshots differ");
         }
 
+        let is_orphaned = |name: &mut SnapshotName| {
+            references.0.get(&name.to_object_name()).is_some_and(|summary| summary.is_orphaned)
+        };
+        let orphaned_names: Vec<_> = names.extract_if(.., is_orphaned).collect();
+        let orphaned_objects: Vec<_> =
+            list_object_names(&orphaned_names, &remove_orphaned_entries(&mut entries)).collect();
         let is_readable = |name: &SnapshotName| references.0.contains_key(&name.to_object_name());
         let mut readable_names: Vec<_> = names.iter().copied().filter(is_readable).collect();
         let is_irreplaceable = |name: &SnapshotName| {
@@ -105,7 +113,11 @@ impl MetadataStore {
             }
         }
         self.check_primary(primary).await?;
-        references.0.retain(|name, _| !unneeded_objects.contains(name));
+        references
+            .0
+            .retain(|name, _| !unneeded_objects.contains(name) && !orphaned_objects.contains(name));
+        // These go before the expired entries, which may be the proof that they are orphaned.
+        self.delete_objects(orphaned_objects).await?;
         self.delete_objects(unneeded_objects).await?;
         self.delete_objects(unneeded_chunks).await?;
         Ok(identity.get_segment_start(oldest_redo_start))
@@ -130,15 +142,19 @@ impl MetadataStore {
         if let Some(name) = omitted_names.first() {
             refuse!("the listing of the archive omits {name}");
         }
-        for name in names.iter().copied().map(SnapshotName::to_object_name) {
+        for (consistent, name) in names.iter().map(|name| (name.consistent, name.to_object_name()))
+        {
             if !known_names.contains(&name)
                 && let Some(mut snapshot) = self.load_undamaged_manifest::<Snapshot>(&name).await?
             {
+                let is_orphaned = self.is_orphaned_snapshot(&snapshot, consistent, entries);
                 // A restore at a stock server's shutdown uses the files of that shutdown.
                 let is_from_stock_server = !self.is_compute_snapshot(&snapshot);
                 snapshot.shutdown.take_if(|_| !is_from_stock_server);
                 let chunks = snapshot.list_file_sets().into_iter().flat_map(list_chunks).collect();
-                references.0.insert(name, ManifestSummary { chunks, is_from_stock_server });
+                references
+                    .0
+                    .insert(name, ManifestSummary { chunks, is_from_stock_server, is_orphaned });
             }
         }
         for name in entries.iter().copied().map(HistoryEntry::to_object_name) {
@@ -146,7 +162,10 @@ impl MetadataStore {
                 && let Some(files) = self.load_undamaged_manifest::<FileSet>(&name).await?
             {
                 let chunks = list_chunks(&files).collect();
-                references.0.insert(name, ManifestSummary { chunks, is_from_stock_server: false });
+                references.0.insert(
+                    name,
+                    ManifestSummary { chunks, is_from_stock_server: false, is_orphaned: false },
+                );
             }
         }
         Ok(())

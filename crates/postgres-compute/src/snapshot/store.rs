@@ -127,12 +127,16 @@ impl MetadataStore {
         position: Position,
         data_directory: Option<&Path>,
     ) -> Result<Snapshot> {
-        let names = self.list_snapshots().await?;
+        let (names, entries) =
+            tokio::try_join!(self.list_snapshots(), self.list_history_entries())?;
         let usable_count = names.partition_point(|name| name.consistent <= position);
         let mut first_damage = None;
         for name in names[..usable_count].iter().rev() {
             let mut result = self.load_manifest::<Snapshot>(&name.to_object_name()).await;
             if let Ok(Some(snapshot)) = &mut result {
+                if self.is_orphaned_snapshot(snapshot, name.consistent, &entries) {
+                    continue;
+                }
                 self.apply_timeline(snapshot).await?;
             }
             if let (Ok(Some(snapshot)), Some(path)) = (&result, data_directory) {

@@ -7,6 +7,7 @@ mod invalid_configuration;
 mod local_damage;
 mod new_archive;
 mod object_retention;
+mod orphaned_manifests;
 mod random_ddl;
 mod restored_files;
 mod restored_stock_files;

@@ -1,0 +1,78 @@
+//! Manifests of WAL that a forced recovery has lost, which reach the archive after the next takeover.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Result;
+use surgepage_local_cluster::NodeId;
+use surgepage_protocol::ReplicaId;
+
+use super::{check_restored_primary, list_objects, publish_snapshot, save_record_after};
+use crate::epochs::force_recovery_from_survivor;
+use crate::harness::{TIMEOUT, TestDatabase, wait_until};
+
+#[test]
+fn late_manifests_of_lost_wal_are_ignored_and_deleted() -> Result<()> {
+    // Only a full segment of the log is archived.
+    let Some(database) = TestDatabase::create(|config| {
+        config.archive.as_mut().unwrap().upload_interval = Duration::from_secs(3600);
+    })?
+    else {
+        return Ok(());
+    };
+    let (cluster, client) = (&database.cluster, database.cluster.create_client()?);
+    let list_manifests = || -> Result<_> {
+        Ok([list_objects(&database, "snapshots")?, list_objects(&database, "user-files")?].concat())
+    };
+    let primary = database.start_node(&[])?;
+    let kept_end = save_record_after(&primary, "create table t as select 'kept' as kind")?;
+    publish_snapshot(&primary)?;
+    wait_until("log replica 0 has the table", || {
+        let status = database.runtime.block_on(client.get_cluster_status()).log_replicas.remove(0);
+        Ok(status.status.is_some_and(|status| status.saved >= kept_end))
+    })?;
+    cluster.kill(NodeId::LogReplica(ReplicaId(0)));
+    let kept_manifests = list_manifests()?;
+    primary.endpoint.run_sql("insert into t select 'lost' from generate_series(1, 1000)")?;
+    primary.endpoint.run_sql("alter system set geqo_effort = 1")?;
+    publish_snapshot(&primary)?;
+    let lost_end = save_record_after(&primary, "")?;
+    drop(primary);
+    let mut late_manifests = Vec::new();
+    for path in list_manifests()?.into_iter().filter(|path| !kept_manifests.contains(path)) {
+        late_manifests.push((fs::read(&path)?, path));
+    }
+    cluster.kill_all();
+    for node in cluster.list_nodes() {
+        if node != NodeId::LogReplica(ReplicaId(0)) {
+            cluster.wipe(node)?;
+        }
+    }
+    force_recovery_from_survivor(&database)?;
+    database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
+
+    let primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("alter system set geqo_effort = 2")?;
+    publish_snapshot(&primary)?;
+    let script = "insert into t select 'new' from generate_series(1, 10000)";
+    let position = save_record_after(&primary, script)?;
+    assert!(position > lost_end);
+    primary
+        .endpoint
+        .run_sql("select pg_logical_emit_message(false, '', repeat('x', 9000000), true)")?;
+    drop(primary);
+    late_manifests.iter().try_for_each(|(bytes, path)| fs::write(path, bytes))?;
+
+    let query = "select kind, count(*) from t group by 1 order by 1; show geqo_effort";
+    let expected = "kept|1\nnew|10000\n2";
+    check_restored_primary(&database, position, |node| {
+        assert_eq!(node.endpoint.run_sql(query)?, expected);
+        Ok(())
+    })?;
+    let primary = database.start_node(&[])?;
+    assert_eq!(primary.endpoint.run_sql(query)?, expected);
+    wait_until("the late manifests are deleted", || {
+        publish_snapshot(&primary)?;
+        Ok(late_manifests.iter().all(|(_, path)| !path.exists()))
+    })
+}
