@@ -13,9 +13,3 @@
 That is correct. A holder can move its pin back, so the last position that retention has read is no lower bound of a damaged pin's. Using it would delete log that the holder
 has just pinned, which `damaged_pin_keeps_the_log_of_a_position_that_no_pass_has_seen` guards against. `archive_retention_failing` names the pin, and a PostgreSQL primary
 writes its pins again every 10 s. The runbook has the remedy.
-
-## A pin keeps page snapshots too
-
-That is intended: `check_retention` requires exact pages at a pinned position. An idle replication slot needs only the log, but a snapshot is due only after as much log as
-the database has bytes. So the snapshots that a pin keeps are about as large as the log that it must keep, plus one copy of the database. A model testing the operator's tools measured 368 MB of snapshots beside 500 MB of log,
-for a database of 31 MB. The manual now states it. A pin of the log alone would delete more, and was not tried.

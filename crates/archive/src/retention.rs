@@ -88,7 +88,8 @@ impl Ages {
 }
 
 impl Archive {
-    /// Keeps the log after `position` past the retention, until the pin `name` is set again.
+    /// Keeps the log after `position` past the retention, until the pin `name` is set again. Its
+    /// positions also stay restorable, unless `name` is the record format's name followed by `-wal`.
     pub async fn set_log_pin(&self, name: &str, position: Position) -> Result<(), ArchiveError> {
         let archive = self.clone().load_identity().await?;
         let path = Path::from(PIN_DIRECTORY).join(name);
@@ -117,8 +118,10 @@ impl Archive {
         if write_result.is_ok() {
             *unrecorded_time = UnrecordedTime::default();
         }
+        let wal_pin = format!("{PIN_DIRECTORY}/{}-wal", self.identity.record_format);
+        let wal_start = ages.pins.remove(&wal_pin).unwrap_or(Position::MAX);
         let oldest = ages.pins.into_values().fold(ages.retention_start, Position::min);
-        self.delete_before(oldest.min(protected)).await?;
+        self.delete_before(oldest.min(protected), wal_start).await?;
         self.delete_unneeded_chunks(protected).await.and(write_result)
     }
 
@@ -141,8 +144,12 @@ impl Archive {
         Ok(())
     }
 
-    /// Deletes what only positions before `oldest` need.
-    async fn delete_before(&self, oldest: Position) -> Result<(), ArchiveError> {
+    /// Deletes what only positions before `oldest` need, except for the log from `wal_start` on.
+    async fn delete_before(
+        &self,
+        oldest: Position,
+        wal_start: Position,
+    ) -> Result<(), ArchiveError> {
         let (shards, mut names) = (self.list_shards(), self.list_snapshots(oldest).await?);
         let mut needed = self.select_snapshots(&shards, &names, |_| true).await?.into_newest()?;
         if !needed.is_empty() {
@@ -152,7 +159,7 @@ impl Archive {
         self.replace_unverified_snapshots(&mut needed, oldest).await?;
         needed_names.extend(needed.values().map(|snapshot| snapshot.name));
         names.retain(|name| !needed_names.contains(name));
-        let replay_start = self.get_oldest_replay_start(&shards, &needed);
+        let replay_start = self.get_oldest_replay_start(&shards, &needed).min(wal_start);
         self.verify_replacements(needed, &names, replay_start).await?;
         self.delete_all(names.iter().map(|name| name.to_path()).collect()).await?;
         self.delete_directories(names.iter().map(|name| build_pack_directory(name.id)).collect())

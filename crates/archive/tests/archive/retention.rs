@@ -148,3 +148,18 @@ async fn damaged_snapshot_supersedes_neither_a_snapshot_nor_the_log() -> Result<
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn wal_pin_keeps_the_log_but_no_superseded_snapshot() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fill_archive(&fixture).await?;
+    let (archive, start) = (&fixture.archive, fixture.get_position(200));
+    archive.set_log_pin("native-wal", start).await?;
+    expire_log(archive, Position::MAX).await?;
+    assert_eq!(fixture.list_files("manifests").len(), 2);
+    assert_eq!(archive.read_log_start().await?, start);
+    assert_eq!(archive.read_batches(start).await?[0].start, start);
+    assert_eq!(archive.find_restorable_range().await?.oldest, Some(fixture.get_position(1700)));
+    assert_error(fixture.read_pages(archive, fixture.get_position(800)).await, "older than");
+    fixture.assert_pages_match(1700).await
+}
