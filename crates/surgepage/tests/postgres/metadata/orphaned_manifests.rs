@@ -13,7 +13,7 @@ use crate::harness::{TIMEOUT, TestDatabase, wait_until};
 
 #[test]
 fn late_manifests_of_lost_wal_are_ignored_and_deleted() -> Result<()> {
-    // Only a full segment of the log is archived.
+    // No WAL is archived before the loss.
     let Some(database) = TestDatabase::create(|config| {
         config.archive.as_mut().unwrap().upload_interval = Duration::from_secs(3600);
     })?
@@ -48,6 +48,9 @@ fn late_manifests_of_lost_wal_are_ignored_and_deleted() -> Result<()> {
             cluster.wipe(node)?;
         }
     }
+    let mut config = cluster.get_config().clone();
+    config.archive.as_mut().unwrap().upload_interval = Duration::from_millis(200);
+    config.save(&cluster.get_config_path())?;
     force_recovery_from_survivor(&database)?;
     database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
 
@@ -57,9 +60,6 @@ fn late_manifests_of_lost_wal_are_ignored_and_deleted() -> Result<()> {
     let script = "insert into t select 'new' from generate_series(1, 10000)";
     let position = save_record_after(&primary, script)?;
     assert!(position > lost_end);
-    primary
-        .endpoint
-        .run_sql("select pg_logical_emit_message(false, '', repeat('x', 9000000), true)")?;
     drop(primary);
     late_manifests.iter().try_for_each(|(bytes, path)| fs::write(path, bytes))?;
 
