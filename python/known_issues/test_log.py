@@ -1,9 +1,12 @@
 """Open bugs of the replicated log."""
 
+import re
 import shutil
+from pathlib import Path
+from typing import Any
 
 from expected_failure import check_promise, known_issue
-from local_cluster import Cluster, wait_until
+from local_cluster import Cluster, Node, wait_until
 
 from surgepage import Batch
 
@@ -60,3 +63,56 @@ def test_claim_fences_a_stopped_replica_that_cannot_reach_the_archive() -> None:
         replica.start_process()
         end = cluster.append_batch(Batch().write((1, 0), 0, b"y"))
         check_promise(False, f"the old replica acknowledged position {end} after the claim")
+
+
+@known_issue
+def test_new_archive_gets_log_after_the_loss_of_the_only_replica_with_its_start() -> None:
+    with Cluster(replica_count=3, server_count=1, copies=1, history="1s") as cluster:
+        cluster.wait_until_archived(cluster.append_batch(Batch().write((1, 0), 0, b"x")))
+        lagging, others = cluster.replicas[2], cluster.replicas[:2]
+
+        def list_statuses() -> list[dict[str, Any]]:
+            return [
+                node.get("status") or {} for node in cluster.client.get_status()["log_replicas"]
+            ]
+
+        def restart_replicas(nodes: list[Node], archive_directory: Path) -> None:
+            url = archive_directory.as_uri()
+            text = re.sub(r'(?m)^url = ".*"$', f'url = "{url}"', cluster.config_path.read_text())
+            cluster.config_path.write_text(text)
+            for node in nodes:
+                node.stop_process()
+                node.start_process()
+                cluster.run_command("ok-to-stop", "--wait=100s", f"log-replica:{node.id}")
+
+        # A replica that finds no archive trims nothing.
+        restart_replicas(cluster.replicas, cluster.directory / "missing")
+        for _ in range(20):
+            batch = Batch()
+            for block in range(512):
+                batch.write_image((1, block), b"x" * 8192)
+            end = cluster.append_batch(batch)
+        wait_until("log replica 2 has the log", lambda: list_statuses()[2].get("saved") == end)
+        restart_replicas(others, cluster.archive_directory)
+        # It must not stay the leader.
+        restart_replicas([lagging], cluster.directory / "missing")
+
+        def append_and_check_trim() -> bool:
+            cluster.append_batch(Batch().write((1, 0), 0, b"x"))
+            return all(status.get("trimmed") for status in list_statuses()[:2])
+
+        wait_until("log replicas 0 and 1 have trimmed", append_and_check_trim)
+        restart_replicas(others, cluster.directory / "new")
+        wait_until("log replica 2 is current", lambda: list_statuses()[2].get("is_current"))
+        cluster.run_command("archive", "create")
+        lagging.kill_process()
+        shutil.rmtree(lagging.data_directory)
+        lagging.start_process()
+
+        def find_archive_status() -> dict[str, Any] | None:
+            status = list_statuses()[0].get("archive") or {}
+            is_final = status.get("archive_id") or "has lost objects" in (status.get("error") or "")
+            return status if is_final else None
+
+        status = wait_until("log replica 0 has checked the new archive", find_archive_status)
+        check_promise(bool(status.get("archive_id")), f"nothing is uploaded: {status}")
