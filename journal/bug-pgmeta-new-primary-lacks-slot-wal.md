@@ -12,5 +12,9 @@ Found by a model reading the compute node's code.
 
 **Cost.** `start` and `promote` report later if slots retain WAL. PostgreSQL accepts connections as early as before.
 
-**Limit.** With more than 1 GiB, the copy completes only after that report. Waiting for all of it would let `start --timeout` shut down a primary that
-already accepts commits. No test covers this, because it needs over 1 GiB of WAL.
+**Limit.** With more than 1 GiB, the copy completes only after that report. `primary_has_wal_beyond_the_awaited_amount_once_it_is_ready` lowers the limit, and is
+expected to fail. The slot's consumer gets PostgreSQL's error for a removed segment, and no commit is lost.
+
+Until the copy ends, that WAL is only in the archive and in the previous primary's directory, so nothing but a later report protects it. The report also ends
+`--timeout`. Without the limit, one abandoned slot would make every `start --timeout` shut down a primary that already accepts commits, and `promote` would take as
+long as the copy. A copy before the fence would stop writes for that long after a crash. Neither was built.

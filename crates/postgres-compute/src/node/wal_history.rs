@@ -20,6 +20,8 @@ use crate::wal_directory::WalDirectory;
 
 /// How much retained WAL a node restores before it reports that it is ready.
 const MAX_AWAITED_BYTES: u64 = 1 << 30;
+/// Replaces [`MAX_AWAITED_BYTES`] in a cluster with `enable_test_features`.
+const MAX_AWAITED_BYTES_VARIABLE: &str = "SURGEPAGE_TEST_MAX_AWAITED_WAL_BYTES";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const PIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PIN_REWRITE_INTERVAL: Duration = Duration::from_secs(10);
@@ -98,6 +100,10 @@ pub async fn restore_retained_segments(context: Arc<NodeContext>) -> Result<()> 
 
 async fn restore_segments_before(context: &NodeContext, end: Position, phase: ServerPhase) {
     let segment_bytes = u64::from(context.identity.segment_bytes);
+    let max_awaited_bytes = (std::env::var(MAX_AWAITED_BYTES_VARIABLE).ok())
+        .filter(|_| context.client.get_config().enable_test_features)
+        .and_then(|value| value.parse().ok())
+        .unwrap_or(MAX_AWAITED_BYTES);
     // Less is retained once a slot advances or is dropped.
     let get_retained_start =
         || context.identity.get_segment_start(context.heartbeat.borrow().retained_start);
@@ -106,7 +112,7 @@ async fn restore_segments_before(context: &NodeContext, end: Position, phase: Se
     while start < end {
         let result = restore_segment(context, &mut log, start).await;
         restored_bytes += segment_bytes;
-        if result.is_err() || restored_bytes >= MAX_AWAITED_BYTES {
+        if result.is_err() || restored_bytes >= max_awaited_bytes {
             context.restored_wal_phase.send_replace(phase);
         }
         match result {
@@ -121,7 +127,7 @@ async fn restore_segments_before(context: &NodeContext, end: Position, phase: Se
 }
 
 /// Waits for the segments that the server retains in `phase`, which tools such as `pg_waldump`
-/// read directly. Neither a large amount nor an unreachable archive delays the node for long.
+/// read directly. It waits for at most [`MAX_AWAITED_BYTES`].
 pub async fn wait_for_retained_segments(context: &NodeContext, phase: ServerPhase) -> Result<()> {
     let mut phases = context.restored_wal_phase.subscribe();
     phases.wait_for(|restored_phase| *restored_phase >= phase).await.map_err(io::Error::other)?;

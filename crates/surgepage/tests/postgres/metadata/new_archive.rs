@@ -11,6 +11,7 @@ use surgepage_local_cluster::NodeId;
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
+use super::slru_segments::UnreachableObject;
 use super::{
     check_restored_primary, get_archive_directory, promote_node, publish_snapshot,
     run_cluster_command, save_record_after, shut_down_node, wait_until_restorable,
@@ -138,6 +139,59 @@ fn primary_has_the_wal_of_its_slots_once_it_is_ready() -> Result<()> {
     let query = "select count(*) from pg_logical_slot_get_changes('s', null, null) where data like 'table%'";
     assert_eq!(second.endpoint.run_sql(query)?, "1");
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a ready primary lacks the WAL of its slot")]
+fn primary_has_wal_beyond_the_awaited_amount_once_it_is_ready() {
+    let run_scenario = || {
+        let Some(database) = TestDatabase::create(shorten_upload_interval)? else {
+            return Ok(false);
+        };
+        let create_start_command = || {
+            let mut command = database.create_command("start");
+            command.args(["-cwal_level=logical", "--timeout=180s"]);
+            command.env("SURGEPAGE_TEST_MAX_AWAITED_WAL_BYTES", "1");
+            command
+        };
+        let mut first = NodeProcess::start(create_start_command(), &database.installation)?;
+        first
+            .endpoint
+            .run_sql("select pg_create_logical_replication_slot('s', 'test_decoding')")?;
+        let archive_next_segment = || {
+            let position = save_record_after(&first, "select pg_switch_wal()")?;
+            wait_until_restorable(&database, position).map(|()| position)
+        };
+        archive_next_segment()?;
+        archive_next_segment()?;
+        let position = archive_next_segment()?;
+        write_until_trimmed(&database, &first, archive_next_segment()?)?;
+        shut_down_node(&mut first)?;
+        // A replica also keeps recent WAL in memory.
+        restart_nodes(&database, true)?;
+        database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?;
+        // This object holds up the copy two segments after the slot's. A name starts with the end.
+        let directory = get_archive_directory(&database).join("log/000000000");
+        let paths = directory.read_dir()?.map(|entry| Ok(entry?.path()));
+        let mut paths = paths.collect::<Result<Vec<_>>>()?;
+        paths.retain(|path| *path >= directory.join(format!("{:016x}", position.0)));
+        let outage = UnreachableObject::new(paths.iter().min().expect("the WAL is archived"))?;
+        let mut second = NodeProcess::start(create_start_command(), &database.installation)?;
+        wait_until("the copy reaches the object", || Ok(second.read_log().contains("os error 6")))?;
+        second.send_signal(Signal::SIGKILL);
+        second.wait_for_exit()?;
+        drop(outage);
+        lose_archive(&database)?;
+        create_archive(&database)?;
+        second.restart(create_start_command())?;
+        let result = second.endpoint.run_sql("select pg_logical_slot_get_changes('s', null, null)");
+        let has_wal = result.is_ok();
+        if !has_wal {
+            assert_error_contains(result, "has already been removed");
+        }
+        anyhow::Ok(has_wal)
+    };
+    assert!(run_scenario().unwrap(), "known issue: a ready primary lacks the WAL of its slot");
 }
 
 #[test]

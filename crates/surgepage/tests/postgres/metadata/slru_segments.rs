@@ -61,10 +61,10 @@ fn isolate_first_chunk(database: &TestDatabase, primary: &NodeProcess) -> Result
 }
 
 /// Makes reads of an object fail with an I/O error, as in an outage, until it is dropped.
-struct UnreachableObject(PathBuf, tempfile::TempPath);
+pub struct UnreachableObject(PathBuf, tempfile::TempPath);
 
 impl UnreachableObject {
-    fn new(path: &Path) -> Result<Self> {
+    pub fn new(path: &Path) -> Result<Self> {
         let saved_path = tempfile::NamedTempFile::new()?.into_temp_path();
         fs::rename(path, &saved_path)?;
         // Opening a socket file fails with ENXIO.
