@@ -40,6 +40,10 @@ pub static ORIGINAL_KILL: LazyLock<KillFunction> = LazyLock::new(|| {
 #[unsafe(no_mangle)]
 extern "C" fn kill(process_id: c_int, signal: c_int) -> c_int {
     const SIGHUP: c_int = 1;
+    // SAFETY: the variable is constant after the process has started.
+    if unsafe { !IsUnderPostmaster } {
+        crate::worker::record_postmaster_signal(process_id, signal);
+    }
     let result = ORIGINAL_KILL(process_id, signal);
     // SAFETY: both variables are constant after the process has started.
     let is_reload =

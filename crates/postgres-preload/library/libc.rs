@@ -19,39 +19,7 @@ pub struct IoVector {
     pub length: usize,
 }
 
-/// The start of `siginfo_t`.
-#[repr(C)]
-pub struct SignalInformation {
-    _number_and_codes: [c_int; 4],
-    pub sender_id: c_int,
-}
-
-type SignalHandler = extern "C" fn(c_int, &SignalInformation);
-
-/// `struct sigaction`.
-#[repr(C)]
-struct SignalAction {
-    handler: SignalHandler,
-    mask: [u64; 16],
-    flags: c_int,
-    restorer: usize,
-}
-
-/// # Safety
-/// `handler` must be async-signal-safe.
-pub unsafe fn set_signal_handler(signal: c_int, handler: SignalHandler) {
-    const SA_SIGINFO_AND_RESTART: c_int = 0x1000_0004;
-    let action = SignalAction { handler, mask: [0; _], flags: SA_SIGINFO_AND_RESTART, restorer: 0 };
-    // SAFETY: the struct has libc's layout on 64-bit Linux.
-    unsafe { sigaction(signal, &action, None) };
-}
-
 unsafe extern "C" {
-    fn sigaction(
-        signal: c_int,
-        action: &SignalAction,
-        previous: Option<&mut SignalAction>,
-    ) -> c_int;
     pub safe fn __errno_location() -> *mut c_int;
     pub safe fn kill(process_id: c_int, signal: c_int) -> c_int;
     safe fn fallocate(descriptor: c_int, mode: c_int, offset: i64, length: i64) -> c_int;

@@ -37,6 +37,8 @@ pub struct SharedState {
     /// In recovery, the end of the last record whose redo has begun to clear visibility map bits.
     pub map_read_position: AtomicU64,
     pub is_promotion_pending: AtomicBool,
+    /// Whether the postmaster has begun to end its children for a shutdown.
+    pub is_stopping_children: AtomicBool,
     /// 0 before the first record is replayed.
     pub startup_process_id: AtomicU32,
     /// How many `CREATE DATABASE` are running.

@@ -1,11 +1,13 @@
 //! Registers and paces background workers that use shared memory but no database.
 
 use std::ffi::{CStr, c_int};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::libc;
 use crate::message::LIBRARY_PATH;
 use crate::postgres::{self, BackgroundWorker};
+use crate::shared::get_shared_state;
 
 /// Makes the postmaster start `function_name` at once, and again after an error.
 pub fn register_worker(name: &CStr, function_name: &CStr) {
@@ -32,7 +34,7 @@ pub fn run_worker_loop(mut run_step: impl FnMut() -> Duration) {
     const WAIT_EVENT_EXTENSION: u32 = 0x0700_0000;
     // SAFETY: the caller is a background worker's main function, and the handlers only set flags.
     unsafe {
-        libc::set_signal_handler(libc::SIGTERM, handle_termination);
+        postgres::pqsignal_be(libc::SIGTERM, handle_termination);
         postgres::pqsignal_be(SIGHUP, postgres::SignalHandlerForConfigReload);
         postgres::BackgroundWorkerUnblockSignals();
     }
@@ -56,16 +58,21 @@ pub fn run_worker_loop(mut run_step: impl FnMut() -> Duration) {
     }
 }
 
-/// Ignores `pg_terminate_backend`. The postmaster would not restart the worker, and the node cannot
-/// work without it.
-extern "C" fn handle_termination(signal: c_int, information: &libc::SignalInformation) {
-    // SAFETY: the variable is constant, and the function is a signal handler.
-    unsafe {
-        if information.sender_id == postgres::PostmasterPid {
-            let errno = *libc::__errno_location();
-            postgres::SignalHandlerForShutdownRequest(signal);
-            *libc::__errno_location() = errno;
-        }
+/// Runs before the postmaster sends `signal` to `process_id`. It sends SIGTERM to a child's process
+/// group, just after the child itself, only in a shutdown.
+pub fn record_postmaster_signal(process_id: c_int, signal: c_int) {
+    if signal == libc::SIGTERM && process_id < 0 {
+        get_shared_state().is_stopping_children.store(true, SeqCst);
+    }
+}
+
+/// Ignores SIGTERM before a shutdown, as from `pg_terminate_backend`. The postmaster would not restart
+/// the worker, and the node cannot work without it. The sender's id cannot decide that: the kernel
+/// discards the postmaster's signal while another SIGTERM is pending.
+extern "C" fn handle_termination(signal: c_int) {
+    if get_shared_state().is_stopping_children.load(SeqCst) {
+        // SAFETY: the function is a signal handler.
+        unsafe { postgres::SignalHandlerForShutdownRequest(signal) };
     }
 }
 

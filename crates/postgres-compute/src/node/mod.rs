@@ -49,7 +49,9 @@ use surgepage_config::ClusterConfig;
 use surgepage_config::file_access::unrestrict_thread;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalIdentity};
-use surgepage_postgres_preload::message::{PAGE_SOCKET_NAME, SOCKET_NAME, ServerPhase};
+use surgepage_postgres_preload::message::{
+    PAGE_SOCKET_NAME, REPAIR_START_PATH, SOCKET_NAME, ServerPhase,
+};
 use surgepage_postgres_preload::page_cache::PageCache;
 use surgepage_postgres_process::Installation;
 use tokio::runtime::Runtime;
@@ -187,7 +189,12 @@ impl ComputeNode {
             }
         };
         tokio::select! {
-            result = node.wait_until_ready(options.role, &progress) => result.map(|()| Some(node)),
+            result = node.wait_until_ready(options.role, &progress) => match result {
+                Err(error) if is_clean_exit(&error) => {
+                    node.abandon_start(options.role).await.and(Err(error))
+                }
+                result => result.map(|()| Some(node)),
+            },
             () = stop_request => node.abandon_start(options.role).await.map(|()| None),
             error = monitor => {
                 let shutdown = node.abandon_start(options.role);
@@ -385,17 +392,28 @@ impl ComputeNode {
     /// or its clients may have written, files that a crash would discard.
     async fn abandon_start(mut self, role: Role) -> Result<()> {
         let data_directory = &self.context.data_directory;
-        if role != Role::Primary
-            || !(self.has_shutdown_files || is_postmaster_ready(data_directory))
-        {
+        // A postmaster that got a signal of its own no longer reports that it is ready.
+        let has_opened = is_postmaster_ready(data_directory)
+            || self.context.heartbeat.borrow().phase == ServerPhase::Primary;
+        if role != Role::Primary || !(self.has_shutdown_files || has_opened) {
             return Ok(());
         }
         tokio::select! {
             Err(error) = wait_for_failure(&mut self.tasks) => return Err(error),
-            result = self.postmaster.wait_until_ready(data_directory) => result?,
+            result = self.postmaster.wait_until_ready(data_directory) => match result {
+                Err(error) if is_clean_exit(&error) && !self.may_have_unlogged_repairs()? => {}
+                result => result?,
+            },
         }
         self.request_shutdown();
         self.wait_for_exit().await
+    }
+
+    /// Returns whether the node started from a stock server's snapshot, and may not have logged the
+    /// pages that its WAL omits. A newer snapshot would keep the next primary from repairing them.
+    fn may_have_unlogged_repairs(&self) -> Result<bool> {
+        Ok(self.context.heartbeat.borrow().phase != ServerPhase::Primary
+            && self.context.data_directory.join(REPAIR_START_PATH).try_exists()?)
     }
 
     async fn wait_until_ready(
@@ -469,6 +487,11 @@ impl ComputeNode {
         self.tasks.shutdown().await;
         publisher::publish_shutdown_checkpoint(&self.context).await
     }
+}
+
+/// Returns whether `error` reports that PostgreSQL has shut down cleanly before it was ready.
+fn is_clean_exit(error: &ComputeError) -> bool {
+    matches!(error, ComputeError::PostgresExited(status) if status.success())
 }
 
 /// Returns how far the node replays before it opens. A primary fences the previous one here.

@@ -22,6 +22,7 @@ mod read_node;
 mod replaced_primary;
 mod retention;
 mod settings;
+mod signals;
 mod stream;
 mod stream_connection;
 mod stream_continuity;

@@ -15,6 +15,25 @@ use crate::harness::{ChildGuard, Session, TestDatabase, wait_until, wait_until_t
 
 #[test]
 fn sigterm_before_the_node_is_ready_keeps_unlogged_tables() -> Result<()> {
+    check_stop_during_start(|agent_id, _| Ok(kill(agent_id, Signal::SIGTERM)?))
+}
+
+/// A service manager signals the postmaster too, which then never reports that it is ready.
+#[test]
+fn sigterm_to_the_postmaster_too_during_a_start_keeps_unlogged_tables() -> Result<()> {
+    check_stop_during_start(|agent_id, data_directory| {
+        let read_pid_file = || std::fs::read_to_string(data_directory.join("postmaster.pid"));
+        let postmaster_id = read_pid_file()?.lines().next().unwrap_or_default().parse()?;
+        kill(agent_id, Signal::SIGSTOP)?;
+        kill(agent_id, Signal::SIGTERM)?;
+        kill(Pid::from_raw(postmaster_id), Signal::SIGTERM)?;
+        wait_until("the postmaster is stopping", || Ok(read_pid_file()?.contains("stopping")))?;
+        Ok(kill(agent_id, Signal::SIGCONT)?)
+    })
+}
+
+/// Calls `send_signals` with the id of a starting primary's agent, and its data directory.
+fn check_stop_during_start(send_signals: fn(Pid, &std::path::Path) -> Result<()>) -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let mut first = database.start_node(&[])?;
     // The next start restores the slot's WAL between its first record and its report.
@@ -30,7 +49,7 @@ fn sigterm_before_the_node_is_ready_keeps_unlogged_tables() -> Result<()> {
     command.args(["--listen", "", "--dir"]).arg(&first.endpoint.socket_directory);
     let mut agent = ChildGuard::spawn(&mut command)?;
     wait_until("the node has saved WAL", || Ok(get_log_end()? > shutdown_end))?;
-    kill(Pid::from_raw(agent.0.id().cast_signed()), Signal::SIGTERM)?;
+    send_signals(Pid::from_raw(agent.0.id().cast_signed()), &first.get_data_directory())?;
     assert!(agent.0.wait()?.success());
     assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
     Ok(())

@@ -1,0 +1,67 @@
+//! Signals that reach PostgreSQL's processes without passing through the agent.
+
+use std::fs;
+
+use anyhow::Result;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::harness::{Session, TestDatabase, wait_until, wait_until_true};
+
+/// Returns the value of `field` in the status of the process, or `None` if there is no process.
+fn read_status_field(process_id: Pid, field: &str) -> Option<String> {
+    let status = fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
+    status.lines().find_map(|line| Some(line.strip_prefix(field)?.trim().to_owned()))
+}
+
+fn has_exited(process_id: Pid) -> bool {
+    read_status_field(process_id, "State:").is_none_or(|state| state.starts_with('Z'))
+}
+
+/// Kills a process that a failed test leaves.
+struct PausedProcess(Pid);
+
+impl PausedProcess {
+    fn pause(session: &mut Session, backend_type: &str) -> Result<Self> {
+        let query =
+            format!("select pid from pg_stat_activity where backend_type = '{backend_type}'");
+        let process = Self(Pid::from_raw(session.run_sql(&query)?.parse()?));
+        kill(process.0, Signal::SIGSTOP)?;
+        wait_until("the process is paused", || {
+            Ok(read_status_field(process.0, "State:").is_some_and(|state| state.starts_with('T')))
+        })?;
+        Ok(process)
+    }
+}
+
+impl Drop for PausedProcess {
+    fn drop(&mut self) {
+        if !has_exited(self.0) {
+            let _ = kill(self.0, Signal::SIGKILL);
+        }
+    }
+}
+
+/// The kernel discards the postmaster's SIGTERM, because another one is pending.
+#[test]
+fn shutdown_ends_a_worker_with_a_pending_sigterm() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&["-clog_min_messages=debug1"])?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    session.run_sql("create unlogged table t as select 7")?;
+    wait_until_true(
+        &primary.endpoint,
+        "select count(*) = 1 from pg_stat_activity where backend_type = 'surgepage heartbeat'",
+    )?;
+    let worker = PausedProcess::pause(&mut session, "surgepage heartbeat")?;
+    kill(worker.0, Signal::SIGTERM)?;
+    primary.send_signal(Signal::SIGTERM);
+    wait_until("the postmaster has signaled its children", || {
+        Ok(primary.read_log().contains("from PM_STOP_BACKENDS to PM_WAIT_BACKENDS"))
+    })?;
+    kill(worker.0, Signal::SIGCONT)?;
+    wait_until("the worker has exited", || Ok(has_exited(worker.0)))?;
+    assert!(primary.wait_for_exit()?.success(), "{}", primary.read_log());
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
+    Ok(())
+}
