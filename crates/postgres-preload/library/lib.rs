@@ -34,6 +34,7 @@ mod overlay;
 #[path = "../src/page_cache/mod.rs"]
 mod page_cache;
 mod page_images;
+mod parent_death;
 #[path = "../src/polling.rs"]
 mod polling;
 mod postgres;

@@ -64,6 +64,7 @@ declare_originals! {
     fsync(descriptor: c_int) -> c_int;
     truncate(path: *const c_char, length: i64) -> c_int;
     unlink(path: *const c_char) -> c_int;
+    prctl(option: c_int, arg2: u64, arg3: u64, arg4: u64, arg5: u64) -> c_int;
 }
 
 /// A borrowed descriptor, whose operations bypass the hooks.

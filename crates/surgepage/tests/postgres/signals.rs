@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -63,5 +63,24 @@ fn shutdown_ends_a_worker_with_a_pending_sigterm() -> Result<()> {
     wait_until("the worker has exited", || Ok(has_exited(worker.0)))?;
     assert!(primary.wait_for_exit()?.success(), "{}", primary.read_log());
     assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
+    Ok(())
+}
+
+/// A paused process, like one that waits for a lightweight lock, cannot check the postmaster.
+#[test]
+fn killed_postmaster_leaves_no_process() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    session.run_sql("create table t as select 7")?;
+    let checkpointer = PausedProcess::pause(&mut session, "checkpointer")?;
+    let postmaster_id = read_status_field(checkpointer.0, "PPid:").context("no checkpointer")?;
+    kill(Pid::from_raw(postmaster_id.parse()?), Signal::SIGKILL)?;
+    assert!(!primary.wait_for_exit()?.success());
+    wait_until("the checkpointer has exited", || Ok(has_exited(checkpointer.0)))?;
+    // Otherwise the restart waits for the postmaster to remove it.
+    fs::remove_file(primary.get_data_directory().join("postmaster.pid"))?;
+    primary.restart(database.create_command("start"))?;
+    assert_eq!(primary.endpoint.run_sql("table t")?, "7");
     Ok(())
 }
