@@ -32,6 +32,11 @@ impl PausedProcess {
         })?;
         Ok(process)
     }
+
+    /// Consumes the guard, because another process can get the id.
+    fn wait_for_exit(self) -> Result<()> {
+        wait_until("the process has exited", || Ok(has_exited(self.0)))
+    }
 }
 
 impl Drop for PausedProcess {
@@ -60,7 +65,7 @@ fn shutdown_ends_a_worker_with_a_pending_sigterm() -> Result<()> {
         Ok(primary.read_log().contains("from PM_STOP_BACKENDS to PM_WAIT_BACKENDS"))
     })?;
     kill(worker.0, Signal::SIGCONT)?;
-    wait_until("the worker has exited", || Ok(has_exited(worker.0)))?;
+    worker.wait_for_exit()?;
     assert!(primary.wait_for_exit()?.success(), "{}", primary.read_log());
     assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
     Ok(())
@@ -77,7 +82,7 @@ fn killed_postmaster_leaves_no_process() -> Result<()> {
     let postmaster_id = read_status_field(checkpointer.0, "PPid:").context("no checkpointer")?;
     kill(Pid::from_raw(postmaster_id.parse()?), Signal::SIGKILL)?;
     assert!(!primary.wait_for_exit()?.success());
-    wait_until("the checkpointer has exited", || Ok(has_exited(checkpointer.0)))?;
+    checkpointer.wait_for_exit()?;
     // Otherwise the restart waits for the postmaster to remove it.
     fs::remove_file(primary.get_data_directory().join("postmaster.pid"))?;
     primary.restart(database.create_command("start"))?;
