@@ -97,6 +97,14 @@ pub(crate) async fn check_location(handle: &LogHandle) {
     });
 }
 
+/// Confirms the location of a leader whose current shard map has only the configured addresses. Call
+/// it before a change of the servers, which the poll of [`check_location`] may not precede.
+pub(crate) fn confirm_location(handle: &LogHandle) {
+    handle.step_replica(|driver| {
+        driver.replica.is_location_unconfirmed &= driver.replica.find_relocation_problem().is_some()
+    });
+}
+
 /// Returns whether the replica has left `previous` with most others, and unknown to its peers.
 async fn has_relocated(handle: &LogHandle, previous: &Location) -> bool {
     let (config, id, client) = (handle.get_config(), handle.get_id(), &handle.0.client);

@@ -1,13 +1,13 @@
 //! How replicas store and hand out the shard map.
 
 use futures_util::future::try_join_all;
-use surgepage_local_cluster::ClusterLayout;
-use surgepage_protocol::ReplicaId;
+use surgepage_local_cluster::{ClusterLayout, PortReservation};
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::{GetShardMap, GetShardMapUpdate, ShardMapUpdate};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::shard::{ServerEntry, ShardMap, ShardMapId};
+use surgepage_protocol::{ReplicaId, ServerId};
 use tokio::time::timeout;
 
 use super::LogCluster;
@@ -89,4 +89,24 @@ async fn simultaneous_requests_for_a_large_map_close_no_connection() {
         kinds.contains(&FrameKind::ControlReply).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn server_that_is_added_right_after_the_first_election_is_in_the_shard_map() {
+    // The change must precede the replicas' first check of the initial map, so it is repeated.
+    for replica_count in [1, 3].repeat(4) {
+        let cluster = LogCluster::create(replica_count, |config| config.shard_count = 1);
+        let entry = ServerEntry::from(&cluster.get_config().page_servers[0]);
+        let port = PortReservation::acquire().unwrap();
+        let entry = ServerEntry { id: ServerId(2), address: port.get_address(), ..entry };
+        cluster.list_replicas().into_iter().for_each(|id| cluster.start_replica(id));
+        cluster.client.call_leader(&ChangeServers::Add(entry.clone())).await.unwrap();
+        for id in cluster.list_replicas() {
+            wait_until(&format!("replica {id} gives out a map with the server"), async || {
+                let map = cluster.client.call_replica(id, &GetShardMap {}).await.ok()?;
+                map.servers.contains(&entry).then_some(())
+            })
+            .await;
+        }
+    }
 }
