@@ -45,6 +45,10 @@ Models that wrote none of the fixes each read a part of them, and tested it on r
 | Store and caps, 742b0dd | Large batches, loads, migrated stores, and six fault runs with 717,000 pages. | c4a1d77, accc6f2 with a lagging copy | 3, of which 2 were regressions |
 | PostgreSQL, 742b0dd and 89f8705 | 92 imports under DDL, and partitions with 6,166 commits. | The races of 6e07228 and cc37f5f; 1b9f355 | 4, of which 2 were regressions |
 | Moves, copies and damaged objects, 89f8705 | Runbooks, claims and forced recoveries, with 1 million reads. | The triggers of 106a562, 4d2c7a8, 43d18ef and 1066793; S3 | 5, of which 2 lost data and 2 were regressions |
-| PostgreSQL restores and sequences, 0bb5ae1 | Interrupted restores, and the repair of sequences. | | 2, of which 1 was a regression |
+| Upgrades, restores and sequences, 0bb5ae1 | 17 upgrades from three releases and 50 restores, with 53,721 batches and 12,596 commits; interrupted restores, and the repair of sequences. | Upgrades on S3 | 2, of which 1 was a regression |
+| Core, def0f19 | 556 faults with 3.4 million pages, and 448 moves, outages and restarts. | The rated load, and the deadline of repairs | 6, of which 2 lost data |
+| Clients, def0f19 | 19 records of requests with 127,730 batches and 3.3 million pages, ten of them with a custom format; shaped links. | Forced recoveries, pushback and security | 5 |
+| Operator's tools, def0f19 | Eight upgrades on S3, 13 losses of a site and 21 forced recoveries. | | 8, of which 2 lost data |
+| PostgreSQL, def0f19 | Upgrades from three releases under faults, streams, 1.2 GiB of a slot's WAL and 12,000 tables. | `export`, partitions | 3 |
 
 **No such attempt has been made on a fix that is newer than its part's last commit here.**
